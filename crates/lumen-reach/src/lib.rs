@@ -1,0 +1,1 @@
+//! The worldcut reference game, its benchmark and its history checker.

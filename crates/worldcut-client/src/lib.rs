@@ -1,0 +1,1 @@
+//! The worldcut client protocol and Rust SDK.

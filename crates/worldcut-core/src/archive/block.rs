@@ -1,0 +1,254 @@
+//! Layers, and the checksummed blocks in which they are sent and stored.
+//!
+//! The bytes of a block are a little-endian CRC32C, the format version, a compression flag, and
+//! a body. The checksum also covers the block's identity, so a misplaced block fails it. The body
+//! is an optional [`Tail`] followed by [`Change`]s.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::audit::{Audit, Ledger, Tally, Totals};
+use crate::codec::{self, DecodeError, Slice};
+use crate::ids::{Epoch, Generation, ObjectId, ShardId, Tick};
+use crate::rows::{Envelope, RowKey};
+
+pub const FORMAT_VERSION: u8 = 1;
+
+/// A block ends with the change that takes its body past this size.
+const TARGET_BODY_BYTES: usize = 1 << 20;
+/// Smaller bodies are mostly varints, which LZ4 does not shrink.
+const MIN_COMPRESSED_BODY_BYTES: usize = 16 << 10;
+const HEADER_BYTES: usize = 6;
+
+/// Names the changes to `shard` after snapshot `from`, up to snapshot `to`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LayerId {
+    pub shard: ShardId,
+    pub from: Epoch,
+    pub to: Epoch,
+}
+
+/// One change to one row. The changes of a layer apply in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change<'a> {
+    pub object: ObjectId,
+    pub key: RowKey,
+    #[serde(borrow)]
+    pub operation: Operation<'a>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation<'a> {
+    Put(#[serde(borrow)] Slice<'a>),
+    /// Removing a row that does not exist has no effect.
+    Remove,
+    /// Overwrites part of a component's row, whose length does not change.
+    Patch {
+        offset: usize,
+        #[serde(borrow)]
+        bytes: Slice<'a>,
+    },
+}
+
+/// The state of a shard's id allocators.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdCounters {
+    /// The generation in which `objects` and `others` count.
+    pub generation: Generation,
+    pub objects: u64,
+    /// Items and the game's own ids.
+    pub others: u64,
+    /// Calls, timers and parked messages, whose ids no client sees.
+    pub internal: u64,
+}
+
+/// The part of a shard's state that is not rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub tick: Tick,
+    pub counters: IdCounters,
+    pub ledger: Arc<Ledger>,
+    /// The messages that this shard has ever sent, minus those that it has applied.
+    pub outstanding: Tally,
+}
+
+/// Ends a layer, and describes only its `to` epoch: a merged layer keeps the last tail.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tail {
+    pub summary: Summary,
+    /// What the shard's rows hold, computed from the row images that were written.
+    pub held: Totals,
+    /// Encoded [`Envelope`]s that were in flight at the cut.
+    pub in_flight: Vec<Bytes>,
+}
+
+impl Tail {
+    /// Adds this shard's side of each conservation law to `audit`.
+    pub fn add_to_audit(&self, audit: &mut Audit) -> Result<(), DecodeError> {
+        audit.shard_count += 1;
+        audit.expected.add_totals(&self.summary.ledger.net);
+        audit.actual.add_totals(&self.held);
+        audit.outstanding += self.summary.outstanding;
+        for message in &self.in_flight {
+            audit.in_flight += Tally::from_bytes(message);
+            let envelope: Envelope = codec::decode(message)?;
+            envelope.visit_holdings(&mut |holding| audit.actual.add_holding(holding))?;
+        }
+        Ok(())
+    }
+}
+
+/// A piece of a layer. A layer is whole when blocks `0..=n` are present and block `n` is last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    pub layer: LayerId,
+    pub index: u32,
+    /// The last block, and no other, has the tail.
+    pub is_last: bool,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BlockError {
+    #[error("block {index} of {layer:?} fails its checksum")]
+    Corrupt { layer: LayerId, index: u32 },
+    #[error("archive format version {0} is not supported; this build reads {FORMAT_VERSION}")]
+    UnsupportedVersion(u8),
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+}
+
+impl Block {
+    fn compute_checksum(layer: LayerId, index: u32, is_last: bool, bytes: &[u8]) -> [u8; 4] {
+        let position = u64::from(layer.shard.0) << 33 | u64::from(index) << 1 | u64::from(is_last);
+        let identity = [position, layer.from, layer.to].map(u64::to_le_bytes);
+        crc32c::crc32c_append(crc32c::crc32c(identity.as_flattened()), bytes).to_le_bytes()
+    }
+
+    /// Checks the checksum and the format version.
+    pub fn verify(&self) -> Result<(), BlockError> {
+        let Self { layer, index, is_last, ref bytes } = *self;
+        if bytes.len() < HEADER_BYTES
+            || bytes[..4] != Self::compute_checksum(layer, index, is_last, &bytes[4..])
+        {
+            return Err(BlockError::Corrupt { layer, index });
+        }
+        match bytes[4] {
+            FORMAT_VERSION => Ok(()),
+            version => Err(BlockError::UnsupportedVersion(version)),
+        }
+    }
+
+    /// Verifies and decompresses the block.
+    pub fn open(&self) -> Result<BlockContents, BlockError> {
+        self.verify()?;
+        let mut body = self.bytes.slice(HEADER_BYTES..);
+        if self.bytes[5] != 0 {
+            let decompressed = lz4_flex::block::decompress_size_prepended(&body);
+            body = decompressed.map_err(DecodeError::new::<Self>)?.into();
+        }
+        let mut rest = &body[..];
+        let tail = codec::decode_next(&mut rest)?;
+        Ok(BlockContents { tail, changes: body.slice_ref(rest) })
+    }
+}
+
+/// The decompressed body of a block.
+pub struct BlockContents {
+    pub tail: Option<Tail>,
+    changes: Bytes,
+}
+
+impl BlockContents {
+    /// Iterates over the block's changes, and stops after the first error.
+    pub fn list_changes(&self) -> impl Iterator<Item = Result<Change<'_>, DecodeError>> {
+        let mut rest = &self.changes[..];
+        std::iter::from_fn(move || {
+            (!rest.is_empty()).then(|| codec::decode_next(&mut rest).inspect_err(|_| rest = &[]))
+        })
+    }
+}
+
+/// Encodes the changes of one layer into blocks.
+pub struct LayerWriter {
+    layer: LayerId,
+    next_index: u32,
+    changes: Vec<u8>,
+}
+
+impl LayerWriter {
+    pub fn new(layer: LayerId) -> Self {
+        Self { layer, next_index: 0, changes: Vec::new() }
+    }
+
+    /// Adds a change, and returns a block if that filled one.
+    #[must_use]
+    pub fn push_change(&mut self, change: &Change) -> Option<Block> {
+        codec::encode_into(change, &mut self.changes);
+        (self.changes.len() >= TARGET_BODY_BYTES).then(|| self.build_block(None))
+    }
+
+    /// Returns the last block.
+    pub fn finish(mut self, tail: &Tail) -> Block {
+        self.build_block(Some(tail))
+    }
+
+    fn build_block(&mut self, tail: Option<&Tail>) -> Block {
+        let mut bytes = Vec::with_capacity(self.changes.len() + 256);
+        bytes.extend([0, 0, 0, 0, FORMAT_VERSION, 0]);
+        codec::encode_into(&tail, &mut bytes);
+        bytes.append(&mut self.changes);
+        let body = &bytes[HEADER_BYTES..];
+        if body.len() >= MIN_COMPRESSED_BODY_BYTES {
+            let compressed = lz4_flex::block::compress_prepend_size(body);
+            if compressed.len() < body.len() {
+                bytes = [&[0, 0, 0, 0, FORMAT_VERSION, 1], &compressed[..]].concat();
+            }
+        }
+        let (layer, index, is_last) = (self.layer, self.next_index, tail.is_some());
+        let checksum = Block::compute_checksum(layer, index, is_last, &bytes[4..]);
+        bytes[..4].copy_from_slice(&checksum);
+        self.next_index += 1;
+        Block { layer, index, is_last, bytes: bytes.into() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LAYER: LayerId = LayerId { shard: ShardId(3), from: 4, to: 9 };
+
+    fn build_change(key: u64, value: &[u8]) -> Change<'_> {
+        let operation = Operation::Put(Slice(value));
+        Change { object: ObjectId(7), key: RowKey::new(20, key), operation }
+    }
+
+    #[test]
+    fn a_layer_of_several_blocks_round_trips() {
+        let value = vec![5; 300_000];
+        let expected: Vec<_> = (0..10).map(|key| build_change(key, &value)).collect();
+        let mut writer = LayerWriter::new(LAYER);
+        let mut blocks: Vec<_> = expected.iter().filter_map(|c| writer.push_change(c)).collect();
+        blocks.push(writer.finish(&Tail::default()));
+
+        let contents: Vec<_> = blocks.iter().map(|block| block.open().unwrap()).collect();
+        let actual: Result<Vec<_>, _> = contents.iter().flat_map(|c| c.list_changes()).collect();
+        assert_eq!(actual.unwrap(), expected);
+        let tails: Vec<_> = contents.iter().map(|contents| contents.tail.is_some()).collect();
+        assert_eq!(tails, [false, false, true]);
+    }
+
+    #[test]
+    fn a_flipped_byte_or_a_wrong_identity_fails_the_checksum() {
+        let block = LayerWriter::new(LAYER).finish(&Tail::default());
+        for index in 0..block.bytes.len() {
+            let mut bytes = block.bytes.to_vec();
+            bytes[index] ^= 1;
+            assert!(Block { bytes: bytes.into(), ..block.clone() }.verify().is_err());
+        }
+        assert!(Block { layer: LayerId { from: 5, ..LAYER }, ..block }.verify().is_err());
+    }
+}

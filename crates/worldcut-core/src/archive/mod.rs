@@ -1,0 +1,13 @@
+//! The archive format, and the client that reads it from stores.
+//!
+//! A shard's history is a graph whose vertices are epochs and whose edges are *layers*. A layer
+//! holds the row changes that lead from one epoch to another; a layer from epoch 0 is a *base*.
+//! Epochs are never reused, so any path from 0 to `e` yields the shard as of snapshot `e`.
+//! Rollbacks, restores, compaction, full snapshots and repair only add and remove edges.
+
+mod block;
+
+pub use block::{
+    Block, BlockContents, BlockError, Change, FORMAT_VERSION, IdCounters, LayerId, LayerWriter,
+    Operation, Summary, Tail,
+};

@@ -1,0 +1,42 @@
+//! Deliberate defects, which let the simulator prove that its checkers can fail.
+//!
+//! No configuration file or command-line option can enable one.
+
+/// A safety rule that a test removes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    /// A server applies a message of a later epoch without cutting first.
+    SkipColorCheck,
+    /// A server counts in-flight messages but leaves them out of its part.
+    SkipInFlightLog,
+    /// A server leaves out of its part the in-flight messages that arrive after its cut.
+    SkipLateMessages,
+    /// A rollback keeps the message counts of the abandoned generation.
+    KeepMessageCounts,
+    /// A rollback skips the oldest journal, as if it had been merged into the base snapshot.
+    CoalesceUndo,
+    /// A directory home parks a bounced message whatever its migration count.
+    ParkStaleBounce,
+    /// A player's object accepts a connection that is older than its current one.
+    AcceptStaleHello,
+    /// A gateway colors actions with epoch 0 and serves connections without asking the manager.
+    SkipActionColor,
+    /// A gateway reports a result as durable one snapshot too early.
+    EarlyDurable,
+    /// A store acknowledges a write before `fsync`.
+    SkipFsync,
+    /// A store counts as a replica although its chain has a gap.
+    CountBrokenChain,
+    /// A restarted manager votes before it has caught up.
+    SkipRestartRule,
+}
+
+/// The defect that a test has enabled, if any.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Defects(pub Option<Defect>);
+
+impl Defects {
+    pub fn contains(self, defect: Defect) -> bool {
+        self.0 == Some(defect)
+    }
+}

@@ -1,0 +1,30 @@
+//! The file operations that stores and managers use: one flat directory of append-only files.
+
+use std::io;
+
+/// A node's data directory. Calls block, so state machines make them in jobs or constructors.
+///
+/// After a power loss, bytes appended since the last [`Disk::sync_file`] may be missing or torn,
+/// and a creation, renaming or removal since the last [`Disk::sync_directory`] may be undone.
+pub trait Disk: Send + Sync + 'static {
+    /// Returns the name and length of every file, sorted by name.
+    fn list_files(&self) -> io::Result<Vec<(String, u64)>>;
+
+    /// Appends `slices` in order, creating the file if needed. After an error, any prefix of them
+    /// may have been written.
+    fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()>;
+
+    /// Reads exactly `length` bytes at `offset`.
+    fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    /// Makes the file's contents durable. After an error they never count as durable, even if a
+    /// later call succeeds.
+    fn sync_file(&self, name: &str) -> io::Result<()>;
+
+    fn sync_directory(&self) -> io::Result<()>;
+
+    /// Renames a file atomically, replacing `new_name` if it exists.
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+}

@@ -1,0 +1,200 @@
+//! Identifiers of objects, items, shards and nodes.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// The interval between two cuts. Snapshot `e` is the world at the end of epoch `e`.
+/// Epoch 0 is the empty world. An epoch number is never reused.
+pub type Epoch = u64;
+
+/// Incremented by each rollback; fences everything sent before it. The first generation is 1.
+pub type Generation = u32;
+
+/// World time in ticks. It is saved, and comparable between servers.
+pub type Tick = u64;
+
+/// Identifies one run of a node's process. It is random, so it has no order.
+pub type Incarnation = u64;
+
+const SHARD_BITS: u32 = 14;
+const COUNTER_BITS: u32 = 30;
+
+/// The largest number of shards in a world.
+pub const MAX_SHARD_COUNT: usize = 1 << SHARD_BITS;
+
+/// A group of objects: the unit of storage, failover and balancing. Each shard holds one zone.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ShardId(pub u16);
+
+impl ShardId {
+    /// Returns the id as an index into per-shard tables.
+    pub fn to_index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// Packs an id that is unique for all time: a rollback resets `counter` but changes `generation`.
+/// Returns `None` if `counter` or `generation` does not fit.
+pub(crate) fn pack_unique_id(shard: ShardId, generation: Generation, counter: u64) -> Option<u64> {
+    let serial = u64::from(generation) << COUNTER_BITS | counter;
+    let fits = counter >> COUNTER_BITS == 0 && serial >> (u64::BITS - SHARD_BITS) == 0;
+    fits.then(|| serial << SHARD_BITS | u64::from(shard.0))
+}
+
+/// Declares a `u64` id that is a decimal string in JSON, whose numbers are not exact to 64 bits.
+macro_rules! define_unique_id {
+    ($(#[$attribute:meta])* $name:ident) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub u64);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = String;
+
+            fn from_str(text: &str) -> Result<Self, String> {
+                text.parse().map(Self).map_err(|_| format!("{text:?} is not a decimal 64-bit id"))
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                match serializer.is_human_readable() {
+                    true => serializer.collect_str(self),
+                    false => serializer.serialize_u64(self.0),
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+                } else {
+                    u64::deserialize(deserializer).map(Self)
+                }
+            }
+        }
+    };
+}
+
+define_unique_id! {
+    /// Identifies an object for all time. It names the object's home: the shard of its birth.
+    ObjectId
+}
+define_unique_id! {
+    /// Identifies a unique item for all time.
+    ItemId
+}
+define_unique_id! {
+    /// An id for the game's own use, such as a trade offer. It is never reused, even if a
+    /// rollback undoes the handler that generated it.
+    UniqueId
+}
+
+impl ObjectId {
+    /// Returns the shard that keeps this object's directory entry.
+    pub fn get_home(self) -> ShardId {
+        ShardId((self.0 % MAX_SHARD_COUNT as u64) as u16)
+    }
+
+    /// Returns the id of the engine's own object in `shard`, of kind `zone`. It never migrates.
+    /// It holds the zone's components and the shard's unclaimed assets.
+    pub fn from_zone(shard: ShardId) -> Self {
+        Self(u64::from(shard.0))
+    }
+
+    /// Returns the id of the object that world creation made at `index` (from 0) in `shard`.
+    pub fn from_genesis(shard: ShardId, index: u32) -> Self {
+        Self((u64::from(index) + 1) << SHARD_BITS | u64::from(shard.0))
+    }
+}
+
+/// A fungible asset, such as gold or a stackable good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Currency(pub u16);
+
+impl Currency {
+    /// The currency that exports and the dashboard report as gold.
+    pub const GOLD: Self = Self(0);
+}
+
+/// What a node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Manager,
+    Server,
+    Store,
+    Gateway,
+    /// A command-line process. It has no listener, so replies use the connection that it opened.
+    Tool,
+}
+
+impl Role {
+    /// Returns the role's name, as used in node names.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Manager => "manager",
+            Self::Server => "server",
+            Self::Store => "store",
+            Self::Gateway => "gateway",
+            Self::Tool => "tool",
+        }
+    }
+}
+
+/// Names a node, as in `server-3`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId {
+    pub role: Role,
+    pub index: u32,
+}
+
+impl NodeId {
+    pub const fn new(role: Role, index: u32) -> Self {
+        Self { role, index }
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.role.get_name(), self.index)
+    }
+}
+
+impl fmt::Debug for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for NodeId {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let parse = || {
+            let (prefix, index) = name.split_once('-')?;
+            let roles = [Role::Manager, Role::Server, Role::Store, Role::Gateway, Role::Tool];
+            let role =
+                roles.into_iter().find(|role| prefix.eq_ignore_ascii_case(role.get_name()))?;
+            Some(Self::new(role, index.parse().ok()?))
+        };
+        parse().ok_or_else(|| format!("{name:?} is not a node name such as server-3"))
+    }
+}

@@ -1,0 +1,95 @@
+//! The contract between a role's state machine and the driver that gives it time, network and disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::defect::Defects;
+use crate::ids::{Incarnation, NodeId};
+use crate::protocol::Message;
+use crate::settings::Settings;
+use crate::topology::Topology;
+
+/// Monotonic time since an arbitrary start. It is not comparable between nodes.
+pub type Time = Duration;
+
+/// What every node knows when it starts.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub id: NodeId,
+    /// Random for each start. It also seeds the node's random number generator.
+    pub incarnation: Incarnation,
+    /// The topology in the configuration file. The placement's topology supersedes it.
+    pub topology: Arc<Topology>,
+    pub settings: Settings,
+    pub defects: Defects,
+}
+
+/// A deterministic state machine.
+///
+/// The driver passes every available input to `handle_message` and `handle_event`, calls `poll`,
+/// and then performs the effects. `now` never decreases. The network may drop, delay, duplicate
+/// or reorder any message, so every protocol is idempotent and retransmits by itself.
+pub trait Node {
+    /// The result of a [`Job`], or another local input.
+    type Event: Send + 'static;
+
+    fn handle_message(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        message: Message,
+        effects: &mut Effects<Self::Event>,
+    );
+
+    fn handle_event(&mut self, now: Time, event: Self::Event, effects: &mut Effects<Self::Event>);
+
+    /// Reports that the host of `peer` refused a connection, so its process is not running.
+    fn handle_refusal(&mut self, _now: Time, _peer: NodeId) {}
+
+    /// Does a bounded amount of work, and returns the time of the next call. A time that is not
+    /// after `now` asks for another call as soon as the driver has exchanged messages.
+    fn poll(&mut self, now: Time, effects: &mut Effects<Self::Event>) -> Time;
+}
+
+/// How a driver schedules a [`Job`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobClass {
+    /// A computation that costs less than waking a thread. It may run on the node's thread.
+    Inline,
+    /// Work that a snapshot or a recovery waits for. It may block, so it has a thread to itself.
+    Urgent,
+    /// Bulk work. It may block, and it runs at a lower priority than the node's thread.
+    Background,
+}
+
+/// Work that runs outside the state machine. Jobs run concurrently and finish in any order.
+pub struct Job<E> {
+    pub class: JobClass,
+    pub work: Box<dyn FnOnce() -> E + Send>,
+}
+
+/// The outputs of a state machine.
+pub struct Effects<E> {
+    /// Messages and their destinations. A node may send to itself.
+    pub sends: Vec<(NodeId, Message)>,
+    /// The result of each job returns through [`Node::handle_event`].
+    pub jobs: Vec<Job<E>>,
+    /// A new set of node addresses for the transport.
+    pub topology: Option<Arc<Topology>>,
+}
+
+impl<E> Default for Effects<E> {
+    fn default() -> Self {
+        Self { sends: Vec::new(), jobs: Vec::new(), topology: None }
+    }
+}
+
+impl<E> Effects<E> {
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        self.sends.push((to, message));
+    }
+
+    pub fn spawn(&mut self, class: JobClass, work: impl FnOnce() -> E + Send + 'static) {
+        self.jobs.push(Job { class, work: Box::new(work) });
+    }
+}

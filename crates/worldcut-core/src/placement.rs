@@ -1,0 +1,106 @@
+//! Who owns and stores each shard. The managers commit every change through Raft.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId};
+use crate::topology::Topology;
+
+/// The committed layout of the cluster, as sent to every node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Placement {
+    /// Incremented by every change, across generations. The first version is 1.
+    pub version: u64,
+    pub generation: Generation,
+    /// The snapshot from which this generation starts; 0 creates the world.
+    pub base: Epoch,
+    /// The first epoch of this generation. Its epochs are consecutive from here.
+    pub first_epoch: Epoch,
+    /// The most recent `snapshot restore`.
+    pub restore: Option<Restore>,
+    pub topology: Arc<Topology>,
+    /// The live servers. A server that is not listed with its own incarnation discards its state.
+    pub members: BTreeMap<NodeId, Member>,
+    /// Indexed by shard.
+    pub shards: Vec<ShardPlacement>,
+    pub groups: Vec<ReplicaGroup>,
+    /// The shard moves in progress. They end when they finish or the generation changes.
+    pub handoff: Option<Handoff>,
+    /// Complete snapshots that stores keep beside the newest one: retained snapshots, those being
+    /// read, and [`Handoff::preload`]. A snapshot is only ever pinned while it is the newest.
+    pub pinned: BTreeSet<Epoch>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restore {
+    pub snapshot: Epoch,
+    /// The generation that the restore started. Sessions from before it are void.
+    pub generation: Generation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub incarnation: Incarnation,
+    /// The placement version in which this incarnation joined. It identifies its channels.
+    pub joined_version: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardPlacement {
+    /// The owner, except after [`Handoff::last_epoch`].
+    pub server: NodeId,
+    /// An index into [`Placement::groups`].
+    pub group: u32,
+}
+
+/// The stores that replicate a set of shards, each on another machine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaGroup {
+    pub stores: Vec<NodeId>,
+    /// Replaced stores. They get no writes, but keep their data and serve reads until every store
+    /// in `stores` holds all of it.
+    pub retiring: Vec<NodeId>,
+}
+
+impl ReplicaGroup {
+    /// Returns how many of `stores` must hold a shard's whole chain for a snapshot to complete.
+    pub fn get_quorum(&self) -> usize {
+        self.stores.len().min(2)
+    }
+
+    /// Returns every store that may hold the group's data.
+    pub fn list_holders(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.stores.iter().chain(&self.retiring).copied()
+    }
+}
+
+/// Moves whole shards between servers through the archive, without a rollback.
+///
+/// 1. Each target loads snapshot `preload` in the background, while the source runs the shard.
+/// 2. The manager commits `last_epoch`, an epoch that no server has cut, and announces that cut
+///    only when every member has this placement.
+/// 3. The source stops at that cut. When the snapshot is complete, the target loads the remaining
+///    layers and the in-flight messages. The manager announces no cut until it has.
+/// 4. The manager commits the targets as owners and removes the handoff.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handoff {
+    pub targets: BTreeMap<ShardId, NodeId>,
+    pub preload: Epoch,
+    pub last_epoch: Option<Epoch>,
+}
+
+impl Placement {
+    /// Returns the server that owns `shard` during `epoch`.
+    pub fn get_owner(&self, shard: ShardId, epoch: Epoch) -> NodeId {
+        let handoff = self.handoff.as_ref();
+        let handoff = handoff.filter(|handoff| handoff.last_epoch.is_some_and(|last| epoch > last));
+        let target = handoff.and_then(|handoff| handoff.targets.get(&shard));
+        target.copied().unwrap_or(self.shards[shard.to_index()].server)
+    }
+
+    pub fn get_group(&self, shard: ShardId) -> &ReplicaGroup {
+        &self.groups[self.shards[shard.to_index()].group as usize]
+    }
+}

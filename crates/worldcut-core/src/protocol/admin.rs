@@ -1,0 +1,124 @@
+//! Operators' requests to the managers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::control::{GatewayStatus, ServerLoad, StoreStatus};
+use crate::ids::{Epoch, Generation, NodeId, Tick};
+use crate::placement::Placement;
+use crate::topology::Topology;
+
+/// A tool repeats a request, with the same id, until it has a reply other than `Pending` or
+/// `NotLeader`. A repeat has no second effect, even at a new leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AdminRequest {
+    /// Answered by `Status`.
+    GetStatus,
+    /// Answered by `Snapshot` when a snapshot cut after the request is complete. With `is_full`,
+    /// every server first rewrites all its state.
+    CreateSnapshot { is_full: bool, is_retained: bool, name: Option<String> },
+    /// Answered by `Snapshots`: the retained ones and the newest complete one, oldest first.
+    ListSnapshots,
+    /// Stops retaining a snapshot. Answered by `Done`.
+    DeleteSnapshot { id: Epoch },
+    /// Keeps a snapshot, or the newest complete one, readable for the next minute.
+    /// Answered by `Pinned`.
+    PinSnapshot { id: Option<Epoch> },
+    /// Answered by `Snapshot` when the old snapshot has been republished under a new epoch.
+    RestoreSnapshot { id: Epoch },
+    /// Moves every shard off a server, and assigns it no more. Answered by `Done`.
+    DrainServer { server: NodeId },
+    /// Adds and removes machines and nodes. Answered by `Done` once removed nodes hold no shard,
+    /// replica or vote. `expected` makes a concurrent change fail instead of being overwritten.
+    SetTopology { expected: Arc<Topology>, topology: Arc<Topology> },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AdminReply {
+    /// `reason` says why this manager cannot answer, such as a missing quorum.
+    NotLeader {
+        leader: Option<NodeId>,
+        reason: String,
+    },
+    Pending {
+        finished_steps: u64,
+        total_steps: u64,
+    },
+    Failed(String),
+    Done,
+    Status(Box<ClusterStatus>),
+    Snapshot(SnapshotInfo),
+    Snapshots(Vec<SnapshotInfo>),
+    /// `owners` has each shard's server in that snapshot; `placement` locates the replicas now.
+    Pinned {
+        snapshot: SnapshotInfo,
+        owners: Vec<NodeId>,
+        placement: Arc<Placement>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClusterState {
+    Starting,
+    Running,
+    Recovering,
+    Blocked { reason: String },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub state: ClusterState,
+    pub leader: NodeId,
+    pub voters: Vec<NodeId>,
+    /// `None` until the first generation starts.
+    pub placement: Option<Arc<Placement>>,
+    pub newest_complete_snapshot: Epoch,
+    pub milliseconds_since_snapshot: u64,
+    /// The number of snapshots that have ever completed.
+    pub completed_count: u64,
+    /// The most recent snapshots, oldest first.
+    pub recent_snapshots: Vec<SnapshotInfo>,
+    /// The most recent rollbacks, oldest first.
+    pub rollbacks: Vec<RollbackInfo>,
+    pub nodes: BTreeMap<NodeId, NodeStatus>,
+    /// Conditions that need an operator, such as a failing disk or a missing replica.
+    pub warnings: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub is_up: bool,
+    pub server: Option<ServerLoad>,
+    pub store: Option<StoreStatus>,
+    pub gateway: Option<GatewayStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SnapshotInfo {
+    pub id: Epoch,
+    pub generation: Generation,
+    pub name: Option<String>,
+    pub is_retained: bool,
+    /// The leader's wall clock, for operators only.
+    pub unix_time_ms: u64,
+    pub tick: Tick,
+    /// From the cut until every part was durable.
+    pub duration_ms: f32,
+    pub byte_count: u64,
+    pub in_flight_count: u64,
+    pub object_count: u64,
+    pub gold_supply: u64,
+    pub slowest_server: Option<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RollbackInfo {
+    /// The generation that the rollback started.
+    pub generation: Generation,
+    pub base: Epoch,
+    pub unix_time_ms: u64,
+    pub cause: String,
+    pub lost_servers: Vec<NodeId>,
+}

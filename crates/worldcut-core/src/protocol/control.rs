@@ -1,0 +1,146 @@
+//! The leader's directives and the nodes' status. Both carry state, so a lost one needs no resend.
+//!
+//! A snapshot takes three steps:
+//!
+//! 1. **Cut.** The leader announces `cut = e`. Each server cuts, and reports its message balance
+//!    whenever a late message changes it.
+//! 2. **Seal.** When the balances sum to zero, every message of the snapshot has been applied or
+//!    logged. The leader announces `sealed = e`, and each server writes its part, once. The next
+//!    cut may start now.
+//! 3. **Complete.** When every part is durable and the audit passes, the leader commits `e` through
+//!    Raft and announces `complete = e`. That also supersedes any earlier open snapshot.
+
+use serde::{Deserialize, Serialize};
+
+use crate::audit::{Audit, Tally};
+use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
+
+/// The leader announces no cut above `max(complete, first_epoch - 1) + MAX_OPEN_SNAPSHOTS`, which
+/// lets the next generation choose a first epoch that was never used.
+pub const MAX_OPEN_SNAPSHOTS: u64 = 16;
+
+/// A node ignores a directive whose `term` is lower than one that it has seen, and acts on the
+/// epochs only when it has a placement of this generation with at least `placement_version`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directive {
+    /// The sender's Raft term.
+    pub term: u64,
+    pub generation: Generation,
+    pub placement_version: u64,
+    /// Every shard is loaded and a complete snapshot exists, so servers run handlers. Once true,
+    /// it holds for the rest of the generation.
+    pub is_running: bool,
+    /// The last snapshot had no changes, so the leader waits for a server that `has_changes`.
+    pub is_idle: bool,
+    /// The newest announced cut of this generation, or 0.
+    pub cut: Epoch,
+    /// The newest sealed snapshot of this generation, or 0. A cut seals every earlier epoch.
+    pub sealed: Epoch,
+    /// The newest complete snapshot; the generation's base until one of its own completes.
+    pub complete: Epoch,
+    /// The highest tick that a server has reported in this generation.
+    pub tick: Tick,
+    /// When nonzero, servers rewrite every shard as a new base, once for each value.
+    pub rewrite_id: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    pub incarnation: Incarnation,
+    /// Increases with each status of an incarnation, so that a reordered one can be ignored.
+    pub sequence: u64,
+    /// The highest directive term that the server has seen.
+    pub term: u64,
+    /// The generation and version of the server's placement, or 0.
+    pub generation: Generation,
+    pub placement_version: u64,
+    /// The current epoch: one more than the last cut.
+    pub epoch: Epoch,
+    pub tick: Tick,
+    /// Every shard that the server owns in `epoch` is in memory.
+    pub is_loaded: bool,
+    /// Every shard that the handoff of this placement moves here has been preloaded.
+    pub is_preloaded: bool,
+    /// Shards that the server must load and that no store can supply.
+    pub missing_shards: Vec<ShardId>,
+    /// Rows changed, or messages were sent, in the current epoch.
+    pub has_changes: bool,
+    /// The server needs a cut now, to start a base or to bound its journal.
+    pub needs_cut: bool,
+    /// For snapshot `epoch - 1`: the messages that its shards had sent and not applied at the cut,
+    /// minus those logged as in flight so far. `None` before the server's first cut.
+    pub balance: Option<Tally>,
+    /// The parts that are durable on a quorum and not known to be complete, oldest first.
+    pub parts: Vec<PartReport>,
+    /// The last `rewrite_id` whose bases are all durable on a quorum.
+    pub finished_rewrite_id: u64,
+    /// Servers that have not acknowledged traffic for the failure timeout.
+    pub unreachable: Vec<NodeId>,
+    /// An inconsistency that only a rollback repairs.
+    pub fault: Option<String>,
+    /// Present about once a second.
+    pub load: Option<ServerLoad>,
+}
+
+/// One server's share of one snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PartReport {
+    pub epoch: Epoch,
+    pub audit: Audit,
+    pub change_count: u64,
+    pub byte_count: u64,
+}
+
+/// Measurements of a server. Counters run from the start of its process.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ServerLoad {
+    pub shards: Vec<ShardLoad>,
+    /// The fraction of the last second that the tick thread spent in handlers and tick functions.
+    pub busy_fraction: f32,
+    pub tick_count: u64,
+    /// For each duration in milliseconds, rounded up, the number of tick gaps that took it.
+    /// Gaps that span a rollback are left out.
+    pub tick_gaps_ms: Vec<(u32, u64)>,
+    pub max_tick_gap_ms: f32,
+    pub cross_server_message_count: u64,
+    /// Objects sent to another server.
+    pub migration_count: u64,
+    pub overloaded_count: u64,
+    /// The bytes of row values that handlers changed.
+    pub changed_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardLoad {
+    pub shard: ShardId,
+    pub object_count: u32,
+    /// The bytes of all row keys and values.
+    pub live_bytes: u64,
+    /// This shard's share of [`ServerLoad::busy_fraction`].
+    pub busy_fraction: f32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StoreStatus {
+    pub incarnation: Incarnation,
+    pub placement_version: u64,
+    /// The highest `(generation, complete)` that the store has seen, even before a restart.
+    /// If the catalog is behind it, the managers have lost state and the cluster blocks.
+    pub newest_known: (Generation, Epoch),
+    /// The indices of the groups for which the store holds every pinned snapshot and a recent
+    /// complete one, for every shard.
+    pub whole_groups: Vec<u32>,
+    pub disk_bytes: u64,
+    /// The bytes written since the process started, compaction and repair included.
+    pub written_bytes: u64,
+    pub corrupt_block_count: u64,
+    /// The most recent disk error, until a later write succeeds.
+    pub disk_error: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayStatus {
+    pub incarnation: Incarnation,
+    pub placement_version: u64,
+    pub connection_count: u32,
+}

@@ -1,0 +1,80 @@
+//! Every message that nodes exchange.
+
+pub mod admin;
+pub mod control;
+pub mod session;
+pub mod storage;
+pub mod traffic;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::placement::Placement;
+
+/// Nodes with different protocol versions refuse each other's connections.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Leader to every node, on each change and each heartbeat.
+    Directive(control::Directive),
+    /// Leader to a node that has an older placement, or is about to need this one.
+    Placement(Arc<Placement>),
+    /// Server to the leader, on each change and each heartbeat.
+    ServerStatus(Box<control::ServerStatus>),
+    /// Store to the leader, on each heartbeat.
+    StoreStatus(Box<control::StoreStatus>),
+    /// Gateway to the leader, on each heartbeat.
+    GatewayStatus(control::GatewayStatus),
+    /// Gateway to the leader: asks for `count` tickets.
+    TicketRequest { request_id: u64, count: u32 },
+    /// Leader to a gateway: the first of `count` consecutive tickets.
+    Tickets { request_id: u64, first: session::Ticket },
+    /// Manager to manager, in the manager module's own encoding.
+    Consensus(Bytes),
+    /// Server to server.
+    Traffic(traffic::Traffic),
+    /// Gateway to server.
+    SessionRequests(session::SessionRequests),
+    /// Server to gateway.
+    SessionEvents(session::SessionEvents),
+    /// Server to store.
+    Write(storage::Write),
+    /// Store to server.
+    Written(storage::Written),
+    /// Server, store or tool to store.
+    Fetch(storage::FetchRequest),
+    /// Store to the sender of a `Fetch`.
+    Fetched(storage::FetchReply),
+    /// Tool to any manager.
+    AdminRequest { request_id: u64, request: admin::AdminRequest },
+    /// Manager to tool.
+    AdminReply { request_id: u64, reply: admin::AdminReply },
+}
+
+/// A class of messages with its own connections, so that one class never queues behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Small and urgent, on direct connections.
+    Control,
+    /// Between any pair of servers and gateways, so a large cluster relays and aggregates it.
+    World,
+    /// The deltas that a snapshot waits for.
+    Archive,
+    /// Bases, restores and repair.
+    Bulk,
+}
+
+impl Message {
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            Self::Traffic(_) | Self::SessionRequests(_) | Self::SessionEvents(_) => Lane::World,
+            Self::Write(write) if write.is_bulk() => Lane::Bulk,
+            Self::Write(_) | Self::Written(_) => Lane::Archive,
+            Self::Fetch(_) | Self::Fetched(_) => Lane::Bulk,
+            _ => Lane::Control,
+        }
+    }
+}

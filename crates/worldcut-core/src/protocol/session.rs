@@ -1,0 +1,137 @@
+//! Messages between gateways and the servers that hold players' objects.
+//!
+//! None of them is world state. A server drops what it cannot use at once, and the gateway
+//! repeats each request until it has the answer; a repeat has no second effect.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Epoch, Generation, ObjectId, ShardId};
+
+/// The most actions of one session that may be unacknowledged by the client.
+pub const MAX_UNACKNOWLEDGED_ACTIONS: u64 = 16_384;
+
+/// The most bytes in a session id.
+pub const MAX_SESSION_ID_BYTES: usize = 128;
+
+/// Identifies a client connection, and orders it among all others. The leader issues it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ConnectionId {
+    pub term: u64,
+    pub counter: u64,
+}
+
+/// What a gateway obtains from the leader before it serves a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub connection: ConnectionId,
+    pub generation: Generation,
+    /// The current epoch: the lowest color for the connection's actions.
+    pub epoch: Epoch,
+}
+
+/// Whom a token speaks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Principal {
+    Player,
+    /// One of the studio's back-end services.
+    Service(u32),
+    Operator,
+}
+
+/// The contents of the client's opaque `resume` string.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resume {
+    /// The connection that created the session.
+    pub created: ConnectionId,
+    /// The connection and generation of the `sync` that carried this value.
+    pub connection: ConnectionId,
+    pub generation: Generation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionRequests {
+    pub generation: Generation,
+    /// The highest epoch of this generation that the gateway has seen.
+    pub color: Epoch,
+    pub requests: Vec<SessionRequest>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionRequest {
+    /// The shard that is believed to hold `actor`; at first its home.
+    pub shard: ShardId,
+    pub actor: ObjectId,
+    pub connection: ConnectionId,
+    pub kind: RequestKind,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RequestKind {
+    /// Binds the actor to the connection, after `hello` and after each rollback. `resume` is the
+    /// newest one that the client sent or was sent. Answered by `Attached` or `Refused`.
+    Attach { session: String, ack_seq: u64, resume: Option<Resume>, principal: Principal },
+    /// Starts action `seq` if it is the next one. Answered by `Result` when it finishes, or at once
+    /// if it had finished. A later `seq` is dropped and answered by `Expected`.
+    Action { seq: u64, ack_seq: u64, json: Bytes },
+    /// Asks for `Result` again, for each finished action in `first_seq..first_seq + count`.
+    Query { first_seq: u64, count: u32 },
+    /// The connection closed: stop sending updates. It has no answer.
+    Detach,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionEvents {
+    pub generation: Generation,
+    /// The server's current epoch.
+    pub color: Epoch,
+    pub events: Vec<SessionEvent>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionEvent {
+    pub connection: ConnectionId,
+    /// Where to send the connection's next request.
+    pub shard: ShardId,
+    pub kind: EventKind,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum EventKind {
+    /// The contents of `sync`. The gateway then queries the results above `ack_seq`.
+    Attached {
+        next_seq: u64,
+        /// The highest acknowledgement that the session has applied; no result up to it exists.
+        ack_seq: u64,
+        resume: Resume,
+        restored: Option<Epoch>,
+    },
+    /// The connection must close.
+    Refused(Refusal),
+    /// The actor is not in the shard that was tried, or has just left it: repeat every unanswered
+    /// request at the event's `shard`. If that is the shard just tried, the actor is in transit
+    /// or its shard is loading, so wait a few milliseconds first.
+    Moved,
+    /// An action arrived out of order: repeat the actions from `next_seq` on.
+    Expected { next_seq: u64 },
+    /// The result is durable once a snapshot of this generation, or its base, reaches `epoch`.
+    /// `json` is the `value` if `is_ok`, and otherwise the `error` object.
+    Result { seq: u64, epoch: Epoch, is_ok: bool, json: Bytes },
+    /// A whole `update` frame for the client.
+    Update { json: Bytes },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The actor does not exist.
+    UnknownActor,
+    /// The actor has a newer connection.
+    Replaced,
+    /// The session was evicted, so the outcomes of its actions are unknown.
+    SessionExpired,
+    /// The session has [`MAX_UNACKNOWLEDGED_ACTIONS`] unacknowledged actions.
+    Overloaded,
+}

@@ -1,0 +1,85 @@
+//! Tunable settings, as named by `--set section.key=value`.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Declares a section of the configuration whose keys all have defaults.
+macro_rules! define_section {
+    ($name:ident { $($(#[$attribute:meta])* $key:ident: $type:ty = $default:expr,)* }) => {
+        #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+        #[serde(default, deny_unknown_fields)]
+        pub struct $name {
+            $($(#[$attribute])* pub $key: $type,)*
+        }
+
+        impl Default for $name {
+            fn default() -> Self {
+                Self { $($key: $default,)* }
+            }
+        }
+    };
+}
+
+/// The time between two ticks.
+pub const TICK_PERIOD: Duration = Duration::from_millis(50);
+
+/// The longest time between two directives of the leader, or two status messages of a node.
+pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
+
+/// Every setting of a cluster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub snapshot: SnapshotSettings,
+    pub failure: FailureSettings,
+    pub server: ServerSettings,
+    pub manager: ManagerSettings,
+    pub retention: RetentionSettings,
+    pub store: StoreSettings,
+    pub gateway: GatewaySettings,
+    pub transport: TransportSettings,
+}
+
+define_section!(SnapshotSettings {
+    /// The shortest time between two cuts.
+    interval_ms: u64 = 100,
+});
+
+define_section!(FailureSettings {
+    /// A node that is silent for this long is lost.
+    timeout_ms: u64 = 2_000,
+});
+
+define_section!(ServerSettings {
+    /// The bytes of queued messages above which new actions and requests fail with `overloaded`.
+    max_queue_bytes: usize = 64 << 20,
+    /// The bytes of unsaved changes above which new actions and requests fail with `overloaded`.
+    /// A quarter of it forces a snapshot before the interval has passed.
+    max_journal_bytes: usize = 1 << 30,
+});
+
+define_section!(ManagerSettings {
+    /// Whether the manager moves shards to even out the servers' load.
+    balance: bool = true,
+});
+
+define_section!(RetentionSettings {
+    /// The time between two retained snapshots.
+    period_s: u64 = 300,
+});
+
+define_section!(StoreSettings {
+    /// The size at which a store starts a new log file.
+    segment_bytes: u64 = 64 << 20,
+});
+
+define_section!(GatewaySettings {
+    /// The largest client frame.
+    max_frame_bytes: usize = 64 << 10,
+});
+
+define_section!(TransportSettings {
+    /// How long a relay collects messages before it writes them.
+    linger_us: u64 = 2_000,
+});

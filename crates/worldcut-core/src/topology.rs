@@ -1,0 +1,226 @@
+//! The machines and nodes of a cluster, and the map of its world.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{NodeId, Role, ShardId};
+
+/// A failure domain. Its name is `machine-{index}`.
+pub type MachineIndex = u32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Machine {
+    /// The host name or address at which other nodes reach it.
+    pub host: String,
+    /// Replicas go to different racks where possible.
+    pub rack: u32,
+}
+
+/// Where a node runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeAddress {
+    pub machine: MachineIndex,
+    /// The port for other nodes.
+    pub port: u16,
+    /// The port of a gateway's WebSocket listener or a manager's HTTP listener.
+    pub public_port: Option<u16>,
+}
+
+/// Every machine and node of a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    pub machines: BTreeMap<MachineIndex, Machine>,
+    pub nodes: BTreeMap<NodeId, NodeAddress>,
+    pub map: WorldMap,
+}
+
+impl Topology {
+    /// Lays out a new cluster. Server `k` runs on machine `k % machines.len()`, and every machine
+    /// has a store and a gateway. There are three voting managers, and a standby if a fourth
+    /// machine exists. `allocate_port` returns an unused port of the given machine.
+    pub fn new(
+        machines: Vec<Machine>,
+        map: WorldMap,
+        mut allocate_port: impl FnMut(MachineIndex) -> u16,
+    ) -> Self {
+        let machine_count = machines.len() as u32;
+        let machines: BTreeMap<_, _> = (0..).zip(machines).collect();
+        let manager_machines = order_by_rack(&machines);
+        let mut nodes = BTreeMap::new();
+        for (role, count) in [
+            (Role::Manager, machine_count.clamp(3, 4)),
+            (Role::Gateway, machine_count),
+            (Role::Store, machine_count),
+            (Role::Server, map.get_initial_server_count()),
+        ] {
+            for index in 0..count {
+                let machine = match role {
+                    Role::Manager => manager_machines[(index % machine_count) as usize],
+                    _ => index % machine_count,
+                };
+                let is_public = matches!(role, Role::Manager | Role::Gateway);
+                let public_port = is_public.then(|| allocate_port(machine));
+                let address = NodeAddress { machine, port: allocate_port(machine), public_port };
+                nodes.insert(NodeId::new(role, index), address);
+            }
+        }
+        Self { machines, nodes, map }
+    }
+
+    /// Returns the nodes with `role`, in index order.
+    pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = NodeId> + '_ {
+        self.nodes.range(NodeId::new(role, 0)..=NodeId::new(role, u32::MAX)).map(|(id, _)| *id)
+    }
+
+    pub fn get_machine(&self, node: NodeId) -> Option<MachineIndex> {
+        self.nodes.get(&node).map(|address| address.machine)
+    }
+}
+
+/// Lists one machine of each rack, then a second one of each rack, and so on.
+pub fn order_by_rack(machines: &BTreeMap<MachineIndex, Machine>) -> Vec<MachineIndex> {
+    let mut counts_by_rack = BTreeMap::<u32, u32>::new();
+    let mut ranked = Vec::new();
+    for (index, machine) in machines {
+        let count = counts_by_rack.entry(machine.rack).or_default();
+        ranked.push((*count, *index));
+        *count += 1;
+    }
+    ranked.sort_unstable();
+    ranked.into_iter().map(|(_, index)| index).collect()
+}
+
+/// A point on the map.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Position {
+    pub x: f32,
+    pub y: f32,
+}
+
+/// The side of a zone, in map units.
+pub const ZONE_SIZE: f32 = 100.0;
+
+/// Divides the map into a grid of square zones, one for each shard. Opposite edges are joined.
+///
+/// The shards of each initial server form one rectangular block. The grid is fixed when the world
+/// is created; shards then move between servers, and take their zones with them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorldMap {
+    blocks: Grid,
+    zones_per_block: Grid,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Grid {
+    columns: u32,
+    rows: u32,
+}
+
+impl Grid {
+    /// Returns the grid of `cell_count` cells that is closest to a square.
+    fn new(cell_count: u32) -> Self {
+        let mut divisors = (1..=cell_count.isqrt()).filter(|rows| cell_count.is_multiple_of(*rows));
+        let rows = divisors.next_back().unwrap_or(1);
+        Self { columns: cell_count / rows, rows }
+    }
+
+    fn get_cell_count(self) -> u32 {
+        self.columns * self.rows
+    }
+}
+
+impl WorldMap {
+    /// Both counts are at least 1, and their product is at most [`crate::ids::MAX_SHARD_COUNT`].
+    pub fn new(server_count: u32, shards_per_server: u32) -> Self {
+        Self { blocks: Grid::new(server_count), zones_per_block: Grid::new(shards_per_server) }
+    }
+
+    /// Returns 16, or fewer in a large cluster, where each shard adds work to every snapshot.
+    pub fn get_default_shards_per_server(server_count: u32) -> u32 {
+        (2048 / server_count.max(1)).clamp(4, 16)
+    }
+
+    pub fn get_initial_server_count(&self) -> u32 {
+        self.blocks.get_cell_count()
+    }
+
+    pub fn get_shards_per_server(&self) -> u32 {
+        self.zones_per_block.get_cell_count()
+    }
+
+    pub fn get_shard_count(&self) -> usize {
+        (self.get_initial_server_count() * self.get_shards_per_server()) as usize
+    }
+
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.get_shard_count() as u16).map(ShardId)
+    }
+
+    /// Returns the server that owns `shard` in a new world.
+    pub fn get_initial_server(&self, shard: ShardId) -> NodeId {
+        NodeId::new(Role::Server, u32::from(shard.0) / self.get_shards_per_server())
+    }
+
+    /// Returns the width and height of the map.
+    pub fn get_size(&self) -> Position {
+        let (blocks, zones) = (self.blocks, self.zones_per_block);
+        Position {
+            x: (blocks.columns * zones.columns) as f32 * ZONE_SIZE,
+            y: (blocks.rows * zones.rows) as f32 * ZONE_SIZE,
+        }
+    }
+
+    /// Returns the equivalent of `position` inside the map.
+    pub fn wrap_position(&self, position: Position) -> Position {
+        // `rem_euclid` can round up to `size`, and NaN fails the comparison too.
+        let wrap = |value: f32, size| Some(value.rem_euclid(size)).filter(|value| *value < size);
+        let size = self.get_size();
+        Position {
+            x: wrap(position.x, size.x).unwrap_or(0.0),
+            y: wrap(position.y, size.y).unwrap_or(0.0),
+        }
+    }
+
+    /// Returns the shard whose zone contains `position`.
+    pub fn find_shard(&self, position: Position) -> ShardId {
+        let (Position { x, y }, zones) = (self.wrap_position(position), self.zones_per_block);
+        let (column, row) = (x as u32 / ZONE_SIZE as u32, y as u32 / ZONE_SIZE as u32);
+        let block = row / zones.rows * self.blocks.columns + column / zones.columns;
+        let zone = row % zones.rows * zones.columns + column % zones.columns;
+        ShardId((block * zones.get_cell_count() + zone) as u16)
+    }
+
+    /// Returns the corner of the zone of `shard` that has the smallest coordinates.
+    pub fn get_zone_origin(&self, shard: ShardId) -> Position {
+        let zones = self.zones_per_block;
+        let block = u32::from(shard.0) / zones.get_cell_count();
+        let zone = u32::from(shard.0) % zones.get_cell_count();
+        let column = block % self.blocks.columns * zones.columns + zone % zones.columns;
+        let row = block / self.blocks.columns * zones.rows + zone / zones.columns;
+        Position { x: column as f32 * ZONE_SIZE, y: row as f32 * ZONE_SIZE }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_zone_origin_maps_back_to_its_shard() {
+        for (server_count, shards_per_server) in [(1, 1), (7, 16), (250, 8), (12, 6)] {
+            let map = WorldMap::new(server_count, shards_per_server);
+            for shard in map.list_shards() {
+                assert_eq!(map.find_shard(map.get_zone_origin(shard)), shard);
+            }
+        }
+    }
+
+    #[test]
+    fn positions_outside_the_map_wrap_into_it() {
+        let map = WorldMap::new(8, 16);
+        for x in [-1e-9, -250.0, 1e30, f32::NAN, f32::INFINITY] {
+            assert!(map.find_shard(Position { x, y: x }).to_index() < map.get_shard_count());
+        }
+    }
+}

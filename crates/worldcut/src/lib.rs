@@ -1,0 +1,1 @@
+//! A multi-server game world engine that saves consistent snapshots many times a second.
