@@ -18,7 +18,7 @@ pub mod topology;
 
 // gateway
 
-// manager
+pub mod manager;
 
 // store
 
