@@ -98,6 +98,8 @@ pub struct ServerLoad {
     /// The fraction of the last second that the tick thread spent in handlers and tick functions.
     pub busy_fraction: f32,
     pub tick_count: u64,
+    /// The process's monotonic time at the start of its newest tick, in microseconds.
+    pub tick_time_us: u64,
     /// For each duration in milliseconds, rounded up, the number of tick gaps that took it.
     /// Gaps that span a rollback are left out.
     pub tick_gaps_ms: Vec<(u32, u64)>,
