@@ -6,8 +6,12 @@
 //! Rollbacks, restores, compaction, full snapshots and repair only add and remove edges.
 
 mod block;
+mod fetch;
+mod image;
 
 pub use block::{
     Block, BlockContents, BlockError, Change, FORMAT_VERSION, IdCounters, LayerId, LayerWriter,
     Operation, Summary, Tail,
 };
+pub use fetch::{Fetch, FetchEvent};
+pub use image::{ImageError, ShardImage};

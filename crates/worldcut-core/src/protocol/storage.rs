@@ -33,16 +33,38 @@ pub struct Written {
     pub incomplete: Vec<LayerId>,
 }
 
-/// Asks for the layers that lead `shard` from snapshot `from` to snapshot `to`.
+/// The most chunks that one [`FetchRequest`] names, and that a store reads at once for one fetch.
+pub const FETCH_WINDOW: u32 = 4;
+
+/// Asks for a path that leads `shard` from one of `origins` to snapshot `to`.
+///
+/// On the first request the store chooses the path and divides it into numbered chunks: a
+/// *stream*. It keeps the stream's files for as long as requests keep arriving.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchRequest {
     pub fetch_id: u64,
+    /// Increases with each request of a fetch.
+    pub sequence: u64,
     pub shard: ShardId,
-    pub from: Epoch,
+    pub origins: Vec<Epoch>,
     pub to: Epoch,
+    /// The chunks to send; `None` closes the stream and has no reply.
+    pub chunks: Option<Vec<u32>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchReply {
     pub fetch_id: u64,
+    pub body: FetchReplyBody,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FetchReplyBody {
+    /// Answers request `sequence` at once. Every chunk requested so far is either `pending` or was
+    /// sent before this reply, so a client detects a lost chunk without a timeout.
+    Open { sequence: u64, stream_id: u64, chunk_count: u32, pending: Vec<u32> },
+    /// Answers request `sequence`: the store has no intact path.
+    Unavailable { sequence: u64 },
+    /// Consecutive blocks, about 1 MiB of them.
+    Chunk { stream_id: u64, index: u32, blocks: Vec<Block> },
 }

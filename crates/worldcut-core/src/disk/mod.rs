@@ -1,6 +1,10 @@
 //! The file operations that stores and managers use: one flat directory of append-only files.
 
+mod memory;
+
 use std::io;
+
+pub use memory::MemoryDisk;
 
 /// A node's data directory. Calls block, so state machines make them in jobs or constructors.
 ///

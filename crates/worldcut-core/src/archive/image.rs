@@ -1,0 +1,61 @@
+//! A shard's rows, rebuilt from stored blocks with no game code.
+
+use std::collections::BTreeMap;
+
+use super::{Block, BlockError, Change, Operation, Tail};
+use crate::audit::Totals;
+use crate::codec::DecodeError;
+use crate::ids::ObjectId;
+use crate::rows::{RowKey, visit_row_holdings};
+
+/// One shard as of the last layer that was applied.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ShardImage {
+    pub rows: BTreeMap<(ObjectId, RowKey), Vec<u8>>,
+    pub tail: Tail,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ImageError {
+    #[error(transparent)]
+    Block(#[from] BlockError),
+    #[error("a patch of row {key:?} of object {object} has no row or exceeds the row's length")]
+    InvalidPatch { object: ObjectId, key: RowKey },
+}
+
+impl ShardImage {
+    /// Applies the next block of a path, in the order in which a [`super::Fetch`] yields them.
+    pub fn apply_block(&mut self, block: &Block) -> Result<(), ImageError> {
+        let contents = block.open()?;
+        for change in contents.list_changes() {
+            self.apply_change(&change.map_err(BlockError::from)?)?;
+        }
+        if let Some(tail) = contents.tail {
+            self.tail = tail;
+        }
+        Ok(())
+    }
+
+    pub fn apply_change(&mut self, change: &Change) -> Result<(), ImageError> {
+        let Change { object, key, operation } = *change;
+        match operation {
+            Operation::Put(value) => drop(self.rows.insert((object, key), value.0.to_vec())),
+            Operation::Remove => drop(self.rows.remove(&(object, key))),
+            Operation::Patch { offset, bytes } => {
+                let row = self.rows.get_mut(&(object, key));
+                let target = row.and_then(|row| row.get_mut(offset..)?.get_mut(..bytes.0.len()));
+                target.ok_or(ImageError::InvalidPatch { object, key })?.copy_from_slice(bytes.0);
+            }
+        }
+        Ok(())
+    }
+
+    /// Recounts what the rows hold. In an intact snapshot this equals [`Tail::held`].
+    pub fn count_totals(&self) -> Result<Totals, DecodeError> {
+        let mut totals = Totals::default();
+        for ((object, key), value) in &self.rows {
+            visit_row_holdings(*object, *key, value, &mut |holding| totals.add_holding(holding))?;
+        }
+        Ok(totals)
+    }
+}

@@ -1,0 +1,283 @@
+//! An in-memory [`Disk`] that fails in every way that the trait allows, for tests and simulation.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard};
+
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+
+use super::Disk;
+
+/// A seeded disk in memory. A clone is an independent copy, such as a stale backup.
+pub struct MemoryDisk(Mutex<State>);
+
+type InodeNumber = u64;
+
+#[derive(Clone)]
+struct State {
+    random: Pcg64Mcg,
+    error_probability: f64,
+    inodes: BTreeMap<InodeNumber, Inode>,
+    next_inode: InodeNumber,
+    directory: BTreeMap<String, InodeNumber>,
+    synced_directory: BTreeMap<String, InodeNumber>,
+    unsynced_links: Vec<Link>,
+    sync_count: u64,
+}
+
+#[derive(Clone, Default)]
+struct Inode {
+    bytes: Vec<u8>,
+    synced_length: usize,
+    /// Bytes whose sync failed. They are readable until the next power loss.
+    failed_ranges: Vec<Range<usize>>,
+}
+
+/// One atomic change to the directory: a creation, a renaming or a removal.
+#[derive(Clone)]
+struct Link {
+    inode: InodeNumber,
+    old_name: Option<String>,
+    new_name: Option<String>,
+}
+
+impl Link {
+    fn apply_to(&self, directory: &mut BTreeMap<String, InodeNumber>) {
+        if self.old_name.is_some() {
+            directory.retain(|_, inode| *inode != self.inode);
+        }
+        if let Some(name) = &self.new_name {
+            directory.insert(name.clone(), self.inode);
+        }
+    }
+}
+
+impl Inode {
+    fn lose_unsynced_bytes(&mut self, random: &mut Pcg64Mcg) {
+        let length = match random.random_range(0..3) {
+            0 => self.synced_length,
+            1 => self.bytes.len(),
+            _ => random.random_range(self.synced_length..=self.bytes.len()),
+        };
+        if random.random() {
+            let start = random.random_range(self.synced_length..=length);
+            self.failed_ranges.push(start..random.random_range(start..=length));
+        }
+        for range in self.failed_ranges.drain(..) {
+            self.bytes[range].fill(0);
+        }
+        self.bytes.truncate(length);
+        self.synced_length = length;
+    }
+}
+
+impl State {
+    fn inject_error(&mut self) -> io::Result<()> {
+        match self.error_probability > 0.0 && self.random.random_bool(self.error_probability) {
+            true => Err(io::Error::other("injected disk error")),
+            false => Ok(()),
+        }
+    }
+
+    fn find_inode_number(&self, name: &str) -> io::Result<InodeNumber> {
+        let error = || io::Error::new(io::ErrorKind::NotFound, format!("no file named {name}"));
+        self.directory.get(name).copied().ok_or_else(error)
+    }
+
+    fn find_inode(&mut self, name: &str) -> io::Result<&mut Inode> {
+        let number = self.find_inode_number(name)?;
+        Ok(self.inodes.entry(number).or_default())
+    }
+
+    fn change_directory(&mut self, inode: InodeNumber, old: Option<&str>, new: Option<&str>) {
+        let link = Link { inode, old_name: old.map(String::from), new_name: new.map(String::from) };
+        link.apply_to(&mut self.directory);
+        self.unsynced_links.push(link);
+    }
+
+    fn commit_directory(&mut self) {
+        self.unsynced_links.clear();
+        self.synced_directory = self.directory.clone();
+        let linked = self.directory.values();
+        self.inodes = linked.filter_map(|number| self.inodes.remove_entry(number)).collect();
+    }
+}
+
+impl MemoryDisk {
+    pub fn new(seed: u64) -> Self {
+        Self(Mutex::new(State {
+            random: Pcg64Mcg::seed_from_u64(seed),
+            error_probability: 0.0,
+            inodes: BTreeMap::new(),
+            next_inode: 0,
+            directory: BTreeMap::new(),
+            synced_directory: BTreeMap::new(),
+            unsynced_links: Vec::new(),
+            sync_count: 0,
+        }))
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("no disk operation panics")
+    }
+
+    /// Makes each append and sync fail with `probability`; 1.0 models a full disk.
+    pub fn set_error_probability(&self, probability: f64) {
+        self.lock_state().error_probability = probability;
+    }
+
+    /// Drops, tears or keeps each file's unsynced bytes and each unsynced directory change.
+    pub fn lose_power(&self) {
+        let state = &mut *self.lock_state();
+        state.directory = state.synced_directory.clone();
+        for link in &state.unsynced_links {
+            if state.random.random() {
+                link.apply_to(&mut state.directory);
+            }
+        }
+        state.commit_directory();
+        for inode in state.inodes.values_mut() {
+            inode.lose_unsynced_bytes(&mut state.random);
+        }
+    }
+
+    /// Flips the lowest bit of the byte at `offset` in file `name`.
+    ///
+    /// # Panics
+    /// If that byte does not exist.
+    pub fn corrupt_byte(&self, name: &str, offset: u64) {
+        self.lock_state().find_inode(name).expect("the file exists").bytes[offset as usize] ^= 1;
+    }
+
+    /// Corrupts a random byte of a random file, and returns the file's name and the offset.
+    /// Returns `None` if the disk holds no bytes.
+    pub fn corrupt_random_byte(&self) -> Option<(String, u64)> {
+        let mut files = self.list_files().ok()?;
+        files.retain(|(_, length)| *length > 0);
+        let last_index = files.len().checked_sub(1)?;
+        let (name, length) = files.remove(self.lock_state().random.random_range(0..=last_index));
+        let offset = self.lock_state().random.random_range(0..length);
+        self.corrupt_byte(&name, offset);
+        Some((name, offset))
+    }
+
+    /// Returns the number of successful calls to [`Disk::sync_file`].
+    pub fn get_sync_count(&self) -> u64 {
+        self.lock_state().sync_count
+    }
+}
+
+impl Clone for MemoryDisk {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.lock_state().clone()))
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
+        let state = self.lock_state();
+        let get_length = |number| state.inodes[number].bytes.len() as u64;
+        Ok(state.directory.iter().map(|(name, inode)| (name.clone(), get_length(inode))).collect())
+    }
+
+    fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
+        let mut state = self.lock_state();
+        if !state.directory.contains_key(name) {
+            let number = state.next_inode;
+            state.next_inode += 1;
+            state.change_directory(number, None, Some(name));
+        }
+        let mut bytes = slices.concat();
+        let result = state.inject_error();
+        if result.is_err() {
+            bytes.truncate(state.random.random_range(0..=bytes.len()));
+        }
+        state.find_inode(name)?.bytes.append(&mut bytes);
+        result
+    }
+
+    fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut state = self.lock_state();
+        let rest = state.find_inode(name)?.bytes.get(offset as usize..);
+        let bytes = rest.and_then(|rest| rest.get(..length));
+        bytes.map(Vec::from).ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+    }
+
+    fn sync_file(&self, name: &str) -> io::Result<()> {
+        let mut state = self.lock_state();
+        let result = state.inject_error();
+        let inode = state.find_inode(name)?;
+        if result.is_err() {
+            inode.failed_ranges.push(inode.synced_length..inode.bytes.len());
+        }
+        inode.synced_length = inode.bytes.len();
+        state.sync_count += u64::from(result.is_ok());
+        result
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        let mut state = self.lock_state();
+        state.inject_error()?;
+        state.commit_directory();
+        Ok(())
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let mut state = self.lock_state();
+        let inode = state.find_inode_number(old_name)?;
+        state.change_directory(inode, Some(old_name), Some(new_name));
+        Ok(())
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        let mut state = self.lock_state();
+        let inode = state.find_inode_number(name)?;
+        state.change_directory(inode, Some(name), None);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn read_file(disk: &MemoryDisk, name: &str) -> Option<Vec<u8>> {
+        let (_, length) = disk.list_files().unwrap().into_iter().find(|file| file.0 == name)?;
+        Some(disk.read_at(name, 0, length as usize).unwrap())
+    }
+
+    #[test]
+    fn a_power_loss_keeps_synced_bytes_and_may_tear_the_rest() {
+        let list_outcomes = |seed| {
+            let disk = MemoryDisk::new(seed);
+            disk.append("log", &[&[1]]).unwrap();
+            disk.sync_file("log").unwrap();
+            disk.sync_directory().unwrap();
+            disk.append("log", &[&[2]]).unwrap();
+            disk.append("unlinked", &[]).unwrap();
+            disk.lose_power();
+            (read_file(&disk, "log").unwrap(), read_file(&disk, "unlinked").is_some())
+        };
+        let (contents, presence): (BTreeSet<_>, BTreeSet<_>) = (0..200).map(list_outcomes).unzip();
+        assert_eq!(contents, BTreeSet::from([vec![1], vec![1, 0], vec![1, 2]]));
+        assert_eq!(presence.len(), 2);
+    }
+
+    #[test]
+    fn bytes_whose_sync_failed_are_lost_although_a_later_sync_succeeds() {
+        let disk = MemoryDisk::new(1);
+        disk.append("log", &[&[1]]).unwrap();
+        disk.sync_directory().unwrap();
+        disk.set_error_probability(1.0);
+        assert!(disk.sync_file("log").is_err());
+        disk.set_error_probability(0.0);
+        disk.append("log", &[&[2]]).unwrap();
+        disk.sync_file("log").unwrap();
+        disk.lose_power();
+        assert_eq!(read_file(&disk, "log").unwrap(), [0, 2]);
+    }
+}
