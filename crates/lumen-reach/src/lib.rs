@@ -1,1 +1,4 @@
 //! The worldcut reference game, its benchmark and its history checker.
+
+pub mod game;
+pub mod workload;

@@ -1,0 +1,221 @@
+//! Every action of the game, and the value of each result.
+
+use serde::{Deserialize, Serialize};
+use worldcut_core::ids::{ItemId, ObjectId, ShardId, Tick, UniqueId};
+use worldcut_core::topology::Position;
+
+use crate::workload::Load;
+
+/// What a shop charges for an item.
+pub const BUY_PRICE: u64 = 10;
+/// What a shop pays for an item.
+pub const SELL_PRICE: u64 = 5;
+/// The time after which an offer expires and its escrow returns.
+pub const OFFER_LIFETIME_S: u64 = 30;
+
+/// Any action, in the JSON form that a client sends.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Action {
+    Inspect(Inspect),
+    Pay(Pay),
+    Give(Give),
+    Steal(Steal),
+    TradeOffer(TradeOffer),
+    TradeAccept(TradeAccept),
+    TradeCancel(TradeCancel),
+    Buy(Buy),
+    Sell(Sell),
+    Deposit(Deposit),
+    Withdraw(Withdraw),
+    Loot(Loot),
+    Consume(Consume),
+    Move(Move),
+    SetLoad(SetLoad),
+    Rewrite(Rewrite),
+    GetCounters(GetCounters),
+}
+
+/// Some gold and some items.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Goods {
+    pub gold: u64,
+    pub items: Vec<ItemId>,
+}
+
+/// Reads the actor's holdings. The value is an [`Inventory`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inspect {}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// What the character can spend; `escrow` is not included.
+    pub gold: u64,
+    pub items: Vec<ItemId>,
+    /// The sum of the character's open offers.
+    pub escrow: Goods,
+    pub position: Option<Position>,
+}
+
+/// Transfers gold to any other object. The value is a [`Payment`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pay {
+    pub to: ObjectId,
+    pub amount: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Payment {
+    pub amount: u64,
+}
+
+/// Transfers an item to any other object. The value is the [`Goods`] that moved.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Give {
+    pub to: ObjectId,
+    pub item: ItemId,
+}
+
+/// Takes `max_amount` gold from any other object, or all that it has. The value is a [`Payment`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Steal {
+    pub from: ObjectId,
+    pub max_amount: u64,
+}
+
+/// Puts `give` into escrow for another character. The value is an [`OfferReceipt`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TradeOffer {
+    pub to: ObjectId,
+    #[serde(default)]
+    pub give: Goods,
+    #[serde(default)]
+    pub take: Goods,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OfferReceipt {
+    pub offer: UniqueId,
+}
+
+/// Accepts an offer that `from` made to the actor. The value is an [`Exchange`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TradeAccept {
+    pub from: ObjectId,
+    pub offer: UniqueId,
+}
+
+/// The two sides of a trade, as the accepting character sees them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exchange {
+    pub paid: Goods,
+    pub received: Goods,
+}
+
+/// Withdraws the actor's own offer. The value is the [`Goods`] that left escrow.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TradeCancel {
+    pub offer: UniqueId,
+}
+
+/// Buys `item`, or else any item, which a shop without stock mints. The value is a [`Sale`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Buy {
+    pub shop: ObjectId,
+    pub item: Option<ItemId>,
+}
+
+/// Sells `item`, or else the actor's item with the lowest id. The value is a [`Sale`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sell {
+    pub shop: ObjectId,
+    pub item: Option<ItemId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sale {
+    pub item: ItemId,
+    pub price: u64,
+}
+
+/// Puts goods into a chest or a bank account. The value is the [`Goods`] that moved.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deposit {
+    pub target: ObjectId,
+    #[serde(default)]
+    pub gold: u64,
+    #[serde(default)]
+    pub items: Vec<ItemId>,
+}
+
+/// Takes all of these goods from a chest or a bank account, or none. The value is the [`Goods`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Withdraw {
+    pub target: ObjectId,
+    #[serde(default)]
+    pub gold: u64,
+    #[serde(default)]
+    pub items: Vec<ItemId>,
+}
+
+/// Mints a random amount of gold and one item. The value is the minted [`Goods`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Loot {}
+
+/// Destroys `gold` and `item`. With neither, it destroys up to 5 gold and the item with the lowest
+/// id, if there is one. The value is the destroyed [`Goods`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Consume {
+    pub gold: Option<u64>,
+    pub item: Option<ItemId>,
+}
+
+/// Moves the actor to any point; the map wraps. The value is the wrapped point, as a `Move`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Move {
+    pub x: f32,
+    pub y: f32,
+}
+
+/// An operator's action on any zone object: replaces the load of the background simulation in
+/// every zone. The value is `null`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SetLoad {
+    pub load: Load,
+    /// The workload's clock now. Burst periods count from its 0.
+    #[serde(default)]
+    pub time_s: f64,
+}
+
+/// An operator's action on any zone object: gives `fraction` of the objects a new payload, of
+/// `size_factor` times the old size, within `over_s`. The value is `null`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rewrite {
+    pub fraction: f64,
+    pub over_s: f64,
+    pub size_factor: f64,
+    /// The indices of the servers whose objects to rewrite; empty means every server.
+    #[serde(default)]
+    pub servers: Vec<u32>,
+}
+
+/// An operator's action on any zone object: reads the [`Counters`] of the zone of `shard`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GetCounters {
+    pub shard: ShardId,
+}
+
+/// What the background simulation of one zone has done since the world was created. The counters
+/// are world state, so a rollback takes them back together with `tick`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counters {
+    /// The world time of the last tick that is counted.
+    pub tick: Tick,
+    pub simulation_messages: u64,
+    pub payload_writes: u64,
+    pub migrations: u64,
+    pub spawns: u64,
+    pub despawns: u64,
+    pub rewrites: u64,
+}

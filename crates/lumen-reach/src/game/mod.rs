@@ -1,0 +1,3 @@
+//! The reference game, written on the engine's public API only.
+
+pub mod actions;
