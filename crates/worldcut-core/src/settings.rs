@@ -80,6 +80,22 @@ define_section!(GatewaySettings {
 });
 
 define_section!(TransportSettings {
-    /// How long a relay collects messages before it writes them.
+    /// How messages travel between servers and gateways.
+    mode: TransportMode = TransportMode::Auto,
+    /// The number of gateways that relay, or 0 to derive it from the number of servers.
+    relay_count: u32 = 0,
+    /// The shortest time between two writes of a relay to one peer.
     linger_us: u64 = 2_000,
 });
+
+/// How messages travel between servers and gateways.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TransportMode {
+    /// `Direct` in a small cluster, and `Relay` in a large one.
+    Auto,
+    /// One connection for each pair of nodes: the lowest latency, but a packet for each message.
+    Direct,
+    /// Through relays, which put the messages of many pairs of nodes into each packet.
+    Relay,
+}

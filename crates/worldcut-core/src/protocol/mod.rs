@@ -52,6 +52,8 @@ pub enum Message {
     AdminRequest { request_id: u64, request: admin::AdminRequest },
     /// Manager to tool.
     AdminReply { request_id: u64, reply: admin::AdminReply },
+    /// Tool to any node. The node's driver returns; its state machine does not see this.
+    Stop,
 }
 
 /// A class of messages with its own connections, so that one class never queues behind another.

@@ -1,0 +1,151 @@
+//! The loop that connects a state machine to the clock, the transport and the job pools.
+
+use std::future::poll_fn;
+use std::pin::pin;
+
+use anyhow::Result;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+use worldcut_core::ids::Role;
+use worldcut_core::node::{Effects, Job, JobClass, Node, NodeConfig};
+use worldcut_core::protocol::Message;
+
+use super::threads::{abort_on_panic, block_on, spawn_background_job, spawn_urgent_job};
+use super::transport::{Delivery, Transport};
+use super::{Credentials, FaultHooks};
+
+/// The number of queued events at which their senders wait.
+const EVENT_QUEUE_CAPACITY: usize = 4096;
+
+/// Runs `node` on the calling thread until a tool sends it [`Message::Stop`].
+pub fn run_node<N: Node + 'static>(
+    node: N,
+    config: &NodeConfig,
+    credentials: &Credentials,
+    hooks: &FaultHooks,
+) -> Result<()> {
+    block_on(async {
+        let driver = Driver::bind(node, config, credentials, hooks).await?;
+        // Waking a task is cheaper than waking the main future, which costs one `epoll_wait`.
+        Ok(tokio::task::spawn_local(driver.run(|_| {})).await?)
+    })
+}
+
+/// Drives a node inside [`block_on`], where other tasks can share its thread.
+pub struct Driver<N: Node> {
+    node: N,
+    start: Instant,
+    transport: Transport,
+    effects: Effects<N::Event>,
+    event_sender: mpsc::Sender<N::Event>,
+    events: mpsc::Receiver<N::Event>,
+    is_stopping: bool,
+}
+
+impl<N: Node> Driver<N> {
+    /// Opens the node's listener. A node with [`Role::Tool`] has none.
+    pub async fn bind(
+        node: N,
+        config: &NodeConfig,
+        credentials: &Credentials,
+        hooks: &FaultHooks,
+    ) -> Result<Self> {
+        let (topology, settings) = (config.topology.clone(), &config.settings.transport);
+        let mut transport = Transport::new(config.id, topology, settings, credentials, hooks);
+        if config.id.role != Role::Tool {
+            transport.listen().await?;
+        }
+        let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
+        let (start, effects) = (Instant::now(), Effects::default());
+        Ok(Self { node, start, transport, effects, event_sender, events, is_stopping: false })
+    }
+
+    /// Returns a sender of inputs for [`Node::handle_event`].
+    pub fn get_event_sender(&self) -> mpsc::Sender<N::Event> {
+        self.event_sender.clone()
+    }
+
+    /// Runs the node until a tool sends it [`Message::Stop`]. Calls `after_poll` after each
+    /// [`Node::poll`]. A panic aborts the process.
+    pub async fn run(mut self, after_poll: impl FnMut(&mut N)) {
+        let mut future = pin!(self.run_loop(after_poll));
+        poll_fn(|context| abort_on_panic(|| future.as_mut().poll(context))).await;
+    }
+
+    async fn run_loop(&mut self, mut after_poll: impl FnMut(&mut N)) {
+        let mut timer = pin!(sleep_until(self.start));
+        while !self.is_stopping {
+            self.handle_inputs();
+            let now = self.start.elapsed();
+            let next_poll = self.node.poll(now, &mut self.effects);
+            after_poll(&mut self.node);
+            let has_handled_event = self.perform_effects();
+            if has_handled_event || next_poll <= now {
+                // This runs the ready tasks and polls the sockets.
+                tokio::task::yield_now().await;
+                continue;
+            }
+            let deadline = self.transport.limit_deadline(self.start.checked_add(next_poll));
+            if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                () = self.transport.wait_for_input() => {}
+                Some(event) = self.events.recv() => self.handle_event(event),
+                () = &mut timer, if deadline.is_some() => {}
+            }
+        }
+    }
+
+    /// Handles the inputs that are queued now, but not those that arrive meanwhile.
+    fn handle_inputs(&mut self) {
+        let now = Instant::now();
+        let time = now - self.start;
+        self.transport.receive_all(now, |delivery| match delivery {
+            Delivery::Message { from, message: Message::Stop } => {
+                self.is_stopping |= from.role == Role::Tool;
+            }
+            Delivery::Message { from, message } => {
+                self.node.handle_message(time, from, message, &mut self.effects);
+            }
+            Delivery::Refusal(peer) => self.node.handle_refusal(time, peer),
+        });
+        for _ in 0..self.events.len() {
+            let Ok(event) = self.events.try_recv() else { break };
+            self.node.handle_event(time, event, &mut self.effects);
+        }
+    }
+
+    fn handle_event(&mut self, event: N::Event) {
+        self.node.handle_event(self.start.elapsed(), event, &mut self.effects);
+    }
+
+    /// Returns whether the node has handled the result of an inline job, and so needs a poll.
+    fn perform_effects(&mut self) -> bool {
+        let mut has_handled_event = false;
+        while !self.effects.jobs.is_empty() {
+            for Job { class, work } in std::mem::take(&mut self.effects.jobs) {
+                let spawn_job = match class {
+                    JobClass::Urgent => spawn_urgent_job,
+                    JobClass::Background => spawn_background_job,
+                    JobClass::Inline => {
+                        self.handle_event(work());
+                        has_handled_event = true;
+                        continue;
+                    }
+                };
+                let sender = self.get_event_sender();
+                spawn_job(move || _ = sender.blocking_send(work()));
+            }
+        }
+        if let Some(topology) = self.effects.topology.take() {
+            self.transport.set_topology(topology);
+        }
+        let now = Instant::now();
+        for (to, message) in self.effects.sends.drain(..) {
+            self.transport.send(now, to, message);
+        }
+        has_handled_event
+    }
+}

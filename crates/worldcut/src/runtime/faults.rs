@@ -1,0 +1,137 @@
+//! Fault hooks, with which a benchmark or a test makes one machine act like a failing cluster.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, RwLock};
+use std::time::{Duration, SystemTime};
+use std::{fs, io};
+
+use anyhow::Context;
+use rustix::process::{Pid, Signal};
+use serde::{Deserialize, Serialize};
+use tokio::signal::unix::{SignalKind, signal};
+use worldcut_core::ids::NodeId;
+
+use super::threads::get_io_runtime;
+
+/// Tells a node to read its fault file. A process that has no handler yet ignores this signal.
+const RELOAD_SIGNAL: Signal = Signal::URG;
+
+/// The faults of one node. The default has none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Faults {
+    pub partition: Option<Partition>,
+    pub slow_net: Option<SlowNet>,
+    /// The time added to each `fsync`.
+    pub slow_disk_ms: f64,
+    /// Whether appends fail with `ENOSPC`.
+    pub fill_disk: bool,
+    /// The time added to the wall clock.
+    pub clock_offset_ms: i64,
+}
+
+/// The peers whose messages and refusals a node silently drops, in both directions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Partition {
+    All,
+    Nodes(BTreeSet<NodeId>),
+}
+
+/// Delays or drops each whole message that a node sends. TCP does not repair this loss.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SlowNet {
+    pub delay_ms: f64,
+    pub loss_fraction: f64,
+}
+
+impl Faults {
+    /// Replaces the fault file at `path`, and makes the node with `pid` read it.
+    pub fn write_file(&self, path: &Path, pid: Option<u32>) -> io::Result<()> {
+        let temporary_path = path.with_added_extension("tmp");
+        fs::write(&temporary_path, serde_json::to_vec(self)?)?;
+        fs::rename(temporary_path, path)?;
+        let Some(pid) = pid.and_then(|pid| Pid::from_raw(pid.try_into().ok()?)) else {
+            return Ok(());
+        };
+        match rustix::process::kill_process(pid, RELOAD_SIGNAL) {
+            // A node that has exited reads the file when it starts again.
+            Ok(()) | Err(rustix::io::Errno::SRCH) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn read_file(path: &Path) -> anyhow::Result<Self> {
+        match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            result => result.and_then(|json| Ok(serde_json::from_slice(&json)?)),
+        }
+        .with_context(|| format!("cannot read fault file {}", path.display()))
+    }
+}
+
+/// A node's current [`Faults`]. The default is disabled, and nothing can enable it.
+#[derive(Clone, Debug, Default)]
+pub struct FaultHooks(Option<Arc<RwLock<Faults>>>);
+
+impl FaultHooks {
+    /// Returns enabled hooks, which [`FaultHooks::set_faults`] controls.
+    pub fn new(faults: Faults) -> Self {
+        Self(Some(Arc::new(RwLock::new(faults))))
+    }
+
+    /// Returns enabled hooks that follow [`Faults::write_file`]. A missing file has no faults.
+    pub fn watch_file(path: impl Into<PathBuf>) -> anyhow::Result<Self> {
+        let path = path.into();
+        let _guard = get_io_runtime().enter();
+        let mut signals = signal(SignalKind::from_raw(RELOAD_SIGNAL.as_raw()))?;
+        let hooks = Self::new(Faults::read_file(&path)?);
+        let watched_hooks = hooks.clone();
+        tokio::spawn(async move {
+            while signals.recv().await.is_some() {
+                match Faults::read_file(&path) {
+                    Ok(faults) => watched_hooks.set_faults(faults),
+                    Err(error) => tracing::error!("{error:#}"),
+                }
+            }
+        });
+        Ok(hooks)
+    }
+
+    /// Replaces the faults, if the hooks are enabled.
+    pub fn set_faults(&self, faults: Faults) {
+        if let Some(current) = &self.0 {
+            *current.write().unwrap() = faults;
+        }
+    }
+
+    /// Returns the wall clock, with [`Faults::clock_offset_ms`] added.
+    pub fn get_wall_time(&self) -> SystemTime {
+        let offset_ms = self.read_faults(|faults| faults.clock_offset_ms);
+        let offset = Duration::from_millis(offset_ms.unsigned_abs());
+        if offset_ms < 0 { SystemTime::now() - offset } else { SystemTime::now() + offset }
+    }
+
+    pub(super) fn is_enabled(&self) -> bool {
+        self.0.is_some()
+    }
+
+    pub(super) fn is_partitioned_from(&self, peer: NodeId) -> bool {
+        self.read_faults(|faults| match &faults.partition {
+            None => false,
+            Some(Partition::All) => true,
+            Some(Partition::Nodes(nodes)) => nodes.contains(&peer),
+        })
+    }
+
+    pub(super) fn read_faults<T: Default>(&self, read: impl FnOnce(&Faults) -> T) -> T {
+        self.0.as_ref().map(|faults| read(&faults.read().unwrap())).unwrap_or_default()
+    }
+}
+
+/// Converts a delay from a fault file, in which a negative or infinite value counts as zero.
+pub(super) fn convert_delay(delay_ms: f64) -> Duration {
+    Duration::try_from_secs_f64(delay_ms / 1e3).unwrap_or_default()
+}

@@ -1,0 +1,17 @@
+//! Drives the state machines of `worldcut-core` with real time, sockets, threads and disks.
+
+mod credentials;
+mod disk;
+mod driver;
+mod faults;
+mod threads;
+mod tool;
+mod transport;
+
+pub use credentials::Credentials;
+pub use disk::FileDisk;
+pub use driver::{Driver, run_node};
+pub use faults::{FaultHooks, Faults, Partition, SlowNet};
+pub use threads::block_on;
+pub use tool::ToolClient;
+pub use transport::Delivery;

@@ -1,0 +1,84 @@
+//! The threads of a process: one for the node, a few for heavy I/O, and two pools for jobs.
+//!
+//! A panic in a task or a job aborts the process, because a node that has silently lost one
+//! would still send heartbeats.
+
+use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::LazyLock;
+
+use tokio::runtime::{Builder, Handle, LocalOptions, Runtime};
+use tokio::task::JoinHandle;
+
+/// The nice value of the threads that run background jobs.
+const BACKGROUND_NICE_VALUE: i32 = 10;
+
+/// Runs `future`, and every task that it spawns, on the calling thread.
+pub fn block_on<F: Future>(future: F) -> F::Output {
+    let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
+    runtime.expect("the process can create a runtime").block_on(future)
+}
+
+/// Returns the runtime for I/O that would stall a tick: handshakes, and the archive and bulk
+/// lanes. Its blocking pool runs urgent jobs.
+pub(super) fn get_io_runtime() -> &'static Handle {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(count_cores().min(4)).thread_name("io").enable_all();
+        builder.build().expect("the process can create a runtime")
+    });
+    RUNTIME.handle()
+}
+
+/// Runs `work` at once, on an idle thread or a new one.
+pub(super) fn spawn_urgent_job(work: impl FnOnce() + Send + 'static) {
+    get_io_runtime().spawn_blocking(|| abort_on_panic(work));
+}
+
+/// Queues `work` for a bounded pool of low-priority threads.
+pub(super) fn spawn_background_job(work: impl FnOnce() + Send + 'static) {
+    static POOL: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut builder = Builder::new_current_thread();
+        builder.max_blocking_threads(count_cores().clamp(2, 8)).thread_name("background");
+        // On Linux the nice value belongs to the calling thread, not to its process.
+        #[cfg(target_os = "linux")]
+        builder.on_thread_start(|| _ = rustix::process::nice(BACKGROUND_NICE_VALUE));
+        builder.build().expect("the process can create a runtime")
+    });
+    POOL.spawn_blocking(|| abort_on_panic(work));
+}
+
+pub(super) fn abort_on_panic<T>(work: impl FnOnce() -> T) -> T {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| std::process::abort())
+}
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// A spawned future, which is cancelled when this value is dropped.
+pub(super) struct Task(JoinHandle<()>);
+
+impl Task {
+    pub fn spawn(runtime: &Handle, future: impl Future<Output = ()> + Send + 'static) -> Self {
+        let mut future = Box::pin(future);
+        Self(
+            runtime.spawn(poll_fn(move |context| abort_on_panic(|| future.as_mut().poll(context)))),
+        )
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.0.is_finished()
+    }
+
+    /// Waits until the task has finished. After that it must not be called again.
+    pub async fn join(&mut self) {
+        _ = (&mut self.0).await;
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}

@@ -1,0 +1,152 @@
+//! Opens connections: TCP, then mutual TLS, then a greeting in each direction.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use worldcut_core::codec;
+use worldcut_core::ids::NodeId;
+use worldcut_core::protocol::{Lane, PROTOCOL_VERSION};
+
+use super::link::{Endpoint, LinkId};
+use crate::runtime::credentials::{Credentials, MEMBER_NAME};
+
+/// Generous, since a manager may have a thousand handshakes queued.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The kernel resets a connection whose data is unacknowledged for this long. A new connection
+/// then resumes sooner after a partition than TCP's exponential backoff would.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1_500);
+
+/// The idle time after which the kernel checks that the peer's machine still exists.
+const KEEPALIVE_PERIOD: Duration = Duration::from_secs(30);
+
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// rustls reads 4 KiB at a time, so the socket has a buffer of its own.
+pub type Stream = TlsStream<BufReader<TcpStream>>;
+
+/// The dialer's greeting. The listener's is its `NodeId`.
+#[derive(Serialize, Deserialize)]
+pub struct Hello {
+    pub from: Endpoint,
+    pub to: Endpoint,
+    pub lane: Lane,
+}
+
+pub async fn bind_listener(host: &str, port: u16) -> io::Result<TcpListener> {
+    let address = lookup_host((host, port)).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Performs the dialer's half of the handshake. An error of kind `InvalidData` means that the
+/// peer is of another cluster or version.
+pub async fn connect_link(
+    socket: TcpStream,
+    credentials: &Credentials,
+    from: Endpoint,
+    link: LinkId,
+) -> io::Result<Stream> {
+    let handshake = async {
+        let name = MEMBER_NAME.try_into().expect("MEMBER_NAME is a DNS name");
+        let connector = TlsConnector::from(credentials.client.clone());
+        let stream = connector.connect(name, configure_socket(socket)?).await;
+        let mut stream = Stream::from(stream.map_err(explain_tls_error)?);
+        write_greeting(&mut stream, &Hello { from, to: link.peer, lane: link.lane }).await?;
+        check_node(link.peer.get_node(), read_greeting(&mut stream).await?)?;
+        Ok(stream)
+    };
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+}
+
+/// Performs the listener's half of the handshake.
+pub async fn accept_link(
+    socket: TcpStream,
+    credentials: &Credentials,
+    node: NodeId,
+) -> io::Result<(Hello, Stream)> {
+    let handshake = async {
+        let acceptor = TlsAcceptor::from(credentials.server.clone());
+        let stream = acceptor.accept(configure_socket(socket)?).await;
+        let mut stream = Stream::from(stream.map_err(explain_tls_error)?);
+        write_greeting(&mut stream, &node).await?;
+        let hello: Hello = read_greeting(&mut stream).await?;
+        check_node(hello.to.get_node(), node)?;
+        Ok((hello, stream))
+    };
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+}
+
+/// Registers `stream` with the current runtime instead of the one that performed its handshake,
+/// and gives it a read buffer.
+pub fn adopt_stream(mut stream: Stream, buffer_bytes: usize) -> io::Result<Stream> {
+    let socket = stream.get_mut().0;
+    let descriptor = socket.get_ref().as_fd().try_clone_to_owned()?;
+    *socket = BufReader::with_capacity(buffer_bytes, TcpStream::from_std(descriptor.into())?);
+    Ok(stream)
+}
+
+fn create_rejection(reason: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason)
+}
+
+/// Returns the socket with an empty buffer, which [`adopt_stream`] can replace without data loss.
+fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    let options = SockRef::from(&socket);
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_PERIOD);
+    options.set_tcp_keepalive(&keepalive.with_interval(ACKNOWLEDGEMENT_TIMEOUT))?;
+    #[cfg(target_os = "linux")]
+    options.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
+    Ok(BufReader::with_capacity(0, socket))
+}
+
+/// Writes the protocol version, and then `value`, whose encoding may depend on the version.
+async fn write_greeting(stream: &mut Stream, value: &impl Serialize) -> io::Result<()> {
+    let value = codec::encode(value);
+    let greeting = [&PROTOCOL_VERSION.to_be_bytes()[..], &[value.len() as u8], &value].concat();
+    stream.write_all(&greeting).await?;
+    stream.flush().await
+}
+
+async fn read_greeting<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
+    let version = stream.read_u32().await.map_err(explain_tls_error)?;
+    if version != PROTOCOL_VERSION {
+        return Err(create_rejection(format!(
+            "the peer has protocol version {version}, but this node has {PROTOCOL_VERSION}"
+        )));
+    }
+    let mut value = vec![0; stream.read_u8().await?.into()];
+    stream.read_exact(&mut value).await?;
+    codec::decode(&value).map_err(|error| create_rejection(error.to_string()))
+}
+
+fn check_node(expected: NodeId, actual: NodeId) -> io::Result<()> {
+    match expected == actual {
+        true => Ok(()),
+        false => Err(create_rejection(format!("{actual} listens at the address of {expected}"))),
+    }
+}
+
+fn explain_tls_error(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::InvalidData => {
+            create_rejection(format!("the peer is not a member of this cluster ({error})"))
+        }
+        _ => error,
+    }
+}

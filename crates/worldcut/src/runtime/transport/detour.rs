@@ -1,0 +1,90 @@
+//! Decides which relayed messages also get a copy on a direct connection.
+//!
+//! Relays route around most failures by themselves. This covers the rest, such as a relay that
+//! answers its nodes but reaches no other relay. Overload causes retransmissions too, so only
+//! those and their answers are copied, and only to a bounded number of peers.
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tokio::time::Instant;
+use worldcut_core::ids::NodeId;
+use worldcut_core::protocol::Message;
+use worldcut_core::protocol::session::RequestKind;
+use worldcut_core::protocol::traffic::{Payload, Traffic};
+
+/// How long a peer must have failed to answer before it gets direct copies.
+const DETOUR_DELAY: Duration = Duration::from_millis(500);
+
+/// The time without a retransmission after which a peer's state is forgotten.
+const EXPIRY_TIME: Duration = Duration::from_secs(2);
+
+/// The most peers to which a node sends direct copies on its own initiative.
+const MAX_DETOUR_COUNT: usize = 32;
+
+#[derive(Default)]
+pub struct Detours {
+    unanswered: HashMap<NodeId, Unanswered>,
+    /// The number of entries of `unanswered` that have a detour.
+    detour_count: usize,
+    /// When each peer last sent a direct copy. Its answers may need a direct copy too.
+    requests: HashMap<NodeId, Instant>,
+}
+
+struct Unanswered {
+    first: Instant,
+    last: Instant,
+    has_detour: bool,
+}
+
+impl Detours {
+    /// Records that `message` is being relayed, and returns whether it needs a direct copy.
+    pub fn record_send(&mut self, now: Instant, to: NodeId, message: &Message) -> bool {
+        if !may_be_retransmission(message) {
+            return self.requests.contains_key(&to);
+        }
+        let new_entry = Unanswered { first: now, last: now, has_detour: false };
+        let entry = self.unanswered.entry(to).or_insert(new_entry);
+        entry.last = now;
+        if !entry.has_detour
+            && now - entry.first >= DETOUR_DELAY
+            && self.detour_count < MAX_DETOUR_COUNT
+        {
+            entry.has_detour = true;
+            self.detour_count += 1;
+        }
+        entry.has_detour
+    }
+
+    pub fn record_relayed_arrival(&mut self, from: NodeId, message: &Message) {
+        if matches!(message, Message::SessionEvents(_)) {
+            let entry = self.unanswered.remove(&from);
+            self.detour_count -= usize::from(entry.is_some_and(|entry| entry.has_detour));
+        }
+    }
+
+    pub fn record_direct_arrival(&mut self, now: Instant, from: NodeId, message: &Message) {
+        if may_be_retransmission(message) {
+            self.requests.insert(from, now);
+        }
+    }
+
+    pub fn remove_expired(&mut self, now: Instant) {
+        self.requests.retain(|_, last| now - *last < EXPIRY_TIME);
+        self.unanswered.retain(|_, entry| now - entry.last < EXPIRY_TIME);
+        self.detour_count = self.unanswered.values().filter(|entry| entry.has_detour).count();
+    }
+}
+
+/// Session requests have no flag for it, so all count until their server answers.
+fn may_be_retransmission(message: &Message) -> bool {
+    match message {
+        Message::Traffic(Traffic { payload: Payload::Batch { is_retransmission, .. }, .. }) => {
+            *is_retransmission
+        }
+        Message::SessionRequests(batch) => {
+            batch.requests.iter().any(|request| !matches!(request.kind, RequestKind::Detach))
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,118 @@
+//! The bytes on a connection: frames, each a little-endian `u32` length and then a body.
+//!
+//! Between two nodes the body is a `Message`. To or from a relay it is a [`RelayFrame`].
+
+use std::io;
+
+use bytes::BytesMut;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use worldcut_core::ids::NodeId;
+
+/// The largest body of a frame.
+pub const MAX_BODY_BYTES: usize = 128 << 20;
+
+const PREFIX_BYTES: usize = size_of::<u32>();
+
+/// Appends a frame with the body that `write_body` appends, unless that is too large.
+pub fn append_frame(buffer: &mut Vec<u8>, write_body: impl FnOnce(&mut Vec<u8>)) {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; PREFIX_BYTES]);
+    write_body(buffer);
+    let length = buffer.len() - start - PREFIX_BYTES;
+    if length > MAX_BODY_BYTES {
+        tracing::error!("dropping a message of {length} bytes: the limit is {MAX_BODY_BYTES}");
+        return buffer.truncate(start);
+    }
+    buffer[start..][..PREFIX_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+}
+
+/// Consecutive whole frames.
+pub struct Frames(BytesMut);
+
+impl Frames {
+    pub fn list_bodies(&self) -> impl Iterator<Item = &[u8]> {
+        let mut remaining = &self.0[..];
+        std::iter::from_fn(move || {
+            let (prefix, rest) = remaining.split_first_chunk()?;
+            let body;
+            (body, remaining) = rest.split_at(u32::from_le_bytes(*prefix) as usize);
+            Some(body)
+        })
+    }
+}
+
+/// Splits a byte stream at frame boundaries.
+pub struct FrameReader<R> {
+    stream: R,
+    buffer: BytesMut,
+    /// The smallest free space that a read is offered.
+    min_read_bytes: usize,
+}
+
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    pub fn new(stream: R, min_read_bytes: usize) -> Self {
+        Self { stream, buffer: BytesMut::new(), min_read_bytes }
+    }
+
+    /// Waits for at least one whole frame, and returns all that have arrived.
+    pub async fn read_frames(&mut self) -> io::Result<Frames> {
+        loop {
+            let (whole_bytes, missing_bytes) = scan_frames(&self.buffer)?;
+            if whole_bytes > 0 {
+                let frames = Frames(self.buffer.split_to(whole_bytes));
+                if whole_bytes > 4 * self.min_read_bytes {
+                    // Otherwise each connection would retain a buffer for its largest frame.
+                    self.buffer = BytesMut::from(&self.buffer[..]);
+                }
+                return Ok(frames);
+            }
+            self.buffer
+                .reserve(missing_bytes.max(self.min_read_bytes.saturating_sub(self.buffer.len())));
+            if self.stream.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+    }
+}
+
+/// Returns the length of the whole frames in `bytes`, and how much at least the next one lacks.
+fn scan_frames(bytes: &[u8]) -> io::Result<(usize, usize)> {
+    let mut whole_bytes = 0;
+    while let Some((prefix, rest)) = bytes[whole_bytes..].split_first_chunk() {
+        let length = u32::from_le_bytes(*prefix) as usize;
+        if length > MAX_BODY_BYTES {
+            let message = format!("a frame has {length} bytes, but the limit is {MAX_BODY_BYTES}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        if length > rest.len() {
+            return Ok((whole_bytes, length - rest.len()));
+        }
+        whole_bytes += PREFIX_BYTES + length;
+    }
+    Ok((whole_bytes, PREFIX_BYTES))
+}
+
+/// The start of each frame to or from a relay.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum RelayFrame {
+    /// An encoded `Message` follows, which relays do not decode. `hop_count` counts the links
+    /// between relays that it has crossed.
+    Data {
+        from: NodeId,
+        to: NodeId,
+        hop_count: u8,
+    },
+    /// Node to relay, on each heartbeat: deliver my messages, and send a `Reply`.
+    Attach,
+    /// Node to relay: only send a `Reply`.
+    Probe,
+    Reply,
+    /// Relay to relay, on each heartbeat: the nodes that are attached to the sender, and whether
+    /// it receives the addressee's advertisements.
+    Advertisement {
+        attached: Vec<NodeId>,
+        is_receiving: bool,
+    },
+}

@@ -1,0 +1,342 @@
+//! Links: lossy, bidirectional frame streams that outlive their connections.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use worldcut_core::codec;
+use worldcut_core::ids::NodeId;
+use worldcut_core::protocol::{Lane, Message};
+
+use super::connection::{Stream, adopt_stream, connect_link};
+use super::frame::{FrameReader, Frames, append_frame};
+use super::outbox::{Batch, Outbox};
+use super::{Host, decode_message};
+use crate::runtime::threads::{Task, get_io_runtime};
+
+/// The number of queued inputs at which connections are no longer read.
+pub const INPUT_QUEUE_CAPACITY: usize = 256;
+
+/// The timeouts of consecutive connection attempts. Short ones find a healed network sooner than
+/// the kernel's one-second SYN retransmission; the long one suits a slow network.
+const CONNECT_TIMEOUTS_MS: [u64; 4] = [250, 250, 250, 900];
+
+/// The pause after a failed attempt, and so the longest time to notice a restarted peer.
+const REDIAL_DELAY: Duration = Duration::from_millis(50);
+
+/// The pause after a peer turned out to be of another cluster or version.
+const REJECTION_DELAY: Duration = Duration::from_secs(2);
+
+/// The most immediate attempts after a connection closed. An exiting process may still accept
+/// one, since it closes its sockets one at a time.
+const PROBE_COUNT: usize = 4;
+
+/// The largest write buffer that a link keeps for reuse.
+const MAX_RETAINED_BUFFER_BYTES: usize = 256 << 10;
+
+/// One end of a link. A relay shares the listener of its gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Endpoint {
+    Node(NodeId),
+    Relay(NodeId),
+}
+
+impl Endpoint {
+    pub fn get_node(self) -> NodeId {
+        let (Self::Node(node) | Self::Relay(node)) = self;
+        node
+    }
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(node) => write!(formatter, "{node}"),
+            Self::Relay(node) => write!(formatter, "the relay of {node}"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LinkId {
+    pub peer: Endpoint,
+    pub lane: Lane,
+}
+
+impl LinkId {
+    pub fn from_relay(gateway: NodeId) -> Self {
+        Self { peer: Endpoint::Relay(gateway), lane: Lane::World }
+    }
+
+    /// Returns whether the lane carries megabytes, which the owner's thread must not process.
+    fn is_heavy(self) -> bool {
+        matches!(self.lane, Lane::Archive | Lane::Bulk)
+    }
+
+    /// Returns the sizes of the link's outbox and read buffer.
+    fn get_buffer_bytes(self) -> (usize, usize) {
+        match self.lane {
+            Lane::Control => (16 << 20, 0),
+            Lane::World => (32 << 20, 32 << 10),
+            Lane::Archive => (128 << 20, 32 << 10),
+            Lane::Bulk => (128 << 20, 128 << 10),
+        }
+    }
+}
+
+/// What tasks tell the owner of a set of links.
+pub enum Input {
+    Frames(Endpoint, Frames),
+    /// The frames of a heavy lane, decoded by the thread that read them.
+    Messages(NodeId, Vec<Message>),
+    /// The peer's host refused a connection.
+    Refusal(Endpoint),
+    /// The listener accepted a connection. Pass it to [`Links::add_stream`].
+    Accepted(LinkId, Box<Stream>),
+    /// A link to a peer without an address closed. Pass it to [`Links::remove_link`].
+    Closed(LinkId),
+}
+
+/// The links of one endpoint.
+pub struct Links {
+    host: Arc<Host>,
+    endpoint: Endpoint,
+    /// Runs the light lanes.
+    runtime: Handle,
+    inputs: mpsc::Sender<Input>,
+    links: HashMap<LinkId, Link>,
+}
+
+struct Link {
+    outbox: Arc<Outbox>,
+    streams: mpsc::Sender<Box<Stream>>,
+    _task: Task,
+}
+
+impl Links {
+    /// Creates links that report to `inputs`, and run in the current runtime.
+    pub fn new(host: Arc<Host>, endpoint: Endpoint, inputs: mpsc::Sender<Input>) -> Self {
+        Self { host, endpoint, runtime: Handle::current(), inputs, links: HashMap::default() }
+    }
+
+    pub fn send_message(&mut self, to: NodeId, message: Message) {
+        let id = LinkId { peer: Endpoint::Node(to), lane: message.get_lane() };
+        match id.is_heavy() {
+            true => self.get_outbox(id).push_message(message),
+            false => self.get_outbox(id).push_frame(&message, &[]),
+        }
+    }
+
+    pub fn get_outbox(&mut self, id: LinkId) -> &Outbox {
+        &self.get_link(id).outbox
+    }
+
+    pub fn add_stream(&mut self, id: LinkId, stream: Box<Stream>) {
+        // If the queue is full, the stream closes and its peer dials again.
+        _ = self.get_link(id).streams.try_send(stream);
+    }
+
+    pub fn remove_link(&mut self, id: LinkId) {
+        self.links.remove(&id);
+    }
+
+    fn get_link(&mut self, id: LinkId) -> &Link {
+        self.links.entry(id).or_insert_with(|| {
+            let outbox = Arc::new(Outbox::new(id.get_buffer_bytes().0));
+            let (streams, stream_receiver) = mpsc::channel(2);
+            let worker = Worker {
+                id,
+                host: self.host.clone(),
+                endpoint: self.endpoint,
+                outbox: outbox.clone(),
+                inputs: self.inputs.clone(),
+                streams: streams.clone(),
+            };
+            let runtime = if id.is_heavy() { get_io_runtime() } else { &self.runtime };
+            Link { outbox, streams, _task: Task::spawn(runtime, worker.run(stream_receiver)) }
+        })
+    }
+}
+
+/// What the tasks of one link share.
+#[derive(Clone)]
+struct Worker {
+    id: LinkId,
+    host: Arc<Host>,
+    endpoint: Endpoint,
+    outbox: Arc<Outbox>,
+    inputs: mpsc::Sender<Input>,
+    streams: mpsc::Sender<Box<Stream>>,
+}
+
+impl Worker {
+    async fn run(self, mut streams: mpsc::Receiver<Box<Stream>>) {
+        let mut probe_count = 0;
+        loop {
+            // An accepted stream does not cancel a handshake: if both ends dialled at once, each
+            // would cancel the stream that the other has just accepted.
+            let mut attempt = None;
+            let stream = tokio::select! {
+                biased;
+                Some(stream) = streams.recv() => stream,
+                never = self.dial(probe_count, &mut attempt) => match never {},
+            };
+            if let Err(error) = self.serve_streams(stream, &mut streams).await {
+                tracing::debug!("{:?} link to {} closed: {error}", self.id.lane, self.id.peer);
+            }
+            probe_count = PROBE_COUNT;
+        }
+    }
+
+    /// Writes to the newest stream until it fails. The stream before it is still read, since a
+    /// peer that dialled at the same time may regard that one as the newest.
+    async fn serve_streams(
+        &self,
+        stream: Box<Stream>,
+        streams: &mut mpsc::Receiver<Box<Stream>>,
+    ) -> io::Result<()> {
+        let (mut reader, mut writer) = self.start_reader(*stream)?;
+        let mut _previous_reader = None;
+        let linger = self.host.get_sender_linger(self.endpoint, self.id.peer);
+        let (mut buffer, mut next_write) = (Vec::new(), Instant::now());
+        loop {
+            tokio::select! {
+                biased;
+                Some(stream) = streams.recv() => {
+                    let new_reader;
+                    (new_reader, writer) = self.start_reader(*stream)?;
+                    _previous_reader = Some(std::mem::replace(&mut reader, new_reader));
+                    continue;
+                }
+                () = reader.join() => return Ok(()),
+                () = self.outbox.wait_for_data() => {}
+            }
+            if !linger.is_zero() {
+                if Instant::now() < next_write {
+                    sleep_until(next_write).await;
+                }
+                next_write = Instant::now() + linger;
+            }
+            buffer = self.write_batch(&mut writer, self.outbox.take_batch(buffer)).await?;
+        }
+    }
+
+    /// Returns an empty buffer for reuse.
+    async fn write_batch(
+        &self,
+        writer: &mut WriteHalf<Stream>,
+        batch: Batch,
+    ) -> io::Result<Vec<u8>> {
+        let Batch { frames: mut buffer, messages, .. } = batch;
+        if !self.is_partitioned() {
+            for message in messages {
+                append_frame(&mut buffer, |body| codec::encode_into(&message, body));
+                if buffer.len() >= MAX_RETAINED_BUFFER_BYTES {
+                    writer.write_all(&buffer).await?;
+                    buffer.clear();
+                }
+            }
+            writer.write_all(&buffer).await?;
+            writer.flush().await?;
+        }
+        buffer.clear();
+        buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);
+        Ok(buffer)
+    }
+
+    fn start_reader(&self, stream: Stream) -> io::Result<(Task, WriteHalf<Stream>)> {
+        let stream = adopt_stream(stream, self.id.get_buffer_bytes().1)?;
+        let (reader, writer) = tokio::io::split(stream);
+        Ok((Task::spawn(&Handle::current(), self.clone().read_stream(reader)), writer))
+    }
+
+    async fn read_stream(self, reader: ReadHalf<Stream>) {
+        let LinkId { peer, lane } = self.id;
+        let mut reader = FrameReader::new(reader, self.id.get_buffer_bytes().1.max(2 << 10));
+        loop {
+            let input = match reader.read_frames().await {
+                Ok(_) if self.is_partitioned() => continue,
+                Ok(frames) if self.id.is_heavy() => {
+                    let decode = |body| decode_message(peer.get_node(), body);
+                    Input::Messages(
+                        peer.get_node(),
+                        frames.list_bodies().filter_map(decode).collect(),
+                    )
+                }
+                Ok(frames) => Input::Frames(peer, frames),
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    return tracing::warn!("closing the {lane:?} link to {peer}: {error}");
+                }
+                Err(_) => return,
+            };
+            _ = self.inputs.send(input).await;
+        }
+    }
+
+    /// Starts an `attempt` at once `probe_count` times, and after that whenever data is queued.
+    async fn dial(&self, mut probe_count: usize, attempt: &mut Option<Task>) -> Infallible {
+        let mut attempt_count = 0;
+        loop {
+            if probe_count == 0 {
+                self.outbox.wait_for_data().await;
+            }
+            probe_count = probe_count.saturating_sub(1);
+            let timeout_ms = CONNECT_TIMEOUTS_MS[attempt_count % CONNECT_TIMEOUTS_MS.len()];
+            attempt_count += 1;
+            let future = self.clone().try_dial(Duration::from_millis(timeout_ms), probe_count > 0);
+            attempt.insert(Task::spawn(get_io_runtime(), future)).join().await;
+        }
+    }
+
+    /// Sends a new stream to the link. After a failure it drops the queued data, which would be
+    /// stale, and waits until the next attempt is due.
+    async fn try_dial(self, connect_timeout: Duration, is_probing: bool) {
+        let peer = self.id.peer;
+        let error = match self.host.find_address(peer.get_node()) {
+            Some(address) => match self.connect(address, connect_timeout).await {
+                Ok(stream) => {
+                    _ = self.streams.send(Box::new(stream)).await;
+                    return;
+                }
+                Err(error) => error,
+            },
+            None => {
+                _ = self.inputs.send(Input::Closed(self.id)).await;
+                io::ErrorKind::AddrNotAvailable.into()
+            }
+        };
+        self.outbox.take_batch(Vec::new());
+        let delay = match error.kind() {
+            io::ErrorKind::ConnectionRefused => {
+                if !self.is_partitioned() {
+                    _ = self.inputs.send(Input::Refusal(peer)).await;
+                }
+                REDIAL_DELAY
+            }
+            io::ErrorKind::InvalidData => {
+                tracing::error!("cannot connect to {peer}: {error}");
+                REJECTION_DELAY
+            }
+            _ if is_probing => return,
+            _ => REDIAL_DELAY,
+        };
+        sleep(delay).await;
+    }
+
+    async fn connect(&self, address: (String, u16), limit: Duration) -> io::Result<Stream> {
+        let socket = timeout(limit, TcpStream::connect(address)).await??;
+        connect_link(socket, &self.host.credentials, self.endpoint, self.id).await
+    }
+
+    fn is_partitioned(&self) -> bool {
+        self.host.is_partitioned_from(self.id.peer.get_node())
+    }
+}

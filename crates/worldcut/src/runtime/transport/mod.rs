@@ -1,0 +1,293 @@
+//! Lossy delivery of messages between nodes, over TCP with mutual TLS.
+//!
+//! Each pair of nodes has one [`link`] for each lane, except that a large cluster sends the world
+//! lane through [`relay`]s.
+
+mod connection;
+mod detour;
+mod frame;
+mod link;
+mod listener;
+mod outbox;
+mod relay;
+mod uplink;
+
+use std::collections::VecDeque;
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use worldcut_core::codec;
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::{Lane, Message};
+use worldcut_core::settings::TransportSettings;
+use worldcut_core::topology::Topology;
+
+use self::detour::Detours;
+use self::frame::{Frames, RelayFrame};
+use self::link::{Endpoint, INPUT_QUEUE_CAPACITY, Input, Links};
+use self::uplink::Uplink;
+use super::faults::convert_delay;
+use super::threads::{Task, get_io_runtime};
+use super::{Credentials, FaultHooks};
+
+/// The most messages that the `slow_net` fault holds back.
+const MAX_DELAYED_MESSAGE_COUNT: usize = 1 << 16;
+
+/// What the transport reports to its node.
+#[derive(Debug)]
+pub enum Delivery {
+    Message {
+        from: NodeId,
+        message: Message,
+    },
+    /// The node's host refused a connection, so its process is not running.
+    Refusal(NodeId),
+}
+
+/// What the threads of one node share.
+struct Host {
+    id: NodeId,
+    settings: TransportSettings,
+    credentials: Credentials,
+    hooks: FaultHooks,
+    topology: RwLock<Arc<Topology>>,
+    relays: RwLock<Vec<NodeId>>,
+}
+
+impl Host {
+    fn find_address(&self, node: NodeId) -> Option<(String, u16)> {
+        let topology = self.topology.read().unwrap();
+        let address = topology.nodes.get(&node)?;
+        Some((topology.machines.get(&address.machine)?.host.clone(), address.port))
+    }
+
+    fn get_relays(&self) -> Vec<NodeId> {
+        self.relays.read().unwrap().clone()
+    }
+
+    fn is_partitioned_from(&self, peer: NodeId) -> bool {
+        peer != self.id && self.hooks.is_partitioned_from(peer)
+    }
+
+    /// Returns the shortest time between two writes. It is below the relay's own, so that a node
+    /// which answers each packet from its relay needs no timer.
+    fn get_sender_linger(&self, from: Endpoint, to: Endpoint) -> Duration {
+        match (from, to) {
+            (Endpoint::Node(_), Endpoint::Relay(_)) => {
+                Duration::from_micros(self.settings.linger_us / 2)
+            }
+            _ => Duration::ZERO,
+        }
+    }
+}
+
+/// A node's end of the network.
+pub(super) struct Transport {
+    host: Arc<Host>,
+    links: Links,
+    input_sender: mpsc::Sender<Input>,
+    input_receiver: mpsc::Receiver<Input>,
+    /// Inputs that have been taken from `input_receiver`.
+    inputs: Vec<Input>,
+    /// Messages from this node to itself.
+    loopback: Vec<Message>,
+    /// Messages that the `slow_net` fault holds back, and when each is due.
+    delayed: VecDeque<(Instant, NodeId, Message)>,
+    /// Present if the world lane is relayed.
+    uplink: Option<Uplink>,
+    detours: Detours,
+    listener: Option<Task>,
+}
+
+impl Transport {
+    /// Creates a transport whose light lanes run in the current runtime.
+    pub fn new(
+        id: NodeId,
+        topology: Arc<Topology>,
+        settings: &TransportSettings,
+        credentials: &Credentials,
+        hooks: &FaultHooks,
+    ) -> Self {
+        let host = Arc::new(Host {
+            id,
+            settings: settings.clone(),
+            credentials: credentials.clone(),
+            hooks: hooks.clone(),
+            topology: RwLock::new(topology.clone()),
+            relays: RwLock::default(),
+        });
+        let (input_sender, input_receiver) = mpsc::channel(INPUT_QUEUE_CAPACITY);
+        let mut transport = Self {
+            links: Links::new(host.clone(), Endpoint::Node(id), input_sender.clone()),
+            host,
+            input_sender,
+            input_receiver,
+            inputs: Vec::new(),
+            loopback: Vec::new(),
+            delayed: VecDeque::new(),
+            uplink: None,
+            detours: Detours::default(),
+            listener: None,
+        };
+        transport.set_topology(topology);
+        transport
+    }
+
+    /// Accepts connections at the node's address in the topology.
+    pub async fn listen(&mut self) -> anyhow::Result<()> {
+        let id = self.host.id;
+        let (host, port) =
+            self.host.find_address(id).with_context(|| format!("{id} is not in the topology"))?;
+        let context = format!("{id} cannot listen on {host}:{port}");
+        let bind = async move { connection::bind_listener(&host, port).await };
+        let listener = get_io_runtime().spawn(bind).await?.context(context)?;
+        let future = listener::run_listener(listener, self.host.clone(), self.input_sender.clone());
+        self.listener = Some(Task::spawn(get_io_runtime(), future));
+        Ok(())
+    }
+
+    pub fn set_topology(&mut self, topology: Arc<Topology>) {
+        if matches!(self.host.id.role, Role::Server | Role::Gateway) {
+            let relays = relay::list_relays(&topology, &self.host.settings);
+            let relays = uplink::sort_relays(relays, &topology, self.host.id);
+            if relays != self.uplink.as_ref().map_or(&[][..], Uplink::get_relays) {
+                self.uplink = (!relays.is_empty()).then(|| Uplink::new(relays.clone()));
+            }
+            *self.host.relays.write().unwrap() = relays;
+        }
+        *self.host.topology.write().unwrap() = topology;
+    }
+
+    /// Queues `message`. Its link writes it once the caller yields to the runtime.
+    pub fn send(&mut self, now: Instant, to: NodeId, message: Message) {
+        if to == self.host.id {
+            return self.loopback.push(message);
+        }
+        match self.host.hooks.read_faults(|faults| faults.slow_net) {
+            None => self.route_message(now, to, message),
+            Some(fault) if rand::random::<f64>() < fault.loss_fraction => {}
+            Some(_) if self.delayed.len() == MAX_DELAYED_MESSAGE_COUNT => {}
+            Some(fault) => {
+                self.delayed.push_back((now + convert_delay(fault.delay_ms), to, message))
+            }
+        }
+    }
+
+    fn route_message(&mut self, now: Instant, to: NodeId, message: Message) {
+        if self.host.is_partitioned_from(to) {
+            return;
+        }
+        let relay = self.uplink.as_ref().and_then(Uplink::get_link);
+        if let Some(relay) = relay.filter(|_| message.get_lane() == Lane::World) {
+            let header = RelayFrame::Data { from: self.host.id, to, hop_count: 0 };
+            self.links.get_outbox(relay).push_frame(&(header, &message), &[]);
+            if !self.detours.record_send(now, to, &message) {
+                return;
+            }
+        }
+        self.links.send_message(to, message);
+    }
+
+    /// Returns `deadline`, or the earlier time at which [`Transport::receive_all`] has work.
+    pub fn limit_deadline(&self, deadline: Option<Instant>) -> Option<Instant> {
+        let heartbeat = self.uplink.as_ref().map(|uplink| uplink.next_heartbeat);
+        let delayed = self.delayed.front().map(|(due, ..)| *due);
+        [deadline, heartbeat, delayed].into_iter().flatten().min()
+    }
+
+    /// Waits until [`Transport::receive_all`] has input. Cancelling the call loses nothing.
+    pub async fn wait_for_input(&mut self) {
+        if self.loopback.is_empty() {
+            self.input_receiver.recv_many(&mut self.inputs, INPUT_QUEUE_CAPACITY).await;
+        } else {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Passes everything that has arrived to `deliver`, and sends what is due.
+    pub fn receive_all(&mut self, now: Instant, mut deliver: impl FnMut(Delivery)) {
+        for message in self.loopback.drain(..) {
+            deliver(Delivery::Message { from: self.host.id, message });
+        }
+        let mut inputs = std::mem::take(&mut self.inputs);
+        let queued_count = self.input_receiver.len();
+        inputs.extend((0..queued_count).map_while(|_| self.input_receiver.try_recv().ok()));
+        for input in inputs.drain(..) {
+            self.handle_input(now, input, &mut deliver);
+        }
+        self.inputs = inputs;
+
+        if let Some(uplink) = self.uplink.as_mut().filter(|uplink| uplink.next_heartbeat <= now) {
+            uplink.send_heartbeat(now, &mut self.links);
+            self.detours.remove_expired(now);
+        }
+        while let Some((_, to, message)) = self.delayed.pop_front_if(|(due, ..)| *due <= now) {
+            self.route_message(now, to, message);
+        }
+    }
+
+    fn handle_input(&mut self, now: Instant, input: Input, deliver: &mut impl FnMut(Delivery)) {
+        match input {
+            Input::Frames(Endpoint::Node(from), frames) => {
+                for message in frames.list_bodies().filter_map(|body| decode_message(from, body)) {
+                    if self.uplink.is_some() {
+                        self.detours.record_direct_arrival(now, from, &message);
+                    }
+                    deliver(Delivery::Message { from, message });
+                }
+            }
+            Input::Frames(Endpoint::Relay(relay), frames) => {
+                self.handle_relay_frames(relay, &frames, deliver);
+            }
+            Input::Messages(from, messages) => {
+                for message in messages {
+                    deliver(Delivery::Message { from, message });
+                }
+            }
+            Input::Refusal(Endpoint::Node(peer)) => deliver(Delivery::Refusal(peer)),
+            Input::Refusal(Endpoint::Relay(relay)) => {
+                if let Some(uplink) = &mut self.uplink {
+                    uplink.handle_refusal(relay, &mut self.links);
+                }
+            }
+            Input::Accepted(link, stream) => self.links.add_stream(link, stream),
+            Input::Closed(link) => self.links.remove_link(link),
+        }
+    }
+
+    fn handle_relay_frames(
+        &mut self,
+        relay: NodeId,
+        frames: &Frames,
+        deliver: &mut impl FnMut(Delivery),
+    ) {
+        if let Some(uplink) = &mut self.uplink {
+            uplink.handle_frames(relay);
+        }
+        for body in frames.list_bodies() {
+            if let Some((RelayFrame::Data { from, .. }, message)) =
+                decode_relay_frame(Endpoint::Relay(relay), body)
+                && !self.host.is_partitioned_from(from)
+                && let Some(message) = decode_message(from, message)
+            {
+                self.detours.record_relayed_arrival(from, &message);
+                deliver(Delivery::Message { from, message });
+            }
+        }
+    }
+}
+
+fn decode_message(from: NodeId, body: &[u8]) -> Option<Message> {
+    let message = codec::decode(body);
+    message.inspect_err(|error| tracing::error!("dropping a frame from {from}: {error}")).ok()
+}
+
+/// Returns the start of the frame, and the rest of `body`.
+fn decode_relay_frame(from: Endpoint, mut body: &[u8]) -> Option<(RelayFrame, &[u8])> {
+    let frame = codec::decode_next(&mut body);
+    let frame = frame.inspect_err(|error| tracing::error!("dropping a frame from {from}: {error}"));
+    Some((frame.ok()?, body))
+}

@@ -1,0 +1,80 @@
+//! The bounded queue between the owner of a link and the task that writes to its connection.
+
+use std::sync::Mutex;
+
+use tokio::sync::Notify;
+use worldcut_core::codec;
+use worldcut_core::protocol::Message;
+
+use super::frame::append_frame;
+
+/// Frames that wait to be written.
+#[derive(Default)]
+pub struct Batch {
+    pub frames: Vec<u8>,
+    /// Large messages, which the writer encodes on its own thread.
+    pub messages: Vec<Message>,
+    message_bytes: usize,
+}
+
+impl Batch {
+    fn count_bytes(&self) -> usize {
+        self.frames.len() + self.message_bytes
+    }
+}
+
+/// Drops what is pushed while it holds `capacity_bytes` or more, so one frame always fits.
+pub struct Outbox {
+    batch: Mutex<Batch>,
+    capacity_bytes: usize,
+    has_data: Notify,
+}
+
+impl Outbox {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self { batch: Mutex::default(), capacity_bytes, has_data: Notify::new() }
+    }
+
+    /// Queues a frame whose body is the encoding of `value`, followed by `suffix`.
+    pub fn push_frame(&self, value: &impl serde::Serialize, suffix: &[u8]) {
+        self.push(|batch| {
+            append_frame(&mut batch.frames, |body| {
+                codec::encode_into(value, body);
+                body.extend_from_slice(suffix);
+            });
+        });
+    }
+
+    /// Queues `message` without copying its bytes.
+    pub fn push_message(&self, message: Message) {
+        let byte_count = postcard::serialized_size(&message).expect("Message supports postcard");
+        self.push(|batch| {
+            batch.messages.push(message);
+            batch.message_bytes += byte_count;
+        });
+    }
+
+    fn push(&self, append: impl FnOnce(&mut Batch)) {
+        let mut batch = self.batch.lock().unwrap();
+        let byte_count = batch.count_bytes();
+        if byte_count < self.capacity_bytes {
+            append(&mut batch);
+        }
+        drop(batch);
+        if byte_count == 0 {
+            self.has_data.notify_one();
+        }
+    }
+
+    pub async fn wait_for_data(&self) {
+        while self.batch.lock().unwrap().count_bytes() == 0 {
+            self.has_data.notified().await;
+        }
+    }
+
+    /// Removes everything. `empty_buffer` becomes the buffer for later frames.
+    pub fn take_batch(&self, empty_buffer: Vec<u8>) -> Batch {
+        let empty_batch = Batch { frames: empty_buffer, ..Batch::default() };
+        std::mem::replace(&mut self.batch.lock().unwrap(), empty_batch)
+    }
+}

@@ -1,0 +1,109 @@
+//! A node's choice of relay, and the failover to another.
+
+use tokio::time::Instant;
+use worldcut_core::ids::NodeId;
+use worldcut_core::settings::HEARTBEAT_PERIOD;
+use worldcut_core::topology::{Topology, order_by_rack};
+
+use super::frame::RelayFrame;
+use super::link::{LinkId, Links};
+use super::relay::MAX_SILENT_PERIOD_COUNT;
+
+/// A node returns to its home relay once that has answered for this many periods in a row.
+const FAILBACK_PERIOD_COUNT: u32 = 5;
+
+pub struct Uplink {
+    /// Every relay, in this node's order of preference. The first is its home.
+    relays: Vec<NodeId>,
+    current_index: usize,
+    silent_period_count: u32,
+    /// The number of relays that have failed since one last answered.
+    failure_count: usize,
+    has_home_answered: bool,
+    home_answer_count: u32,
+    pub next_heartbeat: Instant,
+}
+
+/// Sorts `relays` by the preference of `node`. The nodes of one machine share a home, which is
+/// their own gateway if it relays. They differ in the rest, to spread the load of a lost relay.
+pub fn sort_relays(mut relays: Vec<NodeId>, topology: &Topology, node: NodeId) -> Vec<NodeId> {
+    let machine = topology.get_machine(node);
+    let machines = order_by_rack(&topology.machines);
+    let rank = machines.into_iter().position(|index| Some(index) == machine).unwrap_or(0);
+    let relay_count = relays.len();
+    if relay_count > 1 {
+        relays.rotate_left(rank % relay_count);
+        relays[1..].rotate_left(node.index as usize % (relay_count - 1));
+    }
+    relays
+}
+
+impl Uplink {
+    /// Attaches to the first of `relays`, which is not empty, at the first heartbeat.
+    pub fn new(relays: Vec<NodeId>) -> Self {
+        Self {
+            relays,
+            current_index: 0,
+            silent_period_count: 0,
+            failure_count: 0,
+            has_home_answered: false,
+            home_answer_count: 0,
+            next_heartbeat: Instant::now(),
+        }
+    }
+
+    pub fn get_relays(&self) -> &[NodeId] {
+        &self.relays
+    }
+
+    /// Returns the link to the current relay, or `None` if every relay has failed.
+    pub fn get_link(&self) -> Option<LinkId> {
+        let relay = self.relays[self.current_index];
+        (self.failure_count < self.relays.len()).then(|| LinkId::from_relay(relay))
+    }
+
+    /// Records that frames arrived from `relay`.
+    pub fn handle_frames(&mut self, relay: NodeId) {
+        if relay == self.relays[self.current_index] {
+            (self.silent_period_count, self.failure_count) = (0, 0);
+        }
+        self.has_home_answered |= relay == self.relays[0];
+    }
+
+    pub fn handle_refusal(&mut self, relay: NodeId, links: &mut Links) {
+        // Once all relays have failed, heartbeats pace the search.
+        if self.get_link() == Some(LinkId::from_relay(relay)) {
+            self.fail_over();
+            self.send_frame(self.current_index, &RelayFrame::Attach, links);
+        }
+    }
+
+    pub fn send_heartbeat(&mut self, now: Instant, links: &mut Links) {
+        self.next_heartbeat = now + HEARTBEAT_PERIOD;
+        self.home_answer_count = match std::mem::take(&mut self.has_home_answered) {
+            true => self.home_answer_count.saturating_add(1),
+            false => 0,
+        };
+        if self.silent_period_count >= MAX_SILENT_PERIOD_COUNT {
+            self.fail_over();
+        } else if self.home_answer_count >= FAILBACK_PERIOD_COUNT {
+            self.current_index = 0;
+        }
+        self.silent_period_count += 1;
+        self.send_frame(self.current_index, &RelayFrame::Attach, links);
+        if self.current_index != 0 {
+            self.send_frame(0, &RelayFrame::Probe, links);
+        }
+    }
+
+    fn fail_over(&mut self) {
+        tracing::debug!("the relay of {} does not answer", self.relays[self.current_index]);
+        self.current_index = (self.current_index + 1) % self.relays.len();
+        self.failure_count += 1;
+        (self.silent_period_count, self.home_answer_count) = (0, 0);
+    }
+
+    fn send_frame(&self, relay_index: usize, frame: &RelayFrame, links: &mut Links) {
+        links.get_outbox(LinkId::from_relay(self.relays[relay_index])).push_frame(frame, &[]);
+    }
+}
