@@ -16,7 +16,7 @@ pub mod rows;
 pub mod settings;
 pub mod topology;
 
-// gateway
+pub mod gateway;
 
 pub mod manager;
 

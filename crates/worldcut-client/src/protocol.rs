@@ -1,0 +1,345 @@
+//! The frames that clients and gateways exchange: one JSON object in each WebSocket text frame.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use bytes::Bytes;
+use serde::de::Error as _;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+/// The deepest nesting of arrays and objects in a client frame, the frame itself included.
+pub const MAX_NESTING_DEPTH: usize = 32;
+
+/// A JSON value that is kept as text, because only the game knows its type.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Json(Box<RawValue>);
+
+impl Json {
+    pub fn from_value<T: Serialize + ?Sized>(value: &T) -> serde_json::Result<Self> {
+        serde_json::value::to_raw_value(value).map(Self)
+    }
+
+    pub fn parse<'a, T: Deserialize<'a>>(&'a self) -> serde_json::Result<T> {
+        serde_json::from_str(self.as_str())
+    }
+
+    pub fn as_str(&self) -> &str {
+        self.0.get()
+    }
+
+    pub fn into_bytes(self) -> Bytes {
+        Box::<str>::from(self.0).into_boxed_bytes().into()
+    }
+}
+
+impl From<serde_json::Value> for Json {
+    fn from(value: serde_json::Value) -> Self {
+        Self::from_value(&value).expect("a Value is valid JSON")
+    }
+}
+
+impl PartialEq for Json {
+    fn eq(&self, other: &Self) -> bool {
+        self.as_str() == other.as_str()
+    }
+}
+
+impl fmt::Debug for Json {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.as_str())
+    }
+}
+
+/// A frame from a client to a gateway.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum ClientFrame {
+    Hello(Hello),
+    Action(Action),
+    /// Asks for [`GatewayFrame::Pong`]. Browsers cannot send WebSocket pings.
+    Ping,
+}
+
+/// The first frame of every connection.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    pub token: String,
+    /// The client's own id for this run of actions, the same across reconnects.
+    pub session: String,
+    /// The client has seen `durable` for every action up to this one.
+    #[serde(default)]
+    pub ack_seq: u64,
+    /// The `resume` of the last [`SyncFrame`], if there was one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resume: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Action {
+    /// The generation of the last [`SyncFrame`]. An action of an older one is dropped.
+    pub generation: u32,
+    pub seq: u64,
+    #[serde(default)]
+    pub ack_seq: u64,
+    pub action: Json,
+}
+
+/// A frame from a gateway to a client.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum GatewayFrame {
+    Sync(SyncFrame),
+    Result(ResultFrame),
+    Durable(Durable),
+    Error(GatewayError),
+    /// The gateway is running and in contact with the cluster.
+    Pong,
+    /// A whole `update` frame, as the server encoded it.
+    #[serde(skip)]
+    Update(Bytes),
+}
+
+/// Sent after `hello` and after each rollback.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SyncFrame {
+    pub generation: u32,
+    /// Actions from this one on are lost. Earlier ones get `result` and `durable` again.
+    pub next_seq: u64,
+    pub actor: String,
+    pub resume: String,
+    /// An operator restored this snapshot, so the session starts afresh.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(into = "FlatResult", try_from = "FlatResult")]
+pub struct ResultFrame {
+    pub seq: u64,
+    pub result: ActionResult,
+}
+
+/// What an action returned. It is provisional until `durable`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ActionResult {
+    /// The epoch in which the action finished.
+    pub epoch: u64,
+    pub value: Result<Json, ActionError>,
+}
+
+/// The failure of one action, such as `insufficient_funds`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{code}: {message}")]
+pub struct ActionError {
+    pub code: String,
+    pub message: String,
+}
+
+/// Makes the results of `seqs` final.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Durable {
+    /// The results are in every snapshot from this id on, and in no earlier one.
+    pub snapshot: u64,
+    pub seqs: Vec<u64>,
+}
+
+/// The reason why a gateway stops serving a connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{code:?}: {message}")]
+pub struct GatewayError {
+    pub code: ErrorCode,
+    pub message: String,
+}
+
+impl GatewayError {
+    pub fn new(code: ErrorCode, message: impl fmt::Display) -> Self {
+        Self { code, message: message.to_string() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// The token is invalid or expired, or its actor does not exist.
+    Unauthorized,
+    /// A frame broke the protocol or one of its limits.
+    Malformed,
+    /// The gateway cannot serve the connection now.
+    Overloaded,
+    /// The session was evicted, so the outcomes of its unacknowledged actions are unknown.
+    SessionExpired,
+    /// The actor has a newer connection.
+    Replaced,
+    /// A code that a later version added.
+    #[serde(other)]
+    Other,
+}
+
+impl ErrorCode {
+    /// Returns whether a reconnect would fail again, or would displace the actor's newer client.
+    pub fn is_fatal(self) -> bool {
+        matches!(self, Self::Unauthorized | Self::Malformed | Self::Replaced)
+    }
+}
+
+impl ClientFrame {
+    pub fn encode(&self) -> String {
+        serde_json::to_string(self).expect("a frame is valid JSON")
+    }
+
+    /// Ignores unknown fields. An unknown type is an error.
+    pub fn decode(text: &str) -> serde_json::Result<Self> {
+        if exceeds_nesting_depth(text) {
+            let message = format!("the frame is nested more than {MAX_NESTING_DEPTH} levels deep");
+            return Err(serde_json::Error::custom(message));
+        }
+        match &*decode_type(text.as_bytes())? {
+            "hello" => serde_json::from_str(text).map(Self::Hello),
+            "action" => serde_json::from_str(text).map(Self::Action),
+            "ping" => Ok(Self::Ping),
+            other => Err(serde_json::Error::unknown_variant(other, &["hello", "action", "ping"])),
+        }
+    }
+}
+
+impl GatewayFrame {
+    pub fn encode(&self) -> Bytes {
+        match self {
+            Self::Update(frame) => frame.clone(),
+            _ => serde_json::to_vec(self).expect("a frame is valid JSON").into(),
+        }
+    }
+
+    /// Ignores unknown fields, and returns `None` for an unknown type.
+    pub fn decode(frame: Bytes) -> serde_json::Result<Option<Self>> {
+        // Most frames are updates, which are passed on without being parsed.
+        if frame.starts_with(br#"{"type":"update""#) {
+            return Ok(Some(Self::Update(frame)));
+        }
+        Ok(Some(match &*decode_type(&frame)? {
+            "sync" => Self::Sync(serde_json::from_slice(&frame)?),
+            "result" => Self::Result(serde_json::from_slice(&frame)?),
+            "durable" => Self::Durable(serde_json::from_slice(&frame)?),
+            "error" => Self::Error(serde_json::from_slice(&frame)?),
+            "pong" => Self::Pong,
+            "update" => Self::Update(frame.clone()),
+            _ => return Ok(None),
+        }))
+    }
+}
+
+/// Reads `type` in a pass of its own: serde's tagged enums cannot deserialize a [`RawValue`].
+fn decode_type(frame: &[u8]) -> serde_json::Result<Cow<'_, str>> {
+    #[derive(Deserialize)]
+    #[serde(expecting = "an object with a `type`")]
+    struct Header<'a> {
+        #[serde(borrow)]
+        r#type: Cow<'a, str>,
+    }
+    serde_json::from_slice::<Header>(frame).map(|header| header.r#type)
+}
+
+fn exceeds_nesting_depth(text: &str) -> bool {
+    let (mut depth, mut is_in_string) = (0, false);
+    let mut bytes = text.bytes();
+    while let Some(byte) = bytes.next() {
+        match (byte, is_in_string) {
+            (b'"', _) => is_in_string = !is_in_string,
+            (b'\\', true) => drop(bytes.next()),
+            (b'[' | b'{', false) if depth == MAX_NESTING_DEPTH => return true,
+            (b'[' | b'{', false) => depth += 1,
+            (b']' | b'}', false) => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+    }
+    false
+}
+
+/// The JSON layout of a [`ResultFrame`].
+#[derive(Serialize, Deserialize)]
+struct FlatResult {
+    seq: u64,
+    epoch: u64,
+    ok: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value: Option<Json>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<ActionError>,
+}
+
+impl From<ResultFrame> for FlatResult {
+    fn from(ResultFrame { seq, result: ActionResult { epoch, value } }: ResultFrame) -> Self {
+        match value {
+            Ok(value) => Self { seq, epoch, ok: true, value: Some(value), error: None },
+            Err(error) => Self { seq, epoch, ok: false, value: None, error: Some(error) },
+        }
+    }
+}
+
+impl TryFrom<FlatResult> for ResultFrame {
+    type Error = &'static str;
+
+    fn try_from(flat: FlatResult) -> Result<Self, Self::Error> {
+        let value = match flat.ok {
+            true => Ok(flat.value.unwrap_or_default()),
+            false => Err(flat.error.ok_or("a result with `ok: false` has no `error`")?),
+        };
+        Ok(Self { seq: flat.seq, result: ActionResult { epoch: flat.epoch, value } })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn decode_gateway_frame(text: &'static str) -> Option<GatewayFrame> {
+        GatewayFrame::decode(text.into()).unwrap()
+    }
+
+    #[test]
+    fn documented_frames_round_trip_exactly() {
+        for text in [
+            r#"{"type":"hello","token":"t","session":"abc","ack_seq":0}"#,
+            r#"{"type":"hello","token":"t","session":"abc","ack_seq":3,"resume":"r"}"#,
+            r#"{"type":"action","generation":1,"seq":1,"ack_seq":0,"action":{"kind":"inspect"}}"#,
+            r#"{"type":"ping"}"#,
+        ] {
+            assert_eq!(ClientFrame::decode(text).unwrap().encode(), text);
+        }
+        for text in [
+            r#"{"type":"sync","generation":1,"next_seq":1,"actor":"7","resume":"r"}"#,
+            r#"{"type":"sync","generation":2,"next_seq":1,"actor":"7","resume":"r","restored":9}"#,
+            r#"{"type":"result","seq":1,"epoch":17,"ok":true,"value":{"amount":5}}"#,
+            r#"{"type":"result","seq":1,"epoch":17,"ok":true,"value":null}"#,
+            r#"{"type":"result","seq":1,"epoch":17,"ok":false,"error":{"code":"c","message":"m"}}"#,
+            r#"{"type":"durable","snapshot":17,"seqs":[1]}"#,
+            r#"{"type":"error","code":"session_expired","message":"m"}"#,
+            r#"{"type":"pong"}"#,
+            r#"{"tick":3,"type":"update"}"#,
+        ] {
+            assert_eq!(decode_gateway_frame(text).unwrap().encode(), text);
+        }
+    }
+
+    #[test]
+    fn a_client_ignores_unknown_types_fields_and_codes() {
+        assert_eq!(decode_gateway_frame(r#"{"type":"weather","seq":"x"}"#), None);
+        let frame = decode_gateway_frame(r#"{"type":"error","code":"new","message":"m","x":[]}"#);
+        assert_eq!(frame, Some(GatewayFrame::Error(GatewayError::new(ErrorCode::Other, "m"))));
+    }
+
+    #[test]
+    fn nesting_is_limited_outside_strings_only() {
+        let decode_action = |action: String| {
+            ClientFrame::decode(&format!(
+                r#"{{"type":"action","generation":1,"seq":1,"action":{action}}}"#
+            ))
+        };
+        let nest_arrays = |depth| "[".repeat(depth) + &"]".repeat(depth);
+        assert!(decode_action(nest_arrays(MAX_NESTING_DEPTH - 1)).is_ok());
+        assert!(decode_action(nest_arrays(MAX_NESTING_DEPTH)).is_err());
+        assert!(decode_action(format!(r#""\"{}""#, nest_arrays(100))).is_ok());
+    }
+}

@@ -1,0 +1,329 @@
+//! The client's side of the protocol, as a state machine without I/O.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::protocol::{
+    Action, ActionResult, ClientFrame, Durable, ErrorCode, GatewayError, GatewayFrame, Hello, Json,
+    ResultFrame, SyncFrame,
+};
+
+/// The most actions that a session sends ahead of its acknowledgement: half the gateway's limit.
+const MAX_SENT_ACTIONS: usize = 8_192;
+
+/// Numbers a session's actions in the order of submission, from 0. Unlike an action's `seq`, it
+/// is never reused and survives a resubmission.
+pub type ActionId = u64;
+
+#[derive(Clone, Debug)]
+pub struct SessionOptions {
+    pub token: String,
+    /// An id that no earlier session of the actor has used, of at most 100 bytes.
+    pub session_id: String,
+    /// Whether a lost action is sent again instead of finishing as [`Outcome::Lost`].
+    pub resubmit_lost: bool,
+}
+
+/// How an action ended. Each submitted action gets exactly one outcome.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Outcome {
+    /// A complete snapshot holds this result, which may be a failure.
+    Durable(ActionResult),
+    /// The action has no effect, now or later. It is safe to submit it again.
+    Lost,
+    /// An operator restored a snapshot from before the action, so it has no effect.
+    Revoked,
+    /// The action may have taken effect, at most once.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// The session takes actions again, after a connect or a rollback. With `restored`, durable
+    /// results whose epoch is above that snapshot are revoked.
+    Synced {
+        generation: u32,
+        restored: Option<u64>,
+    },
+    /// A result that a rollback can still undo.
+    Provisional {
+        id: ActionId,
+        result: ActionResult,
+    },
+    /// The action's provisional result, of `epoch`, no longer counts. It may be confirmed again,
+    /// or be replaced by another result.
+    Voided {
+        id: ActionId,
+        epoch: u64,
+    },
+    /// The action was lost, and [`SessionOptions::resubmit_lost`] queued it again.
+    Resubmitted {
+        id: ActionId,
+    },
+    Finished {
+        id: ActionId,
+        outcome: Outcome,
+    },
+    /// A whole `update` frame: JSON text.
+    Update(Bytes),
+    /// The gateway stopped serving the connection. Reconnect unless [`ErrorCode::is_fatal`].
+    Error(GatewayError),
+}
+
+/// A frame that contradicts earlier ones, which means that the cluster broke a promise.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProtocolError {
+    #[error("sync has next_seq {next_seq}, but action {durable_seq} was durable")]
+    DurableActionLost { next_seq: u64, durable_seq: u64 },
+    #[error("the gateway reported on action {seq}, which was never sent")]
+    UnsentAction { seq: u64 },
+    #[error("action {seq} became durable without a result")]
+    MissingResult { seq: u64 },
+}
+
+enum Progress {
+    Pending,
+    Provisional(ActionResult),
+    Durable,
+}
+
+struct SentAction {
+    id: ActionId,
+    action: Json,
+    /// The action cannot have started in an earlier epoch.
+    earliest_epoch: u64,
+    progress: Progress,
+}
+
+/// Numbers one actor's actions and tracks each to its [`Outcome`], across connections.
+///
+/// For each new connection, send the frame of [`Session::start_connection`] once the WebSocket
+/// is open. Pass that connection's frames, and no older one's, to [`Session::handle_frame`].
+/// After every input, drain [`Session::poll_frame`] and [`Session::poll_event`].
+pub struct Session {
+    options: SessionOptions,
+    /// How often the session has expired. It distinguishes the ids sent in `hello`.
+    restart_count: u32,
+    resume: Option<String>,
+    /// The generation of the last `sync`, while its connection is usable.
+    generation: Option<u32>,
+    ack_seq: u64,
+    /// The lowest epoch that the cluster can be in, given the frames so far.
+    earliest_epoch: u64,
+    next_id: ActionId,
+    /// The actions from `ack_seq + 1` on.
+    sent: VecDeque<SentAction>,
+    unsent: VecDeque<(ActionId, Json)>,
+    events: VecDeque<Event>,
+}
+
+impl Session {
+    pub fn new(options: SessionOptions) -> Self {
+        Self {
+            options,
+            restart_count: 0,
+            resume: None,
+            generation: None,
+            ack_seq: 0,
+            earliest_epoch: 0,
+            next_id: 0,
+            sent: VecDeque::new(),
+            unsent: VecDeque::new(),
+            events: VecDeque::new(),
+        }
+    }
+
+    /// Replaces the token for later connections.
+    pub fn set_token(&mut self, token: String) {
+        self.options.token = token;
+    }
+
+    /// Queues an action. The caller bounds the queue, with [`Session::get_unfinished_count`].
+    pub fn submit_action(&mut self, action: Json) -> ActionId {
+        self.unsent.push_back((self.next_id, action));
+        self.next_id += 1;
+        self.next_id - 1
+    }
+
+    /// Returns the number of actions from the oldest one without an outcome to the newest.
+    pub fn get_unfinished_count(&self) -> usize {
+        self.sent.len() + self.unsent.len()
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.generation.is_some()
+    }
+
+    /// Abandons the previous connection, and returns the `hello` for a new one.
+    pub fn start_connection(&mut self) -> ClientFrame {
+        self.handle_disconnect();
+        ClientFrame::Hello(Hello {
+            token: self.options.token.clone(),
+            session: format!("{}.{}", self.options.session_id, self.restart_count),
+            ack_seq: self.ack_seq,
+            resume: self.resume.clone(),
+        })
+    }
+
+    /// Holds further actions back until the next `sync`.
+    pub fn handle_disconnect(&mut self) {
+        self.generation = None;
+    }
+
+    /// After an error the session has started afresh, as if it had expired: reconnect.
+    pub fn handle_frame(&mut self, frame: GatewayFrame) -> Result<(), ProtocolError> {
+        self.apply_frame(frame).inspect_err(|_| self.restart())
+    }
+
+    /// Returns the next frame to send.
+    pub fn poll_frame(&mut self) -> Option<ClientFrame> {
+        let generation = self.generation.filter(|_| self.sent.len() < MAX_SENT_ACTIONS)?;
+        let (id, action) = self.unsent.pop_front()?;
+        let frame = Action {
+            generation,
+            seq: self.get_next_seq(),
+            ack_seq: self.ack_seq,
+            action: action.clone(),
+        };
+        let earliest_epoch = self.earliest_epoch;
+        self.sent.push_back(SentAction { id, action, earliest_epoch, progress: Progress::Pending });
+        Some(ClientFrame::Action(frame))
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Finishes every action: the sent ones as unknown, and the others as lost.
+    pub fn close(&mut self) {
+        self.restart();
+        let lost = self.unsent.drain(..);
+        self.events.extend(lost.map(|(id, _)| Event::Finished { id, outcome: Outcome::Lost }));
+    }
+
+    fn get_next_seq(&self) -> u64 {
+        self.ack_seq + 1 + self.sent.len() as u64
+    }
+
+    fn apply_frame(&mut self, frame: GatewayFrame) -> Result<(), ProtocolError> {
+        match frame {
+            GatewayFrame::Sync(sync) => self.handle_sync(sync)?,
+            GatewayFrame::Result(result) => self.handle_result(result)?,
+            GatewayFrame::Durable(durable) => self.handle_durable(durable)?,
+            GatewayFrame::Error(error) => self.handle_error(error),
+            GatewayFrame::Update(frame) => self.events.push_back(Event::Update(frame)),
+            GatewayFrame::Pong => {}
+        }
+        Ok(())
+    }
+
+    fn handle_sync(&mut self, sync: SyncFrame) -> Result<(), ProtocolError> {
+        let SyncFrame { generation, next_seq, restored, resume, .. } = sync;
+        self.void_results();
+        if let Some(snapshot) = restored {
+            self.finish_sent(|action| match action.earliest_epoch > snapshot {
+                true => Outcome::Revoked,
+                false => Outcome::Unknown,
+            });
+        }
+        self.remove_lost(next_seq)?;
+        (self.generation, self.resume) = (Some(generation), Some(resume));
+        self.events.push_back(Event::Synced { generation, restored });
+        Ok(())
+    }
+
+    fn void_results(&mut self) {
+        for action in &mut self.sent {
+            if let Progress::Provisional(ActionResult { epoch, .. }) = action.progress {
+                action.progress = Progress::Pending;
+                self.events.push_back(Event::Voided { id: action.id, epoch });
+            }
+        }
+    }
+
+    /// Finishes or requeues the actions from `next_seq` on.
+    fn remove_lost(&mut self, next_seq: u64) -> Result<(), ProtocolError> {
+        let durable = self.sent.iter().rposition(|sent| matches!(sent.progress, Progress::Durable));
+        let durable_seq = self.ack_seq + durable.map_or(0, |index| index as u64 + 1);
+        if next_seq <= durable_seq {
+            return Err(ProtocolError::DurableActionLost { next_seq, durable_seq });
+        }
+        if next_seq > self.get_next_seq() {
+            return Err(ProtocolError::UnsentAction { seq: next_seq - 1 });
+        }
+        let lost = self.sent.drain((next_seq - self.ack_seq - 1) as usize..);
+        for (index, SentAction { id, action, .. }) in lost.enumerate() {
+            if self.options.resubmit_lost {
+                self.unsent.insert(index, (id, action));
+                self.events.push_back(Event::Resubmitted { id });
+            } else {
+                self.events.push_back(Event::Finished { id, outcome: Outcome::Lost });
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_result(&mut self, frame: ResultFrame) -> Result<(), ProtocolError> {
+        let ResultFrame { seq, result } = frame;
+        self.earliest_epoch = self.earliest_epoch.max(result.epoch);
+        if let Some(action) = self.find_unfinished(seq)? {
+            let id = action.id;
+            action.progress = Progress::Provisional(result.clone());
+            self.events.push_back(Event::Provisional { id, result });
+        }
+        Ok(())
+    }
+
+    fn handle_durable(&mut self, Durable { snapshot, seqs }: Durable) -> Result<(), ProtocolError> {
+        self.earliest_epoch = self.earliest_epoch.max(snapshot + 1);
+        for seq in seqs {
+            let Some(action) = self.find_unfinished(seq)? else { continue };
+            let Progress::Provisional(result) = &action.progress else {
+                return Err(ProtocolError::MissingResult { seq });
+            };
+            let event =
+                Event::Finished { id: action.id, outcome: Outcome::Durable(result.clone()) };
+            action.progress = Progress::Durable;
+            self.events.push_back(event);
+        }
+        while self.sent.pop_front_if(|sent| matches!(sent.progress, Progress::Durable)).is_some() {
+            self.ack_seq += 1;
+        }
+        Ok(())
+    }
+
+    fn handle_error(&mut self, error: GatewayError) {
+        match error.code {
+            ErrorCode::SessionExpired => self.restart(),
+            _ => self.handle_disconnect(),
+        }
+        self.events.push_back(Event::Error(error));
+    }
+
+    /// Returns `None` if action `seq` is already durable.
+    fn find_unfinished(&mut self, seq: u64) -> Result<Option<&mut SentAction>, ProtocolError> {
+        let Some(index) = seq.checked_sub(self.ack_seq + 1) else { return Ok(None) };
+        let action =
+            self.sent.get_mut(index as usize).ok_or(ProtocolError::UnsentAction { seq })?;
+        Ok(Some(action).filter(|action| !matches!(action.progress, Progress::Durable)))
+    }
+
+    /// Finishes every sent action, and numbers the next one from 1.
+    fn finish_sent(&mut self, get_outcome: impl Fn(&SentAction) -> Outcome) {
+        for action in self.sent.drain(..) {
+            if !matches!(action.progress, Progress::Durable) {
+                let outcome = get_outcome(&action);
+                self.events.push_back(Event::Finished { id: action.id, outcome });
+            }
+        }
+        self.ack_seq = 0;
+    }
+
+    /// Continues under a new session id.
+    fn restart(&mut self) {
+        self.finish_sent(|_| Outcome::Unknown);
+        self.restart_count += 1;
+        (self.generation, self.resume) = (None, None);
+    }
+}

@@ -1,0 +1,305 @@
+//! The gateway: connects each client to the server that holds its actor, and tells it which
+//! results are durable.
+//!
+//! A socket passes through these steps:
+//!
+//! 1. **Ticket.** The leader orders the connection among all others and names the current epoch.
+//!    The WebSocket handshake ends only after that, so a connection that a client opens after
+//!    sending `hello` on another one is the newer of the two, however late that `hello` arrives.
+//! 2. **Attach.** After `hello`, and again in each new generation, the actor's server binds the
+//!    actor to the connection. Its answer becomes `sync`.
+//! 3. **Actions.** Each is repeated until it has a result, and is durable once the leader
+//!    announces a complete snapshot of the same generation that reaches the result's epoch.
+
+mod connection;
+mod outbox;
+mod resume;
+mod retry;
+mod tickets;
+mod view;
+mod window;
+
+use std::collections::BTreeSet;
+
+use foldhash::fast::FixedState;
+use indexmap::{IndexMap, IndexSet};
+use worldcut_client::protocol::{Action, ErrorCode, GatewayError, GatewayFrame, Hello};
+
+use self::connection::{Connection, Context};
+use self::outbox::Outbox;
+use self::tickets::TicketQueue;
+use self::view::ClusterView;
+use crate::ids::{Incarnation, NodeId, ObjectId};
+use crate::node::{Effects, Node, NodeConfig, Time};
+use crate::protocol::Message;
+use crate::protocol::control::GatewayStatus;
+use crate::protocol::session::{ConnectionId, Principal, SessionEvents, Ticket};
+use crate::settings::HEARTBEAT_PERIOD;
+
+/// The most results that one poll reports as durable.
+const MAX_DURABLE_PER_POLL: usize = 16_384;
+
+/// The driver's name for a client socket. It is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SocketId(pub u64);
+
+/// What a verified token says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub actor: ObjectId,
+    pub principal: Principal,
+}
+
+/// An input from one client socket.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// The client has connected. Its handshake waits for [`Output::Accept`].
+    Opened,
+    /// A `hello` whose token the driver has verified.
+    Hello(Identity, Hello),
+    Action(Action),
+    Ping,
+    Closed,
+}
+
+/// An instruction for one client socket.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    /// Finish the WebSocket handshake.
+    Accept,
+    /// Send the frame. After [`GatewayFrame::Error`], close: the gateway has forgotten the socket.
+    Frame(GatewayFrame),
+}
+
+/// The state machine of a gateway. After each [`Node::poll`], the driver also takes
+/// [`Gateway::drain_outputs`].
+pub struct Gateway {
+    incarnation: Incarnation,
+    view: ClusterView,
+    tickets: TicketQueue,
+    connections: IndexMap<SocketId, Connection, FixedState>,
+    sockets_by_connection: IndexMap<ConnectionId, SocketId, FixedState>,
+    /// The connections that may have requests to send.
+    dirty: IndexSet<SocketId, FixedState>,
+    /// Each connection's [`Connection::get_deadline`].
+    deadlines: BTreeSet<(Time, SocketId)>,
+    outbox: Outbox,
+    next_heartbeat: Time,
+}
+
+impl Gateway {
+    pub fn new(config: NodeConfig) -> Self {
+        Self {
+            incarnation: config.incarnation,
+            tickets: TicketQueue::new(config.incarnation),
+            view: ClusterView::new(config),
+            connections: IndexMap::default(),
+            sockets_by_connection: IndexMap::default(),
+            dirty: IndexSet::default(),
+            deadlines: BTreeSet::new(),
+            outbox: Outbox::default(),
+            next_heartbeat: Time::ZERO,
+        }
+    }
+
+    /// Takes the instructions for client sockets, in order.
+    pub fn drain_outputs(&mut self) -> impl Iterator<Item = (SocketId, Output)> + '_ {
+        self.outbox.drain_outputs()
+    }
+
+    /// Runs `update` on a connection if it still exists, keeps the indices consistent with it, and
+    /// closes it if `update` fails.
+    fn update_connection(
+        &mut self,
+        now: Time,
+        socket: SocketId,
+        update: impl FnOnce(&mut Connection, &mut Context) -> Result<(), GatewayError>,
+    ) {
+        let Some(connection) = self.connections.get_mut(&socket) else { return };
+        let (view, outbox, tickets) = (&self.view, &mut self.outbox, &mut self.tickets);
+        let (old_id, old_deadline) = (connection.get_id(), connection.get_deadline());
+        let result = update(connection, &mut Context { now, socket, view, outbox, tickets });
+        let (id, deadline) = (connection.get_id(), connection.get_deadline());
+        if id != old_id {
+            old_id.map(|id| self.sockets_by_connection.swap_remove(&id));
+            self.sockets_by_connection.extend(id.map(|id| (id, socket)));
+        }
+        if deadline != old_deadline {
+            old_deadline.map(|deadline| self.deadlines.remove(&(deadline, socket)));
+            self.deadlines.extend(deadline.map(|deadline| (deadline, socket)));
+        }
+        if connection.has_unsent_requests() {
+            self.dirty.insert(socket);
+        }
+        if let Err(error) = result {
+            self.outbox.send_frame(socket, GatewayFrame::Error(error));
+            self.remove_connection(socket);
+        }
+    }
+
+    fn update_all_connections(
+        &mut self,
+        now: Time,
+        update: impl Fn(&mut Connection, &mut Context) -> Result<(), GatewayError>,
+    ) {
+        for socket in self.connections.keys().copied().collect::<Vec<_>>() {
+            self.update_connection(now, socket, &update);
+        }
+    }
+
+    fn remove_connection(&mut self, socket: SocketId) {
+        let Some(connection) = self.connections.swap_remove(&socket) else { return };
+        connection.get_id().map(|id| self.sockets_by_connection.swap_remove(&id));
+        connection.get_deadline().map(|deadline| self.deadlines.remove(&(deadline, socket)));
+        self.tickets.remove_socket(socket);
+        connection.close(socket, &mut self.outbox);
+    }
+
+    /// Applies `update` to the view, and attaches every connection again when a new generation
+    /// starts or becomes ready.
+    fn update_view(&mut self, now: Time, update: impl FnOnce(&mut ClusterView)) {
+        let (old_generation, was_ready) = (self.view.get_generation(), self.view.is_ready());
+        update(&mut self.view);
+        if self.view.get_generation() != old_generation || self.view.is_ready() != was_ready {
+            self.update_all_connections(now, |connection, context| {
+                connection.restart(context);
+                Ok(())
+            });
+        }
+    }
+
+    fn handle_tickets(&mut self, now: Time, request_id: u64, first: Ticket) {
+        if !self.view.is_current_ticket(&first) {
+            return;
+        }
+        self.update_view(now, |view| view.observe_epoch(first.generation, first.epoch));
+        for (socket, id) in self.tickets.assign_ids(request_id, first.connection) {
+            self.update_connection(now, socket, |connection, context| {
+                connection.handle_ticket(id, context)
+            });
+        }
+    }
+
+    fn handle_session_events(&mut self, now: Time, batch: SessionEvents) {
+        if batch.generation != self.view.get_generation() {
+            return;
+        }
+        self.view.observe_epoch(batch.generation, batch.color);
+        for event in batch.events {
+            if let Some(&socket) = self.sockets_by_connection.get(&event.connection) {
+                self.update_connection(now, socket, |connection, context| {
+                    connection.handle_session_event(event, context)
+                });
+            }
+        }
+    }
+
+    fn send_heartbeat(&mut self, now: Time, effects: &mut Effects<(SocketId, Input)>) {
+        self.next_heartbeat = now + HEARTBEAT_PERIOD;
+        self.view.count_heartbeat();
+        let status = GatewayStatus {
+            incarnation: self.incarnation,
+            placement_version: self.view.get_placement_version(),
+            connection_count: self.connections.len() as u32,
+        };
+        self.view.send_to_leader(Message::GatewayStatus(status), effects);
+        if self.view.is_cut_off_from_leader() {
+            let message = "this gateway cannot reach the archive manager; use another one";
+            let error = GatewayError::new(ErrorCode::Overloaded, message);
+            self.update_all_connections(now, |_, _| Err(error.clone()));
+        }
+    }
+
+    /// Returns whether durable results remain for the next poll.
+    fn send_durable_notices(&mut self, now: Time) -> bool {
+        let mut result_count = 0;
+        while let Some((socket, durable)) = self.outbox.pop_durable(self.view.get_durable_epoch()) {
+            result_count += durable.seqs.len();
+            self.update_connection(now, socket, |connection, context| {
+                connection.send_durable(durable, context);
+                Ok(())
+            });
+            if result_count >= MAX_DURABLE_PER_POLL {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn send_requests(&mut self, now: Time, effects: &mut Effects<(SocketId, Input)>) {
+        while let Some(&(deadline, socket)) = self.deadlines.first()
+            && deadline <= now
+        {
+            self.update_connection(now, socket, Connection::handle_deadline);
+        }
+        for socket in std::mem::take(&mut self.dirty) {
+            self.update_connection(now, socket, |connection, context| {
+                connection.send_requests(context);
+                Ok(())
+            });
+        }
+        self.outbox.flush_requests(&self.view, effects);
+    }
+}
+
+impl Node for Gateway {
+    type Event = (SocketId, Input);
+
+    fn handle_message(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        message: Message,
+        effects: &mut Effects<Self::Event>,
+    ) {
+        match message {
+            Message::Directive(directive) => {
+                self.update_view(now, |view| view.apply_directive(from, directive));
+            }
+            Message::Placement(placement) => {
+                self.update_view(now, |view| view.apply_placement(placement, effects));
+            }
+            Message::Tickets { request_id, first } => self.handle_tickets(now, request_id, first),
+            Message::SessionEvents(batch) => self.handle_session_events(now, batch),
+            _ => tracing::debug!(%from, "ignored a message that is not for a gateway"),
+        }
+    }
+
+    fn handle_event(&mut self, now: Time, event: Self::Event, _: &mut Effects<Self::Event>) {
+        let (socket, input) = event;
+        match input {
+            Input::Opened => {
+                self.connections.insert(socket, Connection::default());
+                self.tickets.add_socket(socket);
+            }
+            Input::Hello(identity, hello) => {
+                self.update_connection(now, socket, |connection, context| {
+                    connection.handle_hello(identity, hello, context)
+                });
+            }
+            Input::Action(action) => self.update_connection(now, socket, |connection, context| {
+                connection.handle_action(action, context)
+            }),
+            // Without the leader nothing becomes durable, so the client should try elsewhere.
+            Input::Ping if self.view.is_leader_silent() => {}
+            Input::Ping => self.outbox.send_frame(socket, GatewayFrame::Pong),
+            Input::Closed => self.remove_connection(socket),
+        }
+    }
+
+    fn poll(&mut self, now: Time, effects: &mut Effects<Self::Event>) -> Time {
+        if now >= self.next_heartbeat {
+            self.send_heartbeat(now, effects);
+        }
+        if let Some(request) = self.tickets.poll_request(now) {
+            self.view.send_to_leader(request, effects);
+        }
+        self.send_requests(now, effects);
+        if self.send_durable_notices(now) {
+            return now;
+        }
+        let retry_deadline = self.deadlines.first().map(|(deadline, _)| *deadline);
+        let deadlines = retry_deadline.into_iter().chain(self.tickets.get_deadline());
+        deadlines.fold(self.next_heartbeat, Time::min)
+    }
+}

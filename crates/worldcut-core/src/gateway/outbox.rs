@@ -1,0 +1,91 @@
+//! What all connections of a gateway share: pending outputs, and the memory budget.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use worldcut_client::protocol::{Durable, GatewayFrame};
+
+use super::view::ClusterView;
+use super::window::Window;
+use super::{Output, SocketId};
+use crate::ids::{Epoch, NodeId};
+use crate::node::Effects;
+use crate::protocol::Message;
+use crate::protocol::session::{RequestKind, SessionRequest, SessionRequests};
+
+/// A batch ends with the request that takes it past this size.
+const TARGET_BATCH_BYTES: usize = 128 << 10;
+/// An estimate of the encoded size of a request without its action.
+const REQUEST_OVERHEAD_BYTES: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    outputs: Vec<(SocketId, Output)>,
+    requests: Vec<SessionRequest>,
+    /// The epoch, socket and `seq` of each provisional result of the current generation.
+    provisional: BTreeSet<(Epoch, SocketId, u64)>,
+    /// The sum of [`Window::get_byte_count`] over all connections.
+    pub action_byte_count: usize,
+}
+
+impl Outbox {
+    pub fn accept_socket(&mut self, socket: SocketId) {
+        self.outputs.push((socket, Output::Accept));
+    }
+
+    pub fn send_frame(&mut self, socket: SocketId, frame: GatewayFrame) {
+        self.outputs.push((socket, Output::Frame(frame)));
+    }
+
+    pub fn drain_outputs(&mut self) -> impl Iterator<Item = (SocketId, Output)> + '_ {
+        self.outputs.drain(..)
+    }
+
+    pub fn add_provisional(&mut self, epoch: Epoch, socket: SocketId, seq: u64) {
+        self.provisional.insert((epoch, socket, seq));
+    }
+
+    /// Forgets the actions and provisional results of a window that is being dropped.
+    pub fn release_window(&mut self, socket: SocketId, window: &Window) {
+        self.action_byte_count -= window.get_byte_count();
+        for (epoch, seq) in window.list_provisional() {
+            self.provisional.remove(&(epoch, socket, seq));
+        }
+    }
+
+    /// Takes one socket's results of one epoch up to `durable_epoch`.
+    pub fn pop_durable(&mut self, durable_epoch: Epoch) -> Option<(SocketId, Durable)> {
+        let &(epoch, socket, _) = self.provisional.first().filter(|key| key.0 <= durable_epoch)?;
+        let keys = self.provisional.extract_if(..=(epoch, socket, u64::MAX), |_| true);
+        Some((socket, Durable { snapshot: epoch, seqs: keys.map(|(_, _, seq)| seq).collect() }))
+    }
+
+    pub fn send_request(&mut self, request: SessionRequest) {
+        self.requests.push(request);
+    }
+
+    /// Sends the requests in one batch per server, or in several if they are large.
+    pub fn flush_requests<E>(&mut self, view: &ClusterView, effects: &mut Effects<E>) {
+        let mut send_batch = |server, requests| {
+            let (generation, color) = (view.get_generation(), view.get_color());
+            let batch = SessionRequests { generation, color, requests };
+            effects.send(server, Message::SessionRequests(batch));
+        };
+        let mut batches = BTreeMap::<NodeId, (Vec<SessionRequest>, usize)>::new();
+        for request in self.requests.drain(..) {
+            let Some(server) = view.find_server(request.shard) else { continue };
+            let (requests, byte_count) = batches.entry(server).or_default();
+            if *byte_count >= TARGET_BATCH_BYTES {
+                send_batch(server, std::mem::take(requests));
+                *byte_count = 0;
+            }
+            *byte_count += match &request.kind {
+                RequestKind::Action { json, .. } => REQUEST_OVERHEAD_BYTES + json.len(),
+                _ => REQUEST_OVERHEAD_BYTES,
+            };
+            requests.push(request);
+        }
+        for (server, (requests, _)) in batches {
+            send_batch(server, requests);
+        }
+    }
+}

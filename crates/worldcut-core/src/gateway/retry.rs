@@ -1,0 +1,85 @@
+//! Decides when a connection repeats its unanswered requests.
+
+use std::time::Duration;
+
+use crate::node::Time;
+
+const FIRST_TIMEOUT: Duration = Duration::from_millis(150);
+const MAX_TIMEOUT: Duration = Duration::from_secs(1);
+/// Timeouts end on multiples of this, so that one poll serves many connections.
+const TIMEOUT_RESOLUTION_MS: u64 = 10;
+/// Following a migration takes two redirects: to the actor's home, and from there to its shard.
+const IMMEDIATE_REDIRECT_COUNT: u32 = 2;
+const FIRST_REDIRECT_DELAY: Duration = Duration::from_millis(1);
+const MAX_REDIRECT_DELAY: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct RetryTimer {
+    deadline: Option<Time>,
+    /// A server asked for the repeat that is due at `deadline`.
+    is_redirected: bool,
+    redirect_count: u32,
+    timeout_count: u32,
+}
+
+impl RetryTimer {
+    pub fn get_deadline(&self) -> Option<Time> {
+        self.deadline
+    }
+
+    /// Returns the number of consecutive timeouts.
+    pub fn get_timeout_count(&self) -> u32 {
+        self.timeout_count
+    }
+
+    /// Returns the least time that the consecutive timeouts have taken.
+    pub fn get_silent_duration(&self) -> Duration {
+        (0..self.timeout_count).map(compute_timeout).sum()
+    }
+
+    pub fn reset_timeout_count(&mut self) {
+        self.timeout_count = 0;
+    }
+
+    /// Starts the timeout, unless it is running.
+    pub fn start(&mut self, now: Time) {
+        self.deadline.get_or_insert_with(|| {
+            let milliseconds = (now + compute_timeout(self.timeout_count)).as_millis() as u64;
+            Time::from_millis(milliseconds.next_multiple_of(TIMEOUT_RESOLUTION_MS))
+        });
+    }
+
+    /// Records that the oldest request has its answer. A repeat that a server asked for stays due.
+    pub fn record_progress(&mut self) {
+        let deadline = self.deadline.filter(|_| self.is_redirected);
+        *self = Self { deadline, is_redirected: self.is_redirected, ..Self::default() };
+    }
+
+    /// Schedules an early repeat. A server rejects each of a run of pipelined requests, and the
+    /// delay merges those answers into one repeat.
+    pub fn redirect(&mut self, now: Time, is_new_shard: bool) {
+        let delay = match is_new_shard && self.redirect_count < IMMEDIATE_REDIRECT_COUNT {
+            true => Duration::ZERO,
+            false => compute_backoff(FIRST_REDIRECT_DELAY, self.redirect_count, MAX_REDIRECT_DELAY),
+        };
+        self.deadline = self.deadline.map(|deadline| deadline.min(now + delay));
+        self.is_redirected = self.deadline.is_some();
+        self.timeout_count = 0;
+    }
+
+    pub fn expire(&mut self) {
+        self.deadline = None;
+        match std::mem::take(&mut self.is_redirected) {
+            true => self.redirect_count += 1,
+            false => self.timeout_count += 1,
+        }
+    }
+}
+
+fn compute_timeout(timeout_count: u32) -> Duration {
+    compute_backoff(FIRST_TIMEOUT, timeout_count, MAX_TIMEOUT)
+}
+
+fn compute_backoff(first: Duration, attempt_count: u32, max: Duration) -> Duration {
+    first.saturating_mul(2u32.saturating_pow(attempt_count)).min(max)
+}

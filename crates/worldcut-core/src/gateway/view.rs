@@ -1,0 +1,172 @@
+//! What a gateway knows of the cluster: the leader, the placement and the epochs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::defect::{Defect, Defects};
+use crate::ids::{Epoch, Generation, NodeId, Role, ShardId};
+use crate::node::{Effects, NodeConfig};
+use crate::placement::Placement;
+use crate::protocol::Message;
+use crate::protocol::control::Directive;
+use crate::protocol::session::Ticket;
+use crate::settings::HEARTBEAT_PERIOD;
+use crate::topology::Topology;
+
+/// After this many heartbeats without a directive, messages for the leader go to every manager.
+const LEADER_SEARCH_HEARTBEATS: u32 = 3;
+/// Servers that are this many epochs past the last directive prove that a leader is active.
+const CUT_OFF_EPOCH_COUNT: u64 = 3;
+
+/// The state of one generation. Every field only increases, so reordered messages are harmless.
+#[derive(Default)]
+struct Epochs {
+    is_running: bool,
+    /// The highest epoch seen in any message.
+    color: Epoch,
+    /// The highest epoch seen in a directive or a placement.
+    announced: Epoch,
+    complete: Epoch,
+}
+
+pub(super) struct ClusterView {
+    topology: Arc<Topology>,
+    failure_timeout: Duration,
+    defects: Defects,
+    term: u64,
+    leader: Option<NodeId>,
+    /// Heartbeats since the last directive. A clock would blame the leader for our own pauses.
+    silent_heartbeat_count: u32,
+    generation: Generation,
+    epochs: Epochs,
+    /// The newest placement, which may be of an older generation.
+    placement: Option<Arc<Placement>>,
+}
+
+impl ClusterView {
+    pub fn new(config: NodeConfig) -> Self {
+        Self {
+            topology: config.topology,
+            failure_timeout: Duration::from_millis(config.settings.failure.timeout_ms),
+            defects: config.defects,
+            term: 0,
+            leader: None,
+            silent_heartbeat_count: 0,
+            generation: 0,
+            epochs: Epochs::default(),
+            placement: None,
+        }
+    }
+
+    pub fn apply_directive(&mut self, from: NodeId, directive: Directive) {
+        if directive.term < self.term {
+            return;
+        }
+        (self.term, self.leader, self.silent_heartbeat_count) = (directive.term, Some(from), 0);
+        self.observe_announcement(directive.generation, directive.cut + 1);
+        if directive.generation == self.generation {
+            self.epochs.is_running |= directive.is_running;
+            self.epochs.complete = self.epochs.complete.max(directive.complete);
+        }
+    }
+
+    pub fn apply_placement<E>(&mut self, placement: Arc<Placement>, effects: &mut Effects<E>) {
+        if placement.version <= self.get_placement_version() {
+            return;
+        }
+        if placement.topology != self.topology {
+            self.topology = Arc::clone(&placement.topology);
+            effects.topology = Some(Arc::clone(&placement.topology));
+        }
+        self.observe_announcement(placement.generation, placement.first_epoch);
+        self.placement = Some(placement);
+    }
+
+    /// Records that the cluster has reached `epoch` of `generation`.
+    pub fn observe_epoch(&mut self, generation: Generation, epoch: Epoch) {
+        if generation > self.generation {
+            (self.generation, self.epochs) = (generation, Epochs::default());
+        }
+        if generation == self.generation {
+            self.epochs.color = self.epochs.color.max(epoch);
+        }
+    }
+
+    fn observe_announcement(&mut self, generation: Generation, epoch: Epoch) {
+        self.observe_epoch(generation, epoch);
+        if generation == self.generation {
+            self.epochs.announced = self.epochs.announced.max(epoch);
+        }
+    }
+
+    /// A ticket of a deposed leader or an abandoned generation may name too low an epoch.
+    pub fn is_current_ticket(&self, ticket: &Ticket) -> bool {
+        ticket.connection.term >= self.term && ticket.generation >= self.generation
+    }
+
+    pub fn get_generation(&self) -> Generation {
+        self.generation
+    }
+
+    pub fn get_placement_version(&self) -> u64 {
+        self.placement.as_ref().map_or(0, |placement| placement.version)
+    }
+
+    pub fn get_failure_timeout(&self) -> Duration {
+        self.failure_timeout
+    }
+
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        shard.to_index() < self.topology.map.get_shard_count()
+    }
+
+    /// Returns whether the servers of this generation take requests.
+    pub fn is_ready(&self) -> bool {
+        self.get_running_placement().is_some()
+    }
+
+    /// Returns the server for requests to `shard`, if the generation is ready.
+    pub fn find_server(&self, shard: ShardId) -> Option<NodeId> {
+        Some(self.get_running_placement()?.get_owner(shard, self.epochs.color))
+    }
+
+    fn get_running_placement(&self) -> Option<&Placement> {
+        let placement = self.placement.as_deref()?;
+        (self.epochs.is_running && placement.generation == self.generation).then_some(placement)
+    }
+
+    /// Returns the color of requests: no client of this gateway has seen a later epoch.
+    pub fn get_color(&self) -> Epoch {
+        if self.defects.contains(Defect::SkipActionColor) { 0 } else { self.epochs.color }
+    }
+
+    /// Returns the highest epoch whose results of this generation are durable.
+    pub fn get_durable_epoch(&self) -> Epoch {
+        self.epochs.complete + u64::from(self.defects.contains(Defect::EarlyDurable))
+    }
+
+    pub fn count_heartbeat(&mut self) {
+        self.silent_heartbeat_count = self.silent_heartbeat_count.saturating_add(1);
+    }
+
+    pub fn is_leader_silent(&self) -> bool {
+        HEARTBEAT_PERIOD * self.silent_heartbeat_count > self.failure_timeout
+    }
+
+    /// Returns whether a leader is cutting snapshots that this gateway does not hear of. Its
+    /// clients would get results, and so see no fault, but never `durable`.
+    pub fn is_cut_off_from_leader(&self) -> bool {
+        self.is_leader_silent() && self.epochs.color >= self.epochs.announced + CUT_OFF_EPOCH_COUNT
+    }
+
+    pub fn send_to_leader<E>(&self, message: Message, effects: &mut Effects<E>) {
+        match self.leader.filter(|_| self.silent_heartbeat_count < LEADER_SEARCH_HEARTBEATS) {
+            Some(leader) => effects.send(leader, message),
+            None => {
+                for manager in self.topology.list_nodes(Role::Manager) {
+                    effects.send(manager, message.clone());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! The actions of one connection that its client has not acknowledged.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use worldcut_client::protocol::ActionResult;
+
+use crate::ids::Epoch;
+use crate::protocol::session::RequestKind;
+
+/// The most unanswered requests on their way to a server. It bounds the cost of a repeat.
+const MAX_IN_FLIGHT_COUNT: usize = 1_024;
+
+pub(super) enum Slot {
+    /// The action started before the last `sync`, so the server has it.
+    Started,
+    /// The action arrived on this connection, and may not have reached the server.
+    Submitted(Bytes),
+    Provisional(ActionResult),
+    Durable(ActionResult),
+}
+
+impl Slot {
+    fn is_answered(&self) -> bool {
+        matches!(self, Self::Provisional(_) | Self::Durable(_))
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        if let Self::Submitted(json) = self { json.len() } else { 0 }
+    }
+}
+
+/// A go-back-N send window.
+pub(super) struct Window {
+    ack_seq: u64,
+    /// The actions from `ack_seq + 1` on.
+    slots: VecDeque<Slot>,
+    /// The oldest action without a result, or [`Window::get_next_seq`].
+    unanswered_seq: u64,
+    /// The next action to send; at least `unanswered_seq`.
+    send_seq: u64,
+    /// The unanswered actions below `send_seq`.
+    in_flight_count: usize,
+    /// The bytes of all submitted actions.
+    byte_count: usize,
+}
+
+impl Window {
+    /// The actions between `ack_seq` and `next_seq` have started.
+    pub fn new(ack_seq: u64, next_seq: u64) -> Self {
+        Self {
+            ack_seq,
+            slots: (ack_seq + 1..next_seq).map(|_| Slot::Started).collect(),
+            unanswered_seq: ack_seq + 1,
+            send_seq: ack_seq + 1,
+            in_flight_count: 0,
+            byte_count: 0,
+        }
+    }
+
+    pub fn get_ack_seq(&self) -> u64 {
+        self.ack_seq
+    }
+
+    pub fn get_next_seq(&self) -> u64 {
+        self.ack_seq + 1 + self.slots.len() as u64
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn get_oldest_unanswered(&self) -> Option<u64> {
+        (self.unanswered_seq < self.get_next_seq()).then_some(self.unanswered_seq)
+    }
+
+    pub fn get_slot(&self, seq: u64) -> Option<&Slot> {
+        self.slots.get(self.get_index(seq)?)
+    }
+
+    fn get_index(&self, seq: u64) -> Option<usize> {
+        usize::try_from(seq.checked_sub(self.ack_seq + 1)?).ok()
+    }
+
+    /// Returns the epoch and `seq` of each provisional result.
+    pub fn list_provisional(&self) -> impl Iterator<Item = (Epoch, u64)> + '_ {
+        self.slots.iter().zip(self.ack_seq + 1..).filter_map(|(slot, seq)| match slot {
+            Slot::Provisional(result) => Some((result.epoch, seq)),
+            _ => None,
+        })
+    }
+
+    /// Stops at the first action that is not durable, whatever the client claims: the server
+    /// forgets an acknowledged result.
+    pub fn acknowledge(&mut self, ack_seq: u64) {
+        while self.ack_seq < ack_seq
+            && self.slots.pop_front_if(|slot| matches!(slot, Slot::Durable(_))).is_some()
+        {
+            self.ack_seq += 1;
+        }
+    }
+
+    pub fn push_action(&mut self, json: Bytes) {
+        self.byte_count += json.len();
+        self.slots.push_back(Slot::Submitted(json));
+    }
+
+    /// Stores the first result of action `seq`, and returns the slot that it replaces.
+    pub fn set_result(&mut self, seq: u64, result: ActionResult) -> Option<Slot> {
+        let index = self.get_index(seq)?;
+        let slot = self.slots.get_mut(index).filter(|slot| !slot.is_answered())?;
+        let replaced = std::mem::replace(slot, Slot::Provisional(result));
+        self.byte_count -= replaced.get_byte_count();
+        self.in_flight_count -= usize::from(seq < self.send_seq);
+        while self.get_slot(self.unanswered_seq).is_some_and(Slot::is_answered) {
+            self.unanswered_seq += 1;
+        }
+        self.send_seq = self.send_seq.max(self.unanswered_seq);
+        Some(replaced)
+    }
+
+    pub fn set_durable(&mut self, seq: u64) {
+        if let Some(slot) = self.get_index(seq).and_then(|index| self.slots.get_mut(index)) {
+            *slot = match std::mem::replace(slot, Slot::Started) {
+                Slot::Provisional(result) => Slot::Durable(result),
+                other => other,
+            };
+        }
+    }
+
+    /// Makes every unanswered action due for sending again.
+    pub fn rewind(&mut self) {
+        (self.send_seq, self.in_flight_count) = (self.unanswered_seq, 0);
+    }
+
+    pub fn has_unsent_requests(&self) -> bool {
+        self.send_seq < self.get_next_seq() && self.in_flight_count < MAX_IN_FLIGHT_COUNT
+    }
+
+    pub fn pop_request(&mut self) -> Option<RequestKind> {
+        while self.has_unsent_requests() {
+            let (seq, ack_seq) = (self.send_seq, self.ack_seq);
+            let (request, count) = match self.get_slot(seq)? {
+                Slot::Submitted(json) => {
+                    (RequestKind::Action { seq, ack_seq, json: json.clone() }, 1)
+                }
+                Slot::Started => {
+                    let count = self.count_started(seq);
+                    (RequestKind::Query { first_seq: seq, count: count as u32 }, count)
+                }
+                Slot::Provisional(_) | Slot::Durable(_) => {
+                    self.send_seq += 1;
+                    continue;
+                }
+            };
+            self.send_seq += count as u64;
+            self.in_flight_count += count;
+            return Some(request);
+        }
+        None
+    }
+
+    /// Returns how many consecutive started actions from `first_seq` on fit in the window.
+    fn count_started(&self, first_seq: u64) -> usize {
+        let seqs = (first_seq..).take(MAX_IN_FLIGHT_COUNT - self.in_flight_count);
+        seqs.take_while(|seq| matches!(self.get_slot(*seq), Some(Slot::Started))).count()
+    }
+}
