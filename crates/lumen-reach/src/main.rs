@@ -1,1 +1,14 @@
-fn main() {}
+//! The `worldcut` binary: the engine linked with the reference game.
+
+use std::process::ExitCode;
+
+use lumen_reach::workload::Workload;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    worldcut::Cli::new(|_| {})
+        .with_validator(|parameters| Workload::parse(parameters).map(drop))
+        .run()
+}

@@ -1,0 +1,199 @@
+//! Typed requests to the leader of the managers.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use indicatif::ProgressBar;
+use tokio::time::{Instant, sleep, timeout_at};
+use worldcut_core::ids::{Epoch, NodeId, Role};
+use worldcut_core::protocol::Message;
+use worldcut_core::protocol::admin::{
+    AdminReply, AdminRequest, ClusterState, ClusterStatus, SnapshotInfo,
+};
+use worldcut_core::topology::Topology;
+
+use super::connection::{Connection, Incoming};
+use crate::runtime::Credentials;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
+const REPEAT_PERIOD: Duration = Duration::from_millis(50);
+const STATUS_PERIOD: Duration = Duration::from_millis(500);
+
+/// Finds the leader, and repeats each request until it has the answer.
+///
+/// A request fails when no leader has answered, or the cluster has been blocked, for the timeout.
+/// It may still take effect later. There is no limit on how long a leader may work on a request.
+#[derive(Clone)]
+pub struct AdminClient {
+    pub(super) connection: Arc<Connection>,
+    pub(crate) progress: ProgressBar,
+    leader: Arc<Mutex<Option<NodeId>>>,
+    timeout: Duration,
+}
+
+impl AdminClient {
+    /// Must be called in a Tokio runtime. Connections are opened on first use.
+    pub fn new(topology: Arc<Topology>, credentials: &Credentials) -> Self {
+        Self {
+            connection: Arc::new(Connection::open(topology, credentials)),
+            progress: ProgressBar::hidden(),
+            leader: Arc::default(),
+            timeout: DEFAULT_TIMEOUT,
+        }
+    }
+
+    /// Returns a client on the same connections, with another timeout.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a client on the same connections, which reports long work to `progress`.
+    pub fn with_progress(&self, progress: ProgressBar) -> Self {
+        Self { progress, ..self.clone() }
+    }
+
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
+        let status = match self.send_request(AdminRequest::GetStatus).await? {
+            AdminReply::Status(status) => *status,
+            reply => return Err(describe_unexpected(reply)),
+        };
+        if let Some(placement) = &status.placement {
+            self.connection.set_topology(placement.topology.clone());
+        }
+        Ok(status)
+    }
+
+    /// Waits for a snapshot that is cut after this call. With `is_full`, every server first
+    /// rewrites all its state.
+    pub async fn create_snapshot(
+        &self,
+        is_full: bool,
+        is_retained: bool,
+        name: Option<String>,
+    ) -> Result<SnapshotInfo> {
+        self.wait_for_snapshot(AdminRequest::CreateSnapshot { is_full, is_retained, name }).await
+    }
+
+    /// Returns the retained snapshots and the newest complete one, oldest first.
+    pub async fn list_snapshots(&self) -> Result<Vec<SnapshotInfo>> {
+        match self.send_request(AdminRequest::ListSnapshots).await? {
+            AdminReply::Snapshots(snapshots) => Ok(snapshots),
+            reply => Err(describe_unexpected(reply)),
+        }
+    }
+
+    pub async fn delete_snapshot(&self, id: Epoch) -> Result<()> {
+        self.wait_until_done(AdminRequest::DeleteSnapshot { id }).await
+    }
+
+    /// Rolls the world back to snapshot `id`, and returns the new snapshot that republishes it.
+    pub async fn restore_snapshot(&self, id: Epoch) -> Result<SnapshotInfo> {
+        self.wait_for_snapshot(AdminRequest::RestoreSnapshot { id }).await
+    }
+
+    /// Waits until every shard has moved off `server`.
+    pub async fn drain_server(&self, server: NodeId) -> Result<()> {
+        self.wait_until_done(AdminRequest::DrainServer { server }).await
+    }
+
+    /// Replaces the topology if it still equals `expected`, and waits until the removed nodes hold
+    /// no shard, replica or vote.
+    pub async fn set_topology(&self, expected: Arc<Topology>, new: Arc<Topology>) -> Result<()> {
+        self.wait_until_done(AdminRequest::SetTopology { expected, topology: new }).await
+    }
+
+    /// Asks `nodes` to exit, and returns those that were not seen to have exited in the timeout.
+    pub(crate) async fn stop_nodes(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+        let mut mailbox = self.connection.open_mailbox();
+        let start = Instant::now();
+        while !nodes.is_empty() && start.elapsed() < self.timeout {
+            nodes.iter().for_each(|node| self.connection.send(*node, Message::Stop));
+            let round_end = Instant::now() + REPEAT_PERIOD;
+            while let Ok(incoming) = timeout_at(round_end, mailbox.receive()).await {
+                if let Incoming::Refusal(stopped) = incoming {
+                    nodes.retain(|node| *node != stopped);
+                }
+            }
+        }
+        nodes
+    }
+
+    async fn wait_for_snapshot(&self, request: AdminRequest) -> Result<SnapshotInfo> {
+        match self.send_unless_blocked(request).await? {
+            AdminReply::Snapshot(snapshot) => Ok(snapshot),
+            reply => Err(describe_unexpected(reply)),
+        }
+    }
+
+    async fn wait_until_done(&self, request: AdminRequest) -> Result<()> {
+        match self.send_unless_blocked(request).await? {
+            AdminReply::Done => Ok(()),
+            reply => Err(describe_unexpected(reply)),
+        }
+    }
+
+    async fn send_unless_blocked(&self, request: AdminRequest) -> Result<AdminReply> {
+        tokio::select! {
+            reply = self.send_request(request) => reply,
+            Err(error) = self.fail_when_blocked() => Err(error),
+        }
+    }
+
+    async fn fail_when_blocked(&self) -> Result<Infallible> {
+        let mut unblocked_at = Instant::now();
+        loop {
+            sleep(STATUS_PERIOD).await;
+            match self.get_status().await?.state {
+                ClusterState::Blocked { reason } => ensure!(
+                    unblocked_at.elapsed() < self.timeout,
+                    "the cluster is blocked: {reason}"
+                ),
+                _ => unblocked_at = Instant::now(),
+            }
+        }
+    }
+
+    /// Returns the leader's final reply.
+    pub(super) async fn send_request(&self, request: AdminRequest) -> Result<AdminReply> {
+        let mut mailbox = self.connection.open_mailbox();
+        let mut answered_at = Instant::now();
+        let mut cause = "no manager is reachable".to_owned();
+        // A round in which the presumed leader is silent is followed by one that asks everyone.
+        let mut leader = *self.leader.lock().unwrap();
+        while answered_at.elapsed() < self.timeout {
+            let topology = self.connection.get_topology();
+            let recipient = leader.take();
+            for manager in topology.list_nodes(Role::Manager) {
+                if recipient.is_none_or(|leader| leader == manager) {
+                    let (request_id, request) = (mailbox.id, request.clone());
+                    self.connection.send(manager, Message::AdminRequest { request_id, request });
+                }
+            }
+            let round_end = Instant::now() + REPEAT_PERIOD;
+            while let Ok(incoming) = timeout_at(round_end, mailbox.receive()).await {
+                let Incoming::Admin(from, reply) = incoming else { continue };
+                if let AdminReply::NotLeader { reason, .. } = reply {
+                    cause = format!("the managers have no leader: {from}: {reason}");
+                    continue;
+                }
+                (leader, answered_at) = (Some(from), Instant::now());
+                *self.leader.lock().unwrap() = leader;
+                match reply {
+                    AdminReply::Pending { finished_steps, total_steps } => {
+                        self.progress.set_length(total_steps);
+                        self.progress.set_position(finished_steps);
+                    }
+                    AdminReply::Failed(cause) => bail!(cause),
+                    reply => return Ok(reply),
+                }
+            }
+        }
+        bail!(cause)
+    }
+}
+
+pub(super) fn describe_unexpected(reply: AdminReply) -> anyhow::Error {
+    anyhow!("unexpected reply from the leader: {reply:?}")
+}

@@ -1,0 +1,124 @@
+//! Shares one [`ToolClient`] among concurrent requests.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use tokio::sync::{mpsc, watch};
+use tokio_util::task::AbortOnDropHandle;
+use worldcut_core::ids::NodeId;
+use worldcut_core::protocol::Message;
+use worldcut_core::protocol::admin::AdminReply;
+use worldcut_core::protocol::storage::FetchReply;
+use worldcut_core::topology::Topology;
+
+use crate::runtime::{Credentials, Delivery, ToolClient};
+
+/// A full queue drops messages, as the network may.
+const QUEUE_CAPACITY: usize = 4096;
+
+pub(super) enum Incoming {
+    Admin(NodeId, AdminReply),
+    Fetched(NodeId, FetchReply),
+    /// The node is not running. Every mailbox is told.
+    Refusal(NodeId),
+}
+
+type Mailboxes = Arc<Mutex<BTreeMap<u64, mpsc::Sender<Incoming>>>>;
+
+pub(super) struct Connection {
+    outgoing: mpsc::Sender<(NodeId, Message)>,
+    topology: watch::Sender<Arc<Topology>>,
+    mailboxes: Mailboxes,
+    _dispatcher: AbortOnDropHandle<()>,
+}
+
+/// Receives the replies that carry `id` as their request id or fetch id.
+pub(super) struct Mailbox {
+    pub id: u64,
+    receiver: mpsc::Receiver<Incoming>,
+    mailboxes: Mailboxes,
+}
+
+impl Connection {
+    pub fn open(topology: Arc<Topology>, credentials: &Credentials) -> Self {
+        let client = ToolClient::new(topology.clone(), credentials);
+        let (outgoing, receiver) = mpsc::channel(QUEUE_CAPACITY);
+        let topology = watch::Sender::new(topology);
+        let mailboxes = Mailboxes::default();
+        let dispatcher =
+            dispatch_messages(client, receiver, topology.subscribe(), mailboxes.clone());
+        let _dispatcher = AbortOnDropHandle::new(tokio::spawn(dispatcher));
+        Self { outgoing, topology, mailboxes, _dispatcher }
+    }
+
+    pub fn send(&self, to: NodeId, message: Message) {
+        let _ = self.outgoing.try_send((to, message));
+    }
+
+    /// The id is random, because managers recognize a repeated request by it.
+    pub fn open_mailbox(&self) -> Mailbox {
+        let (id, (sender, receiver)) = (rand::random(), mpsc::channel(QUEUE_CAPACITY));
+        self.mailboxes.lock().unwrap().insert(id, sender);
+        Mailbox { id, receiver, mailboxes: self.mailboxes.clone() }
+    }
+
+    pub fn get_topology(&self) -> Arc<Topology> {
+        self.topology.borrow().clone()
+    }
+
+    pub fn set_topology(&self, topology: Arc<Topology>) {
+        if topology != self.get_topology() {
+            self.topology.send_replace(topology);
+        }
+    }
+}
+
+async fn dispatch_messages(
+    mut client: ToolClient,
+    mut outgoing: mpsc::Receiver<(NodeId, Message)>,
+    mut topology: watch::Receiver<Arc<Topology>>,
+    mailboxes: Mailboxes,
+) {
+    loop {
+        tokio::select! {
+            biased;
+            Ok(()) = topology.changed() => client.set_topology(topology.borrow().clone()),
+            Some((to, message)) = outgoing.recv() => client.send(to, message),
+            delivery = client.receive() => route_delivery(delivery, &mailboxes),
+        }
+    }
+}
+
+fn route_delivery(delivery: Delivery, mailboxes: &Mailboxes) {
+    let mailboxes = mailboxes.lock().unwrap();
+    let (id, incoming) = match delivery {
+        Delivery::Message { from, message: Message::AdminReply { request_id, reply } } => {
+            (request_id, Incoming::Admin(from, reply))
+        }
+        Delivery::Message { from, message: Message::Fetched(reply) } => {
+            (reply.fetch_id, Incoming::Fetched(from, reply))
+        }
+        Delivery::Message { .. } => return,
+        Delivery::Refusal(node) => {
+            for mailbox in mailboxes.values() {
+                let _ = mailbox.try_send(Incoming::Refusal(node));
+            }
+            return;
+        }
+    };
+    if let Some(mailbox) = mailboxes.get(&id) {
+        let _ = mailbox.try_send(incoming);
+    }
+}
+
+impl Mailbox {
+    pub async fn receive(&mut self) -> Incoming {
+        self.receiver.recv().await.expect("the sender is removed only with the mailbox")
+    }
+}
+
+impl Drop for Mailbox {
+    fn drop(&mut self) {
+        self.mailboxes.lock().unwrap().remove(&self.id);
+    }
+}

@@ -1,0 +1,193 @@
+//! Streams a snapshot from the stores, a few shards at a time.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+use worldcut_core::archive::{Fetch, FetchEvent, ShardImage};
+use worldcut_core::audit::Ledger;
+use worldcut_core::ids::{Epoch, NodeId, ShardId};
+use worldcut_core::placement::Placement;
+use worldcut_core::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
+
+use super::client::{AdminClient, describe_unexpected};
+use super::connection::Incoming;
+use super::records::{Record, RecordDecoder};
+
+/// A pin lasts a minute, so several renewals in a row may fail.
+const PIN_RENEWAL_PERIOD: Duration = Duration::from_secs(10);
+/// How long a shard may be unavailable. It covers the restart of a store.
+const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The most shards in memory at a time.
+const MAX_CONCURRENT_SHARDS: usize = 12;
+
+/// A snapshot that stays readable until the last clone of this value is dropped.
+#[derive(Clone)]
+pub struct SnapshotReader {
+    pub(super) admin: AdminClient,
+    pub(super) placement: Arc<Placement>,
+    snapshot: SnapshotInfo,
+    owners: Arc<[NodeId]>,
+    _pin_renewal: Arc<AbortOnDropHandle<()>>,
+}
+
+impl AdminClient {
+    /// Pins snapshot `id`, or the newest complete one.
+    pub async fn open_snapshot(&self, id: Option<Epoch>) -> Result<SnapshotReader> {
+        let reply = self.send_request(AdminRequest::PinSnapshot { id }).await?;
+        let AdminReply::Pinned { snapshot, owners, placement } = reply else {
+            return Err(describe_unexpected(reply));
+        };
+        self.connection.set_topology(placement.topology.clone());
+        let renewal = tokio::spawn(renew_pin(self.clone(), snapshot.id));
+        Ok(SnapshotReader {
+            admin: self.clone(),
+            placement,
+            snapshot,
+            owners: owners.into(),
+            _pin_renewal: Arc::new(AbortOnDropHandle::new(renewal)),
+        })
+    }
+}
+
+async fn renew_pin(admin: AdminClient, id: Epoch) {
+    loop {
+        sleep(PIN_RENEWAL_PERIOD).await;
+        // If the pin expires, the reader finds shards unavailable and reports that.
+        let _ = admin.send_request(AdminRequest::PinSnapshot { id: Some(id) }).await;
+    }
+}
+
+impl SnapshotReader {
+    pub fn get_snapshot(&self) -> &SnapshotInfo {
+        &self.snapshot
+    }
+
+    /// Calls `visit` for each object and message, without payloads, and last for the ledger.
+    pub async fn visit_records(&self, mut visit: impl FnMut(Record)) -> Result<()> {
+        let consume = |records: Vec<_>| {
+            records.into_iter().for_each(&mut visit);
+            Ok(())
+        };
+        self.collect_records(false, Vec::push, consume).await
+    }
+
+    /// Writes every record as one line of JSON.
+    pub async fn export_json_lines(&self, has_payload: bool, mut output: impl Write) -> Result<()> {
+        let push_line = |buffer: &mut Vec<u8>, record: Record| {
+            serde_json::to_writer(&mut *buffer, &record).expect("records are valid JSON");
+            buffer.push(b'\n');
+        };
+        self.collect_records(has_payload, push_line, |lines| Ok(output.write_all(&lines)?)).await?;
+        Ok(output.flush()?)
+    }
+
+    /// Builds one batch per shard with `push`, in parallel, and a last batch for the ledger.
+    async fn collect_records<B: Default + Send + 'static>(
+        &self,
+        has_payload: bool,
+        push: fn(&mut B, Record),
+        mut consume: impl FnMut(B) -> Result<()>,
+    ) -> Result<()> {
+        let build_batch = |reader: Self, shard| async move {
+            let image = reader.read_shard(shard).await?;
+            let decode = move || {
+                let mut batch = B::default();
+                let visit = |record| push(&mut batch, record);
+                let mut decoder = RecordDecoder { owners: &reader.owners, has_payload, visit };
+                decoder.decode_shard(shard, &image)?;
+                Ok((batch, image.tail.summary.ledger))
+            };
+            spawn_blocking(decode).await?
+        };
+        let mut ledger = Ledger::default();
+        let consume_shard = |(batch, shard_ledger): (B, Arc<Ledger>)| {
+            ledger.add_ledger(&shard_ledger);
+            consume(batch)
+        };
+        self.map_shards(build_batch, consume_shard).await?;
+        let mut batch = B::default();
+        push(&mut batch, Record::Ledger((&ledger).into()));
+        consume(batch)
+    }
+
+    /// Runs `process` for several shards at once, and passes the results on in shard order.
+    pub(super) async fn map_shards<T: Send + 'static, F>(
+        &self,
+        process: impl Fn(Self, ShardId) -> F,
+        mut consume: impl FnMut(T) -> Result<()>,
+    ) -> Result<()>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let map = self.placement.topology.map;
+        let concurrency = std::thread::available_parallelism()?.get().min(MAX_CONCURRENT_SHARDS);
+        let spawn = |shard| AbortOnDropHandle::new(tokio::spawn(process(self.clone(), shard)));
+        let mut results = stream::iter(map.list_shards()).map(spawn).buffered(concurrency + 1);
+        self.admin.progress.set_length(map.get_shard_count() as u64);
+        self.admin.progress.set_position(0);
+        while let Some(result) = results.next().await {
+            consume(result??)?;
+            self.admin.progress.inc(1);
+        }
+        Ok(())
+    }
+
+    /// Reads `shard` from whichever replica can supply it.
+    pub async fn read_shard(&self, shard: ShardId) -> Result<ShardImage> {
+        let mut stores: Vec<_> = self.placement.get_group(shard).list_holders().collect();
+        let first_index = shard.to_index() % stores.len();
+        stores.rotate_left(first_index);
+        let image = self.fetch_shard(shard, stores.clone(), UNAVAILABLE_TIMEOUT).await?;
+        let id = self.snapshot.id;
+        image.with_context(|| format!("none of {stores:?} supplies shard {shard} of snapshot {id}"))
+    }
+
+    /// Returns `None` if all of `stores` have been unable to supply `shard` for `timeout`.
+    pub(super) async fn fetch_shard(
+        &self,
+        shard: ShardId,
+        stores: Vec<NodeId>,
+        timeout: Duration,
+    ) -> Result<Option<ShardImage>> {
+        let connection = &self.admin.connection;
+        let mut mailbox = connection.open_mailbox();
+        let mut fetch = Fetch::new(mailbox.id, shard, 0, self.snapshot.id, stores);
+        let mut image = ShardImage::default();
+        let start = Instant::now();
+        let mut progressed_at = start;
+        loop {
+            let event = fetch.take_event();
+            let mut sends = Vec::new();
+            let next_poll = start + fetch.poll(start.elapsed(), &mut sends);
+            sends.into_iter().for_each(|(store, message)| connection.send(store, message));
+            match event {
+                Some(FetchEvent::Done) => return Ok(Some(image)),
+                Some(FetchEvent::Restart) => image = ShardImage::default(),
+                Some(FetchEvent::Blocks(blocks)) => {
+                    let apply_blocks = move || {
+                        blocks.iter().try_for_each(|block| image.apply_block(block)).map(|()| image)
+                    };
+                    let applied = spawn_blocking(apply_blocks).await?;
+                    image = applied.with_context(|| format!("shard {shard} is malformed"))?;
+                    progressed_at = Instant::now();
+                }
+                None if fetch.is_unavailable() && progressed_at.elapsed() >= timeout => {
+                    return Ok(None);
+                }
+                None => match timeout_at(next_poll, mailbox.receive()).await {
+                    Ok(Incoming::Fetched(store, reply)) => {
+                        fetch.handle_reply(start.elapsed(), store, reply);
+                    }
+                    Ok(Incoming::Refusal(store)) => fetch.handle_refusal(start.elapsed(), store),
+                    Ok(Incoming::Admin(..)) | Err(_) => {}
+                },
+            }
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! The records of `snapshot export`: what a restart would load.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use base64::Engine;
+use serde::Serialize;
+use worldcut_core::archive::ShardImage;
+use worldcut_core::audit::{Flow, Ledger};
+use worldcut_core::codec;
+use worldcut_core::ids::{Currency, ItemId, NodeId, ObjectId, ShardId};
+use worldcut_core::rows::{Body, Cargo, Envelope, Meta, RowKey, tag, unpack_balance_key};
+
+/// One line of an export.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Record {
+    Object(ObjectRecord),
+    Message(MessageRecord),
+    Ledger(LedgerRecord),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ObjectRecord {
+    pub id: ObjectId,
+    pub kind: String,
+    /// For a migrating object, the destination.
+    #[serde(serialize_with = "serialize_node")]
+    pub server: NodeId,
+    pub shard: ShardId,
+    pub migrating: bool,
+    /// All pockets, escrow included.
+    #[serde(flatten)]
+    pub assets: Assets,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payload: Option<Vec<ComponentRow>>,
+}
+
+/// One row of one of the game's components, as stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ComponentRow {
+    pub tag: u32,
+    pub key: String,
+    pub base64: String,
+}
+
+/// A message that is in flight, or parked until its target arrives.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct MessageRecord {
+    pub to: ObjectId,
+    #[serde(flatten)]
+    pub assets: Assets,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Assets {
+    pub gold: u128,
+    pub items: Vec<ItemId>,
+    /// Currencies other than gold.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub currencies: BTreeMap<Currency, u128>,
+}
+
+/// The totals of the whole world's ledger.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct LedgerRecord {
+    pub gold_minted: u128,
+    pub gold_destroyed: u128,
+    pub items_minted: u128,
+    pub items_destroyed: u128,
+    pub objects_created: u128,
+    pub objects_destroyed: u128,
+    /// Currencies other than gold.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub currencies: BTreeMap<Currency, Flow>,
+}
+
+fn serialize_node<S: serde::Serializer>(node: &NodeId, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(node)
+}
+
+impl From<&Ledger> for LedgerRecord {
+    fn from(ledger: &Ledger) -> Self {
+        let (mut items, mut currencies) = (Flow::default(), BTreeMap::<_, Flow>::new());
+        for (key, flow) in &ledger.flows {
+            match key.currency {
+                Some(currency) => *currencies.entry(currency).or_default() += *flow,
+                None => items += *flow,
+            }
+        }
+        let gold = currencies.remove(&Currency::GOLD).unwrap_or_default();
+        Self {
+            gold_minted: gold.minted,
+            gold_destroyed: gold.destroyed,
+            items_minted: items.minted,
+            items_destroyed: items.destroyed,
+            objects_created: ledger.objects.minted,
+            objects_destroyed: ledger.objects.destroyed,
+            currencies,
+        }
+    }
+}
+
+impl Assets {
+    fn add_amount(&mut self, currency: Currency, amount: u64) {
+        match currency {
+            Currency::GOLD => self.gold += u128::from(amount),
+            _ => *self.currencies.entry(currency).or_default() += u128::from(amount),
+        }
+    }
+}
+
+impl From<&Cargo<'_>> for Assets {
+    fn from(cargo: &Cargo) -> Self {
+        let items = cargo.items.iter().map(|(item, _)| *item).collect();
+        let mut assets = Self { items, ..Self::default() };
+        for (currency, amount) in &cargo.amounts {
+            assets.add_amount(*currency, *amount);
+        }
+        assets
+    }
+}
+
+/// Turns the rows and in-flight messages of shards into object and message records.
+pub(super) struct RecordDecoder<'a, F> {
+    /// Indexed by shard.
+    pub owners: &'a [NodeId],
+    pub has_payload: bool,
+    pub visit: F,
+}
+
+impl<F: FnMut(Record)> RecordDecoder<'_, F> {
+    pub fn decode_shard(&mut self, shard: ShardId, image: &ShardImage) -> Result<()> {
+        let mut rows = image.rows.iter().peekable();
+        while let Some(((id, _), _)) = rows.peek().copied() {
+            let object_rows = std::iter::from_fn(|| rows.next_if(|((object, _), _)| object == id));
+            let object_rows = object_rows.map(|((_, key), value)| (*key, value.as_slice()));
+            self.decode_object(*id, shard, None, object_rows)?;
+        }
+        image.tail.in_flight.iter().try_for_each(|message| self.decode_message(message))
+    }
+
+    fn decode_message(&mut self, bytes: &[u8]) -> Result<()> {
+        let Envelope { shard, to, cargo, body, .. } = codec::decode(bytes)?;
+        match body {
+            Body::Migration { rows } => {
+                let rows = rows.into_iter().map(|(key, value)| (key, value.0));
+                self.decode_object(to, shard, Some(&cargo), rows)?;
+            }
+            _ => (self.visit)(Record::Message(MessageRecord { to, assets: (&cargo).into() })),
+        }
+        Ok(())
+    }
+
+    /// `cargo` is that of the message in which the object is migrating, if it is.
+    fn decode_object<'r>(
+        &mut self,
+        id: ObjectId,
+        shard: ShardId,
+        cargo: Option<&Cargo>,
+        rows: impl Iterator<Item = (RowKey, &'r [u8])>,
+    ) -> Result<()> {
+        let mut kind = None;
+        let mut assets = cargo.map(Assets::from).unwrap_or_default();
+        let mut payload = Vec::new();
+        for (RowKey { tag, key }, value) in rows {
+            match tag {
+                tag::META => kind = Some(codec::decode::<Meta>(value)?.kind.to_owned()),
+                tag::BALANCE => assets.add_amount(unpack_balance_key(key).1, codec::decode(value)?),
+                tag::ITEM => assets.items.push(ItemId(key)),
+                tag::PARKED => self.decode_message(value)?,
+                tag::FIRST_COMPONENT.. if self.has_payload => payload.push(ComponentRow {
+                    tag: tag - tag::FIRST_COMPONENT,
+                    key: key.to_string(),
+                    base64: base64::engine::general_purpose::STANDARD.encode(value),
+                }),
+                _ => {}
+            }
+        }
+        let Some(kind) = kind else {
+            // The home of an object that is elsewhere has its location and parked messages only.
+            ensure!(assets == Assets::default(), "shard {shard} has assets of absent object {id}");
+            return Ok(());
+        };
+        let (server, migrating) = (self.owners[shard.to_index()], cargo.is_some());
+        let payload = self.has_payload.then_some(payload);
+        let record = ObjectRecord { id, kind, server, shard, migrating, assets, payload };
+        (self.visit)(Record::Object(record));
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use worldcut_core::codec::Slice;
+    use worldcut_core::ids::Role;
+    use worldcut_core::rows::pack_balance_key;
+
+    use super::*;
+
+    fn encode_message(to: u64, gold: &[u64], body: Body) -> Vec<u8> {
+        let amounts = gold.iter().map(|amount| (Currency::GOLD, *amount)).collect();
+        let cargo = Cargo { amounts, items: Vec::new() };
+        codec::encode(&Envelope { shard: ShardId(1), to: ObjectId(to), stamp: None, cargo, body })
+    }
+
+    #[test]
+    fn escrow_parked_messages_and_migrating_objects_are_exported() {
+        let meta = codec::encode(&Meta { kind: "chest", migration_count: 0 });
+        let build_balance_key =
+            |pocket| RowKey::new(tag::BALANCE, pack_balance_key(pocket, Currency::GOLD));
+        let mut image = ShardImage::default();
+        for (object, key, value) in [
+            (7, RowKey::META, meta.clone()),
+            (7, build_balance_key(0), codec::encode(&90u64)),
+            (7, build_balance_key(3), codec::encode(&5u64)),
+            (7, RowKey::new(tag::ITEM, 31), Vec::new()),
+            (7, RowKey::new(tag::FIRST_COMPONENT + 2, 4), b"abc".to_vec()),
+            (9, RowKey::new(tag::PARKED, 1), encode_message(9, &[10], Body::Credit)),
+        ] {
+            image.rows.insert((ObjectId(object), key), value);
+        }
+        let rows = vec![(RowKey::META, Slice(&meta)), (build_balance_key(0), Slice(&[6]))];
+        image.tail.in_flight.push(encode_message(9, &[], Body::Migration { rows }).into());
+
+        let mut lines = Vec::new();
+        let owners = &[0, 1].map(|index| NodeId::new(Role::Server, index));
+        let visit = |record| lines.push(serde_json::to_string(&record).unwrap());
+        RecordDecoder { owners, has_payload: true, visit }
+            .decode_shard(ShardId(0), &image)
+            .unwrap();
+        let expected = [
+            r#"{"type":"object","id":"7","kind":"chest","server":"server-0","shard":0,"migrating":false,"gold":95,"items":["31"],"payload":[{"tag":2,"key":"4","base64":"YWJj"}]}"#,
+            r#"{"type":"message","to":"9","gold":10,"items":[]}"#,
+            r#"{"type":"object","id":"9","kind":"chest","server":"server-1","shard":1,"migrating":true,"gold":6,"items":[],"payload":[]}"#,
+        ];
+        assert_eq!(lines, expected);
+    }
+}

@@ -1,0 +1,230 @@
+//! `snapshot verify`: an exact recount from the stored bytes, and a comparison of the replicas.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde::Serialize;
+use tokio::task::spawn_blocking;
+use worldcut_core::archive::{ShardImage, Tail};
+use worldcut_core::audit::{Audit, Totals};
+use worldcut_core::codec;
+use worldcut_core::ids::{Currency, Epoch, NodeId, ShardId};
+use worldcut_core::rows::{Envelope, Holding, visit_row_holdings};
+
+use super::SnapshotReader;
+
+/// How long, in all, a running store is waited for: a replica outside the quorum may lag.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The result of `snapshot verify`.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Verification {
+    pub id: Epoch,
+    /// There are no `violations`.
+    pub valid: bool,
+    pub object_count: usize,
+    pub item_count: usize,
+    pub gold_supply: i128,
+    pub in_flight_count: i64,
+    pub shard_count: usize,
+    /// The replicas that were read whole and are equal to the others of their shard.
+    pub intact_replica_count: usize,
+    pub violations: Vec<String>,
+    /// Replicas that could not be checked, because their store is down.
+    pub warnings: Vec<String>,
+}
+
+/// What some shards hold.
+#[derive(Default)]
+struct Recount {
+    audit: Audit,
+    object_ids: Vec<u64>,
+    item_ids: Vec<u64>,
+    intact_replica_count: usize,
+    unavailable_replicas: Vec<(NodeId, ShardId)>,
+    violations: Vec<String>,
+}
+
+/// For each store, how much longer it is waited for.
+type StoreTimeouts = Mutex<BTreeMap<NodeId, Duration>>;
+
+impl SnapshotReader {
+    /// Reads every replica, and checks that each object and item exists once, that the totals match
+    /// the ledger, and that every unapplied message is stored.
+    pub async fn verify(&self) -> Result<Verification> {
+        let nodes = self.admin.get_status().await?.nodes;
+        let is_up = |store: &NodeId| nodes.get(store).is_some_and(|node| node.is_up);
+        let timeouts = nodes.keys().copied().filter(is_up).map(|store| (store, CATCH_UP_TIMEOUT));
+        let timeouts = Arc::new(Mutex::new(timeouts.collect()));
+
+        let mut total = Recount::default();
+        let check_shard = |reader: Self, shard| reader.check_replicas(shard, Arc::clone(&timeouts));
+        let add_shard = |recount| {
+            total.add_recount(recount);
+            Ok(())
+        };
+        self.map_shards(check_shard, add_shard).await?;
+        let shard_count = self.placement.shards.len();
+        total.check_world(shard_count);
+
+        let mut shards_by_store = BTreeMap::<_, Vec<_>>::new();
+        for (store, shard) in total.unavailable_replicas {
+            shards_by_store.entry(store).or_default().push(shard);
+        }
+        let mut warnings = Vec::new();
+        for (store, shards) in shards_by_store {
+            let shards = format!("{} shards, the first being {}", shards.len(), shards[0]);
+            match is_up(&store) {
+                true => total.violations.push(format!("{store} has no intact replica of {shards}")),
+                false => warnings.push(format!("{store} is down and holds {shards}")),
+            }
+        }
+        Ok(Verification {
+            id: self.get_snapshot().id,
+            valid: total.violations.is_empty(),
+            object_count: total.object_ids.len(),
+            item_count: total.item_ids.len(),
+            gold_supply: total.audit.actual.get_amount(Currency::GOLD),
+            in_flight_count: total.audit.in_flight.count,
+            shard_count,
+            intact_replica_count: total.intact_replica_count,
+            violations: total.violations,
+            warnings,
+        })
+    }
+
+    async fn check_replicas(self, shard: ShardId, timeouts: Arc<StoreTimeouts>) -> Result<Recount> {
+        let group = self.placement.get_group(shard);
+        let mut recount = Recount::default();
+        let mut first: Option<(NodeId, ShardImage)> = None;
+        for store in group.list_holders() {
+            let is_retiring = group.retiring.contains(&store);
+            let timeout = timeouts.lock().unwrap().get(&store).copied().filter(|_| !is_retiring);
+            let start = Instant::now();
+            match (self.fetch_shard(shard, vec![store], timeout.unwrap_or_default()).await?, &first)
+            {
+                (None, _) if is_retiring => {}
+                (None, _) => {
+                    let mut timeouts = timeouts.lock().unwrap();
+                    let timeout = timeouts.entry(store).or_default();
+                    *timeout = timeout.saturating_sub(start.elapsed());
+                    recount.unavailable_replicas.push((store, shard));
+                }
+                (Some(image), Some((other, expected))) if image != *expected => {
+                    recount
+                        .violations
+                        .push(format!("shard {shard} differs on {other} and {store}"));
+                }
+                (Some(image), _) => {
+                    recount.intact_replica_count += 1;
+                    first.get_or_insert((store, image));
+                }
+            }
+        }
+        let (count, quorum) = (recount.intact_replica_count, group.get_quorum());
+        if count < quorum {
+            let violation = format!("shard {shard} has {count} intact replicas; expected {quorum}");
+            recount.violations.push(violation);
+        }
+        let Some((_, image)) = first else { return Ok(recount) };
+        spawn_blocking(move || recount.add_image(shard, &image).map(|()| recount)).await?
+    }
+}
+
+impl Recount {
+    fn add_image(&mut self, shard: ShardId, image: &ShardImage) -> Result<()> {
+        let mut held = Totals::default();
+        for ((object, key), value) in &image.rows {
+            visit_row_holdings(*object, *key, value, &mut |holding| {
+                held.add_holding(holding);
+                self.add_id(holding);
+            })?;
+        }
+        for message in &image.tail.in_flight {
+            codec::decode::<Envelope>(message)?.visit_holdings(&mut |held| self.add_id(held))?;
+        }
+        if held != image.tail.held {
+            let recorded = &image.tail.held;
+            self.violations.push(format!("shard {shard} holds {held:?} but records {recorded:?}"));
+        }
+        Ok(Tail { held, ..image.tail.clone() }.add_to_audit(&mut self.audit)?)
+    }
+
+    fn add_id(&mut self, holding: Holding) {
+        match holding {
+            Holding::Object(id) => self.object_ids.push(id.0),
+            Holding::Item(id) => self.item_ids.push(id.0),
+            Holding::Amount(..) => {}
+        }
+    }
+
+    fn add_recount(&mut self, other: Self) {
+        self.audit.add_audit(&other.audit);
+        self.object_ids.extend(other.object_ids);
+        self.item_ids.extend(other.item_ids);
+        self.intact_replica_count += other.intact_replica_count;
+        self.unavailable_replicas.extend(other.unavailable_replicas);
+        self.violations.extend(other.violations);
+    }
+
+    /// Checks the laws that hold only for the sum of all shards.
+    fn check_world(&mut self, shard_count: usize) {
+        self.violations.extend(self.audit.check(shard_count).err());
+        for (name, ids) in [("object", &mut self.object_ids), ("item", &mut self.item_ids)] {
+            ids.sort_unstable();
+            if let Some([id, _]) = ids.array_windows().find(|[first, second]| first == second) {
+                self.violations.push(format!("{name} {id} exists more than once"));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use worldcut_core::audit::{Ledger, Tally};
+    use worldcut_core::ids::{ItemId, ObjectId};
+    use worldcut_core::rows::{RowKey, tag};
+
+    use super::*;
+
+    /// Returns a balanced shard with one object that holds one item.
+    fn build_image(object: u64, item: u64) -> ShardImage {
+        let keys = [RowKey::META, RowKey::new(tag::ITEM, item)];
+        let rows = keys.map(|key| ((ObjectId(object), key), Vec::new())).into();
+        let mut image = ShardImage { rows, ..ShardImage::default() };
+        let mut ledger = Ledger::default();
+        ledger.record_mint(Holding::Object(ObjectId(object)), 0);
+        ledger.record_mint(Holding::Item(ItemId(item)), 0);
+        image.tail.held = ledger.net.clone();
+        image.tail.summary.ledger = ledger.into();
+        image
+    }
+
+    fn list_violations(second_image: ShardImage) -> String {
+        let mut recount = Recount::default();
+        recount.add_image(ShardId(0), &build_image(1, 10)).unwrap();
+        recount.add_image(ShardId(1), &second_image).unwrap();
+        recount.check_world(2);
+        recount.violations.join("; ")
+    }
+
+    #[test]
+    fn a_duplicate_is_found_even_if_the_ledger_agrees_with_it() {
+        assert_eq!(list_violations(build_image(2, 20)), "");
+        assert_eq!(list_violations(build_image(1, 20)), "object 1 exists more than once");
+        assert_eq!(list_violations(build_image(2, 10)), "item 10 exists more than once");
+    }
+
+    #[test]
+    fn a_missing_row_or_message_is_found() {
+        let mut image = build_image(2, 20);
+        image.rows.pop_last();
+        assert!(list_violations(image).contains("audit of items failed"));
+
+        let mut image = build_image(2, 20);
+        image.tail.summary.outstanding = Tally::from_bytes(b"sent and never applied");
+        assert!(list_violations(image).contains("audit of in-flight messages failed"));
+    }
+}

@@ -1,0 +1,250 @@
+//! The grammar of the command line. The doc comments are its help text.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, Parser, Subcommand};
+use worldcut_core::ids::{Epoch, NodeId, ObjectId};
+use worldcut_core::topology::MachineIndex;
+
+use crate::cluster::{DEFAULT_TOKEN_LIFETIME, NodeOptions};
+
+/// A multi-server game world that saves consistent snapshots many times a second
+#[derive(Parser)]
+#[command(version)]
+pub(super) struct Arguments<C: Subcommand> {
+    #[command(flatten)]
+    pub options: Options,
+    /// Exit when standard input closes
+    #[arg(long, global = true, hide = true)]
+    pub exit_on_eof: bool,
+    #[command(subcommand)]
+    pub invocation: Invocation<C>,
+}
+
+// The options of every command. A doc comment here would replace the program's description.
+#[derive(Args, Clone, Debug)]
+pub struct Options {
+    /// The cluster directory: configuration, credentials, logs and local nodes' data
+    #[arg(long = "dir", value_name = "DIR", global = true, default_value = "./worldcut-data")]
+    pub directory: PathBuf,
+    /// Print JSON
+    #[arg(long = "json", global = true)]
+    pub is_json: bool,
+}
+
+#[derive(Subcommand)]
+pub(super) enum Invocation<C: Subcommand> {
+    #[command(flatten)]
+    Game(C),
+    #[command(flatten)]
+    Engine(Command),
+}
+
+#[derive(Subcommand)]
+pub(super) enum Command {
+    /// Start the nodes that are not running, and create the world if the directory is new
+    Up(UpArguments),
+    /// Create a cluster directory for real machines, to be copied to each of them
+    Init(InitArguments),
+    #[command(flatten)]
+    Admin(AdminCommand),
+    /// Print a client token
+    Token(TokenArguments),
+    /// Start or stop one node on this machine
+    #[command(subcommand)]
+    Node(NodeCommand),
+    /// Restart crashed nodes until all have been stopped
+    #[command(hide = true)]
+    Supervise {
+        #[arg(long)]
+        machine: Option<MachineIndex>,
+    },
+}
+
+/// The commands that talk to the managers.
+#[derive(Subcommand)]
+pub(super) enum AdminCommand {
+    /// Take a final snapshot, so that no accepted action is lost, and stop every node
+    Down {
+        /// Stop only this machine's nodes, at once; the world rolls back if they own shards
+        #[arg(long, value_name = "NAME", value_parser = parse_machine)]
+        machine: Option<MachineIndex>,
+        /// Stop the nodes even if the final snapshot is not complete after this long
+        #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+        timeout: Duration,
+    },
+    /// Show the state of the cluster and of each node
+    Status,
+    /// Create, inspect and restore snapshots
+    #[command(subcommand)]
+    Snapshot(SnapshotCommand),
+    /// Migrate one object, and wait until that is durable
+    Migrate {
+        #[arg(long, value_name = "ID")]
+        object: ObjectId,
+        #[arg(long, value_name = "NAME")]
+        to_server: NodeId,
+    },
+    /// Add or drain a server, without a rollback
+    #[command(subcommand)]
+    Server(ServerCommand),
+    /// Add, remove or replace a machine, without a rollback
+    #[command(subcommand)]
+    Machine(MachineCommand),
+    /// Repair the managers
+    #[command(subcommand)]
+    Manager(ManagerCommand),
+}
+
+#[derive(Args)]
+pub(super) struct WorkloadArguments {
+    /// The workload file of a new world [default: a small world]
+    #[arg(long, value_name = "FILE")]
+    pub workload: Option<PathBuf>,
+    /// Override a key of the workload or a setting, as in snapshot.interval_ms=50
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub overrides: Vec<String>,
+}
+
+#[derive(Args)]
+pub(super) struct UpArguments {
+    #[command(flatten)]
+    pub workload: WorkloadArguments,
+    /// Return once the world takes actions, and leave the nodes running
+    #[arg(long)]
+    pub detach: bool,
+    /// Leave crashed nodes down
+    #[arg(long)]
+    pub no_restart: bool,
+    /// Start only the nodes of this machine, such as machine-2
+    #[arg(long, value_name = "NAME")]
+    pub machine: Option<String>,
+}
+
+#[derive(Args)]
+pub(super) struct InitArguments {
+    #[command(flatten)]
+    pub workload: WorkloadArguments,
+    /// The host name or address of machine-0, machine-1 and so on
+    #[arg(long, value_name = "H1,H2,...", value_delimiter = ',', required = true)]
+    pub hosts: Vec<String>,
+}
+
+#[derive(Args)]
+pub(super) struct TokenArguments {
+    /// The object for which the client acts
+    #[arg(long, value_name = "ID")]
+    pub actor: ObjectId,
+    /// Speak for an operator instead of a player
+    #[arg(long)]
+    pub operator: bool,
+    /// Speak for this back-end service instead of a player
+    #[arg(long, value_name = "NUMBER", conflicts_with = "operator")]
+    pub service: Option<u32>,
+    /// How long the token is valid
+    #[arg(long, default_value_t = DEFAULT_TOKEN_LIFETIME.into())]
+    pub lifetime: humantime::Duration,
+}
+
+#[derive(Subcommand)]
+pub(super) enum NodeCommand {
+    /// Start a stopped node again
+    Start { name: NodeId },
+    /// Stop a node and leave it down; the world rolls back if it owns shards
+    Stop { name: NodeId },
+    /// Run one node in this process
+    #[command(hide = true)]
+    Run(NodeOptions),
+}
+
+#[derive(Subcommand)]
+pub(super) enum SnapshotCommand {
+    /// Wait for a new retained snapshot
+    Create {
+        /// Make every server rewrite all of its state
+        #[arg(long)]
+        full: bool,
+        /// Keep the snapshot until it is deleted
+        #[arg(long)]
+        name: Option<String>,
+    },
+    /// List the retained snapshots and the newest complete one
+    List,
+    /// Recount objects, assets and messages from the stored bytes, and check every replica
+    Verify { id: Epoch },
+    /// Write what a restart would load, as JSON Lines
+    Export {
+        id: Epoch,
+        /// Omit the game's components
+        #[arg(long)]
+        no_payload: bool,
+    },
+    /// Roll the whole world back to an older snapshot, revoking later durable actions
+    Restore {
+        id: Epoch,
+        /// Do not ask for confirmation on a terminal
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Stop retaining a snapshot
+    Delete { id: Epoch },
+}
+
+#[derive(Subcommand)]
+pub(super) enum ServerCommand {
+    /// Start an empty server, to which the balancer moves shards
+    Add {
+        /// [default: the local machine with the fewest servers]
+        #[arg(long, value_name = "NAME", value_parser = parse_machine)]
+        machine: Option<MachineIndex>,
+    },
+    /// Move every shard off a server
+    Drain { name: NodeId },
+}
+
+#[derive(Subcommand)]
+pub(super) enum MachineCommand {
+    /// Add a machine with a store, a gateway and servers
+    Add {
+        /// The host name or address [default: simulated on this machine]
+        #[arg(long)]
+        host: Option<String>,
+        /// [default: a new rack]
+        #[arg(long)]
+        rack: Option<u32>,
+        #[arg(long, value_name = "COUNT", default_value_t = 1)]
+        servers: u8,
+        /// Also run a standby manager
+        #[arg(long)]
+        manager: bool,
+    },
+    /// Move all shards, replicas and votes off a machine, and stop its nodes
+    Remove {
+        #[arg(value_parser = parse_machine)]
+        name: MachineIndex,
+    },
+    /// Add a machine with the same roles as a live or dead one, and then remove that one
+    Replace {
+        #[arg(value_parser = parse_machine)]
+        name: MachineIndex,
+        /// The new machine's host name or address [default: simulated on this machine]
+        #[arg(long)]
+        host: Option<String>,
+    },
+}
+
+#[derive(Subcommand)]
+pub(super) enum ManagerCommand {
+    /// Make the surviving managers the only voters, after the quorum is lost for good
+    Recover {
+        /// Run the same command on each survivor's machine [default: the running local managers]
+        #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+        survivors: Vec<NodeId>,
+    },
+}
+
+pub(super) fn parse_machine(name: &str) -> Result<MachineIndex, String> {
+    let index = name.strip_prefix("machine-").and_then(|index| index.parse().ok());
+    index.ok_or_else(|| format!("{name:?} is not a machine name such as machine-2"))
+}

@@ -1,0 +1,149 @@
+//! The command line that every game's binary gets.
+
+mod arguments;
+mod nodes;
+mod output;
+mod snapshots;
+mod up;
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use crate::Game;
+use anyhow::Result;
+pub use arguments::Options;
+use arguments::{Arguments, Command, Invocation, NodeCommand};
+use clap::{Parser, Subcommand};
+pub use output::{print_json, print_line, start_progress};
+use rustix::process::{Resource, Rlimit};
+use tracing_subscriber::EnvFilter;
+pub use up::{UpOptions, run_foreground};
+
+use crate::cluster::supervisor::{CHECK_PERIOD, Supervisor};
+use crate::cluster::{Cluster, Config};
+
+const DEFAULT_WORKLOAD: &str = "[cluster]\nmachines = 3\nservers = 3\n";
+
+/// Runs the command line for the game that `register` defines.
+pub fn run_cli(register: fn(&mut Game)) -> ExitCode {
+    Cli::new(register).run()
+}
+
+/// The command line of one game, with optional additions.
+#[derive(Clone, Copy)]
+pub struct Cli {
+    register: fn(&mut Game),
+    validator: fn(&serde_json::Value) -> Result<()>,
+    default_workload: &'static str,
+}
+
+#[derive(Subcommand)]
+enum NoCommand {}
+
+impl Cli {
+    pub fn new(register: fn(&mut Game)) -> Self {
+        Self { register, validator: |_| Ok(()), default_workload: DEFAULT_WORKLOAD }
+    }
+
+    /// Checks the game's parameters before they are written to a cluster directory.
+    pub fn with_validator(self, validator: fn(&serde_json::Value) -> Result<()>) -> Self {
+        Self { validator, ..self }
+    }
+
+    /// Sets the workload file, as TOML text, that `up` uses without `--workload`.
+    pub fn with_default_workload(self, default_workload: &'static str) -> Self {
+        Self { default_workload, ..self }
+    }
+
+    /// Parses this process's arguments and runs the command.
+    pub fn run(self) -> ExitCode {
+        self.run_with(|_, command: NoCommand| match command {})
+    }
+
+    /// Like [`Self::run`], with the game's own subcommands `C` beside the engine's.
+    /// `run_command` is called outside any Tokio runtime.
+    pub fn run_with<C: Subcommand>(
+        self,
+        run_command: impl FnOnce(&Options, C) -> Result<ExitCode>,
+    ) -> ExitCode {
+        let Arguments { options, exit_on_eof, invocation } = Arguments::parse();
+        let result = prepare_process(exit_on_eof).and_then(|()| match invocation {
+            Invocation::Engine(command) => {
+                self.run_command(&options, command).map(|()| ExitCode::SUCCESS)
+            }
+            Invocation::Game(command) => run_command(&options, command),
+        });
+        result.unwrap_or_else(|error| {
+            let kind = error.downcast_ref().map(io::Error::kind);
+            if kind == Some(io::ErrorKind::BrokenPipe) {
+                return ExitCode::SUCCESS;
+            }
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        })
+    }
+
+    fn run_command(&self, options: &Options, command: Command) -> Result<()> {
+        let open_cluster = || Cluster::open(&options.directory);
+        match command {
+            Command::Init(arguments) => up::run_init(self, options, arguments),
+            Command::Up(arguments) => up::run_up(self, options, arguments),
+            Command::Token(arguments) => nodes::print_token(&open_cluster()?, options, arguments),
+            Command::Node(NodeCommand::Run(arguments)) => {
+                let cluster = open_cluster()?;
+                cluster.run_node(arguments, || self.build_game(cluster.get_config()))
+            }
+            Command::Node(NodeCommand::Start { name }) => {
+                block_on(nodes::start_node(&open_cluster()?, options, name))
+            }
+            Command::Node(NodeCommand::Stop { name }) => {
+                nodes::stop_node(&open_cluster()?, options, name)
+            }
+            Command::Supervise { machine } => {
+                let mut supervisor = Supervisor::new(open_cluster()?, machine, true)?;
+                while supervisor.check_nodes()? {
+                    std::thread::sleep(CHECK_PERIOD);
+                }
+                Ok(())
+            }
+            Command::Admin(command) => {
+                block_on(nodes::run_admin_command(&open_cluster()?, options, command))
+            }
+        }
+    }
+
+    fn build_game(&self, config: &Config) -> Result<Game> {
+        let parameters = config.get_parameters();
+        (self.validator)(&parameters)?;
+        let mut game = Game;
+        (self.register)(&mut game);
+        Ok(game)
+    }
+}
+
+fn prepare_process(exit_on_eof: bool) -> Result<()> {
+    let filter = EnvFilter::builder()
+        .with_default_directive(tracing::Level::INFO.into())
+        .with_env_var("WORLDCUT_LOG")
+        .from_env()?;
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    logger.with_ansi(io::stderr().is_terminal()).log_internal_errors(false).init();
+
+    // A gateway needs a descriptor for each client.
+    let limit = rustix::process::getrlimit(Resource::Nofile);
+    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+
+    if exit_on_eof {
+        std::thread::spawn(|| {
+            let _ = io::copy(&mut io::stdin(), &mut io::sink());
+            std::process::exit(0);
+        });
+    }
+    Ok(())
+}
+
+fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
+    runtime?.block_on(future)
+}

@@ -1,0 +1,265 @@
+//! The commands that show and change nodes and machines.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::HumanBytes;
+use serde_json::json;
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::session::Principal;
+use worldcut_core::topology::MachineIndex;
+
+use super::arguments::{
+    AdminCommand, MachineCommand, ManagerCommand, ServerCommand, TokenArguments,
+};
+use super::output::{format_table, print_result, start_progress};
+use super::{Options, snapshots};
+use crate::admin::AdminClient;
+use crate::cluster::{Cluster, NodeDetails, NodeReport, Status, format_machine};
+
+pub(super) const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long `node start` waits for the leader to hear from the node. There may be no leader.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) async fn run_admin_command(
+    cluster: &Cluster,
+    options: &Options,
+    command: AdminCommand,
+) -> Result<()> {
+    let admin = &cluster.connect_admin().await?;
+    if !matches!(
+        command,
+        AdminCommand::Down { .. } | AdminCommand::Status | AdminCommand::Manager(_)
+    ) {
+        ensure!(!cluster.is_stopped()?, "no node is running; start them with `up`");
+    }
+    match command {
+        AdminCommand::Down { machine, timeout } => {
+            run_down(cluster, admin, options, machine, timeout).await
+        }
+        AdminCommand::Status => {
+            let status = cluster.get_status(admin).await?;
+            let header = ["NAME", "MACHINE", "UP", "PID", "DETAILS"];
+            let table = format_table(header, status.nodes.iter().map(format_node));
+            print_result(options, &status, format!("{}\n\n{table}", format_summary(&status)))
+        }
+        AdminCommand::Snapshot(command) => snapshots::run_command(admin, options, command).await,
+        AdminCommand::Migrate { object, to_server } => {
+            let snapshot = cluster.migrate_object(admin, object, to_server).await?;
+            let value =
+                json!({"object": object, "server": to_server.to_string(), "snapshot": snapshot});
+            print_result(options, value, format!("Migrated object {object} to {to_server}."))
+        }
+        AdminCommand::Server(command) => run_server_command(cluster, admin, options, command).await,
+        AdminCommand::Machine(command) => {
+            run_machine_command(cluster, admin, options, command).await
+        }
+        AdminCommand::Manager(ManagerCommand::Recover { survivors }) => {
+            recover_managers(cluster, admin, options, survivors).await
+        }
+    }
+}
+
+pub(super) async fn run_down(
+    cluster: &Cluster,
+    admin: &AdminClient,
+    options: &Options,
+    machine: Option<MachineIndex>,
+    timeout: Duration,
+) -> Result<()> {
+    if let Some(index) = machine {
+        let nodes = cluster.list_nodes(machine)?;
+        cluster.stop_supervisor(machine)?;
+        cluster.stop_nodes(&nodes)?;
+        let name = format_machine(index);
+        return print_result(options, json!({"name": name}), format!("Stopped {name}."));
+    }
+    let admin = admin.with_progress(start_progress("taking the final snapshot"));
+    let id = cluster.shut_down(&admin, timeout).await?.map(|snapshot| snapshot.id);
+    drop(admin);
+    let text =
+        id.map_or("No node was running.".into(), |id| format!("Stopped after snapshot {id}."));
+    print_result(options, json!({"final_snapshot": id}), text)
+}
+
+pub(super) fn print_token(
+    cluster: &Cluster,
+    options: &Options,
+    arguments: TokenArguments,
+) -> Result<()> {
+    let principal = match arguments.service {
+        Some(service) => Principal::Service(service),
+        None if arguments.operator => Principal::Operator,
+        None => Principal::Player,
+    };
+    let token =
+        cluster.issue_token_with_lifetime(arguments.actor, principal, *arguments.lifetime)?;
+    print_result(options, json!({"token": token}), &token)
+}
+
+pub(super) async fn start_node(cluster: &Cluster, options: &Options, node: NodeId) -> Result<()> {
+    cluster.start_node(node)?;
+    let admin = cluster.connect_admin().await?;
+    if let Ok(joined) =
+        tokio::time::timeout(JOIN_TIMEOUT, cluster.wait_until_up(&admin, &[node])).await
+    {
+        joined?;
+    }
+    cluster.check_children()?;
+    let value = json!({"name": node.to_string(), "pid": cluster.get_pid(node)?});
+    print_result(options, value, format!("Started {node}."))
+}
+
+pub(super) fn stop_node(cluster: &Cluster, options: &Options, node: NodeId) -> Result<()> {
+    cluster.check_node_exists(node)?;
+    ensure!(cluster.is_local(node), "{node} does not run from this directory");
+    cluster.stop_nodes(&[node])?;
+    print_result(options, json!({"name": node.to_string()}), format!("Stopped {node}."))
+}
+
+async fn run_server_command(
+    cluster: &Cluster,
+    admin: &AdminClient,
+    options: &Options,
+    command: ServerCommand,
+) -> Result<()> {
+    match command {
+        ServerCommand::Add { machine } => {
+            let machine = machine.or_else(|| find_emptiest_local_machine(cluster));
+            let machine = machine.context("no machine runs from this directory; give --machine")?;
+            let (server, machine) =
+                (cluster.add_server(admin, machine).await?, format_machine(machine));
+            if !cluster.is_local(server) {
+                eprintln!(
+                    "note: run `up --detach --machine {machine}` on that machine to start it"
+                );
+            }
+            let value = json!({"name": server.to_string(), "machine": machine});
+            print_result(options, value, format!("Added {server} on {machine}."))
+        }
+        ServerCommand::Drain { name } => {
+            admin.with_progress(start_progress("moving shards")).drain_server(name).await?;
+            print_result(options, json!({"name": name.to_string()}), format!("Drained {name}."))
+        }
+    }
+}
+
+fn find_emptiest_local_machine(cluster: &Cluster) -> Option<MachineIndex> {
+    let topology = cluster.get_topology();
+    let count_servers = |machine: &MachineIndex| {
+        let servers = topology.list_nodes(Role::Server);
+        servers.filter(|server| topology.get_machine(*server) == Some(*machine)).count()
+    };
+    let stores = topology.list_nodes(Role::Store).filter(|store| cluster.is_local(*store));
+    stores.filter_map(|store| topology.get_machine(store)).min_by_key(count_servers)
+}
+
+async fn run_machine_command(
+    cluster: &Cluster,
+    admin: &AdminClient,
+    options: &Options,
+    command: MachineCommand,
+) -> Result<()> {
+    let add_machine = async |host: Option<String>, rack, roles: Vec<Role>| {
+        let machine = cluster.add_machine(admin, host.as_deref(), rack, &roles).await?;
+        if let Some(host) = host {
+            eprintln!(
+                "note: copy {} without data/, logs/ and run/ to {host}, and run `up --machine {}` there",
+                cluster.get_directory().display(),
+                format_machine(machine)
+            );
+        }
+        anyhow::Ok(machine)
+    };
+    let remove_machine = async |machine| {
+        let admin = admin.with_progress(start_progress("moving shards and replicas"));
+        cluster.remove_machine(&admin, machine).await
+    };
+    let (machine, verb) = match command {
+        MachineCommand::Add { host, rack, servers, manager } => {
+            let mut roles = vec![Role::Store, Role::Gateway];
+            roles.extend(std::iter::repeat_n(Role::Server, servers.into()));
+            roles.extend(manager.then_some(Role::Manager));
+            (add_machine(host, rack, roles).await?, "Added".to_owned())
+        }
+        MachineCommand::Remove { name } => {
+            remove_machine(name).await?;
+            (name, "Removed".to_owned())
+        }
+        MachineCommand::Replace { name, host } => {
+            cluster.refresh_topology(admin).await?;
+            let roles = cluster.list_nodes(Some(name))?.iter().map(|node| node.role).collect();
+            let rack = cluster.get_topology().machines[&name].rack;
+            let machine = add_machine(host, Some(rack), roles).await?;
+            cluster.wait_until_up(admin, &cluster.list_nodes(Some(machine))?).await?;
+            remove_machine(name).await?;
+            (machine, format!("Replaced {} with", format_machine(name)))
+        }
+    };
+    let name = format_machine(machine);
+    print_result(options, json!({"name": name}), format!("{verb} {name}."))
+}
+
+async fn recover_managers(
+    cluster: &Cluster,
+    admin: &AdminClient,
+    options: &Options,
+    mut survivors: Vec<NodeId>,
+) -> Result<()> {
+    if survivors.is_empty() {
+        for manager in cluster.get_topology().list_nodes(Role::Manager) {
+            survivors.extend(cluster.get_pid(manager)?.map(|_| manager));
+        }
+        ensure!(!survivors.is_empty(), "no local manager is running; name them with --survivors");
+    }
+    cluster.recover_managers(admin, &survivors).await?;
+    cluster.wait_until_running(&admin.with_progress(start_progress("loading shards"))).await?;
+    print_summary(cluster, admin, options).await
+}
+
+/// Prints the status without the table of nodes.
+pub(super) async fn print_summary(
+    cluster: &Cluster,
+    admin: &AdminClient,
+    options: &Options,
+) -> Result<()> {
+    let status = cluster.get_status(admin).await?;
+    print_result(options, &status, format_summary(&status))
+}
+
+fn format_summary(status: &Status) -> String {
+    let state = format!("{:?}", status.state).to_lowercase();
+    let mut lines = vec![("state", state)];
+    lines.extend(status.reason.clone().map(|reason| ("reason", reason)));
+    if let Some(age_ms) = status.milliseconds_since_snapshot {
+        lines.push(("generation", status.generation.to_string()));
+        lines.push(("snapshot", format!("{} ({age_ms} ms ago)", status.newest_complete_snapshot)));
+    }
+    lines.extend(status.gateways.first().map(|url| ("gateway", url.clone())));
+    lines.push(("dashboard", status.dashboard.clone()));
+    lines.extend(status.warnings.iter().map(|warning| ("warning", warning.clone())));
+    Vec::from_iter(lines.iter().map(|(key, value)| format!("{key:<11} {value}"))).join("\n")
+}
+
+fn format_node(node: &NodeReport) -> [String; 5] {
+    let details = match &node.details {
+        _ if !node.up => String::new(),
+        NodeDetails::Manager { leader: true, .. } => "leader".into(),
+        NodeDetails::Manager { voter: true, .. } => "voter".into(),
+        NodeDetails::Manager { .. } => "not voting".into(),
+        NodeDetails::Server { object_count, shard_count, busy_fraction, max_tick_gap_ms } => {
+            format!(
+                "{object_count} objects in {shard_count} shards, {:.0}% busy, max tick gap {max_tick_gap_ms:.0} ms",
+                busy_fraction * 100.0
+            )
+        }
+        NodeDetails::Store { disk_error: Some(error), .. } => error.clone(),
+        NodeDetails::Store { disk_bytes, .. } => HumanBytes(*disk_bytes).to_string(),
+        NodeDetails::Gateway { url, connection_count } => {
+            format!("{url}, {connection_count} clients")
+        }
+    };
+    let up = if node.up { "yes" } else { "no" };
+    let pid = node.pid.map_or("-".into(), |pid| pid.to_string());
+    [node.name.clone(), node.machine.clone(), up.into(), pid, details]
+}

@@ -1,0 +1,49 @@
+//! Standard output, which may be a closed pipe, and progress bars on standard error.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use comfy_table::{Table, presets};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+use super::Options;
+
+/// Prints a line. Unlike `println!`, it does not panic on a closed pipe.
+pub fn print_line(line: impl Display) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{line}")?)
+}
+
+/// Prints `value` on one line.
+pub fn print_json(value: &impl Serialize) -> Result<()> {
+    print_line(serde_json::to_string(value)?)
+}
+
+/// Prints `value` with `--json`, and otherwise `text`.
+pub(super) fn print_result(
+    options: &Options,
+    value: impl Serialize,
+    text: impl Display,
+) -> Result<()> {
+    if options.is_json { print_json(&value) } else { print_line(text) }
+}
+
+pub(super) fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).set_header(header).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
+/// Returns a progress bar that is drawn only on a terminal, and is cleared when it is dropped.
+pub fn start_progress(message: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template("{spinner} {msg} {wide_bar} {pos}/{len} {elapsed}");
+    let progress = ProgressBar::new(1).with_style(style.expect("the template is valid"));
+    progress.enable_steady_tick(Duration::from_millis(100));
+    progress.with_message(message).with_finish(ProgressFinish::AndClear)
+}

@@ -1,0 +1,100 @@
+//! The `snapshot` commands.
+
+use std::io::{self, IsTerminal};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use indicatif::HumanBytes;
+use serde_json::json;
+use worldcut_core::ids::Epoch;
+
+use super::Options;
+use super::arguments::SnapshotCommand;
+use super::output::{format_table, print_result, start_progress};
+use crate::admin::{AdminClient, SnapshotReport, Verification};
+
+pub(super) async fn run_command(
+    admin: &AdminClient,
+    options: &Options,
+    command: SnapshotCommand,
+) -> Result<()> {
+    let track = |message| admin.with_progress(start_progress(message));
+    match command {
+        SnapshotCommand::Create { full, name } => {
+            let snapshot = track("saving").create_snapshot(full, true, name).await?;
+            let text = format!("Snapshot {} is complete.", snapshot.id);
+            print_result(options, SnapshotReport::from(snapshot), text)
+        }
+        SnapshotCommand::List => {
+            let snapshots = admin.list_snapshots().await?.into_iter().map(SnapshotReport::from);
+            let snapshots: Vec<_> = snapshots.collect();
+            let header =
+                ["ID", "TIME", "RETAINED", "OBJECTS", "IN FLIGHT", "GOLD", "DELTA", "NAME"];
+            print_result(
+                options,
+                &snapshots,
+                format_table(header, snapshots.iter().map(format_snapshot)),
+            )
+        }
+        SnapshotCommand::Verify { id } => {
+            let verification = track("verifying").open_snapshot(Some(id)).await?.verify().await?;
+            print_result(options, &verification, format_verification(&verification))?;
+            let violations = verification.violations.join("; ");
+            ensure!(verification.valid, "snapshot {id} fails verification: {violations}");
+            Ok(())
+        }
+        SnapshotCommand::Export { id, no_payload } => {
+            // A progress bar would garble records that go to the same terminal.
+            let admin = if io::stdout().is_terminal() { admin.clone() } else { track("exporting") };
+            admin.open_snapshot(Some(id)).await?.export_json_lines(!no_payload, io::stdout()).await
+        }
+        SnapshotCommand::Restore { id, yes } => {
+            if !yes && io::stdin().is_terminal() && io::stderr().is_terminal() {
+                confirm_restore(id)?;
+            }
+            let snapshot = track("restoring").restore_snapshot(id).await?;
+            let text = format!("Restored snapshot {id} as snapshot {}.", snapshot.id);
+            print_result(options, SnapshotReport::from(snapshot), text)
+        }
+        SnapshotCommand::Delete { id } => {
+            admin.delete_snapshot(id).await?;
+            print_result(options, json!({"id": id}), format!("Deleted snapshot {id}."))
+        }
+    }
+}
+
+fn confirm_restore(id: Epoch) -> Result<()> {
+    eprint!("This revokes every action after snapshot {id}, for all players. Type {id} to go on: ");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    ensure!(answer.trim() == id.to_string(), "not confirmed; nothing was changed");
+    Ok(())
+}
+
+fn format_snapshot(snapshot: &SnapshotReport) -> [String; 8] {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_millis(snapshot.unix_time_ms);
+    [
+        snapshot.id.to_string(),
+        humantime::format_rfc3339_seconds(time).to_string(),
+        if snapshot.retained { "yes" } else { "no" }.into(),
+        snapshot.object_count.to_string(),
+        snapshot.in_flight_count.to_string(),
+        snapshot.gold_supply.to_string(),
+        HumanBytes(snapshot.byte_count).to_string(),
+        snapshot.name.clone().unwrap_or_default(),
+    ]
+}
+
+fn format_verification(verification: &Verification) -> String {
+    let Verification { id, object_count, item_count, gold_supply, in_flight_count, .. } =
+        verification;
+    let Verification { intact_replica_count, shard_count, .. } = verification;
+    let verdict = if verification.valid { "valid" } else { "not valid" };
+    let mut lines = vec![format!(
+        "Snapshot {id} is {verdict}: {object_count} objects, {item_count} items, {gold_supply} gold, \
+         {in_flight_count} messages in flight, {intact_replica_count} intact replicas of \
+         {shard_count} shards."
+    )];
+    lines.extend(verification.warnings.iter().map(|warning| format!("warning: {warning}")));
+    lines.join("\n")
+}

@@ -1,0 +1,188 @@
+//! `init` and `up`.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail, ensure};
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+use worldcut_core::topology::MachineIndex;
+
+use super::arguments::{InitArguments, UpArguments, WorkloadArguments, parse_machine};
+use super::output::{format_table, print_result, start_progress};
+use super::{Cli, Options, block_on, nodes};
+use crate::admin::AdminClient;
+use crate::cluster::supervisor::{CHECK_PERIOD, RELEASE_SIGNAL, Supervisor};
+use crate::cluster::{Cluster, Config, Readiness, format_machine};
+
+/// Which nodes `up` runs, and how.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct UpOptions {
+    /// `None` means all machines.
+    pub machine: Option<MachineIndex>,
+    pub restarts_nodes: bool,
+}
+
+pub(super) fn run_init(cli: &Cli, options: &Options, arguments: InitArguments) -> Result<()> {
+    let hosts = Vec::from_iter(arguments.hosts.iter().map(|host| host.trim().to_owned()));
+    let mut config = load_config(cli, &arguments.workload)?;
+    let (expected_count, host_count) = (config.get_shape().machines as usize, hosts.len());
+    if expected_count != host_count {
+        eprintln!("note: --hosts changes cluster.machines from {expected_count} to {host_count}");
+        config.apply_overrides(&[format!("cluster.machines={host_count}")])?;
+    }
+    cli.build_game(&config)?;
+    let cluster = Cluster::create_on_hosts(&options.directory, &config, &hosts)?;
+
+    let machines = || (0..).map(format_machine).zip(hosts.iter().cloned());
+    let directory = cluster.get_directory();
+    let text = format!(
+        "{}\n\nCopy {} to each host, and run `up --machine NAME` there.",
+        format_table(["NAME", "HOST"], machines().map(Into::into)),
+        directory.display()
+    );
+    let machines =
+        Vec::from_iter(machines().map(|(name, host)| json!({"name": name, "host": host})));
+    print_result(options, json!({"directory": directory, "machines": machines}), text)
+}
+
+pub(super) fn run_up(cli: &Cli, options: &Options, arguments: UpArguments) -> Result<()> {
+    let cluster = if Cluster::exists(&options.directory) || arguments.machine.is_some() {
+        open_existing(cli, options, &arguments.workload)?
+    } else {
+        let config = load_config(cli, &arguments.workload)?;
+        cli.build_game(&config)?;
+        Cluster::create(&options.directory, &config)?
+    };
+    let machine = arguments.machine.map(|name| find_machine(&cluster, &name)).transpose()?;
+    ensure!(
+        machine.is_some() || cluster.is_on_loopback(),
+        "this cluster is on real machines; run `up --machine NAME` on each"
+    );
+    let up = UpOptions { machine, restarts_nodes: !arguments.no_restart };
+    match arguments.detach {
+        true => block_on(run_detached(&cluster, options, up)),
+        false => block_on(run_foreground(&cluster, options, up, std::future::pending())),
+    }
+}
+
+fn load_config(cli: &Cli, arguments: &WorkloadArguments) -> Result<Config> {
+    let mut config = match &arguments.workload {
+        Some(path) => Config::load(path)?,
+        None => Config::parse(cli.default_workload)?,
+    };
+    config.apply_overrides(&arguments.overrides)?;
+    Ok(config)
+}
+
+fn open_existing(cli: &Cli, options: &Options, arguments: &WorkloadArguments) -> Result<Cluster> {
+    let mut cluster = Cluster::open(&options.directory)?;
+    let mut config = cluster.get_config().clone();
+    config.apply_overrides(&arguments.overrides)?;
+    cli.build_game(&config)?;
+    if arguments.workload.is_some() && load_config(cli, arguments)? != config {
+        eprintln!("note: --workload is ignored, because the directory already has a world");
+    }
+    if config != *cluster.get_config() {
+        cluster.save_config(config)?;
+        eprintln!(
+            "note: --set was saved; a node that is already running reads it when it restarts"
+        );
+    }
+    Ok(cluster)
+}
+
+/// Accepts a machine's name, or its host if no other machine shares it.
+fn find_machine(cluster: &Cluster, name: &str) -> Result<MachineIndex> {
+    let topology = cluster.get_topology();
+    let machines = topology.machines.iter().filter(|(_, machine)| machine.host == name);
+    match Vec::from_iter(machines)[..] {
+        [(index, _)] => Ok(*index),
+        _ => parse_machine(name).map_err(anyhow::Error::msg),
+    }
+}
+
+async fn run_detached(cluster: &Cluster, options: &Options, up: UpOptions) -> Result<()> {
+    start_nodes(cluster, up)?;
+    if up.restarts_nodes {
+        cluster.start_supervisor(up.machine)?;
+    }
+    let admin = cluster.connect_admin().await?;
+    if let Readiness::Blocked { reason } = wait_for_world(cluster, &admin, up).await? {
+        // The operator may be starting the machines one after another.
+        let status = cluster.get_status(&admin).await?;
+        let own_machine = up.machine.map(format_machine);
+        let nodes = status.nodes.iter().filter(|node| !node.up && own_machine.is_some());
+        let absent: BTreeSet<_> = nodes.map(|node| &node.machine).collect();
+        if absent.iter().all(|machine| Some(*machine) == own_machine.as_ref()) {
+            bail!("the cluster is blocked: {reason}; its nodes stay up until `down`");
+        }
+        eprintln!("note: this machine is up, and the world waits for others: {reason}");
+    }
+    nodes::print_summary(cluster, &admin, options).await
+}
+
+/// Runs `up` in this process, and polls `task` once the world takes actions.
+///
+/// When `task` ends, or on SIGINT or SIGTERM, it runs `down`, for [`UpOptions::machine`] if that is
+/// set. It also returns when another process runs `up` or `down`.
+pub async fn run_foreground(
+    cluster: &Cluster,
+    options: &Options,
+    up: UpOptions,
+    task: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut release = signal(SignalKind::from_raw(RELEASE_SIGNAL.as_raw()))?;
+    start_nodes(cluster, up)?;
+    let mut supervisor = Supervisor::new(cluster.clone(), up.machine, up.restarts_nodes)?;
+    let admin = cluster.connect_admin().await?;
+    let run_world = async {
+        while let Readiness::Blocked { reason } = wait_for_world(cluster, &admin, up).await? {
+            tracing::warn!("the cluster is blocked: {reason}");
+        }
+        nodes::print_summary(cluster, &admin, options).await?;
+        task.await
+    };
+    let supervise = async {
+        while supervisor.check_nodes()? {
+            tokio::time::sleep(CHECK_PERIOD).await;
+        }
+        Ok(())
+    };
+    let result = tokio::select! {
+        biased;
+        _ = release.recv() => return Ok(()),
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+        result = run_world => result,
+        result = supervise => return result,
+    };
+    let stopped =
+        nodes::run_down(cluster, &admin, options, up.machine, nodes::SHUTDOWN_TIMEOUT).await;
+    result.and(stopped)
+}
+
+fn start_nodes(cluster: &Cluster, up: UpOptions) -> Result<()> {
+    let nodes = cluster.list_nodes(up.machine)?;
+    cluster.stop_supervisor(up.machine)?;
+    let _progress = start_progress("starting nodes");
+    cluster.start_nodes(&nodes)
+}
+
+async fn wait_for_world(
+    cluster: &Cluster,
+    admin: &AdminClient,
+    up: UpOptions,
+) -> Result<Readiness> {
+    let admin = admin.with_progress(start_progress("loading shards"));
+    let readiness = cluster.wait_for_readiness(&admin).await?;
+    let known_topology = cluster.get_topology();
+    if readiness == Readiness::Running
+        && cluster.refresh_topology(&admin).await?.topology != known_topology
+    {
+        // Nodes were added from another machine's copy of the directory.
+        cluster.start_nodes(&cluster.list_nodes(up.machine)?)?;
+    }
+    Ok(readiness)
+}

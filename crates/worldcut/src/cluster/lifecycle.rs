@@ -1,0 +1,167 @@
+//! Waits for a world to take actions, and shuts it down without losing any.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use tokio::time::sleep;
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, SnapshotInfo};
+use worldcut_core::settings::HEARTBEAT_PERIOD;
+
+use super::Cluster;
+use crate::admin::AdminClient;
+
+const POLL_PERIOD: Duration = Duration::from_millis(50);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A cluster looks blocked while its nodes are still starting, so only a lasting block counts.
+const BLOCKED_TIMEOUT: Duration = Duration::from_secs(15);
+const BLOCKED_TIMEOUT_PER_NODE: Duration = Duration::from_millis(50);
+/// How long a running world waits for the nodes that it can do without.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long `down` waits for a cluster that is blocked, or for a remote node to exit.
+const SHUTDOWN_BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The outcome of waiting for a cluster to start.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    Running,
+    Blocked { reason: String },
+}
+
+impl Cluster {
+    /// Returns once the world takes actions. Fails if it stays blocked, or a node cannot start.
+    pub async fn wait_until_running(&self, admin: &AdminClient) -> Result<()> {
+        match self.wait_for_readiness(admin).await? {
+            Readiness::Running => Ok(()),
+            Readiness::Blocked { reason } => bail!("the cluster is blocked: {reason}"),
+        }
+    }
+
+    /// Waits until the world takes actions or has been blocked for a while.
+    pub async fn wait_for_readiness(&self, admin: &AdminClient) -> Result<Readiness> {
+        let node_count = self.get_topology().nodes.len() as u32;
+        let blocked_timeout = BLOCKED_TIMEOUT + BLOCKED_TIMEOUT_PER_NODE * node_count;
+        let (mut unblocked_at, mut running_since) = (Instant::now(), None);
+        loop {
+            self.check_children()?;
+            let status = admin.with_timeout(STATUS_TIMEOUT).get_status().await;
+            let blocking_reason = match &status {
+                Ok(status) => self.follow_start(status, admin)?,
+                Err(error) => Some(format!("{error:#}")),
+            };
+            match blocking_reason {
+                Some(reason) if unblocked_at.elapsed() > blocked_timeout => {
+                    return Ok(Readiness::Blocked { reason });
+                }
+                Some(_) => {}
+                None => unblocked_at = Instant::now(),
+            }
+            if let Ok(status) = status.as_ref()
+                && status.state == ClusterState::Running
+            {
+                let running_for = running_since.get_or_insert_with(Instant::now).elapsed();
+                if running_for > STRAGGLER_TIMEOUT || self.has_every_node_joined(status)? {
+                    return Ok(Readiness::Running);
+                }
+            }
+            sleep(POLL_PERIOD).await;
+        }
+    }
+
+    /// Records what `status` says about the world, and returns the reason if it cannot start.
+    fn follow_start(&self, status: &ClusterStatus, admin: &AdminClient) -> Result<Option<String>> {
+        if status.newest_complete_snapshot > 0 {
+            self.mark_world_created()?;
+        }
+        let loads = status.nodes.values().filter_map(|node| node.server.as_ref());
+        admin.progress.set_length(self.get_topology().map.get_shard_count() as u64);
+        admin.progress.set_position(loads.map(|load| load.shards.len() as u64).sum());
+        Ok(match (&status.state, &status.placement) {
+            (ClusterState::Blocked { reason }, _) => Some(reason.clone()),
+            (_, None) => {
+                let down = status.nodes.iter().filter(|(_, node)| !node.is_up).map(|(id, _)| *id);
+                Some(format!("the world is not created yet; down: {}", format_nodes(down)))
+            }
+            (_, Some(_)) => None,
+        })
+    }
+
+    /// Returns whether the leader knows each process that runs here, and not just its predecessor.
+    fn has_every_node_joined(&self, status: &ClusterStatus) -> Result<bool> {
+        let Some(placement) = &status.placement else { return Ok(false) };
+        for (node, reported) in &status.nodes {
+            let Some(pid) = self.get_pid(*node)? else { continue };
+            let incarnation = match node.role {
+                Role::Server => placement.members.get(node).map(|member| member.incarnation),
+                Role::Store => reported.store.as_ref().map(|store| store.incarnation),
+                Role::Gateway => reported.gateway.map(|gateway| gateway.incarnation),
+                Role::Manager | Role::Tool => continue,
+            };
+            if !reported.is_up || incarnation.map(super::node::get_incarnation_pid) != Some(pid) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Saves every accepted action and stops all nodes, on every machine. Returns the final
+    /// snapshot, or `None` if nothing was running.
+    ///
+    /// If no final snapshot completes within `timeout`, it stops the nodes anyway and fails.
+    pub async fn shut_down(
+        &self,
+        admin: &AdminClient,
+        timeout: Duration,
+    ) -> Result<Option<SnapshotInfo>> {
+        if self.is_stopped()? {
+            return self.stop_all().map(|()| None);
+        }
+        let admin = admin.with_timeout(SHUTDOWN_BLOCKED_TIMEOUT.min(timeout));
+        let saved = tokio::time::timeout(timeout, self.take_final_snapshot(&admin)).await;
+        let saved = saved.unwrap_or_else(|_| bail!("no snapshot completed in {timeout:?}"));
+
+        let mut unreachable = self.stop_everywhere(&admin, self.list_role(Role::Manager)).await?;
+        let mut others = self.list_nodes(None)?;
+        others.retain(|node| node.role != Role::Manager);
+        unreachable.extend(self.stop_everywhere(&admin, others).await?);
+        self.stop_supervisors()?;
+        if !unreachable.is_empty() {
+            tracing::warn!("not reachable, so not stopped: {}", format_nodes(unreachable));
+        }
+        let context = "the nodes were stopped, but actions that were not yet durable may be lost";
+        saved.map(Some).context(context)
+    }
+
+    /// An action that has started is in any later snapshot, and finishes after the restart. So the
+    /// snapshot only has to be cut after the last gateway has gone.
+    async fn take_final_snapshot(&self, admin: &AdminClient) -> Result<SnapshotInfo> {
+        // This one lets connected clients hear that their actions are durable.
+        let first = admin.create_snapshot(false, false, None).await?;
+        sleep(HEARTBEAT_PERIOD).await;
+        self.stop_everywhere(admin, self.list_role(Role::Gateway)).await?;
+        let last = admin.create_snapshot(false, false, None).await?;
+        ensure!(last.generation == first.generation, "the world rolled back during the shutdown");
+        Ok(last)
+    }
+
+    /// Stops local nodes with a signal and others with a message. Returns those that do not react.
+    pub(super) async fn stop_everywhere(
+        &self,
+        admin: &AdminClient,
+        mut nodes: Vec<NodeId>,
+    ) -> Result<Vec<NodeId>> {
+        self.stop_nodes(&nodes)?;
+        nodes.retain(|node| !self.is_local(*node));
+        Ok(admin.stop_nodes(nodes).await)
+    }
+}
+
+/// Lists the first few of `nodes`.
+pub(super) fn format_nodes(nodes: impl IntoIterator<Item = NodeId>) -> String {
+    let mut nodes = nodes.into_iter();
+    let names = Vec::from_iter(nodes.by_ref().take(8).map(|node| node.to_string())).join(", ");
+    match nodes.count() {
+        0 => names,
+        count => format!("{names} and {count} more"),
+    }
+}

@@ -1,0 +1,112 @@
+//! Lock files that prove which process runs a node or a supervisor.
+//!
+//! These are POSIX record locks: the kernel releases one when its process dies, and names the
+//! holder to anyone who asks. A pid read this way cannot be stale, unlike one from a pid file.
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rustix::fs::FlockOperation;
+use rustix::io::Errno;
+use rustix::process::{FlockType, Pid, Signal};
+
+pub(super) const POLL_PERIOD: Duration = Duration::from_millis(10);
+/// How long a killed process may take to free its memory and exit.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The one lock that this process holds. Closing any descriptor of that file would release it.
+static HELD_LOCK: OnceLock<(PathBuf, File)> = OnceLock::new();
+
+pub(super) struct ProcessLock(pub PathBuf);
+
+impl ProcessLock {
+    /// Takes the lock until this process exits. Returns false if a live process has it.
+    pub fn acquire(&self) -> Result<bool> {
+        let file = File::create(&self.0).with_context(|| self.describe_failure())?;
+        loop {
+            match rustix::fs::fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
+                Ok(()) => break,
+                Err(Errno::AGAIN | Errno::ACCESS) if self.get_pid()?.is_some() => return Ok(false),
+                Err(Errno::AGAIN | Errno::ACCESS) => std::thread::sleep(POLL_PERIOD),
+                Err(error) => return Err(error).with_context(|| self.describe_failure()),
+            }
+        }
+        ensure!(HELD_LOCK.set((self.0.clone(), file)).is_ok(), "this process already has a role");
+        Ok(true)
+    }
+
+    /// Returns the pid of the holder, unless it has been killed and is still exiting.
+    pub fn get_pid(&self) -> Result<Option<u32>> {
+        let pid = self.get_holder()?.map(|pid| pid.as_raw_pid() as u32);
+        Ok(pid.filter(|pid| !has_pending_kill(*pid)))
+    }
+
+    /// Signals the holder, if there is one.
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+        self.get_holder()?.map_or(Ok(()), |pid| send_signal(pid, signal))
+    }
+
+    pub fn is_held_by_this_process(&self) -> bool {
+        HELD_LOCK.get().is_some_and(|(path, _)| *path == self.0)
+    }
+
+    fn get_holder(&self) -> Result<Option<Pid>> {
+        if self.is_held_by_this_process() {
+            return Ok(Some(rustix::process::getpid()));
+        }
+        query_lock(&self.0).with_context(|| self.describe_failure())
+    }
+
+    fn describe_failure(&self) -> String {
+        format!("cannot use lock file {}", self.0.display())
+    }
+}
+
+/// Sends `signal` to each holder, and waits until all of them have exited.
+pub(super) fn terminate_holders(locks: &[ProcessLock], signal: Signal) -> Result<()> {
+    let mut signaled = Vec::new();
+    for lock in locks {
+        if let Some(pid) = lock.get_holder()? {
+            send_signal(pid, signal)?;
+            signaled.push((lock, pid));
+        }
+    }
+    let deadline = Instant::now() + EXIT_TIMEOUT;
+    for (lock, pid) in signaled {
+        while lock.get_holder()? == Some(pid) {
+            ensure!(Instant::now() < deadline, "process {pid} did not exit in {EXIT_TIMEOUT:?}");
+            // A stopped process handles no signal but SIGKILL until it continues.
+            send_signal(pid, Signal::CONT)?;
+            std::thread::sleep(POLL_PERIOD);
+        }
+    }
+    Ok(())
+}
+
+fn send_signal(pid: Pid, signal: Signal) -> Result<()> {
+    match rustix::process::kill_process(pid, signal) {
+        Ok(()) | Err(Errno::SRCH) => Ok(()),
+        Err(error) => Err(error).with_context(|| format!("cannot signal process {pid}")),
+    }
+}
+
+fn query_lock(path: &Path) -> io::Result<Option<Pid>> {
+    let file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    let lock = rustix::process::fcntl_getlk(file, &FlockType::WriteLock.into())?;
+    Ok(lock.and_then(|lock| lock.pid))
+}
+
+/// A killed process keeps its locks until its memory is freed, which takes a second for 2 GB.
+fn has_pending_kill(pid: u32) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+    let mask = mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    mask.is_some_and(|mask| mask >> (Signal::KILL.as_raw() - 1) & 1 == 1)
+}

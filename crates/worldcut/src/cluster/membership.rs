@@ -1,0 +1,186 @@
+//! Adds and removes nodes, and moves objects, while the world runs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+use worldcut_core::ids::{Epoch, NodeId, ObjectId, Role, ShardId};
+use worldcut_core::placement::Placement;
+use worldcut_core::protocol::session::Principal;
+use worldcut_core::topology::{Machine, MachineIndex, NodeAddress, Topology};
+
+use super::lifecycle::format_nodes;
+use super::ports::PortAllocator;
+use super::{Cluster, LOOPBACK_HOST, check_host, format_machine};
+use crate::admin::AdminClient;
+
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+const MIGRATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long the managers have to show that they still have a quorum.
+const QUORUM_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Cluster {
+    /// Copies the managers' topology, which supersedes this directory's, into the directory.
+    pub async fn refresh_topology(&self, admin: &AdminClient) -> Result<Arc<Placement>> {
+        let placement = admin.get_status().await?.placement;
+        let placement = placement.context("the world has not been created yet")?;
+        self.save_topology(placement.topology.clone())?;
+        Ok(placement)
+    }
+
+    /// Adds an empty server to `machine`. If that machine runs from this directory, it also starts
+    /// the server and waits until it has joined.
+    pub async fn add_server(&self, admin: &AdminClient, machine: MachineIndex) -> Result<NodeId> {
+        let old = self.refresh_topology(admin).await?.topology.clone();
+        let is_local = self.list_nodes(Some(machine))?.iter().any(|node| self.is_local(*node));
+        let nodes = self.add_nodes(admin, (*old).clone(), machine, &[Role::Server]).await?;
+        if is_local {
+            self.start_nodes(&nodes)?;
+            self.wait_until_up(admin, &nodes).await?;
+        }
+        Ok(nodes[0])
+    }
+
+    /// Adds a machine with one node for each of `roles`. Without `host` it is simulated on
+    /// loopback and started; otherwise the operator starts it.
+    pub async fn add_machine(
+        &self,
+        admin: &AdminClient,
+        host: Option<&str>,
+        rack: Option<u32>,
+        roles: &[Role],
+    ) -> Result<MachineIndex> {
+        let mut topology = (*self.refresh_topology(admin).await?.topology).clone();
+        ensure!(host.is_some() || self.is_on_loopback(), "a real machine needs --host");
+        host.map_or(Ok(()), check_host)?;
+        let machine = topology.machines.keys().max().map_or(0, |last| last + 1);
+        let unused_rack = topology.machines.values().map(|machine| machine.rack + 1).max();
+        let rack = rack.or(unused_rack).unwrap_or(0);
+        topology
+            .machines
+            .insert(machine, Machine { host: host.unwrap_or(LOOPBACK_HOST).into(), rack });
+        let nodes = self.add_nodes(admin, topology, machine, roles).await?;
+        if host.is_none() {
+            self.start_nodes(&nodes)?;
+            self.wait_until_up(admin, &nodes).await?;
+        }
+        Ok(machine)
+    }
+
+    async fn add_nodes(
+        &self,
+        admin: &AdminClient,
+        mut topology: Topology,
+        machine: MachineIndex,
+        roles: &[Role],
+    ) -> Result<Vec<NodeId>> {
+        let mut ports = PortAllocator::new(&self.directory);
+        ports.exclude_topology(&topology);
+        let host = topology.machines[&machine].host.clone();
+        let mut nodes = Vec::new();
+        for &role in roles {
+            let next_index = topology.list_nodes(role).last().map_or(0, |last| last.index + 1);
+            let mut node = NodeId::new(role, next_index);
+            // The data directory of a removed node must not become that of a new one.
+            while self.is_local(node) {
+                node.index += 1;
+            }
+            let is_public = matches!(role, Role::Manager | Role::Gateway);
+            let public_port = is_public.then(|| ports.allocate_port(&host)).transpose()?;
+            let port = ports.allocate_port(&host)?;
+            topology.nodes.insert(node, NodeAddress { machine, port, public_port });
+            nodes.push(node);
+        }
+        let topology = Arc::new(topology);
+        admin.set_topology(self.get_topology(), topology.clone()).await?;
+        self.save_topology(topology)?;
+        Ok(nodes)
+    }
+
+    /// Waits until the leader has heard from each of `nodes`.
+    pub async fn wait_until_up(&self, admin: &AdminClient, nodes: &[NodeId]) -> Result<()> {
+        loop {
+            self.check_children()?;
+            let status = admin.get_status().await?;
+            if nodes.iter().all(|node| status.nodes.get(node).is_some_and(|node| node.is_up)) {
+                return Ok(());
+            }
+            sleep(POLL_PERIOD).await;
+        }
+    }
+
+    /// Moves every shard, replica and vote off `machine`, and then stops its nodes. Their data
+    /// directories stay.
+    pub async fn remove_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
+        let old = self.refresh_topology(admin).await?.topology.clone();
+        let mut nodes = self.list_nodes(Some(machine))?;
+        let mut topology = (*old).clone();
+        topology.machines.remove(&machine);
+        topology.nodes.retain(|node, _| !nodes.contains(node));
+        for role in [Role::Manager, Role::Server, Role::Store, Role::Gateway] {
+            let (machine, role_name) = (format_machine(machine), role.get_name());
+            ensure!(
+                topology.list_nodes(role).next().is_some(),
+                "{machine} has the last {role_name}"
+            );
+        }
+        // This client keeps the old addresses, which it needs to stop the removed nodes.
+        let old_admin = self.connect_admin().await?.with_timeout(QUORUM_PROBE_TIMEOUT);
+        let topology = Arc::new(topology);
+        admin.set_topology(old, topology.clone()).await?;
+        self.save_topology(topology)?;
+        nodes = self.stop_everywhere(&old_admin, nodes).await?;
+        if !nodes.is_empty() {
+            tracing::warn!(
+                "removed, but not reachable and so not stopped: {}",
+                format_nodes(nodes)
+            );
+        }
+        Ok(())
+    }
+
+    /// Restarts the local ones of `survivors` as the only voters, after the quorum is lost for good.
+    pub async fn recover_managers(&self, admin: &AdminClient, survivors: &[NodeId]) -> Result<()> {
+        let managers = self.list_role(Role::Manager);
+        if let Some(node) = survivors.iter().find(|node| !managers.contains(node)) {
+            bail!("{node} is not a manager of this cluster");
+        }
+        let local: Vec<_> = survivors.iter().copied().filter(|node| self.is_local(*node)).collect();
+        ensure!(!local.is_empty(), "no surviving manager runs from this directory");
+        if let Ok(status) = admin.with_timeout(QUORUM_PROBE_TIMEOUT).get_status().await {
+            bail!("the managers have a quorum, led by {}; nothing was changed", status.leader);
+        }
+        self.stop_nodes(&managers)?;
+        let names: Vec<_> = survivors.iter().map(NodeId::to_string).collect();
+        self.start_nodes_with(&local, &[format!("--forced-voters={}", names.join(","))])
+    }
+
+    /// Migrates `object` to a shard of `server`, and returns a snapshot in which that is durable.
+    pub async fn migrate_object(
+        &self,
+        admin: &AdminClient,
+        object: ObjectId,
+        server: NodeId,
+    ) -> Result<Epoch> {
+        let placement = self.refresh_topology(admin).await?;
+        self.check_node_exists(server)?;
+        let shards = placement.topology.map.list_shards();
+        let shards = shards.filter(|shard| placement.shards[shard.to_index()].server == server);
+        let shards: Vec<ShardId> = shards.collect();
+        ensure!(!shards.is_empty(), "{server} has no shard to which an object can migrate");
+        let shard = shards[rand::random_range(0..shards.len())];
+        let action = json!({"kind": "migrate_object", "object": object, "shard": shard});
+        let outcome = timeout(MIGRATION_TIMEOUT, self.run_operator_action(action)).await;
+        let outcome = outcome.unwrap_or_else(|_| bail!("not durable after {MIGRATION_TIMEOUT:?}"));
+        outcome.with_context(|| format!("cannot migrate object {object} to {server}"))
+    }
+
+    async fn run_operator_action(&self, action: serde_json::Value) -> Result<Epoch> {
+        // An actor has one connection at a time, so concurrent commands use different zones.
+        let shard = rand::random_range(0..self.get_topology().map.get_shard_count()) as u16;
+        let token = self.issue_token(ObjectId::from_zone(ShardId(shard)), Principal::Operator)?;
+        bail!("the client is not implemented: {token} {action}")
+    }
+}

@@ -1,0 +1,325 @@
+//! A cluster directory, and the processes that run from it.
+//!
+//! | Path | Contents |
+//! |---|---|
+//! | `worldcut.toml` | The workload file with its overrides. |
+//! | `topology.json` | Machines, nodes and ports. It is written last, so it marks a whole directory. |
+//! | `credentials/` | TLS credentials, the token key and the admin token, for the owner only. |
+//! | `world-created` | Present once a snapshot has completed: empty disks now mean lost data. |
+//! | `data/NODE/` | What a store or manager keeps, and nothing else. |
+//! | `logs/NODE.log` | Standard output and standard error. |
+//! | `run/` | Lock files, and markers of the nodes that an operator has stopped. |
+
+mod config;
+mod lifecycle;
+mod lock;
+mod membership;
+mod node;
+mod ports;
+mod processes;
+mod status;
+pub(crate) mod supervisor;
+mod topology_file;
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+pub use config::{Config, Shape};
+pub use lifecycle::Readiness;
+pub(crate) use node::NodeOptions;
+pub use rustix::process::Signal;
+pub use status::{NodeDetails, NodeReport, State, Status};
+use worldcut_core::ids::{NodeId, ObjectId, Role};
+use worldcut_core::protocol::session::Principal;
+use worldcut_core::topology::{Machine, MachineIndex, Topology};
+
+use self::ports::PortAllocator;
+use crate::admin::AdminClient;
+use crate::runtime::Credentials;
+
+const CONFIG_FILE: &str = "worldcut.toml";
+const TOPOLOGY_FILE: &str = "topology.json";
+const WORLD_MARKER_FILE: &str = "world-created";
+const FAULT_HOOKS_MARKER_FILE: &str = "run/fault-hooks";
+const CREDENTIALS_DIRECTORY: &str = "credentials";
+const ADMIN_TOKEN_FILE: &str = "admin-token";
+const LOOPBACK_HOST: &str = "127.0.0.1";
+pub(crate) const DEFAULT_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// An open cluster directory. Clones share their state.
+#[derive(Clone)]
+pub struct Cluster {
+    directory: PathBuf,
+    executable: PathBuf,
+    config: Arc<Config>,
+    topology: Arc<Mutex<Arc<Topology>>>,
+    credentials: Credentials,
+    children: Arc<processes::Children>,
+}
+
+impl Cluster {
+    /// Returns whether `directory` holds a cluster.
+    pub fn exists(directory: &Path) -> bool {
+        directory.join(TOPOLOGY_FILE).exists()
+    }
+
+    /// Creates a cluster whose machines are all simulated on this one, on loopback.
+    pub fn create(directory: impl AsRef<Path>, config: &Config) -> Result<Self> {
+        let hosts = vec![LOOPBACK_HOST.to_owned(); config.get_shape().machines as usize];
+        Self::create_on_hosts(directory, config, &hosts)
+    }
+
+    /// Creates a cluster with one machine on each of `hosts`.
+    pub fn create_on_hosts(
+        directory: impl AsRef<Path>,
+        config: &Config,
+        hosts: &[String],
+    ) -> Result<Self> {
+        hosts.iter().try_for_each(|host| check_host(host))?;
+        let directory = create_directory(directory.as_ref())?;
+        let lock = File::open(&directory)?;
+        lock.lock()?;
+        for name in [TOPOLOGY_FILE, WORLD_MARKER_FILE, "data"] {
+            let path = directory.join(name);
+            ensure!(!path.exists(), "cannot create a cluster, because {} exists", path.display());
+        }
+        let topology = build_topology(&directory, config.get_shape(), hosts)?;
+        generate_credentials(&directory.join(CREDENTIALS_DIRECTORY))?;
+        write_durably(&directory.join(CONFIG_FILE), &config.to_toml())?;
+        write_durably(&directory.join(TOPOLOGY_FILE), &topology_file::encode_topology(&topology)?)?;
+        Self::open(directory)
+    }
+
+    pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
+        let directory = directory.as_ref();
+        ensure!(
+            Self::exists(directory),
+            "{} is not a cluster directory: it has no {TOPOLOGY_FILE}; create it with `up` or `init`",
+            directory.display()
+        );
+        let directory = directory.canonicalize()?;
+        for name in ["logs", "run"] {
+            create_directory(&directory.join(name))?;
+        }
+        let credentials_directory = directory.join(CREDENTIALS_DIRECTORY);
+        Ok(Self {
+            executable: std::env::current_exe()?,
+            config: Arc::new(Config::load(directory.join(CONFIG_FILE))?),
+            topology: Arc::new(Mutex::new(Arc::new(load_topology(&directory)?))),
+            credentials: Credentials::load(&credentials_directory)?,
+            children: Arc::default(),
+            directory,
+        })
+    }
+
+    /// Runs nodes with `executable` instead of this program. It must call [`crate::Cli::run`].
+    pub fn with_executable(self, executable: impl Into<PathBuf>) -> Self {
+        Self { executable: executable.into(), ..self }
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn get_config(&self) -> &Config {
+        &self.config
+    }
+
+    /// Replaces the configuration. Each node reads it when it next starts.
+    pub fn save_config(&mut self, config: Config) -> Result<()> {
+        ensure!(
+            config.get_shape() == self.config.get_shape(),
+            "[cluster] cannot change in an existing cluster; use `server add` or `machine add`"
+        );
+        write_durably(&self.directory.join(CONFIG_FILE), &config.to_toml())?;
+        self.config = Arc::new(config);
+        Ok(())
+    }
+
+    pub fn get_topology(&self) -> Arc<Topology> {
+        self.topology.lock().unwrap().clone()
+    }
+
+    fn save_topology(&self, topology: Arc<Topology>) -> Result<()> {
+        if topology != self.get_topology() {
+            let text = topology_file::encode_topology(&topology)?;
+            write_durably(&self.directory.join(TOPOLOGY_FILE), &text)?;
+            *self.topology.lock().unwrap() = topology;
+        }
+        Ok(())
+    }
+
+    fn reload_topology(&self) -> Result<()> {
+        *self.topology.lock().unwrap() = Arc::new(load_topology(&self.directory)?);
+        Ok(())
+    }
+
+    /// Returns the nodes of `machine`, or of all machines, managers first.
+    pub fn list_nodes(&self, machine: Option<MachineIndex>) -> Result<Vec<NodeId>> {
+        let topology = self.get_topology();
+        if let Some(machine) = machine {
+            let name = format_machine(machine);
+            ensure!(topology.machines.contains_key(&machine), "the cluster has no {name}");
+        }
+        let nodes = topology.nodes.iter();
+        let nodes = nodes.filter(|(_, address)| machine.is_none_or(|m| m == address.machine));
+        Ok(nodes.map(|(node, _)| *node).collect())
+    }
+
+    pub(crate) fn check_node_exists(&self, node: NodeId) -> Result<()> {
+        ensure!(self.get_topology().nodes.contains_key(&node), "the cluster has no node {node}");
+        Ok(())
+    }
+
+    /// Returns whether every machine is simulated on this one.
+    pub fn is_on_loopback(&self) -> bool {
+        self.get_topology().machines.values().all(|machine| ports::is_loopback(&machine.host))
+    }
+
+    pub fn get_data_directory(&self, node: NodeId) -> PathBuf {
+        self.directory.join(format!("data/{node}"))
+    }
+
+    pub fn get_log_path(&self, node: impl std::fmt::Display) -> PathBuf {
+        self.directory.join(format!("logs/{node}.log"))
+    }
+
+    /// Makes the nodes that are started from now on obey the file of [`Self::get_faults_path`].
+    pub fn enable_fault_hooks(&self) -> Result<()> {
+        write_durably(&self.directory.join(FAULT_HOOKS_MARKER_FILE), "")
+    }
+
+    /// Returns the file from which `node` reads its [`crate::runtime::Faults`], if hooks are on.
+    pub fn get_faults_path(&self, node: NodeId) -> PathBuf {
+        self.directory.join(format!("run/{node}.faults"))
+    }
+
+    /// Returns the bearer token of the HTTP admin API and the dashboard.
+    pub fn read_admin_token(&self) -> Result<String> {
+        read_file(&self.directory.join(CREDENTIALS_DIRECTORY).join(ADMIN_TOKEN_FILE))
+    }
+
+    /// Returns a client token that is valid for a day.
+    pub fn issue_token(&self, actor: ObjectId, principal: Principal) -> Result<String> {
+        self.issue_token_with_lifetime(actor, principal, DEFAULT_TOKEN_LIFETIME)
+    }
+
+    pub fn issue_token_with_lifetime(
+        &self,
+        actor: ObjectId,
+        principal: Principal,
+        lifetime: Duration,
+    ) -> Result<String> {
+        anyhow::bail!("tokens are not implemented: {actor} {principal:?} {lifetime:?}")
+    }
+
+    /// Returns the URL of each gateway, in index order.
+    pub fn list_gateway_urls(&self) -> Vec<String> {
+        let topology = self.get_topology();
+        let format_url = |node| format_public_url(&topology, node, self.get_gateway_scheme());
+        topology.list_nodes(Role::Gateway).map(format_url).collect()
+    }
+
+    fn get_gateway_scheme(&self) -> &'static str {
+        "ws"
+    }
+
+    pub async fn connect_admin(&self) -> Result<AdminClient> {
+        Ok(AdminClient::new(self.get_topology(), &self.credentials))
+    }
+
+    fn is_world_created(&self) -> io::Result<bool> {
+        self.directory.join(WORLD_MARKER_FILE).try_exists()
+    }
+
+    fn mark_world_created(&self) -> Result<()> {
+        let text = "While this file exists, managers with empty disks never create a new world.\n";
+        match self.is_world_created()? {
+            true => Ok(()),
+            false => write_durably(&self.directory.join(WORLD_MARKER_FILE), text),
+        }
+    }
+}
+
+pub fn format_machine(machine: MachineIndex) -> String {
+    format!("machine-{machine}")
+}
+
+fn format_public_url(topology: &Topology, node: NodeId, scheme: &str) -> String {
+    let address = &topology.nodes[&node];
+    let (host, port) =
+        (&topology.machines[&address.machine].host, address.public_port.unwrap_or(0));
+    match host.contains(':') {
+        true => format!("{scheme}://[{host}]:{port}"),
+        false => format!("{scheme}://{host}:{port}"),
+    }
+}
+
+fn check_host(host: &str) -> Result<()> {
+    let is_name =
+        !host.is_empty() && host.chars().all(|c| c.is_alphanumeric() || ".-_".contains(c));
+    let is_address = host.parse::<std::net::IpAddr>().is_ok();
+    ensure!(is_name || is_address, "{host:?} is not a host name or an IP address without a port");
+    Ok(())
+}
+
+fn build_topology(directory: &Path, shape: Shape, hosts: &[String]) -> Result<Topology> {
+    let build_machine =
+        |(index, host): (_, &String)| Machine { host: host.clone(), rack: shape.get_rack(index) };
+    let machines = (0..).zip(hosts).map(build_machine).collect();
+    let mut topology = Topology::new(machines, shape.get_map(), |_| 0);
+    let mut ports = PortAllocator::new(directory);
+    for address in topology.nodes.values_mut() {
+        for port in address.public_port.iter_mut().chain([&mut address.port]) {
+            *port = ports.allocate_port(&hosts[address.machine as usize])?;
+        }
+    }
+    Ok(topology)
+}
+
+fn generate_credentials(directory: &Path) -> Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    Credentials::generate(directory)?;
+    write_durably(&directory.join(ADMIN_TOKEN_FILE), &format!("{:032x}", rand::random::<u128>()))
+}
+
+fn load_topology(directory: &Path) -> Result<Topology> {
+    let path = directory.join(TOPOLOGY_FILE);
+    let topology = topology_file::decode_topology(&read_file(&path)?);
+    topology.with_context(|| format!("invalid {}", path.display()))
+}
+
+/// Returns the canonical path.
+fn create_directory(path: &Path) -> Result<PathBuf> {
+    let created = fs::create_dir_all(path).and_then(|()| path.canonicalize());
+    created.with_context(|| format!("cannot create directory {}", path.display()))
+}
+
+fn read_file(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Replaces `path` atomically with a file that only its owner can read.
+fn write_durably(path: &Path, text: &str) -> Result<()> {
+    let write = || {
+        let directory = path.parent().expect("the path names a file in a directory");
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(directory)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn remove_if_present(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}

@@ -1,0 +1,123 @@
+//! The main function of a node's process.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use crate::Game;
+use anyhow::{Context, Result, bail, ensure};
+use worldcut_core::defect::Defects;
+use worldcut_core::disk::Disk;
+use worldcut_core::ids::{Incarnation, NodeId, Role};
+use worldcut_core::manager::{Manager, ManagerOptions};
+use worldcut_core::node::NodeConfig;
+
+use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory};
+use crate::runtime::{FaultHooks, FileDisk, run_node};
+
+const CREATION_POLL_PERIOD: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub(crate) struct NodeOptions {
+    pub name: NodeId,
+    /// For `manager recover`: the surviving managers, which become the only voters
+    #[arg(long, value_delimiter = ',', hide = true)]
+    forced_voters: Option<Vec<NodeId>>,
+}
+
+/// Linux pids have at most this many bits.
+const PID_BITS: u32 = 22;
+
+/// Returns a random incarnation whose low bits are the pid, so that `up` can tell whether the
+/// leader's view of a node is about the running process or about a killed predecessor.
+fn generate_incarnation() -> Incarnation {
+    rand::random::<u64>() << PID_BITS | u64::from(std::process::id())
+}
+
+pub(super) fn get_incarnation_pid(incarnation: Incarnation) -> u32 {
+    (incarnation % (1 << PID_BITS)) as u32
+}
+
+impl Cluster {
+    /// Runs a node in this process, until a tool asks it to stop. Only servers call `build_game`.
+    pub(crate) fn run_node(
+        &self,
+        options: NodeOptions,
+        build_game: impl FnOnce() -> Result<Game>,
+    ) -> Result<()> {
+        let id = options.name;
+        self.check_node_exists(id)?;
+        ensure!(self.get_lock(id).acquire()?, "{id} is already running");
+        create_directory(&self.get_data_directory(id))?;
+        let hooks = match self.directory.join(FAULT_HOOKS_MARKER_FILE).exists() {
+            true => FaultHooks::watch_file(self.get_faults_path(id))?,
+            false => FaultHooks::default(),
+        };
+        let config = NodeConfig {
+            id,
+            incarnation: generate_incarnation(),
+            topology: self.get_topology(),
+            settings: self.config.get_settings().clone(),
+            defects: Defects::default(),
+        };
+        tracing::info!(node = %id, pid = std::process::id(), "starting");
+
+        let credentials = &self.credentials;
+        match id.role {
+            Role::Server => drop(build_game()?),
+            Role::Manager => {
+                let manager = self.open_manager(config.clone(), options, &hooks)?;
+                self.spawn_admin_thread(id)?;
+                run_node(manager, &config, credentials, &hooks)?;
+            }
+            Role::Gateway | Role::Store | Role::Tool => bail!("{id} is not a node that can be run"),
+        }
+        tracing::info!(node = %id, "stopping at an operator's request");
+        self.mark_stopped(id)
+    }
+
+    fn open_disk(&self, id: NodeId, hooks: &FaultHooks) -> Result<Arc<dyn Disk>> {
+        let directory = self.get_data_directory(id);
+        let disk = FileDisk::open(&directory, hooks);
+        Ok(Arc::new(disk.with_context(|| format!("cannot open {}", directory.display()))?))
+    }
+
+    fn open_manager(
+        &self,
+        config: NodeConfig,
+        options: NodeOptions,
+        hooks: &FaultHooks,
+    ) -> Result<Manager> {
+        let disk = self.open_disk(config.id, hooks)?;
+        let options = ManagerOptions {
+            may_create_world: !self.is_world_created()?,
+            unix_time_ms: hooks.get_wall_time().duration_since(SystemTime::UNIX_EPOCH)?.as_millis()
+                as u64,
+            forced_voters: options.forced_voters.map(FromIterator::from_iter),
+        };
+        Manager::open(config, disk, options).context("cannot open the catalog")
+    }
+
+    /// Starts the part of a manager's process that acts as a tool, away from its state machine.
+    fn spawn_admin_thread(&self, _id: NodeId) -> Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let cluster = self.clone();
+        std::thread::Builder::new().name("admin".into()).spawn(move || {
+            if let Err(error) = runtime.block_on(cluster.record_world_creation()) {
+                tracing::error!("{error:#}");
+            }
+        })?;
+        Ok(())
+    }
+
+    /// Writes the marker on this manager's machine, whether or not an `up` is waiting there.
+    async fn record_world_creation(&self) -> Result<()> {
+        let admin = self.connect_admin().await?;
+        while !self.is_world_created()? {
+            tokio::time::sleep(CREATION_POLL_PERIOD).await;
+            if admin.get_status().await.is_ok_and(|status| status.newest_complete_snapshot > 0) {
+                self.mark_world_created()?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,181 @@
+//! The answer of `status`: the leader's view, corrected by this machine's lock files.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::Serialize;
+use worldcut_core::ids::{Epoch, Generation, NodeId, Role};
+use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
+use worldcut_core::topology::Topology;
+
+use super::{Cluster, format_machine, format_public_url};
+use crate::admin::AdminClient;
+
+/// Longer than an election, so that a change of leader does not look like a lost quorum.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Starting,
+    Running,
+    Recovering,
+    Blocked,
+}
+
+/// The state of a cluster and of each node.
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    pub state: State,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    /// 0 while no manager can answer.
+    pub generation: Generation,
+    /// 0 while no manager can answer.
+    pub newest_complete_snapshot: Epoch,
+    pub milliseconds_since_snapshot: Option<u64>,
+    /// Those that are up come first.
+    pub gateways: Vec<String>,
+    pub dashboard: String,
+    pub warnings: Vec<String>,
+    pub nodes: Vec<NodeReport>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeReport {
+    pub name: String,
+    pub role: &'static str,
+    pub machine: String,
+    pub up: bool,
+    /// Known only on the node's own machine.
+    pub pid: Option<u32>,
+    pub data_directory: PathBuf,
+    #[serde(flatten)]
+    pub details: NodeDetails,
+}
+
+/// The fields of one role. Measurements are 0 while the node is down.
+#[derive(Clone, Debug, Serialize)]
+#[serde(untagged)]
+pub enum NodeDetails {
+    Manager { leader: bool, voter: bool },
+    Server { object_count: u64, shard_count: usize, busy_fraction: f32, max_tick_gap_ms: f32 },
+    Store { disk_bytes: u64, disk_error: Option<String> },
+    Gateway { url: String, connection_count: u32 },
+}
+
+impl Cluster {
+    /// Answers within a few seconds, whichever nodes are down.
+    pub async fn get_status(&self, admin: &AdminClient) -> Result<Status> {
+        let answer = match self.is_stopped()? {
+            true => Err(anyhow::anyhow!("no node is running; start them with `up`")),
+            false => admin.with_timeout(LEADER_TIMEOUT).get_status().await,
+        };
+        self.build_status(answer.as_ref())
+    }
+
+    /// Returns whether every node is local and none is running.
+    pub(crate) fn is_stopped(&self) -> Result<bool> {
+        for node in self.list_nodes(None)? {
+            if !self.is_local(node) || self.get_pid(node)?.is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn build_status(
+        &self,
+        answer: Result<&ClusterStatus, &anyhow::Error>,
+    ) -> Result<Status> {
+        let view = answer.ok();
+        let placement = view.and_then(|view| view.placement.as_ref());
+        let topology =
+            placement.map_or(self.get_topology(), |placement| placement.topology.clone());
+        let nodes =
+            topology.nodes.keys().map(|node| self.build_node_report(*node, &topology, view));
+        let nodes = nodes.collect::<Result<Vec<_>>>()?;
+        let reports = || topology.nodes.keys().zip(&nodes);
+
+        let has_lost_member = placement.is_some_and(|placement| {
+            reports().any(|(node, report)| !report.up && placement.members.contains_key(node))
+        });
+        let (state, reason) = match answer.map(|view| &view.state) {
+            Ok(ClusterState::Starting) => (State::Starting, None),
+            Ok(ClusterState::Running) if !has_lost_member => (State::Running, None),
+            Ok(ClusterState::Running | ClusterState::Recovering) => (State::Recovering, None),
+            Ok(ClusterState::Blocked { reason }) => (State::Blocked, Some(reason.clone())),
+            Err(error) => (State::Blocked, Some(format!("{error:#}"))),
+        };
+        let list_urls = |role, scheme| {
+            let mut listed: Vec<_> = reports().filter(|(node, _)| node.role == role).collect();
+            listed.sort_by_key(|(_, report)| !report.up);
+            listed
+                .into_iter()
+                .map(|(node, _)| format_public_url(&topology, *node, scheme))
+                .collect()
+        };
+        let dashboards: Vec<String> = list_urls(Role::Manager, "http");
+        Ok(Status {
+            state,
+            reason,
+            generation: placement.map_or(0, |placement| placement.generation),
+            newest_complete_snapshot: view.map_or(0, |view| view.newest_complete_snapshot),
+            milliseconds_since_snapshot: view.map(|view| view.milliseconds_since_snapshot),
+            gateways: list_urls(Role::Gateway, self.get_gateway_scheme()),
+            dashboard: dashboards.into_iter().next().unwrap_or_default(),
+            warnings: view.map(|view| view.warnings.clone()).unwrap_or_default(),
+            nodes,
+        })
+    }
+
+    fn build_node_report(
+        &self,
+        node: NodeId,
+        topology: &Topology,
+        view: Option<&ClusterStatus>,
+    ) -> Result<NodeReport> {
+        let reported = view.and_then(|view| view.nodes.get(&node));
+        let pid = self.get_pid(node)?;
+        let up = pid.is_some() || !self.is_local(node) && reported.is_some_and(|node| node.is_up);
+        let NodeStatus { server, store, gateway, .. } =
+            reported.filter(|_| up).cloned().unwrap_or_default();
+        let details = match node.role {
+            Role::Manager => NodeDetails::Manager {
+                leader: up && view.is_some_and(|view| view.leader == node),
+                voter: view.is_some_and(|view| view.voters.contains(&node)),
+            },
+            Role::Store => {
+                let store = store.unwrap_or_default();
+                NodeDetails::Store { disk_bytes: store.disk_bytes, disk_error: store.disk_error }
+            }
+            Role::Gateway => NodeDetails::Gateway {
+                url: format_public_url(topology, node, self.get_gateway_scheme()),
+                connection_count: gateway.unwrap_or_default().connection_count,
+            },
+            Role::Server | Role::Tool => {
+                let load = server.unwrap_or_default();
+                NodeDetails::Server {
+                    object_count: load
+                        .shards
+                        .iter()
+                        .map(|shard| u64::from(shard.object_count))
+                        .sum(),
+                    shard_count: load.shards.len(),
+                    busy_fraction: load.busy_fraction,
+                    max_tick_gap_ms: load.max_tick_gap_ms,
+                }
+            }
+        };
+        Ok(NodeReport {
+            name: node.to_string(),
+            role: node.role.get_name(),
+            machine: format_machine(topology.nodes[&node].machine),
+            up,
+            pid,
+            data_directory: self.get_data_directory(node),
+            details,
+        })
+    }
+}

@@ -1,0 +1,113 @@
+//! Restarts crashed nodes.
+//!
+//! A supervisor watches lock files, not its own children. So it holds no state, nodes outlive it,
+//! and a new one can take over at any time.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+use worldcut_core::ids::NodeId;
+use worldcut_core::topology::MachineIndex;
+
+use super::Cluster;
+use super::lock::terminate_holders;
+
+/// Asks a supervisor to exit and leave its nodes running.
+pub(crate) const RELEASE_SIGNAL: Signal = Signal::USR1;
+pub(crate) const CHECK_PERIOD: Duration = Duration::from_millis(200);
+/// The delay between two restarts of one node doubles up to this.
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(10);
+
+/// Supervises the nodes of one machine, or of all machines.
+pub(crate) struct Supervisor {
+    cluster: Cluster,
+    machine: Option<MachineIndex>,
+    restarts_nodes: bool,
+    /// For each node, its last restart and the least time until the next one.
+    backoffs: BTreeMap<NodeId, (Instant, Duration)>,
+}
+
+impl Supervisor {
+    /// Makes this process the supervisor.
+    pub fn new(
+        cluster: Cluster,
+        machine: Option<MachineIndex>,
+        restarts_nodes: bool,
+    ) -> Result<Self> {
+        let name = get_supervisor_name(machine);
+        ensure!(cluster.get_lock(&name).acquire()?, "another process is already the {name}");
+        Ok(Self { cluster, machine, restarts_nodes, backoffs: BTreeMap::new() })
+    }
+
+    /// Restarts the nodes that have crashed. Returns false once an operator has stopped all nodes.
+    pub fn check_nodes(&mut self) -> Result<bool> {
+        for (name, status) in self.cluster.reap_children() {
+            tracing::warn!(node = name, %status, "node exited");
+        }
+        self.cluster.reload_topology()?;
+        let mut nodes = self.cluster.list_nodes(self.machine)?;
+        nodes.retain(|node| !self.cluster.get_stop_marker(*node).exists());
+        for &node in &nodes {
+            if self.restarts_nodes && self.cluster.get_pid(node)?.is_none() {
+                self.restart_node(node);
+            }
+        }
+        Ok(!nodes.is_empty())
+    }
+
+    fn restart_node(&mut self, node: NodeId) {
+        let delay = match self.backoffs.get(&node) {
+            Some((restarted, delay)) if restarted.elapsed() < *delay => return,
+            Some((restarted, delay)) if restarted.elapsed() < 2 * MAX_RESTART_DELAY => *delay * 2,
+            _ => CHECK_PERIOD,
+        };
+        self.backoffs.insert(node, (Instant::now(), delay.min(MAX_RESTART_DELAY)));
+        tracing::warn!(%node, "restarting node");
+        let child = self.cluster.spawn_node(node, &[]);
+        let started = child.map(|child| vec![(node.to_string(), child)]);
+        if let Err(error) = started.and_then(|started| self.cluster.wait_for_locks(started)) {
+            tracing::error!(%node, "{error:#}");
+        }
+    }
+}
+
+impl Cluster {
+    /// Starts a detached supervisor for `machine`, or for all machines.
+    pub fn start_supervisor(&self, machine: Option<MachineIndex>) -> Result<()> {
+        let name = get_supervisor_name(machine);
+        let mut arguments = vec!["supervise".to_owned()];
+        arguments.extend(machine.map(|machine| format!("--machine={machine}")));
+        let child = self.spawn_process(&name, &arguments)?;
+        self.wait_for_locks(vec![(name, child)])
+    }
+
+    /// Ends the supervisor of `machine`, or all supervisors. Their nodes keep running.
+    pub(crate) fn stop_supervisor(&self, machine: Option<MachineIndex>) -> Result<()> {
+        match machine {
+            Some(_) => self.release_supervisors([machine]),
+            None => self.stop_supervisors(),
+        }
+    }
+
+    pub(super) fn stop_supervisors(&self) -> Result<()> {
+        let topology = self.get_topology();
+        self.release_supervisors(topology.machines.keys().copied().map(Some).chain([None]))
+    }
+
+    fn release_supervisors(
+        &self,
+        scopes: impl IntoIterator<Item = Option<MachineIndex>>,
+    ) -> Result<()> {
+        let locks = scopes.into_iter().map(|machine| self.get_lock(get_supervisor_name(machine)));
+        let mut locks: Vec<_> = locks.collect();
+        // A foreground `up` is the supervisor itself.
+        locks.retain(|lock| !lock.is_held_by_this_process());
+        terminate_holders(&locks, RELEASE_SIGNAL)
+    }
+}
+
+fn get_supervisor_name(machine: Option<MachineIndex>) -> String {
+    machine.map_or("supervisor".into(), |machine| format!("supervisor-machine-{machine}"))
+}
