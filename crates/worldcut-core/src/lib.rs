@@ -22,4 +22,5 @@ pub mod manager;
 
 // store
 
-// server
+pub mod api;
+mod world;

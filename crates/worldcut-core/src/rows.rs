@@ -25,7 +25,7 @@ pub mod tag {
     pub const TIMER: u32 = 5;
     /// Key the call id, what to do with the reply.
     pub const CALL: u32 = 6;
-    /// Key 0, a player's sessions and current connection.
+    /// Key 0, a player's newest connection; under higher keys, its sessions.
     pub const SESSIONS: u32 = 7;
     /// Key the session number and sequence number, an action's state or result.
     pub const ACTION: u32 = 8;

@@ -1,0 +1,282 @@
+//! Currencies and items. Game code only names them; the engine holds them in pockets and messages.
+
+use smallvec::SmallVec;
+
+use super::{Context, Error, Result, Stored};
+use crate::codec;
+use crate::ids::{Currency, ItemId, MAX_SHARD_COUNT};
+use crate::rows::{Cargo, Holding, ItemRow, PocketNumber, RowKey, Typed, tag};
+use crate::rows::{pack_balance_key, unpack_balance_key};
+use crate::world::Value;
+
+pub(crate) const MAIN_POCKET: PocketNumber = 0;
+/// Its rows exist only in a handler's staging buffer.
+pub(crate) const ATTACHED_POCKET: PocketNumber = (1 << 48) - 1;
+
+/// The highest key of a [`Pocket::Escrow`].
+pub const MAX_ESCROW_KEY: u64 = ATTACHED_POCKET - 2;
+
+/// The most of one currency that a shard may have minted and not destroyed. The world's supply
+/// therefore fits in a balance, so paying in a credit can never overflow.
+const MAX_SUPPLY_PER_SHARD: i128 = i64::MAX as i128 / MAX_SHARD_COUNT as i128;
+
+/// Selects assets in a pocket. It owns nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Asset {
+    Amount(Currency, u64),
+    Item(ItemId),
+    /// Everything in the pocket.
+    All,
+}
+
+/// Where an object keeps assets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pocket {
+    Main,
+    /// Assets set aside under a key of the game's choice, up to [`MAX_ESCROW_KEY`].
+    Escrow(u64),
+    /// What came with the request. What is left in it when the handler ends goes to the sender.
+    Attached,
+}
+
+impl Pocket {
+    pub(crate) fn to_number(self) -> Result<PocketNumber> {
+        match self {
+            Self::Main => Ok(MAIN_POCKET),
+            Self::Attached => Ok(ATTACHED_POCKET),
+            Self::Escrow(key @ ..=MAX_ESCROW_KEY) => Ok(key + 1),
+            Self::Escrow(key) => {
+                let message = format!("escrow key {key} is above {MAX_ESCROW_KEY}");
+                Err(Error::new(Error::LIMIT_EXCEEDED, message))
+            }
+        }
+    }
+}
+
+/// Assets that have left a pocket. The engine puts them into another pocket, a message or the
+/// ledger before it returns to game code.
+#[derive(Default)]
+#[must_use]
+pub(crate) struct Withdrawal {
+    amounts: SmallVec<[(Currency, u64); 1]>,
+    /// Each item with its encoded [`ItemRow`].
+    items: Vec<(ItemId, Value)>,
+}
+
+impl Withdrawal {
+    pub(crate) fn to_cargo(&self) -> Cargo<'_> {
+        let items = self.items.iter().map(|(item, row)| (*item, decode_item_row(row).data));
+        Cargo { amounts: self.amounts.clone(), items: items.collect() }
+    }
+
+    pub(crate) fn get_byte_count(&self) -> usize {
+        self.items.iter().map(|(_, row)| size_of::<ItemId>() + row.len()).sum()
+    }
+}
+
+fn decode_item_row(row: &[u8]) -> ItemRow<'_> {
+    codec::decode(row).expect("only the engine writes item rows")
+}
+
+fn get_balance_key(pocket: PocketNumber, currency: Currency) -> RowKey {
+    RowKey::new(tag::BALANCE, pack_balance_key(pocket, currency))
+}
+
+impl Context<'_> {
+    pub fn get_balance(&self, pocket: Pocket, currency: Currency) -> u64 {
+        pocket.to_number().map_or(0, |pocket| self.read_balance(pocket, currency))
+    }
+
+    /// Lists the items in `pocket`, in id order.
+    pub fn list_items(&self, pocket: Pocket) -> impl Iterator<Item = ItemId> {
+        self.list_pocket_items(pocket.to_number().ok(), None)
+    }
+
+    /// Returns the item in `pocket` with the lowest id above `after`.
+    pub fn get_next_item(&self, pocket: Pocket, after: Option<ItemId>) -> Option<ItemId> {
+        self.list_pocket_items(pocket.to_number().ok(), after).next()
+    }
+
+    /// Returns the data of an item in any of this object's pockets.
+    pub fn get_item_data<D: Stored>(&self, item: ItemId) -> Result<D> {
+        decode_item_row(self.read_item_row(item)?).data.decode()
+    }
+
+    /// Replaces the data of an item in any of this object's pockets. It travels with the item.
+    pub fn set_item_data<D: Stored>(&mut self, item: ItemId, data: D) -> Result<()> {
+        let pocket = decode_item_row(self.read_item_row(item)?).pocket;
+        self.write_item(item, pocket, Typed::encode(&data, &mut Vec::new()));
+        Ok(())
+    }
+
+    /// Moves all of `assets`, or fails and moves nothing.
+    pub fn move_assets(&mut self, from: Pocket, to: Pocket, assets: &[Asset]) -> Result<()> {
+        let to = to.to_number()?;
+        let withdrawal = self.withdraw_assets(from.to_number()?, assets)?;
+        self.deposit_cargo(to, &withdrawal.to_cargo());
+        Ok(())
+    }
+
+    /// Creates currency in the main pocket. The ledger keeps a total for each `reason`.
+    pub fn mint_currency(&mut self, currency: Currency, amount: u64, reason: u16) -> Result<()> {
+        let staged = self.executor.staging.mints.iter().map(|(holding, _)| match holding {
+            Holding::Amount(minted, amount) if *minted == currency => i128::from(*amount),
+            _ => 0,
+        });
+        let supply = self.shard.summary.ledger.net.get_amount(currency) + staged.sum::<i128>();
+        // A shard that has destroyed more than it minted gains no larger allowance for one mint.
+        if supply.max(0) + i128::from(amount) > MAX_SUPPLY_PER_SHARD {
+            let message = format!("minting {amount} would pass a supply of {MAX_SUPPLY_PER_SHARD}");
+            return Err(Error::new(Error::LIMIT_EXCEEDED, message));
+        }
+        self.add_to_balance(MAIN_POCKET, currency, amount);
+        self.executor.staging.mints.push((Holding::Amount(currency, amount), reason));
+        Ok(())
+    }
+
+    /// Creates an item in the main pocket.
+    pub fn mint_item<D: Stored>(&mut self, data: D, reason: u16) -> Result<ItemId> {
+        let item = ItemId(self.generate_id()?.0);
+        self.write_item(item, MAIN_POCKET, Typed::encode(&data, &mut Vec::new()));
+        self.executor.staging.mints.push((Holding::Item(item), reason));
+        Ok(item)
+    }
+
+    /// Destroys all of `assets`, or fails and destroys nothing.
+    pub fn destroy_assets(&mut self, from: Pocket, assets: &[Asset], reason: u16) -> Result<()> {
+        let Withdrawal { amounts, items } = self.withdraw_assets(from.to_number()?, assets)?;
+        let amounts = amounts.iter().map(|(currency, amount)| Holding::Amount(*currency, *amount));
+        let holdings = amounts.chain(items.iter().map(|(item, _)| Holding::Item(*item)));
+        self.executor.staging.destructions.extend(holdings.map(|holding| (holding, reason)));
+        Ok(())
+    }
+
+    /// Takes `assets` out of `pocket`. A handler may ignore the error, so failing takes nothing.
+    pub(crate) fn withdraw_assets(
+        &mut self,
+        pocket: PocketNumber,
+        assets: &[Asset],
+    ) -> Result<Withdrawal> {
+        let mut withdrawal = Withdrawal::default();
+        for asset in assets {
+            if let Err(error) = self.withdraw_asset(pocket, *asset, &mut withdrawal) {
+                self.deposit_cargo(pocket, &withdrawal.to_cargo());
+                return Err(error);
+            }
+        }
+        Ok(withdrawal)
+    }
+
+    fn withdraw_asset(
+        &mut self,
+        pocket: PocketNumber,
+        asset: Asset,
+        withdrawal: &mut Withdrawal,
+    ) -> Result<()> {
+        match asset {
+            Asset::Amount(_, 0) => {}
+            Asset::Amount(currency, amount) => {
+                let balance = self.read_balance(pocket, currency);
+                let rest = balance.checked_sub(amount).ok_or_else(|| {
+                    let message = format!("object {} has {balance}, not {amount}", self.id);
+                    Error::new(Error::INSUFFICIENT_FUNDS, message)
+                })?;
+                self.write_balance(pocket, currency, rest);
+                withdrawal.amounts.push((currency, amount));
+            }
+            Asset::Item(item) => {
+                let row = self.read_item_row(item)?;
+                if decode_item_row(row).pocket != pocket {
+                    return Err(self.describe_missing_item(item));
+                }
+                withdrawal.items.push((item, row.into()));
+                self.remove_row(RowKey::new(tag::ITEM, item.0));
+            }
+            Asset::All => {
+                for asset in self.list_assets(pocket) {
+                    self.withdraw_asset(pocket, asset, withdrawal)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn deposit_cargo(&mut self, pocket: PocketNumber, cargo: &Cargo) {
+        for (currency, amount) in &cargo.amounts {
+            self.add_to_balance(pocket, *currency, *amount);
+        }
+        for (item, data) in &cargo.items {
+            self.write_item(*item, pocket, *data);
+        }
+    }
+
+    /// Returns whether a pocket other than the attached one holds anything.
+    pub(crate) fn holds_assets(&self) -> bool {
+        let balances = self.list_rows(tag::BALANCE).map(|(key, _)| unpack_balance_key(key).0);
+        let items = self.list_rows(tag::ITEM).map(|(_, row)| decode_item_row(row).pocket);
+        balances.chain(items).any(|pocket| pocket != ATTACHED_POCKET)
+    }
+
+    fn list_assets(&self, pocket: PocketNumber) -> SmallVec<[Asset; 2]> {
+        let select = |key: RowKey, row: &[u8]| match key.tag {
+            tag::BALANCE if unpack_balance_key(key.key).0 == pocket => {
+                Some(Asset::Amount(unpack_balance_key(key.key).1, codec::decode(row).ok()?))
+            }
+            tag::ITEM if decode_item_row(row).pocket == pocket => {
+                Some(Asset::Item(ItemId(key.key)))
+            }
+            _ => None,
+        };
+        if pocket == ATTACHED_POCKET {
+            // Every request empties this pocket, which must not cost a scan of the inventory.
+            let staged = self.executor.staging.rows.iter();
+            return staged.filter_map(|(key, row)| select(*key, row.as_ref()?)).collect();
+        }
+        let list = |tag| self.list_rows(tag).map(move |(key, row)| (RowKey::new(tag, key), row));
+        list(tag::BALANCE)
+            .chain(list(tag::ITEM))
+            .filter_map(|(key, row)| select(key, row))
+            .collect()
+    }
+
+    fn list_pocket_items(
+        &self,
+        pocket: Option<PocketNumber>,
+        after: Option<ItemId>,
+    ) -> impl Iterator<Item = ItemId> {
+        let first = self.read_next_row(tag::ITEM, after.map(|item| item.0));
+        std::iter::successors(first, |(key, _)| self.read_next_row(tag::ITEM, Some(*key)))
+            .filter(move |(_, row)| Some(decode_item_row(row).pocket) == pocket)
+            .map(|(key, _)| ItemId(key))
+    }
+
+    fn read_balance(&self, pocket: PocketNumber, currency: Currency) -> u64 {
+        let row = self.read_row(get_balance_key(pocket, currency));
+        row.map_or(0, |row| codec::decode(row).expect("only the engine writes balance rows"))
+    }
+
+    fn write_balance(&mut self, pocket: PocketNumber, currency: Currency, amount: u64) {
+        match amount {
+            0 => self.remove_row(get_balance_key(pocket, currency)),
+            _ => self.write_row(get_balance_key(pocket, currency), &amount),
+        }
+    }
+
+    fn add_to_balance(&mut self, pocket: PocketNumber, currency: Currency, amount: u64) {
+        self.write_balance(pocket, currency, self.read_balance(pocket, currency) + amount);
+    }
+
+    fn read_item_row(&self, item: ItemId) -> Result<&[u8]> {
+        self.read_row(RowKey::new(tag::ITEM, item.0))
+            .ok_or_else(|| self.describe_missing_item(item))
+    }
+
+    fn write_item(&mut self, item: ItemId, pocket: PocketNumber, data: Typed) {
+        self.write_row(RowKey::new(tag::ITEM, item.0), &ItemRow { pocket, data });
+    }
+
+    fn describe_missing_item(&self, item: ItemId) -> Error {
+        let message = format!("object {} does not have item {item} available", self.id);
+        Error::new(Error::ITEM_NOT_OWNED, message)
+    }
+}

@@ -1,0 +1,239 @@
+//! One handler's view of one object: identity, components and lifecycle.
+
+use std::any::type_name;
+
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::{Blob, Component, Error, Game, Key, Message, Origin, Result, ZONE_KIND};
+use crate::codec;
+use crate::ids::{ObjectId, Tick, UniqueId, pack_unique_id};
+use crate::protocol::session::Principal;
+use crate::rows::{Holding, Meta, RowKey, Typed, tag};
+use crate::world::{Executor, Object, Shard, Value};
+
+/// The most bytes of rows that a handler may leave in an object.
+pub const MAX_OBJECT_BYTES: usize = 16 << 20;
+
+/// Who caused a handler to run. The engine sets it, so it cannot be forged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sender {
+    /// A client with a player's token for this object.
+    Player,
+    Object(ObjectId),
+    Service(u32),
+    Operator,
+    /// A timer, a tick handler, a system, or world creation.
+    Timer,
+}
+
+impl From<Principal> for Sender {
+    fn from(principal: Principal) -> Self {
+        match principal {
+            Principal::Player => Self::Player,
+            Principal::Service(number) => Self::Service(number),
+            Principal::Operator => Self::Operator,
+        }
+    }
+}
+
+/// A handler's access to its object. Effects are staged, and committed only if it returns `Ok`.
+pub struct Context<'a> {
+    pub(crate) game: &'a Game,
+    pub(crate) shard: &'a Shard,
+    pub(crate) executor: &'a mut Executor,
+    pub(crate) object: &'a Object,
+    pub(crate) id: ObjectId,
+    pub(crate) sender: Sender,
+    pub(crate) origin: Origin,
+}
+
+impl<'a> Context<'a> {
+    pub fn get_id(&self) -> ObjectId {
+        self.id
+    }
+
+    pub fn get_kind(&self) -> &'a str {
+        self.object.get_meta().map_or("", |meta| meta.kind)
+    }
+
+    /// In a continuation, this is the sender of the handler that made the call.
+    pub fn get_sender(&self) -> Sender {
+        self.sender
+    }
+
+    /// Returns world time, which is saved and is comparable between servers.
+    pub fn get_tick(&self) -> Tick {
+        self.executor.tick
+    }
+
+    /// Returns whether a client is connected to this object.
+    pub fn is_online(&self) -> bool {
+        let connection = self.shard.table.indexes.connections.get(&self.id);
+        connection.is_some_and(|row| row.generation == self.executor.generation)
+    }
+
+    /// Returns a uniform random number. It is not suitable for cryptography.
+    pub fn generate_random(&mut self) -> u64 {
+        self.executor.random.next_u64()
+    }
+
+    /// Returns an id that is never generated again, even if a rollback undoes this handler.
+    pub fn generate_id(&mut self) -> Result<UniqueId> {
+        let counter = self.executor.staging.counters.others;
+        self.executor.staging.counters.others += 1;
+        self.pack_id(counter).map(UniqueId)
+    }
+
+    /// Returns a copy of a component's row, or a `not_found` error.
+    pub fn get<C: Component>(&self, key: C::Key) -> Result<C> {
+        self.find(key)?.ok_or_else(|| {
+            let name = type_name::<C>().rsplit("::").next().unwrap_or_default();
+            let message = format!("object {} has no {name} with key {}", self.id, key.to_u64());
+            Error::new(Error::NOT_FOUND, message)
+        })
+    }
+
+    /// Returns a copy of a component's row, if it exists.
+    pub fn find<C: Component>(&self, key: C::Key) -> Result<Option<C>> {
+        let row = self.read_row(get_component_key(C::TAG, key.to_u64()));
+        row.map(|row| Typed::from_row(C::TAG, row)?.decode()).transpose()
+    }
+
+    /// Returns the row with the lowest key above `after`, or the first row if that is `None`.
+    pub fn get_next<C: Component>(&self, after: Option<C::Key>) -> Result<Option<(C::Key, C)>> {
+        let row = self.read_next_row(tag::FIRST_COMPONENT + C::TAG, after.map(Key::to_u64));
+        let Some((key, row)) = row else { return Ok(None) };
+        Ok(Some((Key::from_u64(key), Typed::from_row(C::TAG, row)?.decode()?)))
+    }
+
+    pub fn set<C: Component>(&mut self, key: C::Key, value: C) {
+        self.write_row(get_component_key(C::TAG, key.to_u64()), &(C::VERSION, value));
+    }
+
+    /// Removes a component's row and returns it, or returns a `not_found` error.
+    pub fn remove<C: Component>(&mut self, key: C::Key) -> Result<C> {
+        let value = self.get(key)?;
+        self.remove_row(get_component_key(C::TAG, key.to_u64()));
+        Ok(value)
+    }
+
+    pub fn get_blob<B: Blob>(&self, key: u64) -> Option<&[u8]> {
+        self.read_row(get_component_key(B::TAG, key))?.get(1..)
+    }
+
+    pub fn set_blob<B: Blob>(&mut self, key: u64, bytes: &[u8]) {
+        // The leading 0 is the version that starts every component's row.
+        let value = Value::from_parts(&[&[0], bytes], &mut self.executor.scratch);
+        self.executor.staging.stage_row(get_component_key(B::TAG, key), Some(value));
+    }
+
+    /// Overwrites part of a blob. A snapshot saves only the range that changed.
+    pub fn patch_blob<B: Blob>(&mut self, key: u64, offset: usize, bytes: &[u8]) -> Result<()> {
+        let range = offset.saturating_add(1)..offset.saturating_add(1 + bytes.len());
+        let row_key = get_component_key(B::TAG, key);
+        let row = self.read_row(row_key).filter(|row| range.end <= row.len()).ok_or_else(|| {
+            let message = format!("blob {key} has no {} bytes at offset {offset}", bytes.len());
+            Error::new(Error::NOT_FOUND, message)
+        })?;
+        let mut value = Value::from(row);
+        value.make_mut()[range].copy_from_slice(bytes);
+        self.executor.staging.stage_row(row_key, Some(value));
+        Ok(())
+    }
+
+    pub fn remove_blob<B: Blob>(&mut self, key: u64) {
+        self.remove_row(get_component_key(B::TAG, key));
+    }
+
+    /// Starts or stops running the kind's tick handler on this object.
+    pub fn set_ticking(&mut self, is_ticking: bool) {
+        let value = is_ticking.then(|| Value::from(&[][..]));
+        self.executor.staging.stage_row(RowKey::new(tag::TICKING, 0), value);
+    }
+
+    /// Creates an empty object in this zone, and sends it `first`.
+    pub fn create_object<M: Message>(&mut self, kind: &'static str, first: M) -> Result<ObjectId> {
+        self.check_capacity()?;
+        let id = self.stage_object(kind)?;
+        self.send(id, first, &[])?;
+        Ok(id)
+    }
+
+    /// Destroys this object when the handler returns. Fails if it holds assets or awaits a reply.
+    pub fn destroy_object(&mut self) -> Result<()> {
+        self.check_destructible()?;
+        self.executor.staging.is_destroyed = true;
+        Ok(())
+    }
+
+    pub(crate) fn check_destructible(&self) -> Result<()> {
+        let cause = if self.get_kind() == ZONE_KIND {
+            "is a zone"
+        } else if self.holds_assets() {
+            "holds assets"
+        } else if self.read_next_row(tag::CALL, None).is_some() {
+            "has an unanswered call"
+        } else {
+            return Ok(());
+        };
+        let message = format!("object {} {cause}, so it cannot be destroyed", self.id);
+        Err(Error::new(Error::FORBIDDEN, message))
+    }
+
+    /// Allocates an id, and stages the creation of an object with it.
+    pub(crate) fn stage_object(&mut self, kind: &str) -> Result<ObjectId> {
+        // Counter 0 is the zone object's.
+        self.executor.staging.counters.objects += 1;
+        let id = ObjectId(self.pack_id(self.executor.staging.counters.objects)?);
+        let meta = Value::encode(&Meta { kind, migration_count: 0 }, &mut self.executor.scratch);
+        self.executor.staging.new_objects.push((id, meta));
+        self.executor.staging.mints.push((Holding::Object(id), 0));
+        Ok(id)
+    }
+
+    fn pack_id(&self, counter: u64) -> Result<u64> {
+        pack_unique_id(self.shard.id, self.executor.generation, counter).ok_or_else(|| {
+            let message = format!("shard {} has no ids left until a restart", self.shard.id);
+            Error::new(Error::LIMIT_EXCEEDED, message)
+        })
+    }
+
+    /// Returns an id for a call, a timer or a parked message.
+    pub(crate) fn generate_internal_id(&mut self) -> u64 {
+        self.executor.staging.counters.generate_internal_id(self.shard.id)
+    }
+
+    /// Reads a row as this handler sees it: its own writes come first.
+    pub(crate) fn read_row(&self, key: RowKey) -> Option<&[u8]> {
+        self.executor.staging.read_row(self.object, key)
+    }
+
+    pub(crate) fn read_next_row(&self, tag: u32, after: Option<u64>) -> Option<(u64, &[u8])> {
+        self.executor.staging.read_next_row(self.object, tag, after)
+    }
+
+    /// Lists the rows with `tag`, in key order.
+    pub(crate) fn list_rows(&self, tag: u32) -> impl Iterator<Item = (u64, &[u8])> {
+        let first = self.read_next_row(tag, None);
+        std::iter::successors(first, move |(key, _)| self.read_next_row(tag, Some(*key)))
+    }
+
+    /// Decodes one of the engine's own rows, whose bytes only the engine writes.
+    pub(crate) fn decode_row<'b, T: Deserialize<'b>>(&'b self, key: RowKey) -> Result<Option<T>> {
+        Ok(self.read_row(key).map(codec::decode).transpose()?)
+    }
+
+    pub(crate) fn write_row(&mut self, key: RowKey, value: &impl Serialize) {
+        let value = Value::encode(value, &mut self.executor.scratch);
+        self.executor.staging.stage_row(key, Some(value));
+    }
+
+    pub(crate) fn remove_row(&mut self, key: RowKey) {
+        self.executor.staging.stage_row(key, None);
+    }
+}
+
+fn get_component_key(type_tag: u32, key: u64) -> RowKey {
+    RowKey::new(tag::FIRST_COMPONENT + type_tag, key)
+}

@@ -1,0 +1,72 @@
+//! The errors of handlers.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::codec::DecodeError;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a handler failed. It travels back to the caller, and to the client if an action failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Error {
+    /// A stable `snake_case` name for programs to match on.
+    pub code: Cow<'static, str>,
+    /// An explanation for people.
+    pub message: Cow<'static, str>,
+}
+
+impl Error {
+    /// The object, row or item does not exist.
+    pub const NOT_FOUND: &'static str = "not_found";
+    /// A pocket holds less of a currency than the handler tried to take.
+    pub const INSUFFICIENT_FUNDS: &'static str = "insufficient_funds";
+    /// A pocket does not hold the item.
+    pub const ITEM_NOT_OWNED: &'static str = "item_not_owned";
+    /// The server's queues are full. Nothing happened, so the work can be tried again.
+    pub const OVERLOADED: &'static str = "overloaded";
+    /// The object's kind has no handler for the message.
+    pub const UNSUPPORTED: &'static str = "unsupported";
+    /// The sender may not do this.
+    pub const FORBIDDEN: &'static str = "forbidden";
+    /// The client's action has an unknown kind or an invalid field.
+    pub const INVALID_ACTION: &'static str = "invalid_action";
+    /// An object, a message, an amount or a key would exceed its limit.
+    pub const LIMIT_EXCEEDED: &'static str = "limit_exceeded";
+    /// A stored value cannot be read as the requested type.
+    pub const UNREADABLE: &'static str = "unreadable";
+    /// The handler panicked or misused the API.
+    pub const INTERNAL: &'static str = "internal";
+
+    pub fn new(code: impl Into<Cow<'static, str>>, message: impl Into<Cow<'static, str>>) -> Self {
+        Self { code: code.into(), message: message.into() }
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.code, self.message)
+    }
+}
+
+impl std::error::Error for Error {}
+
+/// A game's own error type. The `?` operator converts it into an [`Error`].
+pub trait GameError: fmt::Display {
+    /// Returns the value for [`Error::code`].
+    fn get_code(&self) -> &'static str;
+}
+
+impl<E: GameError> From<E> for Error {
+    fn from(error: E) -> Self {
+        Self::new(error.get_code(), error.to_string())
+    }
+}
+
+impl GameError for DecodeError {
+    fn get_code(&self) -> &'static str {
+        Error::UNREADABLE
+    }
+}

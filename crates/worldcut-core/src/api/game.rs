@@ -1,0 +1,253 @@
+//! The registry of a game's types and handlers.
+
+use std::any::{TypeId, type_name};
+use std::collections::HashMap;
+
+use foldhash::fast::FixedState;
+use serde_json::Value as Json;
+
+use super::{Blob, Component, Context, Error, Message, Outcome, Result, Sender, Stored, Zone};
+use crate::rows::Typed;
+
+/// The kind of the engine's own object in each zone. See [`super::ObjectId::from_zone`].
+pub const ZONE_KIND: &str = "zone";
+
+type Map<K, V> = HashMap<K, V, FixedState>;
+type MessageHandler = Box<dyn Fn(&mut Context, Typed) -> Result<()> + Send + Sync>;
+type Continuation = Box<dyn Fn(&mut Context, Typed, Result<Typed>) -> Result<()> + Send + Sync>;
+type ActionHandler = Box<dyn Fn(&mut Context, Json) -> Result<()> + Send + Sync>;
+type TickHandler = Box<dyn Fn(&mut Context) -> Result<()> + Send + Sync>;
+type System = Box<dyn Fn(&mut Zone) + Send + Sync>;
+
+/// What the engine knows about one of the game's stored types.
+pub(crate) struct TypeEntry {
+    id: TypeId,
+    pub name: &'static str,
+    pub convert_to_json: fn(Typed) -> Result<Vec<u8>>,
+}
+
+/// A game: its stored types, handlers and systems.
+///
+/// Registration panics on a mistake that no input can cause, such as two types with one tag.
+pub struct Game {
+    parameters: Json,
+    pub(crate) types: Map<u32, TypeEntry>,
+    actions: Map<&'static str, ActionHandler>,
+    /// By message tag, then by kind; `None` matches every kind.
+    handlers: Map<u32, Vec<(Option<&'static str>, MessageHandler)>>,
+    continuations: Map<u32, Continuation>,
+    tick_handlers: Map<&'static str, TickHandler>,
+    pub(crate) systems: Vec<System>,
+    pub(crate) genesis: Option<System>,
+}
+
+impl Game {
+    /// Creates a game that has only the engine's built-in operator actions.
+    pub fn new(parameters: Json) -> Self {
+        let mut game = Self {
+            parameters,
+            types: Map::default(),
+            actions: Map::default(),
+            handlers: Map::default(),
+            continuations: Map::default(),
+            tick_handlers: Map::default(),
+            systems: Vec::new(),
+            genesis: None,
+        };
+        super::builtin::register_builtins(&mut game);
+        game
+    }
+
+    /// Returns the workload file with which the cluster was created.
+    pub fn get_parameters(&self) -> &Json {
+        &self.parameters
+    }
+
+    /// Registers a stored type that no other registration names, such as an item's data.
+    pub fn add_type<T: Stored>(&mut self) {
+        self.claim_tag::<T>(T::TAG, |value| {
+            serde_json::to_vec(&value.decode::<T>()?)
+                .map_err(|error| Error::new(Error::INTERNAL, error.to_string()))
+        });
+    }
+
+    pub fn add_component<C: Component>(&mut self) {
+        self.add_type::<C>();
+    }
+
+    pub fn add_blob<B: Blob>(&mut self) {
+        self.claim_tag::<B>(B::TAG, |value| Ok(Json::from(value.bytes.0).to_string().into()));
+    }
+
+    /// Registers an action that any client can send as `{"kind": name, ...}`. The other fields
+    /// deserialize into `M`, and the handler runs on the object that the client's token names.
+    pub fn add_action<M: Message>(
+        &mut self,
+        name: &'static str,
+        handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
+    ) {
+        self.add_type::<M::Reply>();
+        let handler: ActionHandler = Box::new(move |context, fields| {
+            let has_no_fields = fields.as_object().is_some_and(|fields| fields.is_empty());
+            // A unit struct deserializes from null, not from an empty object.
+            let unit = has_no_fields.then(|| M::deserialize(Json::Null).ok()).flatten();
+            let action = unit.map_or_else(|| M::deserialize(fields), Ok).map_err(|error| {
+                Error::new(Error::INVALID_ACTION, format!("invalid {name} action: {error}"))
+            })?;
+            handler(context, action).map(drop)
+        });
+        assert!(self.actions.insert(name, handler).is_none(), "action {name} is registered twice");
+    }
+
+    /// Like [`Game::add_action`], but only service and operator tokens may send it.
+    pub fn add_service_action<M: Message>(
+        &mut self,
+        name: &'static str,
+        handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
+    ) {
+        self.add_action(name, move |context, action| match context.get_sender() {
+            Sender::Service(_) | Sender::Operator => handler(context, action),
+            _ => Err(Error::new(Error::FORBIDDEN, format!("{name} needs a service token"))),
+        });
+    }
+
+    /// Like [`Game::add_action`], but only operator tokens may send it.
+    pub fn add_operator_action<M: Message>(
+        &mut self,
+        name: &'static str,
+        handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
+    ) {
+        self.add_action(name, move |context, action| match context.get_sender() {
+            Sender::Operator => handler(context, action),
+            _ => Err(Error::new(Error::FORBIDDEN, format!("{name} needs an operator token"))),
+        });
+    }
+
+    /// Registers the handler with which objects of `kind` answer requests and timers of type `M`.
+    pub fn add_handler<M: Message>(
+        &mut self,
+        kind: &'static str,
+        handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
+    ) {
+        self.insert_handler(Some(kind), handler);
+    }
+
+    /// Registers the handler for `M` on objects whose kind has none of its own.
+    pub fn add_default_handler<M: Message>(
+        &mut self,
+        handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
+    ) {
+        self.insert_handler(None, handler);
+    }
+
+    /// Registers what runs when a [`Context::call_then`] with continuation `C` gets its reply `R`.
+    pub fn add_continuation<C: Message, R: Stored>(
+        &mut self,
+        handler: impl Fn(&mut Context, C, Result<R>) -> Outcome<C> + Send + Sync + 'static,
+    ) {
+        self.add_type::<C>();
+        self.add_type::<R>();
+        let handler: Continuation = Box::new(move |context, continuation, reply| {
+            let reply = reply.and_then(|reply| reply.decode());
+            handler(context, continuation.decode()?, reply).map(drop)
+        });
+        let is_new = self.continuations.insert(C::TAG, handler).is_none();
+        assert!(is_new, "continuation {} is registered twice", type_name::<C>());
+    }
+
+    /// Registers what runs on each tick for objects of `kind` that called [`Context::set_ticking`].
+    pub fn add_tick_handler(
+        &mut self,
+        kind: &'static str,
+        handler: impl Fn(&mut Context) -> Result<()> + Send + Sync + 'static,
+    ) {
+        let is_new = self.tick_handlers.insert(kind, Box::new(handler)).is_none();
+        assert!(is_new, "the tick handler of {kind} is registered twice");
+    }
+
+    /// Registers a function that runs once per tick in every zone. The server serves the network
+    /// only between two such calls, so each should take about a millisecond at most.
+    pub fn add_system(&mut self, system: impl Fn(&mut Zone) + Send + Sync + 'static) {
+        self.systems.push(Box::new(system));
+    }
+
+    /// Sets the function that populates each zone of a new world. It may take as long as it needs.
+    pub fn set_genesis(&mut self, genesis: impl Fn(&mut Zone) + Send + Sync + 'static) {
+        self.genesis = Some(Box::new(genesis));
+    }
+
+    fn claim_tag<T: 'static>(&mut self, tag: u32, convert_to_json: fn(Typed) -> Result<Vec<u8>>) {
+        let (id, name) = (TypeId::of::<T>(), type_name::<T>());
+        let entry = self.types.entry(tag).or_insert(TypeEntry { id, name, convert_to_json });
+        assert!(entry.id == id, "{name} and {} both have tag {tag}", entry.name);
+    }
+
+    fn insert_handler<M: Message>(
+        &mut self,
+        kind: Option<&'static str>,
+        handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
+    ) {
+        self.add_type::<M>();
+        self.add_type::<M::Reply>();
+        let handlers = self.handlers.entry(M::TAG).or_default();
+        let is_new = handlers.iter().all(|(other, _)| *other != kind);
+        assert!(is_new, "the handler of {} for {kind:?} is registered twice", type_name::<M>());
+        handlers
+            .push((kind, Box::new(move |cx, message| handler(cx, message.decode()?).map(drop))));
+        handlers.sort_by_key(|(kind, _)| kind.is_none());
+    }
+
+    pub(crate) fn run_action(&self, context: &mut Context, json: &[u8]) -> Result<()> {
+        let reject = |message: String| Error::new(Error::INVALID_ACTION, message);
+        let mut fields: serde_json::Map<String, Json> = serde_json::from_slice(json)
+            .map_err(|error| reject(format!("an action must be a JSON object: {error}")))?;
+        let kind = fields.remove("kind").unwrap_or_default();
+        let handler = kind.as_str().and_then(|kind| self.actions.get(kind));
+        handler.ok_or_else(|| reject(format!("unknown action kind {kind}")))?(
+            context,
+            fields.into(),
+        )
+    }
+
+    pub(crate) fn run_handler(&self, context: &mut Context, message: Typed) -> Result<()> {
+        let kind = context.get_kind();
+        let mut handlers = self.handlers.get(&message.tag).into_iter().flatten();
+        match handlers.find(|(handled, _)| handled.is_none_or(|handled| handled == kind)) {
+            Some((_, handler)) => handler(context, message),
+            None => Err(self.describe_missing_handler(context, message.tag)),
+        }
+    }
+
+    pub(crate) fn run_continuation(
+        &self,
+        context: &mut Context,
+        continuation: Typed,
+        reply: Result<Typed>,
+    ) -> Result<()> {
+        match self.continuations.get(&continuation.tag) {
+            Some(handler) => handler(context, continuation, reply),
+            None => Err(self.describe_missing_handler(context, continuation.tag)),
+        }
+    }
+
+    pub(crate) fn run_tick_handler(&self, context: &mut Context) -> Result<()> {
+        self.tick_handlers.get(context.get_kind()).map_or(Ok(()), |handler| handler(context))
+    }
+
+    pub(crate) fn convert_to_json(&self, value: Typed) -> Result<Vec<u8>> {
+        let entry = self.types.get(&value.tag).ok_or_else(|| {
+            Error::new(Error::UNREADABLE, format!("no registered type has tag {}", value.tag))
+        })?;
+        (entry.convert_to_json)(value)
+    }
+
+    fn describe_missing_handler(&self, context: &Context, tag: u32) -> Error {
+        let path = self.types.get(&tag).map_or("an unregistered message", |entry| entry.name);
+        let name = path.rsplit("::").next().unwrap_or(path);
+        let (id, kind) = (context.get_id(), context.get_kind());
+        Error::new(
+            Error::UNSUPPORTED,
+            format!("object {id} is a {kind}, and does not handle {name}"),
+        )
+    }
+}

@@ -1,0 +1,236 @@
+//! Requests, replies, credits and timers.
+
+use std::marker::PhantomData;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ATTACHED_POCKET, Asset, Context, Error, MAIN_POCKET, Message, Pocket};
+use super::{Result, Sender, Stored};
+use crate::codec::Slice;
+use crate::ids::{ObjectId, ShardId, Tick};
+use crate::rows::{Body, Cargo, Envelope, RowKey, Typed, tag};
+use crate::world::Pressure;
+
+/// The most bytes in a request or a reply, the data of attached items included.
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// Proof that a handler has arranged a reply of type `R`. Only [`Context::reply`],
+/// [`Context::call`] and [`Context::call_then`] construct one, and a handler may construct one only.
+#[derive(Debug)]
+#[must_use]
+pub struct Step<R>(PhantomData<R>);
+
+/// What a handler of message `M` returns. An error discards all the handler's effects.
+pub type Outcome<M> = Result<Step<<M as Message>::Reply>>;
+
+/// Identifies a timer within its object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimerId(u64);
+
+/// Where a handler's reply goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    /// Nowhere. Attached assets go back to the sending object, if there is one.
+    Discard,
+    Caller {
+        object: ObjectId,
+        shard: ShardId,
+        call_id: u64,
+    },
+    /// To the client, through the action row with this key.
+    Action {
+        key: u64,
+    },
+}
+
+/// The value of a [`tag::CALL`] row.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CallRow<'a> {
+    pub origin: Origin,
+    pub sender: Sender,
+    #[serde(borrow)]
+    pub continuation: Option<Typed<'a>>,
+}
+
+/// The value of a [`tag::TIMER`] row.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TimerRow<'a> {
+    pub due: Tick,
+    #[serde(borrow)]
+    pub message: Typed<'a>,
+}
+
+impl Context<'_> {
+    /// Answers the request or action with `value`.
+    pub fn reply<R: Stored>(&mut self, value: R) -> Result<Step<R>> {
+        let staging = &mut self.executor.staging;
+        check_message_size(Typed::encode(&value, &mut staging.reply_bytes).bytes.0.len())?;
+        staging.reply_type = Some((R::TAG, R::VERSION));
+        staging.step_count += 1;
+        Ok(Step(PhantomData))
+    }
+
+    /// Sends a request whose reply becomes this handler's reply. `attach` leaves the main pocket,
+    /// and returns to it if the request fails.
+    pub fn call<M: Message>(&mut self, to: ObjectId, request: M, attach: &[Asset]) -> Outcome<M> {
+        self.start_call(to, &request, attach, None).map(|()| Step(PhantomData))
+    }
+
+    /// Sends a request, and runs the handler registered for `continuation` on its reply. Assets
+    /// that come with the reply are already in the main pocket by then.
+    pub fn call_then<M: Message, C: Message>(
+        &mut self,
+        to: ObjectId,
+        request: M,
+        attach: &[Asset],
+        continuation: C,
+    ) -> Outcome<C> {
+        let mut buffer = Vec::new();
+        let continuation = Some(Typed::encode(&continuation, &mut buffer));
+        self.start_call(to, &request, attach, continuation).map(|()| Step(PhantomData))
+    }
+
+    /// Sends a request and ignores its reply. `attach` returns if the request fails.
+    pub fn send<M: Message>(&mut self, to: ObjectId, request: M, attach: &[Asset]) -> Result<()> {
+        self.stage_request(to, &request, attach, None)
+    }
+
+    /// Pays everything in `from` into the main pocket of `to`, which runs no handler and cannot
+    /// refuse. If `to` no longer exists, its home zone keeps the assets as unclaimed.
+    pub fn credit_object(&mut self, to: ObjectId, from: Pocket) -> Result<()> {
+        self.check_destination(to)?;
+        let withdrawal = self.withdraw_assets(from.to_number()?, &[Asset::All])?;
+        self.stage_credit(to, withdrawal.to_cargo());
+        Ok(())
+    }
+
+    /// Runs this object's handler for `message` after `delay_ticks`. The timer is saved with the
+    /// object and migrates with it.
+    pub fn start_timer<M: Message>(&mut self, delay_ticks: u64, message: M) -> TimerId {
+        let id = self.generate_internal_id();
+        let due = self.get_tick().saturating_add(delay_ticks.max(1));
+        let mut buffer = Vec::new();
+        let message = Typed::encode(&message, &mut buffer);
+        self.write_row(RowKey::new(tag::TIMER, id), &TimerRow { due, message });
+        TimerId(id)
+    }
+
+    /// Cancels a timer, unless it has already run.
+    pub fn cancel_timer(&mut self, timer: TimerId) {
+        self.remove_row(RowKey::new(tag::TIMER, timer.0));
+    }
+
+    fn start_call<M: Message>(
+        &mut self,
+        to: ObjectId,
+        request: &M,
+        attach: &[Asset],
+        continuation: Option<Typed>,
+    ) -> Result<()> {
+        let call_id = self.generate_internal_id();
+        self.stage_request(to, request, attach, Some(call_id))?;
+        let row = CallRow { origin: self.origin, sender: self.sender, continuation };
+        self.write_row(RowKey::new(tag::CALL, call_id), &row);
+        self.executor.staging.step_count += 1;
+        Ok(())
+    }
+
+    fn stage_request<M: Message>(
+        &mut self,
+        to: ObjectId,
+        request: &M,
+        attach: &[Asset],
+        call_id: Option<u64>,
+    ) -> Result<()> {
+        self.check_destination(to)?;
+        let mut buffer = std::mem::take(&mut self.executor.request_buffer);
+        let message = Typed::encode(request, &mut buffer);
+        let result = self.withdraw_assets(MAIN_POCKET, attach).and_then(|withdrawal| {
+            let cargo = withdrawal.to_cargo();
+            check_message_size(message.bytes.0.len() + withdrawal.get_byte_count())
+                .inspect_err(|_| self.deposit_cargo(MAIN_POCKET, &cargo))?;
+            let call = call_id.map(|call_id| (self.shard.id, call_id));
+            let body = Body::Request { from: self.id, call, message };
+            self.stage_envelope(self.executor.hints.guess_shard(to), to, cargo, body);
+            Ok(())
+        });
+        self.executor.request_buffer = buffer;
+        result
+    }
+
+    fn check_destination(&self, to: ObjectId) -> Result<()> {
+        if to.get_home().to_index() >= self.executor.owners.len() {
+            return Err(Error::new(Error::NOT_FOUND, format!("object {to} does not exist")));
+        }
+        self.check_capacity()
+    }
+
+    /// Refuses new work under pressure. Work that is under way has a reserve, so that it finishes.
+    pub(crate) fn check_capacity(&self) -> Result<()> {
+        let limit = if self.executor.staging.is_new_work { Pressure::High } else { Pressure::Full };
+        match self.executor.pressure < limit {
+            true => Ok(()),
+            false => Err(Error::new(Error::OVERLOADED, "the server's queues are full")),
+        }
+    }
+
+    fn stage_credit(&mut self, to: ObjectId, cargo: Cargo) {
+        if !cargo.is_empty() {
+            self.stage_envelope(self.executor.hints.guess_shard(to), to, cargo, Body::Credit);
+        }
+    }
+
+    fn stage_envelope(&mut self, shard: ShardId, to: ObjectId, cargo: Cargo, body: Body) {
+        self.executor.staging.stage_message(&Envelope { shard, to, stamp: None, cargo, body });
+    }
+
+    /// Ends a handler that returned a [`Step`]: sends its reply, unless a call will supply one.
+    pub(crate) fn conclude_step(&mut self) -> Result<()> {
+        let staging = &mut self.executor.staging;
+        if staging.step_count != 1 {
+            let message = format!("a handler made {} replies or calls, not 1", staging.step_count);
+            return Err(Error::new(Error::INTERNAL, message));
+        }
+        let Some((tag, version)) = staging.reply_type else { return self.return_attached() };
+        let bytes = std::mem::take(&mut staging.reply_bytes);
+        let result = self.answer_origin(Ok(Typed { tag, version, bytes: Slice(&bytes) }));
+        self.executor.staging.reply_bytes = bytes;
+        result
+    }
+
+    /// Sends `outcome` to whoever waits for it, with what is left in the attached pocket.
+    pub(crate) fn answer_origin(&mut self, outcome: Result<Typed, &Error>) -> Result<()> {
+        match self.origin {
+            Origin::Discard => self.return_attached(),
+            Origin::Action { key } => {
+                self.finish_action(key, outcome)?;
+                self.return_attached()
+            }
+            Origin::Caller { object, shard, call_id } => {
+                let withdrawal = self.withdraw_assets(ATTACHED_POCKET, &[Asset::All])?;
+                let outcome = outcome.map_err(|error| (&*error.code, &*error.message));
+                let body = Body::Reply { call_id, from: (self.id, self.shard.id), outcome };
+                self.stage_envelope(shard, object, withdrawal.to_cargo(), body);
+                Ok(())
+            }
+        }
+    }
+
+    /// Empties the attached pocket towards the sending object, or else into the main pocket.
+    pub(crate) fn return_attached(&mut self) -> Result<()> {
+        let withdrawal = self.withdraw_assets(ATTACHED_POCKET, &[Asset::All])?;
+        match self.sender {
+            Sender::Object(sender) => self.stage_credit(sender, withdrawal.to_cargo()),
+            _ => self.deposit_cargo(MAIN_POCKET, &withdrawal.to_cargo()),
+        }
+        Ok(())
+    }
+}
+
+fn check_message_size(byte_count: usize) -> Result<()> {
+    if byte_count > MAX_MESSAGE_BYTES {
+        let message = format!("a message of {byte_count} bytes is above {MAX_MESSAGE_BYTES}");
+        return Err(Error::new(Error::LIMIT_EXCEEDED, message));
+    }
+    Ok(())
+}

@@ -1,0 +1,29 @@
+//! The game API: what a studio's code sees of the engine.
+//!
+//! A game registers handlers on a [`Game`]. Each handler runs on one object, through a
+//! [`Context`], and is atomic: if it returns an error or panics, none of its effects happen.
+
+mod assets;
+mod builtin;
+mod context;
+mod error;
+mod game;
+mod messages;
+mod space;
+mod stored;
+mod zone;
+
+pub use assets::{Asset, MAX_ESCROW_KEY, Pocket};
+pub use context::{Context, MAX_OBJECT_BYTES, Sender};
+pub use error::{Error, GameError, Result};
+pub use game::{Game, ZONE_KIND};
+pub use messages::{MAX_MESSAGE_BYTES, Outcome, Step, TimerId};
+pub use stored::{Blob, Component, Key, MAX_TAG, Message, Stored, decode_stored};
+pub use worldcut_derive::{Component, GameError, Message, Stored};
+pub use zone::Zone;
+
+pub use crate::ids::{Currency, ItemId, ObjectId, ShardId, Tick, UniqueId};
+pub use crate::topology::{Position, WorldMap, ZONE_SIZE};
+
+pub(crate) use assets::{ATTACHED_POCKET, MAIN_POCKET};
+pub(crate) use messages::{CallRow, Origin, TimerRow};

@@ -1,0 +1,110 @@
+//! A system's view of one zone.
+
+use rand::{Rng, RngExt};
+
+use super::{Context, Error, Game, Origin, Result, Sender};
+use crate::ids::{NodeId, ObjectId, ShardId, Tick};
+use crate::topology::WorldMap;
+use crate::world::{Executor, Invocation, Shard};
+
+/// Access to the objects of one zone, for systems and for world creation.
+pub struct Zone<'a> {
+    pub(crate) game: &'a Game,
+    pub(crate) shard: &'a mut Shard,
+    pub(crate) executor: &'a mut Executor,
+}
+
+impl Zone<'_> {
+    pub fn get_shard(&self) -> ShardId {
+        self.shard.id
+    }
+
+    /// Returns the id of the zone's own object, which can hold the zone's components.
+    pub fn get_zone_object(&self) -> ObjectId {
+        ObjectId::from_zone(self.shard.id)
+    }
+
+    pub fn get_map(&self) -> WorldMap {
+        self.executor.map
+    }
+
+    pub fn get_tick(&self) -> Tick {
+        self.executor.tick
+    }
+
+    /// Returns the server that runs `shard` now. Game rules should not depend on it.
+    pub fn get_server(&self, shard: ShardId) -> Option<NodeId> {
+        self.executor.owners.get(shard.to_index()).copied()
+    }
+
+    /// Returns the shard to which a message for `object` would go first: its home, or a hint.
+    pub fn guess_shard(&self, object: ObjectId) -> ShardId {
+        self.executor.hints.guess_shard(object)
+    }
+
+    /// Returns a uniform random number. It is not suitable for cryptography.
+    pub fn generate_random(&mut self) -> u64 {
+        self.executor.random.next_u64()
+    }
+
+    /// Returns the number of objects in the zone, its own object included.
+    pub fn get_object_count(&self) -> usize {
+        self.shard.table.indexes.object_count
+    }
+
+    /// Returns the kind of `object`, if it is in this zone.
+    pub fn get_kind(&self, object: ObjectId) -> Option<&str> {
+        Some(self.shard.table.get_object(object)?.get_meta()?.kind)
+    }
+
+    /// Returns the id and kind of a uniformly chosen object, which may be the zone's own.
+    pub fn pick_random_object(&mut self) -> (ObjectId, &str) {
+        let table = &self.shard.table;
+        // Some slots hold only a directory entry. The zone's own object ends the search.
+        loop {
+            let slot = self.executor.random.random_range(0..table.get_slot_count());
+            let (id, object) = table.get_slot(slot);
+            if let Some(meta) = object.get_meta() {
+                return (id, meta.kind);
+            }
+        }
+    }
+
+    /// Lists the objects in this zone that have a client connected.
+    pub fn list_players(&self) -> impl Iterator<Item = ObjectId> {
+        let connections = self.shard.table.indexes.connections.iter();
+        let generation = self.executor.generation;
+        connections.filter(move |(_, row)| row.generation == generation).map(|(id, _)| *id)
+    }
+
+    /// Runs `handler` atomically on an object of this zone.
+    pub fn run_handler<T>(
+        &mut self,
+        object: ObjectId,
+        handler: impl FnOnce(&mut Context) -> Result<T>,
+    ) -> Result<T> {
+        let slot = self.shard.table.find_object(object).ok_or_else(|| {
+            Error::new(Error::NOT_FOUND, "the object of a system's handler is not in its zone")
+        })?;
+        let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
+        self.execute_handler(Invocation { is_new_work: true, ..invocation }, |context| {
+            let value = handler(context)?;
+            context.return_attached()?;
+            Ok(value)
+        })
+    }
+
+    /// Creates an object and runs `initialize` on it. If that fails, the object is destroyed.
+    pub fn create_object(
+        &mut self,
+        kind: &'static str,
+        initialize: impl FnOnce(&mut Context) -> Result<()>,
+    ) -> Result<ObjectId> {
+        let id = self.run_handler(self.get_zone_object(), |context| context.stage_object(kind))?;
+        if let Err(error) = self.run_handler(id, initialize) {
+            self.run_handler(id, |context| context.destroy_object())?;
+            return Err(error);
+        }
+        Ok(id)
+    }
+}

@@ -1,0 +1,196 @@
+//! Migration, and finding an object that has migrated.
+//!
+//! An object moves as one counted message, so every snapshot has it in exactly one of the source,
+//! the in-flight log and the target. Its *home*, the shard of its birth, keeps its location. A
+//! message that finds no object goes to the home, which forwards it, parks it while the object is
+//! in transit, or returns it if the object no longer exists.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Invocation, Value};
+use crate::api::{Error, Zone};
+use crate::codec::{self, Slice};
+use crate::defect::Defect;
+use crate::ids::{ObjectId, ShardId};
+use crate::protocol::session::EventKind;
+use crate::rows::{Body, Cargo, Envelope, Holding, Meta, RowKey, tag};
+
+const LOCATION_KEY: RowKey = RowKey::new(tag::LOCATION, 0);
+const HINT_COUNT: usize = 4096;
+
+/// The newest report that a home has of its object.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Location {
+    /// The home itself, from the object's departure until its first arrival elsewhere.
+    shard: ShardId,
+    migration_count: u32,
+}
+
+/// A fixed-size cache of where objects last answered from. A wrong hint costs two more hops.
+pub(crate) struct Hints(Vec<Option<(ObjectId, ShardId)>>);
+
+impl Default for Hints {
+    fn default() -> Self {
+        Self(vec![None; HINT_COUNT])
+    }
+}
+
+impl Hints {
+    pub fn guess_shard(&self, object: ObjectId) -> ShardId {
+        match self.0[Self::get_index(object)] {
+            Some((cached, shard)) if cached == object => shard,
+            _ => object.get_home(),
+        }
+    }
+
+    pub fn record_shard(&mut self, object: ObjectId, shard: ShardId) {
+        // An object at home needs no entry, and must not evict one.
+        if self.guess_shard(object) != shard {
+            self.0[Self::get_index(object)] = Some((object, shard));
+        }
+    }
+
+    fn get_index(object: ObjectId) -> usize {
+        (object.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize % HINT_COUNT
+    }
+}
+
+impl Zone<'_> {
+    /// Removes an object and sends it to `target`, in one step.
+    pub(super) fn emigrate_object(&mut self, id: ObjectId, target: ShardId) {
+        if let Some(connection) = self.shard.table.indexes.connections.get(&id) {
+            self.executor.events.extend(connection.build_event(
+                self.executor,
+                target,
+                EventKind::Moved,
+            ));
+        }
+        let rows = self.take_object_rows(id);
+        let meta: Meta = codec::decode(&rows[0].1).expect("only the engine writes meta rows");
+        let migration_count = meta.migration_count;
+        let new_meta = codec::encode(&Meta { migration_count: migration_count + 1, ..meta });
+        let other_rows = rows[1..].iter().map(|(key, value)| (*key, Slice(value)));
+        let rows = [(RowKey::META, Slice(&new_meta))].into_iter().chain(other_rows).collect();
+        self.send_body(target, id, Body::Migration { rows });
+        if id.get_home() == self.shard.id {
+            self.set_location(id, Some(Location { shard: self.shard.id, migration_count }));
+        }
+        self.executor.statistics.migration_count += u64::from(!self.executor.owns_shard(target));
+    }
+
+    pub(super) fn install_object(&mut self, id: ObjectId, rows: &[(RowKey, Slice)]) {
+        let values = rows.iter().map(|(key, bytes)| (*key, Some(Value::from(bytes.0))));
+        self.shard.table.write_rows(id, values);
+        if id.get_home() == self.shard.id {
+            return self.set_location(id, None);
+        }
+        let meta: Meta = codec::decode(rows[0].1.0).expect("only the engine writes meta rows");
+        let arrival = Body::Arrival { shard: self.shard.id, migration_count: meta.migration_count };
+        self.send_body(id.get_home(), id, arrival);
+    }
+
+    pub(super) fn remove_destroyed_object(&mut self, id: ObjectId) {
+        self.take_object_rows(id);
+        Arc::make_mut(&mut self.shard.summary.ledger).record_destruction(Holding::Object(id), 0);
+        if id.get_home() != self.shard.id {
+            self.send_body(id.get_home(), id, Body::Tombstone);
+        }
+    }
+
+    /// Applies a report at the home. Reports can be reordered, so the highest count wins, and none
+    /// counts once the object has come home or been destroyed.
+    pub(super) fn record_arrival(&mut self, id: ObjectId, shard: ShardId, migration_count: u32) {
+        if self.get_location(id).is_some_and(|known| migration_count > known.migration_count) {
+            self.set_location(id, Some(Location { shard, migration_count }));
+        }
+    }
+
+    /// Updates the home's entry, and sends the parked messages on their way again.
+    pub(super) fn set_location(&mut self, id: ObjectId, location: Option<Location>) {
+        let row = location.map(|location| Value::encode(&location, &mut self.executor.scratch));
+        self.shard.table.write_row(id, LOCATION_KEY, row);
+        let Some(object) = self.shard.table.get_object(id) else { return };
+        let rows = object.list_rows(RowKey::new(tag::PARKED, 0));
+        let parked = rows.take_while(|(key, _)| key.tag == tag::PARKED);
+        let parked: Vec<_> = parked.map(|(key, message)| (key, message.clone())).collect();
+        self.shard.table.write_rows(id, parked.iter().rev().map(|(key, _)| (*key, None)));
+        for (_, message) in &parked {
+            self.send_message(self.shard.id, message);
+        }
+    }
+
+    /// Routes a message whose object is not in this shard.
+    pub(super) fn forward_message(&mut self, envelope: Envelope) {
+        let home = envelope.to.get_home();
+        if home != self.shard.id {
+            return self.send_envelope(&Envelope { shard: home, ..envelope });
+        }
+        let Some(Location { shard, migration_count }) = self.get_location(envelope.to) else {
+            return self.return_message(&envelope);
+        };
+        // A bounce under the current count proves that the object has left that shard, so another
+        // report will come. An older stamp proves nothing: the object may have gone back there.
+        let has_bounced = envelope.stamp == Some(migration_count)
+            || envelope.stamp.is_some() && self.executor.defects.contains(Defect::ParkStaleBounce);
+        if shard == home || has_bounced {
+            let key = self.shard.summary.counters.generate_internal_id(home);
+            let row =
+                Value::encode(&Envelope { stamp: None, ..envelope }, &mut self.executor.scratch);
+            self.shard.table.write_row(envelope.to, RowKey::new(tag::PARKED, key), Some(row));
+        } else {
+            self.send_envelope(&Envelope { shard, stamp: Some(migration_count), ..envelope });
+        }
+    }
+
+    /// Returns the shard at which to look for an object that is not in this one, or `None` if it
+    /// does not exist.
+    pub(super) fn suggest_shard(&self, id: ObjectId) -> Option<ShardId> {
+        match id.get_home() == self.shard.id {
+            true => self.get_location(id).map(|location| location.shard),
+            false => Some(id.get_home()),
+        }
+    }
+
+    /// Disposes of a message to an object that does not exist. The zone object answers a request
+    /// in its stead, and keeps the assets of a reply or a credit as unclaimed.
+    fn return_message(&mut self, envelope: &Envelope) {
+        let slot = self.shard.table.find_object(self.get_zone_object());
+        let slot = slot.expect("a zone object is never destroyed or migrated");
+        match Invocation::from_request(slot, envelope) {
+            Some((invocation, _)) => {
+                let message = format!("object {} does not exist", envelope.to);
+                let error = Error::new(Error::NOT_FOUND, message);
+                self.refuse_request(invocation, &envelope.cargo, &error);
+            }
+            None => self.pay_in_cargo(slot, &envelope.cargo),
+        }
+    }
+
+    fn get_location(&self, id: ObjectId) -> Option<Location> {
+        let row = self.shard.table.get_row(id, LOCATION_KEY)?;
+        Some(codec::decode(row).expect("only the engine writes location rows"))
+    }
+
+    /// Removes and returns the rows of an object that is here, and so has no directory entry.
+    fn take_object_rows(&mut self, id: ObjectId) -> Vec<(RowKey, Value)> {
+        let object = self.shard.table.get_object(id).expect("a handler just ran on the object");
+        let rows: Vec<_> =
+            object.list_rows(RowKey::META).map(|(key, row)| (key, row.clone())).collect();
+        self.shard.table.write_rows(id, rows.iter().rev().map(|(key, _)| (*key, None)));
+        rows
+    }
+
+    fn send_body(&mut self, shard: ShardId, to: ObjectId, body: Body) {
+        self.send_envelope(&Envelope { shard, to, stamp: None, cargo: Cargo::default(), body });
+    }
+
+    fn send_envelope(&mut self, envelope: &Envelope) {
+        let mut buffer = std::mem::take(&mut self.executor.scratch);
+        buffer.clear();
+        codec::encode_into(envelope, &mut buffer);
+        self.send_message(envelope.shard, &buffer);
+        self.executor.scratch = buffer;
+    }
+}

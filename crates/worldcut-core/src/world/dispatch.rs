@@ -1,0 +1,230 @@
+//! Applies a message to its object: stages the handler's effects, then commits or discards them.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use crate::api::{ATTACHED_POCKET, CallRow, Context, Error, MAIN_POCKET, MAX_OBJECT_BYTES};
+use crate::api::{Origin, Result, Sender, Zone};
+use crate::archive::IdCounters;
+use crate::audit::Tally;
+use crate::codec;
+use crate::ids::{ObjectId, ShardId};
+use crate::rows::{Body, Cargo, Envelope, RowKey, Typed, tag};
+
+/// The object on which a handler runs, and why.
+#[derive(Clone, Copy)]
+pub(crate) struct Invocation {
+    pub slot: usize,
+    pub sender: Sender,
+    pub origin: Origin,
+    pub is_new_work: bool,
+}
+
+impl Invocation {
+    pub fn new(slot: usize, sender: Sender, origin: Origin) -> Self {
+        Self { slot, sender, origin, is_new_work: false }
+    }
+
+    /// Returns the invocation that a request from `envelope` causes, and the request's message.
+    pub fn from_request<'a>(slot: usize, envelope: &Envelope<'a>) -> Option<(Self, Typed<'a>)> {
+        let Body::Request { from, call, message } = envelope.body else { return None };
+        let origin = match call {
+            Some((shard, call_id)) => Origin::Caller { object: from, shard, call_id },
+            None => Origin::Discard,
+        };
+        Some((Self::new(slot, Sender::Object(from), origin), message))
+    }
+}
+
+impl Zone<'_> {
+    /// Applies one encoded envelope that is addressed to this shard.
+    pub(crate) fn apply_message(&mut self, message: &[u8]) {
+        let envelope: Envelope = codec::decode(message).expect("only the engine writes envelopes");
+        self.shard.summary.outstanding += -Tally::from_bytes(message);
+        match envelope.body {
+            Body::Migration { ref rows } => self.install_object(envelope.to, rows),
+            Body::Arrival { shard, migration_count } => {
+                self.record_arrival(envelope.to, shard, migration_count);
+            }
+            Body::Tombstone => self.set_location(envelope.to, None),
+            _ => match self.shard.table.find_object(envelope.to) {
+                Some(slot) => self.deliver_message(slot, &envelope),
+                None => self.forward_message(envelope),
+            },
+        }
+    }
+
+    fn deliver_message(&mut self, slot: usize, envelope: &Envelope) {
+        let game = self.game;
+        if let Some((invocation, message)) = Invocation::from_request(slot, envelope) {
+            self.answer_request(invocation, &envelope.cargo, |context| {
+                game.run_handler(context, message)
+            });
+            return;
+        }
+        self.pay_in_cargo(slot, &envelope.cargo);
+        if let Body::Reply { call_id, from: (callee, callee_shard), outcome } = envelope.body {
+            self.executor.hints.record_shard(callee, callee_shard);
+            let reply =
+                outcome.map_err(|(code, text)| Error::new(code.to_owned(), text.to_owned()));
+            self.finish_call(slot, RowKey::new(tag::CALL, call_id), reply);
+        }
+    }
+
+    /// Commits assets to the main pocket by themselves, so that no handler can undo it.
+    pub(super) fn pay_in_cargo(&mut self, slot: usize, cargo: &Cargo) {
+        if !cargo.is_empty() {
+            self.execute_engine_step(Invocation::new(slot, Sender::Timer, Origin::Discard), |cx| {
+                cx.deposit_cargo(MAIN_POCKET, cargo);
+                Ok(())
+            });
+        }
+    }
+
+    fn finish_call(&mut self, slot: usize, key: RowKey, reply: Result<Typed>) {
+        let (id, object) = self.shard.table.get_slot(slot);
+        let row = object.get_row(key).expect("each call has exactly one reply").clone();
+        let call: CallRow = codec::decode(&row).expect("only the engine writes call rows");
+        self.shard.table.write_row(id, key, None);
+        let (game, invocation) = (self.game, Invocation::new(slot, call.sender, call.origin));
+        match (call.continuation, reply) {
+            (Some(continuation), reply) => {
+                self.answer_request(invocation, &Cargo::default(), |cx| {
+                    game.run_continuation(cx, continuation, reply)
+                })
+            }
+            (None, Ok(value)) => {
+                let result = self.execute(invocation, |context| context.answer_origin(Ok(value)));
+                if let Err(error) = result {
+                    self.refuse_request(invocation, &Cargo::default(), &error);
+                }
+            }
+            (None, Err(error)) => self.refuse_request(invocation, &Cargo::default(), &error),
+        }
+    }
+
+    /// Runs a handler that owes a reply. If it fails, the error is the reply, and `cargo` returns.
+    pub(super) fn answer_request(
+        &mut self,
+        invocation: Invocation,
+        cargo: &Cargo,
+        handler: impl FnOnce(&mut Context) -> Result<()>,
+    ) {
+        let result = self.execute_handler(invocation, |context| {
+            context.deposit_cargo(ATTACHED_POCKET, cargo);
+            handler(context)?;
+            context.conclude_step()
+        });
+        if let Err(error) = result {
+            self.refuse_request(invocation, cargo, &error);
+        }
+    }
+
+    pub(super) fn refuse_request(&mut self, invocation: Invocation, cargo: &Cargo, error: &Error) {
+        self.execute_engine_step(invocation, |context| {
+            context.deposit_cargo(ATTACHED_POCKET, cargo);
+            context.answer_origin(Err(error))
+        });
+    }
+
+    /// Runs game code atomically, and holds it to the object's limits.
+    pub(crate) fn execute_handler<T>(
+        &mut self,
+        invocation: Invocation,
+        handler: impl FnOnce(&mut Context) -> Result<T>,
+    ) -> Result<T> {
+        let result = self.execute(invocation, |context| {
+            let value = handler(context)?;
+            check_object_limits(context)?;
+            Ok(value)
+        });
+        let is_overloaded = result.as_ref().is_err_and(|error| error.code == Error::OVERLOADED);
+        self.executor.statistics.overloaded_count += u64::from(is_overloaded);
+        result
+    }
+
+    /// Runs a step that involves no game code, and so cannot fail.
+    pub(super) fn execute_engine_step<T>(
+        &mut self,
+        invocation: Invocation,
+        step: impl FnOnce(&mut Context) -> Result<T>,
+    ) -> T {
+        self.execute(invocation, step).expect("only the engine writes the rows of an engine step")
+    }
+
+    /// Runs `step` on a cleared staging buffer, and commits the buffer unless it fails or panics.
+    fn execute<T>(
+        &mut self,
+        Invocation { slot, sender, origin, is_new_work }: Invocation,
+        step: impl FnOnce(&mut Context) -> Result<T>,
+    ) -> Result<T> {
+        let (mut counters, generation) = (self.shard.summary.counters, self.executor.generation);
+        if counters.generation != generation {
+            counters = IdCounters { generation, objects: 0, others: 0, ..counters };
+        }
+        self.executor.staging.reset(counters, is_new_work);
+        let (game, shard, executor) = (self.game, &*self.shard, &mut *self.executor);
+        let (id, object) = shard.table.get_slot(slot);
+        let mut context = Context { game, shard, executor, object, id, sender, origin };
+        let value = catch_unwind(AssertUnwindSafe(|| step(&mut context))).map_err(|_| {
+            Error::new(Error::INTERNAL, format!("a handler of object {id} panicked"))
+        })??;
+        self.commit_staging(id);
+        Ok(value)
+    }
+
+    fn commit_staging(&mut self, id: ObjectId) {
+        let (staging, shard) = (&mut self.executor.staging, &mut *self.shard);
+        shard.summary.counters = staging.counters;
+        shard.table.write_rows(id, staging.rows.drain(..));
+        for (new_id, meta) in staging.new_objects.drain(..) {
+            shard.table.write_row(new_id, RowKey::META, Some(meta));
+        }
+        for (holding, reason) in staging.mints.drain(..) {
+            Arc::make_mut(&mut shard.summary.ledger).record_mint(holding, reason);
+        }
+        for (holding, reason) in staging.destructions.drain(..) {
+            Arc::make_mut(&mut shard.summary.ledger).record_destruction(holding, reason);
+        }
+        self.executor.events.append(&mut staging.events);
+
+        let (is_destroyed, migration_target) = (staging.is_destroyed, staging.migration_target);
+        let bytes = std::mem::take(&mut staging.message_bytes);
+        let mut start = 0;
+        for index in 0..staging.message_ends.len() {
+            let (destination, end) = self.executor.staging.message_ends[index];
+            self.send_message(destination, &bytes[start..end]);
+            start = end;
+        }
+        self.executor.staging.message_bytes = bytes;
+
+        if is_destroyed {
+            self.remove_destroyed_object(id);
+        } else if let Some(target) = migration_target {
+            self.emigrate_object(id, target);
+        }
+    }
+
+    /// Counts an encoded envelope as sent by this shard, and queues it.
+    pub(super) fn send_message(&mut self, destination: ShardId, message: &[u8]) {
+        self.shard.summary.outstanding += Tally::from_bytes(message);
+        self.executor.post_message(destination, message);
+    }
+}
+
+fn check_object_limits(context: &Context) -> Result<()> {
+    let staging = &context.executor.staging;
+    if staging.is_destroyed {
+        return context.check_destructible();
+    }
+    // Credits cannot be refused, so an object can be above the limit. It may shrink, but not move.
+    let may_stay_large = staging.migration_target.is_none();
+    let current_bytes = if may_stay_large { context.object.get_byte_count() } else { 0 };
+    match staging.find_excess_size(context.object, MAX_OBJECT_BYTES.max(current_bytes)) {
+        None => Ok(()),
+        Some(size) => Err(Error::new(
+            Error::LIMIT_EXCEEDED,
+            format!("object {} would have {size} bytes, above {MAX_OBJECT_BYTES}", context.id),
+        )),
+    }
+}

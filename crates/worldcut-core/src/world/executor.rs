@@ -1,0 +1,91 @@
+//! What all the shards of one server share while handlers run.
+
+use rand::SeedableRng;
+use rand_pcg::Pcg64Mcg;
+
+use super::directory::Hints;
+use super::mail::Mail;
+use super::staging::Staging;
+use crate::defect::Defects;
+use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
+use crate::placement::Restore;
+use crate::protocol::session::SessionEvent;
+use crate::topology::WorldMap;
+
+/// How full a server's queues and journals are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Pressure {
+    Normal,
+    /// Actions, timers and systems cannot send.
+    High,
+    /// No handler can send. Replies, returned assets and forwarding still go out.
+    Full,
+}
+
+/// Counters since the start of the process.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Statistics {
+    pub cross_server_message_count: u64,
+    pub migration_count: u64,
+    pub overloaded_count: u64,
+}
+
+pub(crate) struct Executor {
+    pub server: NodeId,
+    pub map: WorldMap,
+    /// The server of each shard in the current epoch.
+    pub owners: Vec<NodeId>,
+    /// 0 during world creation.
+    pub generation: Generation,
+    pub epoch: Epoch,
+    pub tick: Tick,
+    pub restore: Option<Restore>,
+    pub pressure: Pressure,
+    pub defects: Defects,
+    pub random: Pcg64Mcg,
+    pub hints: Hints,
+    pub staging: Staging,
+    pub scratch: Vec<u8>,
+    pub request_buffer: Vec<u8>,
+    /// Committed messages that the server has yet to send.
+    pub mail: Mail,
+    /// Committed events, and their gateways, that the server has yet to send.
+    pub events: Vec<(NodeId, SessionEvent)>,
+    pub statistics: Statistics,
+}
+
+impl Executor {
+    /// Creates an executor for a world in which `server` owns every shard.
+    pub fn new(server: NodeId, map: WorldMap, seed: u64, defects: Defects) -> Self {
+        Self {
+            server,
+            map,
+            owners: vec![server; map.get_shard_count()],
+            generation: 0,
+            epoch: 0,
+            tick: 0,
+            restore: None,
+            pressure: Pressure::Normal,
+            defects,
+            random: Pcg64Mcg::seed_from_u64(seed),
+            hints: Hints::default(),
+            staging: Staging::default(),
+            scratch: Vec::new(),
+            request_buffer: Vec::new(),
+            mail: Mail::default(),
+            events: Vec::new(),
+            statistics: Statistics::default(),
+        }
+    }
+
+    pub fn owns_shard(&self, shard: ShardId) -> bool {
+        self.owners.get(shard.to_index()) == Some(&self.server)
+    }
+
+    /// Queues an encoded envelope for the owner of `shard`. The caller has counted it as sent.
+    pub fn post_message(&mut self, shard: ShardId, message: &[u8]) {
+        let owner = self.owners[shard.to_index()];
+        self.statistics.cross_server_message_count += u64::from(owner != self.server);
+        self.mail.post_message(owner, message);
+    }
+}

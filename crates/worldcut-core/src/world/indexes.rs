@@ -1,0 +1,67 @@
+//! Lookup structures derived from a shard's rows. Loading and undo rebuild them as a side effect.
+
+use std::collections::BTreeSet;
+
+use foldhash::fast::FixedState;
+use indexmap::{IndexMap, IndexSet};
+
+use super::Value;
+use super::session::{CONNECTION_KEY, ConnectionRow};
+use crate::codec;
+use crate::ids::{ObjectId, Tick};
+use crate::rows::{RowKey, tag};
+use crate::topology::Position;
+
+#[derive(Default)]
+pub(crate) struct Indexes {
+    pub object_count: usize,
+    /// The due tick, object and id of each timer.
+    pub timers: BTreeSet<(Tick, ObjectId, u64)>,
+    pub ticking: IndexSet<ObjectId, FixedState>,
+    pub positions: IndexMap<ObjectId, Position, FixedState>,
+    /// Connections that have not been closed. Those of an earlier generation are stale.
+    pub connections: IndexMap<ObjectId, ConnectionRow, FixedState>,
+}
+
+impl Indexes {
+    /// Accounts for a row that changes from `before` to `after`.
+    #[inline]
+    pub(super) fn update(
+        &mut self,
+        id: ObjectId,
+        key: RowKey,
+        before: Option<&Value>,
+        after: Option<&Value>,
+    ) {
+        match key.tag {
+            tag::META => {
+                self.object_count += usize::from(after.is_some());
+                self.object_count -= usize::from(before.is_some());
+            }
+            tag::TIMER => {
+                let get_due = |row: &Value| codec::decode_next::<Tick>(&mut &row[..]).ok();
+                if let Some(due) = before.and_then(get_due) {
+                    self.timers.remove(&(due, id, key.key));
+                }
+                self.timers.extend(after.and_then(get_due).map(|due| (due, id, key.key)));
+            }
+            tag::TICKING if after.is_some() => drop(self.ticking.insert(id)),
+            tag::TICKING => drop(self.ticking.swap_remove(&id)),
+            tag::POSITION => {
+                set_entry(&mut self.positions, id, after.and_then(|row| codec::decode(row).ok()));
+            }
+            tag::SESSIONS if key == CONNECTION_KEY => {
+                let row = after.and_then(|row| codec::decode::<ConnectionRow>(row).ok());
+                set_entry(&mut self.connections, id, row.filter(|row| row.is_open));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn set_entry<V>(map: &mut IndexMap<ObjectId, V, FixedState>, id: ObjectId, value: Option<V>) {
+    match value {
+        Some(value) => map.insert(id, value),
+        None => map.swap_remove(&id),
+    };
+}

@@ -1,0 +1,25 @@
+//! The objects of a shard, and the rules by which messages and actions change them.
+//!
+//! This module knows nothing of cuts, stores or other servers. It applies one message or handler
+//! at a time, journals each changed row, and leaves what it sends in the [`Executor`].
+
+mod directory;
+mod dispatch;
+mod executor;
+mod indexes;
+mod mail;
+mod session;
+mod shard;
+mod staging;
+mod table;
+mod ticking;
+mod value;
+mod view;
+
+pub(crate) use dispatch::Invocation;
+pub(crate) use executor::{Executor, Pressure};
+pub(crate) use mail::{list_messages, peek_shard, push_message, split_message};
+pub(crate) use shard::Shard;
+pub(crate) use table::{Journal, Object, RowImage};
+pub(crate) use ticking::TickProgress;
+pub(crate) use value::Value;

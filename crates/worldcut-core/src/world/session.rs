@@ -1,0 +1,333 @@
+//! Player sessions. They are rows of the player's object, so they are saved and migrate with it,
+//! and a snapshot itself says which actions had finished, had started, or are lost.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Executor, Invocation};
+use crate::api::{Context, Error, MAX_OBJECT_BYTES, Origin, Result, Sender, Zone};
+use crate::codec::{self, Slice};
+use crate::defect::Defect;
+use crate::ids::{Epoch, Generation, NodeId, ShardId};
+use crate::protocol::session::{ConnectionId, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, Principal};
+use crate::protocol::session::{Refusal, RequestKind, Resume, SessionEvent, SessionRequest};
+use crate::rows::{Cargo, RowKey, Typed, tag};
+
+/// The rows after it are [`SessionRow`]s, keyed by session number.
+pub(super) const CONNECTION_KEY: RowKey = RowKey::new(tag::SESSIONS, 0);
+
+/// A new session evicts the oldest of an object that has this many.
+const MAX_SESSION_COUNT: usize = 8;
+/// An action row's key is its session's number, followed by this many bits of its `seq`.
+const SEQ_BITS: u32 = 36;
+
+/// The newest connection of an object.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ConnectionRow {
+    pub id: ConnectionId,
+    /// The generation in which it attached. After a rollback it must attach again.
+    pub generation: Generation,
+    pub is_open: bool,
+    gateway: NodeId,
+    principal: Principal,
+    session_number: u64,
+    /// The number of sessions that the object has ever had.
+    session_count: u64,
+    /// The newest `created` of any evicted session.
+    evicted: ConnectionId,
+}
+
+impl ConnectionRow {
+    /// Addresses an event to the connection, unless a rollback has detached it.
+    pub(super) fn build_event(
+        &self,
+        executor: &Executor,
+        shard: ShardId,
+        kind: EventKind,
+    ) -> Option<(NodeId, SessionEvent)> {
+        let event = SessionEvent { connection: self.id, shard, kind };
+        (self.generation == executor.generation).then_some((self.gateway, event))
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct SessionRow {
+    #[serde(with = "postcard::fixint::le")]
+    id_hash: u64,
+    created: ConnectionId,
+    generation: Generation,
+    /// The newest connection that has sent an action, and so has received its `resume`.
+    confirmed: ConnectionId,
+    next_seq: u64,
+    ack_seq: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum ActionRow<'a> {
+    Started,
+    Finished {
+        epoch: Epoch,
+        is_ok: bool,
+        #[serde(borrow)]
+        json: Slice<'a>,
+    },
+}
+
+fn get_action_key(session_number: u64, seq: u64) -> RowKey {
+    RowKey::new(tag::ACTION, session_number << SEQ_BITS | seq)
+}
+
+/// A request, and the gateway that sent it.
+#[derive(Clone, Copy)]
+struct Caller {
+    gateway: NodeId,
+    connection: ConnectionId,
+}
+
+impl Zone<'_> {
+    /// Serves a gateway's request for an object that is believed to be in this shard.
+    pub(crate) fn serve_session_request(&mut self, gateway: NodeId, request: &SessionRequest) {
+        let caller = Caller { gateway, connection: request.connection };
+        let Some(slot) = self.shard.table.find_object(request.actor) else {
+            let (shard, kind) = match self.suggest_shard(request.actor) {
+                Some(shard) => (shard, EventKind::Moved),
+                None => (self.shard.id, EventKind::Refused(Refusal::UnknownActor)),
+            };
+            let event = SessionEvent { connection: caller.connection, shard, kind };
+            return self.executor.events.push((gateway, event));
+        };
+        let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
+        let started = self.execute_engine_step(invocation, |context| {
+            context.serve_session_request(caller, &request.kind)
+        });
+        if let (Some((sender, origin)), RequestKind::Action { json, .. }) = (started, &request.kind)
+        {
+            let (game, invocation) =
+                (self.game, Invocation { slot, sender, origin, is_new_work: true });
+            self.answer_request(invocation, &Cargo::default(), |context| {
+                context.check_capacity()?;
+                game.run_action(context, json)
+            });
+        }
+    }
+}
+
+impl Context<'_> {
+    /// Returns the sender and origin of the action's handler, if the request starts an action.
+    fn serve_session_request(
+        &mut self,
+        caller: Caller,
+        request: &RequestKind,
+    ) -> Result<Option<(Sender, Origin)>> {
+        let current: Option<ConnectionRow> = self.decode_row(CONNECTION_KEY)?;
+        let is_replaced = current.is_some_and(|current| current.id > caller.connection);
+        let is_attach = matches!(request, RequestKind::Attach { .. });
+        if is_replaced && !(is_attach && self.executor.defects.contains(Defect::AcceptStaleHello)) {
+            self.answer_caller(caller, EventKind::Refused(Refusal::Replaced));
+            return Ok(None);
+        }
+        let generation = self.executor.generation;
+        let attached =
+            current.filter(|row| (row.id, row.generation) == (caller.connection, generation));
+        match (request, attached) {
+            (RequestKind::Attach { session, ack_seq, resume, principal }, _) => {
+                let hello =
+                    Hello { session, ack_seq: *ack_seq, resume: *resume, principal: *principal };
+                let answer = self.attach_connection(caller, current, hello)?;
+                self.answer_caller(caller, answer);
+            }
+            (RequestKind::Action { seq, ack_seq, .. }, Some(connection)) => {
+                let origin =
+                    self.start_action(caller, connection.session_number, *seq, *ack_seq)?;
+                return Ok(origin.map(|origin| (connection.principal.into(), origin)));
+            }
+            (RequestKind::Query { first_seq, count }, Some(connection)) => {
+                let count = u64::from(*count).min(MAX_UNACKNOWLEDGED_ACTIONS);
+                for seq in *first_seq..first_seq.saturating_add(count).min(1 << SEQ_BITS) {
+                    self.repeat_result(caller, connection.session_number, seq)?;
+                }
+            }
+            (RequestKind::Detach, Some(connection)) => {
+                self.write_row(CONNECTION_KEY, &ConnectionRow { is_open: false, ..connection });
+            }
+            (_, None) => {}
+        }
+        Ok(None)
+    }
+
+    fn attach_connection(
+        &mut self,
+        caller: Caller,
+        previous: Option<ConnectionRow>,
+        hello: Hello,
+    ) -> Result<EventKind> {
+        let generation = self.executor.generation;
+        let restore = self.executor.restore;
+        let restored = restore.filter(|restore| {
+            hello.resume.is_some_and(|resume| resume.generation < restore.generation)
+        });
+        // What the client knew before a restore no longer applies.
+        let (resume, ack_seq) =
+            if restored.is_some() { (None, 0) } else { (hello.resume, hello.ack_seq) };
+        let mut connection = ConnectionRow {
+            id: caller.connection,
+            generation,
+            is_open: true,
+            gateway: caller.gateway,
+            principal: hello.principal,
+            session_number: 0,
+            session_count: previous.map_or(0, |row| row.session_count),
+            evicted: previous.map(|row| row.evicted).unwrap_or_default(),
+        };
+
+        let id_hash = xxh3_64(hello.session.as_bytes());
+        let sessions = self.list_sessions()?;
+        let first_generation = restore.map_or(0, |restore| restore.generation);
+        let found = sessions.iter().find(|(_, session)| {
+            session.id_hash == id_hash && session.generation >= first_generation
+        });
+        let (number, mut session) = match found {
+            Some((_, session))
+                if session.confirmed != caller.connection
+                    && resume.is_some_and(|resume| resume.connection < session.confirmed) =>
+            {
+                return Ok(EventKind::Refused(Refusal::Replaced));
+            }
+            Some(found) => *found,
+            // An unknown session was either evicted, or undone with all its actions by a rollback.
+            None if ack_seq > 0 || resume.is_some_and(|r| r.created <= connection.evicted) => {
+                return Ok(EventKind::Refused(Refusal::SessionExpired));
+            }
+            None => {
+                if let [(number, oldest), ..] = sessions[..]
+                    && sessions.len() >= MAX_SESSION_COUNT
+                {
+                    connection.evicted = connection.evicted.max(oldest.created);
+                    self.remove_results(number, oldest.ack_seq + 1..oldest.next_seq);
+                    self.remove_row(RowKey::new(tag::SESSIONS, number));
+                }
+                connection.session_count += 1;
+                let (created, confirmed) = (caller.connection, ConnectionId::default());
+                let session =
+                    SessionRow { id_hash, created, generation, confirmed, next_seq: 1, ack_seq: 0 };
+                (connection.session_count, session)
+            }
+        };
+
+        // A repeated request must not acknowledge actions that started after the first one.
+        if session.confirmed != caller.connection {
+            self.acknowledge_results(number, &mut session, ack_seq);
+        }
+        self.write_row(RowKey::new(tag::SESSIONS, number), &session);
+        self.write_row(CONNECTION_KEY, &ConnectionRow { session_number: number, ..connection });
+        if let Some(previous) = previous.filter(|row| row.is_open && row.id != caller.connection) {
+            self.notify_connection(&previous, EventKind::Refused(Refusal::Replaced));
+        }
+        Ok(EventKind::Attached {
+            next_seq: session.next_seq,
+            ack_seq: session.ack_seq,
+            resume: Resume { created: session.created, connection: caller.connection, generation },
+            restored: restored.map(|restore| restore.snapshot),
+        })
+    }
+
+    /// Marks action `seq` as started if it is the next one, and returns where its result goes.
+    fn start_action(
+        &mut self,
+        caller: Caller,
+        number: u64,
+        seq: u64,
+        ack_seq: u64,
+    ) -> Result<Option<Origin>> {
+        let session_key = RowKey::new(tag::SESSIONS, number);
+        let session: Option<SessionRow> = self.decode_row(session_key)?;
+        let mut session = session.expect("the current session is never evicted");
+        if seq < session.next_seq {
+            self.repeat_result(caller, number, seq)?;
+            return Ok(None);
+        }
+        if seq > session.next_seq {
+            self.answer_caller(caller, EventKind::Expected { next_seq: session.next_seq });
+            return Ok(None);
+        }
+        self.acknowledge_results(number, &mut session, ack_seq);
+        // Results cannot be refused, so only starting fewer actions bounds their size.
+        let is_full = seq - session.ack_seq > MAX_UNACKNOWLEDGED_ACTIONS
+            || seq >> SEQ_BITS != 0
+            || self.executor.staging.find_excess_size(self.object, 2 * MAX_OBJECT_BYTES).is_some();
+        let action_key = get_action_key(number, seq);
+        if is_full {
+            self.answer_caller(caller, EventKind::Refused(Refusal::Overloaded));
+        } else {
+            session.next_seq += 1;
+            session.confirmed = caller.connection;
+            self.write_row(action_key, &ActionRow::Started);
+        }
+        self.write_row(session_key, &session);
+        Ok((!is_full).then_some(Origin::Action { key: action_key.key }))
+    }
+
+    /// Records an action's result, and sends it if the action's session is attached.
+    pub(crate) fn finish_action(&mut self, key: u64, outcome: Result<Typed, &Error>) -> Result<()> {
+        let row_key = RowKey::new(tag::ACTION, key);
+        if self.read_row(row_key).is_none() {
+            // The session has been evicted.
+            return Ok(());
+        }
+        let json = match outcome {
+            Ok(value) => self.game.convert_to_json(value)?,
+            Err(error) => serde_json::to_vec(error).expect("an error consists of strings"),
+        };
+        let (epoch, is_ok) = (self.executor.epoch, outcome.is_ok());
+        self.write_row(row_key, &ActionRow::Finished { epoch, is_ok, json: Slice(&json) });
+        let connection: Option<ConnectionRow> = self.decode_row(CONNECTION_KEY)?;
+        if let Some(connection) = connection.filter(|row| row.session_number == key >> SEQ_BITS) {
+            let (seq, json) = (key % (1 << SEQ_BITS), json.into());
+            self.notify_connection(&connection, EventKind::Result { seq, epoch, is_ok, json });
+        }
+        Ok(())
+    }
+
+    fn repeat_result(&mut self, caller: Caller, number: u64, seq: u64) -> Result<()> {
+        let row = self.decode_row(get_action_key(number, seq))?;
+        if let Some(ActionRow::Finished { epoch, is_ok, json }) = row {
+            let json = Bytes::copy_from_slice(json.0);
+            self.answer_caller(caller, EventKind::Result { seq, epoch, is_ok, json });
+        }
+        Ok(())
+    }
+
+    fn list_sessions(&self) -> Result<Vec<(u64, SessionRow)>> {
+        let rows = self.list_rows(tag::SESSIONS).filter(|(key, _)| *key != CONNECTION_KEY.key);
+        rows.map(|(number, row)| Ok((number, codec::decode(row)?))).collect()
+    }
+
+    fn acknowledge_results(&mut self, number: u64, session: &mut SessionRow, ack_seq: u64) {
+        let ack_seq = ack_seq.clamp(session.ack_seq, session.next_seq - 1);
+        self.remove_results(number, session.ack_seq + 1..ack_seq + 1);
+        session.ack_seq = ack_seq;
+    }
+
+    fn remove_results(&mut self, number: u64, seqs: std::ops::Range<u64>) {
+        seqs.for_each(|seq| self.remove_row(get_action_key(number, seq)));
+    }
+
+    fn answer_caller(&mut self, caller: Caller, kind: EventKind) {
+        let event = SessionEvent { connection: caller.connection, shard: self.shard.id, kind };
+        self.executor.staging.events.push((caller.gateway, event));
+    }
+
+    fn notify_connection(&mut self, connection: &ConnectionRow, kind: EventKind) {
+        let event = connection.build_event(self.executor, self.shard.id, kind);
+        self.executor.staging.events.extend(event);
+    }
+}
+
+/// The fields of [`RequestKind::Attach`].
+struct Hello<'a> {
+    session: &'a str,
+    ack_seq: u64,
+    resume: Option<Resume>,
+    principal: Principal,
+}

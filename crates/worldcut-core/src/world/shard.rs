@@ -1,0 +1,70 @@
+//! A shard's whole state, and the two ways to obtain it: world creation and the archive.
+
+use std::sync::Arc;
+
+use super::table::Table;
+use super::{Executor, Value, list_messages};
+use crate::api::{Game, ZONE_KIND, Zone};
+use crate::archive::{Block, BlockError, Operation, Summary, Tail};
+use crate::audit::Totals;
+use crate::codec::DecodeError;
+use crate::ids::{ObjectId, ShardId};
+use crate::rows::{Holding, Meta, RowKey, visit_row_holdings};
+
+pub(crate) struct Shard {
+    pub id: ShardId,
+    pub table: Table,
+    pub summary: Summary,
+}
+
+impl Shard {
+    pub fn new(id: ShardId) -> Self {
+        Self { id, table: Table::default(), summary: Summary::default() }
+    }
+
+    /// Runs the game's world creation for one shard. What it sends is in flight in the tail.
+    pub fn create(id: ShardId, game: &Game, mut executor: Executor) -> (Self, Tail) {
+        let mut shard = Self::new(id);
+        let zone_object = ObjectId::from_zone(id);
+        let meta = Value::encode(&Meta { kind: ZONE_KIND, migration_count: 0 }, &mut Vec::new());
+        shard.table.write_row(zone_object, RowKey::META, Some(meta));
+        Arc::make_mut(&mut shard.summary.ledger).record_mint(Holding::Object(zone_object), 0);
+        if let Some(genesis) = &game.genesis {
+            genesis(&mut Zone { game, shard: &mut shard, executor: &mut executor });
+        }
+        let mut in_flight = Vec::new();
+        executor.mail.drain_batches(|_, batch| {
+            in_flight.extend(list_messages(&batch).map(|message| batch.slice_ref(message)));
+        });
+        let held = shard.count_holdings().expect("only the engine writes asset rows");
+        let tail = Tail { summary: shard.summary.clone(), held, in_flight };
+        (shard, tail)
+    }
+
+    /// Applies the next block of a path through the archive, and returns its tail, if it has one.
+    pub fn apply_block(&mut self, block: &Block) -> Result<Option<Tail>, BlockError> {
+        let contents = block.open()?;
+        for change in contents.list_changes() {
+            let change = change?;
+            let value = match change.operation {
+                Operation::Put(bytes) => Some(Value::from(bytes.0)),
+                Operation::Remove => None,
+                Operation::Patch { offset, bytes } => {
+                    self.table.patch_row(change.object, change.key, offset, bytes.0);
+                    continue;
+                }
+            };
+            self.table.write_row(change.object, change.key, value);
+        }
+        Ok(contents.tail)
+    }
+
+    /// Counts the objects and assets in every row.
+    pub fn count_holdings(&self) -> Result<Totals, DecodeError> {
+        let mut totals = Totals::default();
+        for (object, key, value) in self.table.list_rows() {
+            visit_row_holdings(object, key, value, &mut |holding| totals.add_holding(holding))?;
+        }
+        Ok(totals)
+    }
+}

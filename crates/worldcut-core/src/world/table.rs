@@ -1,0 +1,367 @@
+//! The rows of a shard, with the two mechanisms that let a snapshot read them while they change.
+//!
+//! The *journal* keeps the before- and after-image of each row that the current epoch changed. A
+//! cut hands it over whole, to be written as a delta and kept as the undo log. A *scan* yields
+//! every row as of one cut, a few at a time; an object that is about to change is yielded first.
+
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+
+use super::Value;
+use super::indexes::Indexes;
+use crate::codec;
+use crate::ids::ObjectId;
+use crate::rows::{Meta, RowKey};
+
+/// The size of a row's object id, tag and key.
+const ROW_KEY_BYTES: usize = 20;
+
+/// Returns the size of a row for limits and statistics.
+pub(super) fn get_row_bytes(value: Option<&[u8]>) -> usize {
+    value.map_or(0, |value| ROW_KEY_BYTES + value.len())
+}
+
+struct Row {
+    key: u64,
+    tag: u32,
+    /// The index of this row's entry in the journal. It is valid only if that entry names this
+    /// row, so a cut does not have to reset it.
+    journal_index: u32,
+    value: Value,
+}
+
+impl Row {
+    fn get_key(&self) -> RowKey {
+        RowKey::new(self.tag, self.key)
+    }
+}
+
+/// The rows that a shard has for one object id: the object, its directory entry, or both.
+pub(crate) struct Object {
+    /// Sorted by key.
+    rows: Vec<Row>,
+    byte_count: usize,
+    /// The last scan that has yielded this object, or that started before it existed.
+    scan_id: u32,
+}
+
+impl Object {
+    pub fn get_row(&self, key: RowKey) -> Option<&Value> {
+        self.search_row(key).ok().map(|index| &self.rows[index].value)
+    }
+
+    /// Lists the rows from `first` on, in key order.
+    pub fn list_rows(&self, first: RowKey) -> impl Iterator<Item = (RowKey, &Value)> {
+        let (Ok(start) | Err(start)) = self.search_row(first);
+        self.rows[start..].iter().map(|row| (row.get_key(), &row.value))
+    }
+
+    /// Returns `None` if the object itself is not in this shard.
+    pub fn get_meta(&self) -> Option<Meta<'_>> {
+        self.is_present().then(|| codec::decode(&self.rows[0].value).ok())?
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    fn is_present(&self) -> bool {
+        self.rows.first().is_some_and(|row| row.get_key() == RowKey::META)
+    }
+
+    fn search_row(&self, key: RowKey) -> Result<usize, usize> {
+        // Balances come right after the first row. Looking there first spares the cache misses
+        // of a binary search through the items.
+        let near_count = self.rows.len().min(3);
+        let near = self.rows[..near_count].iter().position(|row| row.get_key() >= key);
+        let index = near.unwrap_or_else(|| self.rows.partition_point(|row| row.get_key() < key));
+        match self.rows.get(index) {
+            Some(row) if row.get_key() == key => Ok(index),
+            _ => Err(index),
+        }
+    }
+}
+
+/// What one epoch did to one row.
+pub(crate) struct JournalEntry {
+    pub object: ObjectId,
+    pub key: RowKey,
+    pub before: Option<Value>,
+    pub after: Option<Value>,
+}
+
+/// The changes of one epoch. A row that is removed and added again has two entries.
+#[derive(Default)]
+pub(crate) struct Journal {
+    pub entries: Vec<JournalEntry>,
+    /// An estimate of the memory that the entries keep alive.
+    pub byte_count: usize,
+}
+
+/// A row as of the cut at which a scan started.
+pub(crate) type RowImage = (ObjectId, RowKey, Value);
+
+struct Scan {
+    /// Every slot from here on has been yielded. It counts down, because removing an object moves
+    /// the last one into its slot.
+    end_slot: usize,
+    /// Objects that were yielded ahead of the cursor, because they were about to change.
+    images: Vec<RowImage>,
+}
+
+#[derive(Default)]
+pub(crate) struct Table {
+    objects: IndexMap<ObjectId, Object, FixedState>,
+    /// `None` while the table is being loaded.
+    journal: Option<Journal>,
+    scan: Option<Scan>,
+    scan_id: u32,
+    byte_count: usize,
+    pub indexes: Indexes,
+}
+
+impl Table {
+    /// Returns the slot of `id` if the object itself is here. A slot is valid until the next write.
+    pub fn find_object(&self, id: ObjectId) -> Option<usize> {
+        self.objects.get_full(&id).filter(|(_, _, object)| object.is_present()).map(|found| found.0)
+    }
+
+    pub fn get_object(&self, id: ObjectId) -> Option<&Object> {
+        self.objects.get(&id)
+    }
+
+    pub fn get_row(&self, id: ObjectId, key: RowKey) -> Option<&Value> {
+        self.objects.get(&id)?.get_row(key)
+    }
+
+    pub fn get_slot(&self, slot: usize) -> (ObjectId, &Object) {
+        let (id, object) = self.objects.get_index(slot).expect("the slot is in use");
+        (*id, object)
+    }
+
+    pub fn get_slot_count(&self) -> usize {
+        self.objects.len()
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn list_rows(&self) -> impl Iterator<Item = (ObjectId, RowKey, &Value)> {
+        self.objects
+            .iter()
+            .flat_map(|(id, object)| object.rows.iter().map(|row| (*id, row.get_key(), &row.value)))
+    }
+
+    /// Sets or removes one row.
+    pub fn write_row(&mut self, id: ObjectId, key: RowKey, value: Option<Value>) {
+        self.write_rows(id, [(key, value)]);
+    }
+
+    /// Sets or removes rows of one object. Every change to a running shard goes through here.
+    pub fn write_rows(
+        &mut self,
+        id: ObjectId,
+        rows: impl IntoIterator<Item = (RowKey, Option<Value>)>,
+    ) {
+        let entry = self.objects.entry(id);
+        let slot = entry.index();
+        let scan_id = self.scan_id;
+        let object = entry.or_insert(Object { rows: Vec::new(), byte_count: 0, scan_id });
+        if let Some(scan) = &mut self.scan {
+            capture_object(id, object, scan_id, &mut scan.images);
+        }
+        self.byte_count -= object.byte_count;
+        for (key, after) in rows {
+            let position = object.search_row(key);
+            let old_row = position.ok().map(|index| &object.rows[index]);
+            let before = old_row.map(|row| &row.value);
+            if before.is_none() && after.is_none() {
+                continue;
+            }
+            self.indexes.update(id, key, before, after.as_ref());
+            object.byte_count += get_row_bytes(after.as_deref());
+            object.byte_count -= get_row_bytes(before.map(|value| &**value));
+            let journal = self.journal.as_mut();
+            let journal_index =
+                journal.map_or(0, |journal| journal.record(id, key, old_row, &after));
+            let new_row =
+                after.map(|value| Row { key: key.key, tag: key.tag, journal_index, value });
+            match (position, new_row) {
+                (Ok(index), Some(row)) => object.rows[index] = row,
+                (Err(index), Some(row)) => {
+                    // Doubling would waste a third of the memory of a world of small objects.
+                    if object.rows.len() == object.rows.capacity() {
+                        object.rows.reserve_exact(object.rows.len() / 4 + 4);
+                    }
+                    object.rows.insert(index, row);
+                }
+                (Ok(index) | Err(index), None) => drop(object.rows.remove(index)),
+            }
+        }
+        self.byte_count += object.byte_count;
+        if object.rows.is_empty() {
+            self.objects.swap_remove_index(slot);
+        }
+    }
+
+    /// Overwrites part of a component's row while the table is being loaded. A merged layer can
+    /// repeat a patch whose row a later change replaces, so a range that does not exist is skipped.
+    pub fn patch_row(&mut self, id: ObjectId, key: RowKey, offset: usize, bytes: &[u8]) {
+        debug_assert!(self.journal.is_none() && self.scan.is_none());
+        if let Some(object) = self.objects.get_mut(&id)
+            && let Ok(index) = object.search_row(key)
+            && let Some(rest) = object.rows[index].value.make_mut().get_mut(offset..)
+            && let Some(range) = rest.get_mut(..bytes.len())
+        {
+            range.copy_from_slice(bytes);
+        }
+    }
+
+    /// Starts a new journal, and returns the one that ends here.
+    pub fn rotate_journal(&mut self) -> Journal {
+        let entry_count = self.journal.as_ref().map_or(0, |journal| journal.entries.len());
+        let entries = Vec::with_capacity(entry_count.min(4096));
+        self.journal.replace(Journal { entries, byte_count: 0 }).unwrap_or_default()
+    }
+
+    pub fn get_journal_bytes(&self) -> usize {
+        self.journal.as_ref().map_or(0, |journal| journal.byte_count)
+    }
+
+    /// Reverts the current epoch and then each of `earlier`, which are ordered newest first.
+    pub fn undo_journals<'a>(&mut self, earlier: impl Iterator<Item = &'a Journal>) {
+        self.scan = None;
+        let current = self.journal.take().unwrap_or_default();
+        self.undo_journal(&current);
+        earlier.for_each(|journal| self.undo_journal(journal));
+        self.journal = Some(Journal::default());
+    }
+
+    fn undo_journal(&mut self, journal: &Journal) {
+        for entry in journal.entries.iter().rev() {
+            self.write_row(entry.object, entry.key, entry.before.clone());
+        }
+    }
+
+    /// Starts a scan of the table as it is now, in constant time.
+    pub fn start_scan(&mut self) {
+        self.scan_id += 1;
+        self.scan = Some(Scan { end_slot: self.objects.len(), images: Vec::new() });
+    }
+
+    /// Returns up to about `row_limit` more rows of the scan, or `None` when it has ended.
+    pub fn continue_scan(&mut self, row_limit: usize) -> Option<Vec<RowImage>> {
+        let scan = self.scan.as_mut()?;
+        scan.end_slot = scan.end_slot.min(self.objects.len());
+        let mut images = scan.images.split_off(scan.images.len().saturating_sub(row_limit));
+        while images.len() < row_limit && scan.end_slot > 0 {
+            scan.end_slot -= 1;
+            let (id, object) = self.objects.get_index_mut(scan.end_slot)?;
+            capture_object(*id, object, self.scan_id, &mut images);
+        }
+        if images.is_empty() {
+            self.scan = None;
+        }
+        self.scan.is_some().then_some(images)
+    }
+}
+
+fn capture_object(id: ObjectId, object: &mut Object, scan_id: u32, images: &mut Vec<RowImage>) {
+    if object.scan_id != scan_id {
+        object.scan_id = scan_id;
+        images.extend(object.rows.iter().map(|row| (id, row.get_key(), row.value.clone())));
+    }
+}
+
+impl Journal {
+    /// Records a write, and returns the index of the row's entry.
+    fn record(
+        &mut self,
+        object: ObjectId,
+        key: RowKey,
+        old_row: Option<&Row>,
+        after: &Option<Value>,
+    ) -> u32 {
+        if let Some(row) = old_row
+            && let Some(entry) = self.entries.get_mut(row.journal_index as usize)
+            && (entry.object, entry.key) == (object, key)
+        {
+            entry.after = after.clone();
+            return row.journal_index;
+        }
+        let before = old_row.map(|row| row.value.clone());
+        let image_bytes = get_row_bytes(before.as_deref()).max(get_row_bytes(after.as_deref()));
+        self.byte_count += size_of::<JournalEntry>() + image_bytes;
+        self.entries.push(JournalEntry { object, key, before, after: after.clone() });
+        (self.entries.len() - 1) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{RngExt, SeedableRng};
+    use rand_pcg::Pcg64Mcg;
+
+    use super::*;
+
+    type Model = BTreeMap<(ObjectId, RowKey), Vec<u8>>;
+
+    fn read_table(table: &Table) -> Model {
+        table.list_rows().map(|(id, key, value)| ((id, key), value.to_vec())).collect()
+    }
+
+    fn write_random_rows(table: &mut Table, random: &mut Pcg64Mcg, count: usize) {
+        for _ in 0..count {
+            let key = RowKey::new(20, random.random_range(0..5));
+            let bytes = vec![random.random(); random.random_range(0..40)];
+            let value = random.random_bool(0.4).then(|| Value::from(&bytes[..]));
+            table.write_row(ObjectId(random.random_range(0..30)), key, value);
+        }
+    }
+
+    #[test]
+    fn journals_replay_forwards_and_undo_backwards() {
+        for seed in 0..100 {
+            let (mut table, mut random) = (Table::default(), Pcg64Mcg::seed_from_u64(seed));
+            write_random_rows(&mut table, &mut random, 200);
+            table.rotate_journal();
+            let base = read_table(&table);
+            let (mut replayed, mut journals) = (base.clone(), Vec::new());
+            for _ in 0..3 {
+                write_random_rows(&mut table, &mut random, 150);
+                journals.push(table.rotate_journal());
+                for entry in &journals.last().unwrap().entries {
+                    let before = match &entry.after {
+                        Some(value) => replayed.insert((entry.object, entry.key), value.to_vec()),
+                        None => replayed.remove(&(entry.object, entry.key)),
+                    };
+                    assert_eq!(before.as_deref(), entry.before.as_deref(), "seed {seed}");
+                }
+                assert_eq!(replayed, read_table(&table), "seed {seed}");
+            }
+            write_random_rows(&mut table, &mut random, 50);
+            table.undo_journals(journals.iter().rev());
+            assert_eq!(read_table(&table), base, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn a_scan_yields_each_row_once_as_of_its_start() {
+        for seed in 0..100 {
+            let (mut table, mut random) = (Table::default(), Pcg64Mcg::seed_from_u64(seed));
+            write_random_rows(&mut table, &mut random, 200);
+            let (expected, mut scanned) = (read_table(&table), Model::new());
+            table.start_scan();
+            while let Some(images) = table.continue_scan(3) {
+                for (id, key, value) in images {
+                    assert_eq!(scanned.insert((id, key), value.to_vec()), None, "seed {seed}");
+                }
+                write_random_rows(&mut table, &mut random, 10);
+            }
+            assert_eq!(scanned, expected, "seed {seed}");
+        }
+    }
+}
