@@ -21,6 +21,7 @@ pub mod gateway;
 pub mod manager;
 
 // store
+pub mod store;
 
 pub mod api;
 mod world;

@@ -72,6 +72,16 @@ define_section!(RetentionSettings {
 define_section!(StoreSettings {
     /// The size at which a store starts a new log file.
     segment_bytes: u64 = 64 << 20,
+    /// The age at which a store starts a new log file. Each closed log file is compacted.
+    segment_age_ms: u64 = 20_000,
+    /// How long complete snapshots stay unmerged, so that a lagging store can fetch them.
+    merge_delay_ms: u64 = 3_000,
+    /// The rate at which a store copies missing data from its peers.
+    repair_bytes_per_s: u64 = 64 << 20,
+    /// The highest rate at which a store verifies the checksums of its files.
+    scrub_bytes_per_s: u64 = 8 << 20,
+    /// The shortest time between the starts of two passes over those files.
+    scrub_period_ms: u64 = 30_000,
 });
 
 define_section!(GatewaySettings {

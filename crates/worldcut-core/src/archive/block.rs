@@ -141,6 +141,17 @@ impl Block {
         }
     }
 
+    /// Relabels a verified block of a merged layer that also applies to epoch `from`.
+    pub(crate) fn with_from(self, from: Epoch) -> Self {
+        if from == self.layer.from {
+            return self;
+        }
+        let (layer, mut bytes) = (LayerId { from, ..self.layer }, Vec::from(self.bytes));
+        let checksum = Self::compute_checksum(layer, self.index, self.is_last, &bytes[4..]);
+        bytes[..4].copy_from_slice(&checksum);
+        Self { layer, bytes: bytes.into(), ..self }
+    }
+
     /// Verifies and decompresses the block.
     pub fn open(&self) -> Result<BlockContents, BlockError> {
         self.verify()?;

@@ -1,0 +1,180 @@
+//! Group commit: a queue of blocks that is written to the current file, one frame at a time.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use super::file::{File, FileKind, FileTable, StoredBlock};
+use super::frame::{self, BULK_FRAME_BYTES, LayerKey, Record, Watermark};
+use super::index::Index;
+use super::{Event, StoreEvent};
+use crate::archive::LayerId;
+use crate::defect::Defects;
+use crate::ids::{Generation, NodeId, ShardId};
+use crate::node::{Effects, JobClass, NodeConfig, Time};
+
+/// Beyond this, a write is dropped; its sender retransmits it.
+const MAX_QUEUE_BYTES: usize = 128 << 20;
+/// What a queued write counts for, besides its blocks.
+const WRITE_OVERHEAD_BYTES: usize = 256;
+const MAX_LOG_FRAME_BYTES: usize = 16 << 20;
+/// Bulk files are this many times larger than log files.
+const BULK_SEGMENT_FACTOR: u64 = 4;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Who is told once everything queued before it is durable.
+pub(super) enum Waiter {
+    Writer { node: NodeId, generation: Generation, write_id: u64, ended_layers: Vec<LayerId> },
+    Repair { fetch_id: u64 },
+}
+
+struct QueuedWrite {
+    records: Vec<Record>,
+    byte_count: usize,
+    waiter: Option<Waiter>,
+}
+
+/// The outcome of one frame.
+pub(super) struct Commit {
+    pub file: Arc<File>,
+    pub watermark: Watermark,
+    pub waiters: Vec<Waiter>,
+    pub result: io::Result<Vec<Arc<StoredBlock>>>,
+}
+
+pub(super) struct Appender {
+    kind: FileKind,
+    class: JobClass,
+    max_frame_bytes: usize,
+    max_file_bytes: u64,
+    max_file_age: Duration,
+    defects: Defects,
+    /// The current file, and the time at which it closes.
+    file: Option<(Arc<File>, Time)>,
+    queue: VecDeque<QueuedWrite>,
+    queue_bytes: usize,
+    /// The blocks that are queued or being written.
+    pending: BTreeSet<(LayerKey, u32)>,
+    is_writing: bool,
+    retry_time: Time,
+}
+
+impl Appender {
+    pub fn new(kind: FileKind, config: &NodeConfig) -> Self {
+        let settings = &config.settings.store;
+        let (class, max_frame_bytes, size_factor) = match kind {
+            FileKind::Log => (JobClass::Urgent, MAX_LOG_FRAME_BYTES, 1),
+            _ => (JobClass::Background, BULK_FRAME_BYTES, BULK_SEGMENT_FACTOR),
+        };
+        Self {
+            kind,
+            class,
+            max_frame_bytes,
+            max_file_bytes: settings.segment_bytes.saturating_mul(size_factor),
+            max_file_age: Duration::from_millis(settings.segment_age_ms),
+            defects: config.defects,
+            file: None,
+            queue: VecDeque::new(),
+            queue_bytes: 0,
+            pending: BTreeSet::new(),
+            is_writing: false,
+            retry_time: Time::ZERO,
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.queue_bytes >= MAX_QUEUE_BYTES
+    }
+
+    /// Returns whether the next frame is already full.
+    pub fn has_backlog(&self) -> bool {
+        self.queue_bytes >= self.max_frame_bytes
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.is_writing && self.queue.is_empty()
+    }
+
+    /// Returns the layers of `shard` that have a pending block.
+    pub fn list_pending_layers(&self, shard: ShardId) -> impl Iterator<Item = LayerId> {
+        let first_key = LayerKey { id: LayerId { shard, from: 0, to: 0 }, variant: 0 };
+        let layers = self.pending.range((first_key, 0)..).map(|(key, _)| key.id);
+        layers.take_while(move |layer| layer.shard == shard)
+    }
+
+    /// Queues the `records` that are not pending already. A write with no records forces a frame.
+    pub fn enqueue(&mut self, mut records: Vec<Record>, waiter: Option<Waiter>) {
+        records.retain(|record| self.pending.insert((record.entry.key, record.entry.index)));
+        let block_bytes: usize = records.iter().map(|record| record.bytes.len()).sum();
+        let byte_count = block_bytes + WRITE_OVERHEAD_BYTES;
+        self.queue_bytes += byte_count;
+        self.queue.push_back(QueuedWrite { records, byte_count, waiter });
+    }
+
+    /// Starts the next frame if none is being written.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        watermark: Watermark,
+        files: &mut FileTable,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        if self.is_writing {
+            return;
+        }
+        self.close_finished_file(now, effects);
+        if self.queue.is_empty() || now < self.retry_time {
+            return;
+        }
+        let (mut records, mut waiters, mut frame_bytes) = (Vec::new(), Vec::new(), 0);
+        while frame_bytes < self.max_frame_bytes
+            && let Some(write) = self.queue.pop_front()
+        {
+            frame_bytes += write.byte_count;
+            records.extend(write.records);
+            waiters.extend(write.waiter);
+        }
+        self.queue_bytes -= frame_bytes;
+        self.is_writing = true;
+        let create_file = || (files.create_file(self.kind), now + self.max_file_age);
+        let (file, defects) = (self.file.get_or_insert_with(create_file).0.clone(), self.defects);
+        effects.spawn(self.class, move || {
+            let result = frame::write_frame(&file, watermark, records, defects);
+            StoreEvent(Event::Committed(Commit { file, watermark, waiters, result }))
+        });
+    }
+
+    fn close_finished_file(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
+        let finished = self.file.take_if(|(file, deadline)| {
+            now >= *deadline || file.length.load(Relaxed) >= self.max_file_bytes
+        });
+        if let Some((file, _)) = finished {
+            file.is_open.store(false, Relaxed);
+            effects.spawn(JobClass::Background, move || {
+                frame::write_trailer(&file);
+                StoreEvent(Event::Finished)
+            });
+        }
+    }
+
+    /// Indexes the blocks of a frame that has been synced.
+    pub fn handle_success(&mut self, now: Time, blocks: Vec<Arc<StoredBlock>>, index: &mut Index) {
+        self.is_writing = false;
+        for block in &blocks {
+            self.pending.remove(&(block.entry.key, block.entry.index));
+        }
+        index.insert_blocks(now, blocks);
+    }
+
+    /// Abandons the file, and the queue too: a queued repeat relies on the frame that failed.
+    pub fn handle_failure(&mut self, now: Time) {
+        if let Some((file, _)) = self.file.take() {
+            file.is_open.store(false, Relaxed);
+        }
+        self.queue.clear();
+        self.pending.clear();
+        (self.queue_bytes, self.is_writing, self.retry_time) = (0, false, now + RETRY_DELAY);
+    }
+}

@@ -1,0 +1,197 @@
+//! Runs one compaction plan at a time, and writes the output for all its shards to one file.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use super::file::{File, FileKind, FileTable, ReadError, StoredBlock};
+use super::frame::{self, BULK_FRAME_BYTES, Record, Watermark};
+use super::index::Index;
+use super::merge::Merger;
+use super::policy::{Merge, Plan, is_draining, list_draining_blocks};
+use super::view::View;
+use super::{Event, StoreEvent};
+use crate::archive::{Block, ImageError};
+use crate::defect::Defects;
+use crate::ids::ShardId;
+use crate::node::{Effects, JobClass, Time};
+use crate::settings::StoreSettings;
+
+/// A plan takes no further shard once its inputs have this size.
+const MAX_PLAN_BYTES: u64 = 256 << 20;
+/// The most plans that run in the lifetime of one log file. Planning visits every layer.
+const PLANS_PER_SEGMENT: u32 = 20;
+/// The delay before a shard with an invalid change is merged again.
+const INVALID_SHARD_DELAY: Duration = Duration::from_secs(60);
+
+pub(super) struct Compactor {
+    plan_delay: Duration,
+    is_running: bool,
+    next_start: Time,
+    /// For each shard whose merge failed, the time of the next attempt.
+    invalid_shards: BTreeMap<ShardId, Time>,
+}
+
+/// The outcome of a plan. A merge that fails leaves its inputs in place.
+#[derive(Default)]
+pub(super) struct Outcome {
+    pub blocks: Vec<Arc<StoredBlock>>,
+    pub read_errors: Vec<ReadError>,
+    pub write_error: Option<io::Error>,
+    invalid_shards: Vec<ShardId>,
+}
+
+impl Compactor {
+    pub fn new(settings: &StoreSettings) -> Self {
+        let plan_delay = Duration::from_millis(settings.segment_age_ms) / PLANS_PER_SEGMENT;
+        Self {
+            plan_delay,
+            is_running: false,
+            next_start: Time::ZERO,
+            invalid_shards: BTreeMap::new(),
+        }
+    }
+
+    /// Starts a plan if a file is draining. Merged layers get the key `variant`.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        index: &mut Index,
+        view: &View,
+        files: &mut FileTable,
+        variant: u64,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        let has_work = || files.list_files().any(|file| is_draining(file, view));
+        if self.is_running || now < self.next_start || !has_work() {
+            return;
+        }
+        self.invalid_shards.retain(|_, retry_time| now < *retry_time);
+        let mut plan = Plan::default();
+        for (shard, graph) in &mut index.graphs {
+            if plan.input_bytes < MAX_PLAN_BYTES
+                && list_draining_blocks(graph, view).next().is_some()
+            {
+                // The inputs of the previous plan must not be mistaken for live blocks.
+                view.collect_garbage(now, graph);
+                plan.add_shard(graph, view, !self.invalid_shards.contains_key(shard));
+            }
+        }
+        if plan.input_bytes == 0 {
+            self.next_start = now + self.plan_delay;
+            return;
+        }
+        self.is_running = true;
+        let writer = PackWriter {
+            file: files.create_file(FileKind::Pack),
+            watermark: view.get_watermark(),
+            variant,
+            records: Vec::new(),
+            record_bytes: 0,
+            outcome: Outcome::default(),
+        };
+        effects.spawn(JobClass::Background, || StoreEvent(Event::Compacted(writer.run_plan(plan))));
+    }
+
+    pub fn handle_outcome(&mut self, now: Time, outcome: &Outcome) {
+        (self.is_running, self.next_start) = (false, now + self.plan_delay);
+        for shard in &outcome.invalid_shards {
+            self.invalid_shards.insert(*shard, now + INVALID_SHARD_DELAY);
+        }
+    }
+}
+
+enum MergeError {
+    Read(ReadError),
+    Invalid(ImageError),
+    Write(io::Error),
+}
+
+struct PackWriter {
+    file: Arc<File>,
+    watermark: Watermark,
+    variant: u64,
+    /// The next frame.
+    records: Vec<Record>,
+    record_bytes: usize,
+    outcome: Outcome,
+}
+
+impl PackWriter {
+    fn run_plan(mut self, plan: Plan) -> Outcome {
+        match self.write_plan(plan) {
+            Ok(()) => frame::write_trailer(&self.file),
+            Err(error) => {
+                // Keeping partial output would hold space on a disk that may be full.
+                self.outcome.blocks.clear();
+                self.outcome.write_error = Some(error);
+            }
+        }
+        self.file.is_open.store(false, Relaxed);
+        self.outcome
+    }
+
+    fn write_plan(&mut self, plan: Plan) -> io::Result<()> {
+        for merge in plan.merges {
+            match self.write_merge(&merge) {
+                Ok(()) => {}
+                Err(MergeError::Write(error)) => return Err(error),
+                Err(MergeError::Read(error)) => self.outcome.read_errors.push(error),
+                Err(MergeError::Invalid(error)) => {
+                    tracing::error!(layer = ?merge.output, %error, "cannot merge layers");
+                    self.outcome.invalid_shards.push(merge.output.shard);
+                }
+            }
+        }
+        for stored in plan.moves {
+            match stored.read() {
+                Ok(Block { bytes, .. }) => {
+                    self.push_record(Record { entry: stored.entry.clone(), bytes })?
+                }
+                Err(error) => self.outcome.read_errors.push(error),
+            }
+        }
+        self.flush_frame()
+    }
+
+    fn write_merge(&mut self, merge: &Merge) -> Result<(), MergeError> {
+        let (mut merger, mut output) = (Merger::new(merge.output), Vec::new());
+        for stored in merge.blocks.iter().rev() {
+            let block = stored.read().map_err(MergeError::Read)?;
+            merger.add_older_block(&block, &mut output).map_err(MergeError::Invalid)?;
+            self.push_blocks(merge, &mut output).map_err(MergeError::Write)?;
+        }
+        merger.finish(&mut output).map_err(MergeError::Invalid)?;
+        self.push_blocks(merge, &mut output).map_err(MergeError::Write)
+    }
+
+    fn push_blocks(&mut self, merge: &Merge, blocks: &mut Vec<Block>) -> io::Result<()> {
+        for block in blocks.drain(..) {
+            let mut record = Record::new(block, self.variant);
+            if record.entry.is_last {
+                record.entry.covers.clone_from(&merge.covers);
+            }
+            self.push_record(record)?;
+        }
+        Ok(())
+    }
+
+    fn push_record(&mut self, record: Record) -> io::Result<()> {
+        if self.record_bytes >= BULK_FRAME_BYTES {
+            self.flush_frame()?;
+        }
+        self.record_bytes += record.bytes.len();
+        self.records.push(record);
+        Ok(())
+    }
+
+    fn flush_frame(&mut self) -> io::Result<()> {
+        self.record_bytes = 0;
+        let records = std::mem::take(&mut self.records);
+        let blocks = frame::write_frame(&self.file, self.watermark, records, Defects::default())?;
+        self.outcome.blocks.extend(blocks);
+        Ok(())
+    }
+}

@@ -1,0 +1,191 @@
+//! The store's files and the blocks in them.
+//!
+//! Whatever needs a file holds an `Arc` of it, usually through a [`StoredBlock`]: the index, a
+//! fetch stream or a running job. A file is removed once only the [`FileTable`] refers to it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use super::frame::Entry;
+use crate::archive::Block;
+use crate::disk::Disk;
+
+/// What wrote a file. Data of different kinds has different lifetimes; the format is the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FileKind {
+    /// Deltas from servers.
+    Log,
+    /// Bases from servers, and repaired layers.
+    Bulk,
+    /// The output of one compaction.
+    Pack,
+}
+
+impl FileKind {
+    fn get_extension(self) -> &'static str {
+        match self {
+            Self::Log => "log",
+            Self::Bulk => "bulk",
+            Self::Pack => "pack",
+        }
+    }
+}
+
+/// Returns the number and kind in a file name, or `None` if the file is not the store's.
+pub(super) fn parse_file_name(name: &str) -> Option<(u64, FileKind)> {
+    let (number, extension) = name.split_once('.')?;
+    let kinds = [FileKind::Log, FileKind::Bulk, FileKind::Pack];
+    Some((number.parse().ok()?, kinds.into_iter().find(|kind| kind.get_extension() == extension)?))
+}
+
+pub(super) struct File {
+    pub disk: Arc<dyn Disk>,
+    pub name: String,
+    pub kind: FileKind,
+    /// The bytes on disk, a torn tail included.
+    pub length: AtomicU64,
+    /// The end of the last frame that is known to have been synced.
+    pub synced_length: AtomicU64,
+    /// The highest `to` epoch of any block.
+    pub max_epoch: AtomicU64,
+    /// An appender or a compaction may still add frames.
+    pub is_open: AtomicBool,
+    /// Part of the file is corrupt, so compaction moves the rest.
+    pub is_damaged: AtomicBool,
+    block_bytes: AtomicU64,
+    live_bytes: AtomicU64,
+    /// Shared by every file of the store.
+    written_bytes: Arc<AtomicU64>,
+}
+
+impl File {
+    pub fn append(&self, slices: &[&[u8]]) -> io::Result<()> {
+        let byte_count = slices.iter().map(|slice| slice.len() as u64).sum();
+        self.disk.append(&self.name, slices)?;
+        self.length.fetch_add(byte_count, Relaxed);
+        self.written_bytes.fetch_add(byte_count, Relaxed);
+        Ok(())
+    }
+
+    /// Returns whether less than half of the file's block bytes are still needed.
+    pub fn is_sparse(&self) -> bool {
+        self.live_bytes.load(Relaxed) * 2 < self.block_bytes.load(Relaxed)
+    }
+
+    /// Removes the file. Every layer is a true statement about the past, so a removal that a power
+    /// loss undoes is harmless, and needs no directory sync.
+    pub fn remove(&self) {
+        match self.disk.remove_file(&self.name) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                tracing::warn!(file = self.name, %error, "cannot remove an archive file");
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The location of a block. It counts as live data of its file until it is dropped.
+pub(super) struct StoredBlock {
+    pub file: Arc<File>,
+    pub offset: u64,
+    pub entry: Entry,
+}
+
+/// A block that cannot be read or fails its checksum.
+pub(super) struct ReadError {
+    pub block: Arc<StoredBlock>,
+    pub cause: String,
+}
+
+impl StoredBlock {
+    pub fn new(file: &Arc<File>, offset: u64, entry: Entry) -> Arc<Self> {
+        file.block_bytes.fetch_add(entry.length.into(), Relaxed);
+        file.live_bytes.fetch_add(entry.length.into(), Relaxed);
+        file.max_epoch.fetch_max(entry.key.id.to, Relaxed);
+        Arc::new(Self { file: file.clone(), offset, entry })
+    }
+
+    /// Reads the block and verifies its checksum.
+    pub fn read(self: &Arc<Self>) -> Result<Block, ReadError> {
+        let build_error = |cause: String| ReadError { block: self.clone(), cause };
+        let bytes =
+            self.file.disk.read_at(&self.file.name, self.offset, self.entry.length as usize);
+        let bytes = bytes.map_err(|error| build_error(error.to_string()))?;
+        let block = self.entry.build_block(bytes.into());
+        block.verify().map_err(|error| build_error(error.to_string()))?;
+        Ok(block)
+    }
+}
+
+impl Drop for StoredBlock {
+    fn drop(&mut self) {
+        self.file.live_bytes.fetch_sub(self.entry.length.into(), Relaxed);
+    }
+}
+
+/// Every file of the store, by number. A later file has a higher number.
+pub(super) struct FileTable {
+    disk: Arc<dyn Disk>,
+    files: BTreeMap<u64, Arc<File>>,
+    last_number: u64,
+    written_bytes: Arc<AtomicU64>,
+}
+
+impl FileTable {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, files: BTreeMap::new(), last_number: 0, written_bytes: Arc::default() }
+    }
+
+    pub fn add_file(&mut self, number: u64, name: String, kind: FileKind) -> Arc<File> {
+        let file = Arc::new(File {
+            disk: self.disk.clone(),
+            name,
+            kind,
+            length: AtomicU64::default(),
+            synced_length: AtomicU64::default(),
+            max_epoch: AtomicU64::default(),
+            is_open: AtomicBool::default(),
+            is_damaged: AtomicBool::default(),
+            block_bytes: AtomicU64::default(),
+            live_bytes: AtomicU64::default(),
+            written_bytes: self.written_bytes.clone(),
+        });
+        self.last_number = self.last_number.max(number);
+        self.files.insert(number, file.clone());
+        file
+    }
+
+    /// Names a new open file. Its first append creates it on disk.
+    pub fn create_file(&mut self, kind: FileKind) -> Arc<File> {
+        let number = self.last_number + 1;
+        let file = self.add_file(number, format!("{number:010}.{}", kind.get_extension()), kind);
+        file.is_open.store(true, Relaxed);
+        file
+    }
+
+    pub fn list_files(&self) -> impl Iterator<Item = &Arc<File>> {
+        self.files.values()
+    }
+
+    /// Returns the first file whose number is at least `number`.
+    pub fn find_file(&self, number: u64) -> Option<(u64, &Arc<File>)> {
+        self.files.range(number..).next().map(|(number, file)| (*number, file))
+    }
+
+    /// Takes the files that nothing refers to, for removal.
+    pub fn take_unused_files(&mut self) -> Vec<Arc<File>> {
+        let unused = self.files.extract_if(.., |_, file| Arc::strong_count(file) == 1);
+        unused.map(|(_, file)| file).collect()
+    }
+
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.list_files().map(|file| file.length.load(Relaxed)).sum()
+    }
+
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes.load(Relaxed)
+    }
+}

@@ -1,0 +1,436 @@
+//! The store: keeps layers on one disk, serves them, compacts them, and repairs them from peers.
+//!
+//! Writes go through an `appender` into files of `frame`s, and enter the `index` once they are
+//! synced. The `view` says which snapshots the catalog needs; garbage collection, the compaction
+//! `policy` and `repair` all compare the index against it.
+//!
+//! A layer states a fact that never changes, so no removal is recorded on disk. A layer that
+//! reappears after a restart is correct, and garbage collection drops it again.
+
+mod appender;
+mod compaction;
+mod file;
+mod frame;
+mod index;
+mod merge;
+mod policy;
+mod reader;
+mod recovery;
+mod repair;
+mod scrub;
+mod streams;
+mod view;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+
+use self::appender::{Appender, Commit, Waiter};
+use self::compaction::{Compactor, Outcome};
+use self::file::{File, FileKind, FileTable, StoredBlock};
+use self::frame::{LayerKey, Record, Watermark};
+use self::index::Index;
+pub use self::reader::ArchiveReader;
+use self::recovery::Recovery;
+use self::repair::Repairer;
+use self::scrub::{ScrubStep, Scrubber};
+use self::streams::{ChunkRead, Streams};
+use self::view::{View, has_same_replicas};
+use crate::archive::{Block, LayerId};
+use crate::defect::Defect;
+use crate::disk::Disk;
+use crate::ids::{Generation, NodeId};
+use crate::node::{Effects, JobClass, Node, NodeConfig, Time};
+use crate::placement::Placement;
+use crate::protocol::Message;
+use crate::protocol::control::{Directive, StoreStatus};
+use crate::protocol::storage::{Write, Written};
+use crate::settings::HEARTBEAT_PERIOD;
+
+/// Garbage collection visits each shard once in this many heartbeats, so no call takes long.
+const SWEEP_HEARTBEATS: u64 = 10;
+const STATUS_HEARTBEATS: u64 = 2;
+
+/// The result of one of a store's jobs.
+pub struct StoreEvent(Event);
+
+enum Event {
+    Committed(Commit),
+    ChunkRead(ChunkRead),
+    Compacted(Outcome),
+    Scrubbed(ScrubStep),
+    Rechecked(Vec<Arc<StoredBlock>>),
+    /// A job with no result.
+    Finished,
+}
+
+/// The store's state machine.
+pub struct Store {
+    config: NodeConfig,
+    random: Pcg64Mcg,
+    files: FileTable,
+    index: Index,
+    log: Appender,
+    bulk: Appender,
+    streams: Streams,
+    compactor: Compactor,
+    repairer: Repairer,
+    scrubber: Scrubber,
+    /// See [`Recovery::unconfirmed`]. They lead every log frame until one succeeds.
+    unconfirmed: Vec<Record>,
+    /// The sender and contents of the newest directive.
+    leader: Option<(NodeId, Directive)>,
+    placement: Option<Arc<Placement>>,
+    view: Option<View>,
+    /// The newest generation seen in any message.
+    generation: Generation,
+    watermark: Watermark,
+    /// The newest watermark on disk, and the file that is kept because it holds it.
+    synced_watermark: (Watermark, Option<Arc<File>>),
+    disk_error: Option<String>,
+    heartbeat_count: u64,
+    next_heartbeat: Time,
+    is_status_due: bool,
+    is_repair_due: bool,
+}
+
+fn get_watermark(directive: &Directive) -> Watermark {
+    let Directive { generation, complete, placement_version, .. } = *directive;
+    Watermark { generation, complete, placement_version }
+}
+
+impl Store {
+    /// Rebuilds the index from `disk`, which may be empty, stale or damaged. This blocks.
+    ///
+    /// # Errors
+    /// If the files cannot be listed, or one has a format version that this build cannot read.
+    pub fn open(config: NodeConfig, disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let recovery = Recovery::read(disk)?;
+        let mut random = Pcg64Mcg::seed_from_u64(config.incarnation);
+        let mut log = Appender::new(FileKind::Log, &config);
+        if !recovery.unconfirmed.is_empty() {
+            log.enqueue(recovery.unconfirmed.clone(), None);
+        }
+        Ok(Self {
+            files: recovery.files,
+            index: recovery.index,
+            log,
+            bulk: Appender::new(FileKind::Bulk, &config),
+            streams: Streams::new(random.random()),
+            compactor: Compactor::new(&config.settings.store),
+            repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
+            scrubber: Scrubber::new(&config.settings.store, recovery.truncated_files),
+            unconfirmed: recovery.unconfirmed,
+            leader: None,
+            placement: None,
+            view: None,
+            generation: recovery.watermark.generation,
+            watermark: recovery.watermark,
+            synced_watermark: (recovery.watermark, recovery.watermark_file),
+            disk_error: None,
+            heartbeat_count: 0,
+            next_heartbeat: Time::ZERO,
+            is_status_due: false,
+            is_repair_due: false,
+            config,
+            random,
+        })
+    }
+
+    fn handle_write(&mut self, node: NodeId, write: Write, effects: &mut Effects<StoreEvent>) {
+        let is_bulk = write.is_bulk();
+        let Write { generation, write_id, blocks } = write;
+        if generation < self.generation || if is_bulk { &self.bulk } else { &self.log }.is_full() {
+            return;
+        }
+        let is_invalid = |b: &&Block| b.layer.from >= b.layer.to || b.verify().is_err();
+        if let Some(block) = blocks.iter().find(is_invalid) {
+            return tracing::warn!(%node, layer = ?block.layer, "ignoring a write: invalid block");
+        }
+        self.generation = generation;
+        let ended_layers = blocks.iter().filter(|b| b.is_last).map(|b| b.layer).collect();
+        let waiter = Waiter::Writer { node, generation, write_id, ended_layers };
+        let records = blocks.into_iter().map(|block| Record::new(block, LayerKey::SERVER_VARIANT));
+        let records: Vec<_> =
+            records.filter(|r| self.index.find_block(&r.entry).is_none()).collect();
+        if records.is_empty() && self.unconfirmed.is_empty() {
+            self.notify_waiter(waiter, effects);
+        } else if is_bulk {
+            self.bulk.enqueue(records, Some(waiter));
+        } else {
+            self.log.enqueue(records, Some(waiter));
+        }
+    }
+
+    fn notify_waiter(&mut self, waiter: Waiter, effects: &mut Effects<StoreEvent>) {
+        match waiter {
+            Waiter::Writer { node, generation, write_id, ended_layers: mut incomplete } => {
+                incomplete.retain(|layer| !self.is_replicated(*layer));
+                effects.send(node, Message::Written(Written { generation, write_id, incomplete }));
+            }
+            Waiter::Repair { fetch_id } => {
+                self.repairer.finish_repair(fetch_id);
+                self.is_repair_due = true;
+            }
+        }
+    }
+
+    fn is_replicated(&self, layer: LayerId) -> bool {
+        let graph = self.index.get_graph(layer.shard);
+        if layer.from != 0 {
+            return graph.is_reachable(layer.to)
+                || self.config.defects.contains(Defect::CountBrokenChain);
+        }
+        // Compaction may have superseded the base, but only once its snapshot was complete.
+        let is_superseded = self.view.as_ref().is_some_and(|view| {
+            layer.to < view.complete && view.find_head(graph).is_some_and(|head| head > layer.to)
+        });
+        graph.has_written_base(layer.to) && (graph.is_reachable(layer.to) || is_superseded)
+    }
+
+    fn handle_commit(&mut self, now: Time, commit: Commit, effects: &mut Effects<StoreEvent>) {
+        let is_log = commit.file.kind == FileKind::Log;
+        let appender = if is_log { &mut self.log } else { &mut self.bulk };
+        let blocks = match commit.result {
+            Ok(blocks) => blocks,
+            Err(error) => {
+                appender.handle_failure(now);
+                if !is_log {
+                    self.repairer.abort_repairs(now);
+                } else if !self.unconfirmed.is_empty() {
+                    appender.enqueue(self.unconfirmed.clone(), None);
+                }
+                return self.record_disk_error(&error);
+            }
+        };
+        appender.handle_success(now, blocks, &mut self.index);
+        self.disk_error = None;
+        if is_log {
+            self.unconfirmed.clear();
+            self.synced_watermark = (commit.watermark, Some(commit.file));
+        }
+        for waiter in commit.waiters {
+            self.notify_waiter(waiter, effects);
+        }
+    }
+
+    fn record_disk_error(&mut self, error: &io::Error) {
+        if self.disk_error.replace(error.to_string()).is_none() {
+            tracing::error!(%error, "cannot write to the archive");
+            self.is_status_due = true;
+        }
+    }
+
+    fn handle_compaction(&mut self, now: Time, outcome: Outcome) {
+        self.compactor.handle_outcome(now, &outcome);
+        if let Some(error) = &outcome.write_error {
+            self.record_disk_error(error);
+        }
+        for error in outcome.read_errors {
+            self.scrubber.handle_read_error(error, &mut self.index);
+        }
+        self.index.insert_blocks(now, outcome.blocks);
+    }
+
+    fn handle_directive(&mut self, now: Time, from: NodeId, directive: Directive) {
+        let get_order = |directive: &Directive| (directive.term, get_watermark(directive));
+        let previous = self.leader.map(|(_, directive)| directive);
+        if previous.is_some_and(|previous| get_order(&directive) < get_order(&previous)) {
+            return;
+        }
+        self.is_status_due |= previous.is_none_or(|previous| previous.term < directive.term);
+        self.leader = Some((from, directive));
+        self.generation = self.generation.max(directive.generation);
+        self.watermark = self.watermark.max(get_watermark(&directive));
+        self.update_view(now);
+    }
+
+    fn handle_placement(
+        &mut self,
+        now: Time,
+        new: Arc<Placement>,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        if self.placement.as_ref().is_none_or(|old| old.version < new.version) {
+            effects.topology = Some(new.topology.clone());
+            self.generation = self.generation.max(new.generation);
+            self.placement = Some(new);
+            self.is_status_due = true;
+            self.update_view(now);
+        }
+    }
+
+    /// Adopts the newest directive if it names the placement that the store holds.
+    fn update_view(&mut self, now: Time) {
+        let (Some((_, directive)), Some(placement)) = (&self.leader, &self.placement) else {
+            return;
+        };
+        if directive.placement_version != placement.version {
+            return;
+        }
+        let mut view = match self.view.take() {
+            Some(view) if has_same_replicas(&view.placement, placement) => view,
+            _ => View::new(self.config.id, placement.clone(), directive.complete),
+        };
+        view.placement = placement.clone();
+        view.record_complete(now, directive.complete);
+        self.view = Some(view);
+    }
+
+    fn run_heartbeat(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
+        self.next_heartbeat = now + HEARTBEAT_PERIOD;
+        self.heartbeat_count += 1;
+        self.is_status_due |= self.heartbeat_count.is_multiple_of(STATUS_HEARTBEATS);
+        self.is_repair_due = true;
+        self.streams.expire_streams(now);
+        self.scrubber.poll(now, &self.files, effects);
+        if let Some(view) = &mut self.view {
+            view.advance_time(
+                now,
+                Duration::from_millis(self.config.settings.store.merge_delay_ms),
+            );
+        }
+        self.reclaim_space(now, effects);
+        // An empty frame saves the watermark of an idle world, and probes a disk that has failed.
+        let needs_frame = self.synced_watermark.0 < self.watermark || self.disk_error.is_some();
+        if needs_frame
+            && self.log.is_idle()
+            && self.heartbeat_count.is_multiple_of(SWEEP_HEARTBEATS)
+        {
+            self.log.enqueue(Vec::new(), None);
+        }
+        let unused_files = self.files.take_unused_files();
+        if !unused_files.is_empty() {
+            effects.spawn(JobClass::Background, move || {
+                unused_files.iter().for_each(|file| file.remove());
+                StoreEvent(Event::Finished)
+            });
+        }
+    }
+
+    /// Collects garbage and starts a compaction, unless the view is older than a catalog state
+    /// that the store has seen: it may then omit snapshots that are needed.
+    fn reclaim_space(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
+        let is_current = |view: &&View| view.get_watermark() >= self.watermark;
+        let view = self.view.as_ref().filter(is_current).filter(|_| self.unconfirmed.is_empty());
+        let Some(view) = view else { return };
+        let phase = self.heartbeat_count % SWEEP_HEARTBEATS;
+        let mut phases = (0..SWEEP_HEARTBEATS).cycle();
+        self.index.graphs.retain(|shard, graph| {
+            phases.next() != Some(phase) || {
+                view.collect_garbage(now, graph);
+                !view.is_released(*shard, graph)
+            }
+        });
+        if phase == 0 {
+            let is_whole = |shard: &_| view.is_whole(self.index.get_graph(*shard));
+            if view.assigned_shards.iter().all(is_whole) {
+                self.scrubber.release_suspects();
+            }
+        }
+        let variant = self.random.random_range(1..=u64::MAX);
+        self.compactor.poll(now, &mut self.index, view, &mut self.files, variant, effects);
+    }
+
+    fn list_whole_groups(&self) -> Vec<u32> {
+        let (Some(view), Some(placement)) = (&self.view, &self.placement) else {
+            return Vec::new();
+        };
+        if !self.unconfirmed.is_empty() || !has_same_replicas(&view.placement, placement) {
+            return Vec::new();
+        }
+        let groups = (0..).zip(&placement.groups);
+        let groups = groups.filter(|(_, group)| group.stores.contains(&self.config.id));
+        let mut groups: BTreeSet<_> = groups.map(|(index, _)| index).collect();
+        for shard in &view.assigned_shards {
+            if !view.is_whole(self.index.get_graph(*shard)) {
+                groups.remove(&placement.shards[shard.to_index()].group);
+            }
+        }
+        groups.into_iter().collect()
+    }
+
+    /// Returns what the store reports to the leader.
+    pub fn build_status(&self) -> StoreStatus {
+        StoreStatus {
+            incarnation: self.config.incarnation,
+            placement_version: self.placement.as_ref().map_or(0, |placement| placement.version),
+            newest_known: (self.watermark.generation, self.watermark.complete),
+            whole_groups: self.list_whole_groups(),
+            disk_bytes: self.files.get_disk_bytes(),
+            written_bytes: self.files.get_written_bytes(),
+            corrupt_block_count: self.scrubber.corrupt_block_count,
+            disk_error: self.disk_error.clone(),
+        }
+    }
+}
+
+impl Node for Store {
+    type Event = StoreEvent;
+
+    fn handle_message(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        message: Message,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        match message {
+            Message::Write(write) => self.handle_write(from, write, effects),
+            Message::Fetch(request) => {
+                let graph = self.index.get_graph(request.shard);
+                self.streams.handle_request(now, from, request, graph, effects);
+            }
+            Message::Fetched(reply) => self.repairer.handle_reply(now, from, reply),
+            Message::Directive(directive) => self.handle_directive(now, from, directive),
+            Message::Placement(placement) => self.handle_placement(now, placement, effects),
+            _ => {}
+        }
+    }
+
+    fn handle_event(&mut self, now: Time, event: StoreEvent, effects: &mut Effects<StoreEvent>) {
+        match event.0 {
+            Event::Committed(commit) => self.handle_commit(now, commit, effects),
+            Event::ChunkRead(read) => {
+                if let Err(error) = self.streams.handle_read(read, effects) {
+                    self.scrubber.handle_read_error(error, &mut self.index);
+                }
+            }
+            Event::Compacted(outcome) => self.handle_compaction(now, outcome),
+            Event::Scrubbed(step) => self.scrubber.handle_step(now, step, &mut self.index),
+            Event::Rechecked(blocks) => self.scrubber.handle_recheck(now, &blocks, &mut self.index),
+            Event::Finished => {}
+        }
+    }
+
+    fn handle_refusal(&mut self, now: Time, peer: NodeId) {
+        self.repairer.handle_refusal(now, peer);
+    }
+
+    fn poll(&mut self, now: Time, effects: &mut Effects<StoreEvent>) -> Time {
+        if now >= self.next_heartbeat {
+            self.run_heartbeat(now, effects);
+        }
+        self.log.poll(now, self.watermark, &mut self.files, effects);
+        self.streams.start_reads(effects);
+        if std::mem::take(&mut self.is_repair_due)
+            && let Some(view) = &self.view
+        {
+            self.repairer.schedule_repairs(now, &self.index, view, &self.log);
+        }
+        let repair_deadline = self.repairer.poll(now, &mut self.bulk, &mut effects.sends);
+        if self.unconfirmed.is_empty() {
+            self.bulk.poll(now, self.watermark, &mut self.files, effects);
+        }
+        if let Some((leader, _)) = self.leader
+            && std::mem::take(&mut self.is_status_due)
+        {
+            effects.send(leader, Message::StoreStatus(Box::new(self.build_status())));
+        }
+        self.next_heartbeat.min(repair_deadline)
+    }
+}

@@ -1,0 +1,36 @@
+//! Reads a store's disk directly, without a running store.
+
+use std::io;
+use std::sync::Arc;
+
+use super::index::Index;
+use super::recovery::Recovery;
+use crate::archive::Block;
+use crate::disk::Disk;
+use crate::ids::{Epoch, ShardId};
+
+/// What a store would find on a disk if it started now. It never writes.
+pub struct ArchiveReader(Index);
+
+impl ArchiveReader {
+    /// Reads the frame directories of `disk`. It fails as [`super::Store::open`] does.
+    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        Ok(Self(Recovery::read(disk)?.index))
+    }
+
+    /// Returns the verified blocks that lead `shard` from epoch `from` to epoch `to`, in the order
+    /// in which they apply, or `None` if the disk has no intact path.
+    pub fn read_path(&mut self, shard: ShardId, from: Epoch, to: Epoch) -> Option<Vec<Block>> {
+        let graph = self.0.graphs.get_mut(&shard)?;
+        loop {
+            let steps = graph.find_paths(&[from], |layer| layer.byte_count.into()).build_path(to);
+            let blocks = steps.iter().flat_map(|step| {
+                step.layer.blocks.iter().map(|stored| stored.read().map(|b| b.with_from(step.from)))
+            });
+            match blocks.collect::<Result<Vec<_>, _>>() {
+                Ok(blocks) => return (!blocks.is_empty()).then_some(blocks),
+                Err(error) => drop(graph.remove_damaged_layer(error.block.entry.key)),
+            }
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Fetches the snapshots that this store should hold and lacks from the group's other stores.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand_pcg::Pcg64Mcg;
+
+use super::appender::{Appender, Waiter};
+use super::frame::Record;
+use super::index::{Graph, Index};
+use super::view::View;
+use crate::archive::{Fetch, FetchEvent};
+use crate::ids::{Epoch, NodeId, ShardId};
+use crate::node::{NodeConfig, Time};
+use crate::protocol::Message;
+use crate::protocol::storage::FetchReply;
+
+const MAX_CONCURRENT_REPAIRS: usize = 8;
+/// How many of its newest epochs a store offers as origins. It exceeds the open epochs that a
+/// rollback can abandon.
+const ORIGIN_COUNT: usize = 32;
+/// The delay after no store could supply a snapshot.
+const RETRY_DELAY: Duration = Duration::from_millis(300);
+/// The unused rate that may accumulate, as time.
+const MAX_BURST: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Target {
+    /// The newest complete snapshot. Live deltas accumulate meanwhile and then extend it.
+    Head,
+    Pin(Epoch),
+}
+
+struct Repair {
+    shard: ShardId,
+    target: Target,
+    fetch: Fetch,
+    /// Changes with each restart, because two stores may encode one layer differently.
+    variant: u64,
+}
+
+pub(super) struct Repairer {
+    id: NodeId,
+    bytes_per_s: u64,
+    random: Pcg64Mcg,
+    /// By `fetch_id`.
+    repairs: BTreeMap<u64, Repair>,
+    retry_times: BTreeMap<(Target, ShardId), Time>,
+    /// The time before which no further chunk is accepted.
+    next_chunk_time: Time,
+}
+
+impl Repairer {
+    pub fn new(config: &NodeConfig, random: Pcg64Mcg) -> Self {
+        Self {
+            id: config.id,
+            bytes_per_s: config.settings.store.repair_bytes_per_s.max(1),
+            random,
+            repairs: BTreeMap::new(),
+            retry_times: BTreeMap::new(),
+            next_chunk_time: Time::ZERO,
+        }
+    }
+
+    /// Ends the repairs that are obsolete or stuck, and starts others, heads first.
+    pub fn schedule_repairs(&mut self, now: Time, index: &Index, view: &View, log: &Appender) {
+        self.retry_times.retain(|_, retry_time| now < *retry_time + RETRY_DELAY * 100);
+        self.repairs.retain(|_, Repair { shard, target, fetch, .. }| {
+            let graph = index.get_graph(*shard);
+            let is_missing = match *target {
+                Target::Head => view.find_head(graph).is_none(),
+                Target::Pin(pin) => view.list_missing_pins(graph).any(|missing| missing == pin),
+            };
+            if fetch.is_unavailable() {
+                self.retry_times.insert((*target, *shard), now + RETRY_DELAY);
+            }
+            is_missing && !fetch.is_unavailable() && view.assigned_shards.contains(shard)
+        });
+        let mut candidates = Vec::new();
+        for shard in view.assigned_shards.iter().copied() {
+            let graph = index.get_graph(shard);
+            // If the next delta only awaits this store's disk, a second copy would not help.
+            let is_lagging = || {
+                let mut layers = log.list_pending_layers(shard);
+                layers.any(|layer| graph.is_reachable(layer.from) && layer.to <= view.complete)
+            };
+            let targets: Vec<_> = match view.find_head(graph) {
+                None if is_lagging() => continue,
+                None => vec![Target::Head],
+                Some(_) => view.list_missing_pins(graph).map(Target::Pin).collect(),
+            };
+            for target in targets {
+                let retry_time = self.retry_times.get(&(target, shard)).copied();
+                candidates.push((retry_time.unwrap_or_default(), target, shard));
+            }
+        }
+        // Those that have failed come last, so that an unavailable snapshot starves no other.
+        candidates.sort_unstable();
+        for (retry_time, target, shard) in candidates {
+            if self.repairs.len() >= MAX_CONCURRENT_REPAIRS || now < retry_time {
+                break;
+            }
+            if self.repairs.values().all(|repair| repair.shard != shard) {
+                self.start_repair(shard, target, index.get_graph(shard), view);
+            }
+        }
+    }
+
+    fn start_repair(&mut self, shard: ShardId, target: Target, graph: &Graph, view: &View) {
+        let to = if let Target::Pin(pin) = target { pin } else { view.complete };
+        let mut origins = vec![0];
+        origins.extend(graph.list_reachable(to).take(ORIGIN_COUNT));
+        origins.extend(Some(view.placement.base).filter(|base| graph.is_reachable(*base)));
+        let holders = view.placement.get_group(shard).list_holders();
+        let mut stores: Vec<_> = holders.filter(|store| *store != self.id).collect();
+        let rotation = self.random.random_range(0..stores.len().max(1));
+        stores.rotate_left(rotation);
+        let fetch_id = self.random.random();
+        let fetch = Fetch::from_origins(fetch_id, shard, origins, to, stores);
+        let variant = self.random.random_range(1..=u64::MAX);
+        self.repairs.insert(fetch_id, Repair { shard, target, fetch, variant });
+    }
+
+    /// Passes fetched blocks to `bulk` at the configured rate. Returns the time of the next call.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        bulk: &mut Appender,
+        sends: &mut Vec<(NodeId, Message)>,
+    ) -> Time {
+        let mut deadline = Time::MAX;
+        for (fetch_id, repair) in &mut self.repairs {
+            while now >= self.next_chunk_time
+                && !bulk.has_backlog()
+                && let Some(event) = repair.fetch.take_event()
+            {
+                match event {
+                    FetchEvent::Blocks(blocks) => {
+                        let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
+                        let start = self.next_chunk_time.max(now.saturating_sub(MAX_BURST));
+                        let seconds = byte_count as f64 / self.bytes_per_s as f64;
+                        self.next_chunk_time = start + Duration::from_secs_f64(seconds);
+                        let records = blocks.into_iter().map(|b| Record::new(b, repair.variant));
+                        bulk.enqueue(records.collect(), None);
+                    }
+                    FetchEvent::Restart => repair.variant = self.random.random_range(1..=u64::MAX),
+                    FetchEvent::Done => {
+                        bulk.enqueue(Vec::new(), Some(Waiter::Repair { fetch_id: *fetch_id }));
+                    }
+                }
+            }
+            deadline = deadline.min(repair.fetch.poll(now, sends));
+        }
+        if now < self.next_chunk_time { deadline.min(self.next_chunk_time) } else { deadline }
+    }
+
+    pub fn handle_reply(&mut self, now: Time, from: NodeId, reply: FetchReply) {
+        if let Some(repair) = self.repairs.get_mut(&reply.fetch_id) {
+            repair.fetch.handle_reply(now, from, reply);
+        }
+    }
+
+    pub fn handle_refusal(&mut self, now: Time, peer: NodeId) {
+        for repair in self.repairs.values_mut() {
+            repair.fetch.handle_refusal(now, peer);
+        }
+    }
+
+    /// Ends a repair whose blocks are all durable.
+    pub fn finish_repair(&mut self, fetch_id: u64) {
+        self.repairs.remove(&fetch_id);
+    }
+
+    /// Ends every repair, because blocks that they had queued were lost.
+    pub fn abort_repairs(&mut self, now: Time) {
+        for repair in std::mem::take(&mut self.repairs).into_values() {
+            self.retry_times.insert((repair.target, repair.shard), now + RETRY_DELAY);
+        }
+    }
+}

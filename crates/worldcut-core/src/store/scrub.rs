@@ -1,0 +1,179 @@
+//! Reads every file in the background, and takes damaged layers out of the index.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::file::{File, FileTable, ReadError, StoredBlock};
+use super::frame::{Entry, Frame, FrameError};
+use super::index::Index;
+use super::{Event, StoreEvent};
+use crate::node::{Effects, JobClass, Time};
+use crate::settings::StoreSettings;
+
+/// One job reads frames until it has passed this size.
+const STEP_BYTES: u64 = 2 << 20;
+const RECHECK_PERIOD: Duration = Duration::from_secs(1);
+
+/// A layer that was taken out of the index because of `bad_block`.
+struct Suspect {
+    bad_block: Arc<StoredBlock>,
+    blocks: Vec<Arc<StoredBlock>>,
+}
+
+/// The outcome of reading part of a file.
+pub(super) struct ScrubStep {
+    file: Arc<File>,
+    byte_count: u64,
+    /// The offset at which to continue, or `None` at the end of the file.
+    next_offset: Option<u64>,
+    bad_blocks: Vec<(u64, Entry)>,
+    frame_error: Option<FrameError>,
+}
+
+pub(super) struct Scrubber {
+    bytes_per_s: u64,
+    period: Duration,
+    /// The file number and offset of the next step.
+    cursor: (u64, u64),
+    /// `None` while a step runs.
+    next_step: Option<Time>,
+    next_pass: Time,
+    /// Damaged data stays on disk until repair has replaced it: it may be the last copy, and a
+    /// read error may be transient.
+    suspects: Vec<Suspect>,
+    suspect_files: Vec<Arc<File>>,
+    /// `None` while a recheck runs.
+    next_recheck: Option<Time>,
+    pub corrupt_block_count: u64,
+}
+
+impl ScrubStep {
+    fn run(file: Arc<File>, start: u64) -> Self {
+        let limit = file.synced_length.load(Relaxed);
+        let (mut offset, mut bad_blocks, mut frame_error) = (start, Vec::new(), None);
+        while offset < limit.min(start + STEP_BYTES) && frame_error.is_none() {
+            match verify_frame(&file, offset, limit, &mut bad_blocks) {
+                Ok(end) => offset = end,
+                Err(error) => frame_error = Some(error),
+            }
+        }
+        let next_offset = (offset < limit && frame_error.is_none()).then_some(offset);
+        Self { file, byte_count: offset - start, next_offset, bad_blocks, frame_error }
+    }
+}
+
+/// Adds the frame's bad blocks to `bad_blocks`, and returns the offset of the next frame.
+fn verify_frame(
+    file: &File,
+    offset: u64,
+    limit: u64,
+    bad_blocks: &mut Vec<(u64, Entry)>,
+) -> Result<u64, FrameError> {
+    let frame = Frame::read(file, offset, limit)?;
+    let start = frame.entries.first().map_or(frame.end, |(offset, _)| *offset);
+    let payload =
+        Bytes::from(file.disk.read_at(&file.name, start, (frame.end - start) as usize)?);
+    bad_blocks.extend(frame.entries.into_iter().filter(|(offset, entry)| {
+        let offset = (offset - start) as usize;
+        entry.build_block(payload.slice(offset..offset + entry.length as usize)).verify().is_err()
+    }));
+    Ok(frame.end)
+}
+
+impl Scrubber {
+    pub fn new(settings: &StoreSettings, suspect_files: Vec<Arc<File>>) -> Self {
+        Self {
+            bytes_per_s: settings.scrub_bytes_per_s.max(1),
+            period: Duration::from_millis(settings.scrub_period_ms),
+            cursor: (0, 0),
+            next_step: Some(Time::ZERO),
+            next_pass: Time::ZERO,
+            suspects: Vec::new(),
+            suspect_files,
+            next_recheck: Some(Time::ZERO),
+            corrupt_block_count: 0,
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, files: &FileTable, effects: &mut Effects<StoreEvent>) {
+        if self.next_step.is_some_and(|time| now >= time) {
+            self.start_step(now, files, effects);
+        }
+        if !self.suspects.is_empty() && self.next_recheck.take_if(|time| now >= *time).is_some() {
+            let mut blocks: Vec<_> = self.suspects.iter().map(|s| s.bad_block.clone()).collect();
+            effects.spawn(JobClass::Background, move || {
+                blocks.retain(|block| block.read().is_ok());
+                StoreEvent(Event::Rechecked(blocks))
+            });
+        }
+    }
+
+    fn start_step(&mut self, now: Time, files: &FileTable, effects: &mut Effects<StoreEvent>) {
+        if self.cursor == (0, 0) {
+            self.next_pass = now + self.period;
+        }
+        let Some((number, file)) = files.find_file(self.cursor.0) else {
+            (self.cursor, self.next_step) = ((0, 0), Some(self.next_pass));
+            return;
+        };
+        if number != self.cursor.0 {
+            self.cursor = (number, 0);
+        }
+        self.next_step = None;
+        let (file, offset) = (file.clone(), self.cursor.1);
+        effects.spawn(JobClass::Background, move || {
+            StoreEvent(Event::Scrubbed(ScrubStep::run(file, offset)))
+        });
+    }
+
+    pub fn handle_step(&mut self, now: Time, step: ScrubStep, index: &mut Index) {
+        let seconds = step.byte_count as f64 / self.bytes_per_s as f64;
+        self.next_step = Some(now + Duration::from_secs_f64(seconds));
+        let (number, file) = (self.cursor.0, step.file);
+        self.cursor = step.next_offset.map_or((number + 1, 0), |offset| (number, offset));
+        // The index still locates the blocks, so moving them out of the file repairs a frame.
+        let has_damage = step.frame_error.is_some() || !step.bad_blocks.is_empty();
+        if has_damage && !file.is_damaged.swap(true, Relaxed) {
+            tracing::warn!(file = file.name, error = ?step.frame_error, "a file is damaged");
+            self.corrupt_block_count += u64::from(step.frame_error.is_some());
+        }
+        for (offset, entry) in step.bad_blocks {
+            let is_same = |b: &&Arc<StoredBlock>| Arc::ptr_eq(&b.file, &file) && b.offset == offset;
+            if let Some(block) = index.find_block(&entry).filter(is_same).cloned() {
+                let cause = "the block fails its checksum".to_owned();
+                self.handle_read_error(ReadError { block, cause }, index);
+            }
+        }
+    }
+
+    /// Takes the layer of a bad block out of the index, which starts a repair if it is needed.
+    pub fn handle_read_error(&mut self, ReadError { block, cause }: ReadError, index: &mut Index) {
+        block.file.is_damaged.store(true, Relaxed);
+        let key = block.entry.key;
+        let is_indexed = index.find_block(&block.entry).is_some_and(|b| Arc::ptr_eq(b, &block));
+        let Some(graph) = index.graphs.get_mut(&key.id.shard).filter(|_| is_indexed) else {
+            return;
+        };
+        tracing::warn!(file = block.file.name, layer = ?key.id, cause, "dropping a damaged layer");
+        self.corrupt_block_count += 1;
+        self.suspects.push(Suspect { blocks: graph.remove_damaged_layer(key), bad_block: block });
+    }
+
+    /// Returns to the index the layers whose bad blocks have become readable.
+    pub fn handle_recheck(&mut self, now: Time, readable: &[Arc<StoredBlock>], index: &mut Index) {
+        self.next_recheck = Some(now + RECHECK_PERIOD);
+        let is_readable = |s: &mut Suspect| readable.iter().any(|b| Arc::ptr_eq(b, &s.bad_block));
+        for suspect in self.suspects.extract_if(.., is_readable) {
+            index.insert_blocks(now, suspect.blocks);
+        }
+    }
+
+    /// Releases the damaged data, once the store is whole without it.
+    pub fn release_suspects(&mut self) {
+        self.suspects.clear();
+        self.suspect_files.clear();
+    }
+}

@@ -1,0 +1,173 @@
+//! Serves fetches. A stream holds its blocks, so compaction cannot remove them under a reader.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::file::{ReadError, StoredBlock};
+use super::index::Graph;
+use super::{Event, StoreEvent};
+use crate::archive::Block;
+use crate::ids::{Epoch, NodeId, Role, ShardId};
+use crate::node::{Effects, JobClass, Time};
+use crate::protocol::Message;
+use crate::protocol::storage::{FETCH_WINDOW, FetchReply, FetchReplyBody, FetchRequest};
+
+/// A chunk ends with the block that takes it past this size.
+const TARGET_CHUNK_BYTES: u64 = 512 << 10;
+const MAX_CONCURRENT_READS: usize = 8;
+const MAX_STREAM_COUNT: usize = 8192;
+const STREAM_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A client and its `fetch_id`.
+type StreamKey = (NodeId, u64);
+/// Blocks, each with the epoch to which its layer is applied.
+type Chunk = Vec<(Epoch, Arc<StoredBlock>)>;
+
+struct Stream {
+    id: u64,
+    query: (ShardId, Vec<Epoch>, Epoch),
+    chunks: Vec<Chunk>,
+    /// The chunks that are queued or being read.
+    pending: BTreeSet<u32>,
+    deadline: Time,
+}
+
+#[derive(Clone, Copy)]
+struct ChunkId {
+    key: StreamKey,
+    stream_id: u64,
+    index: u32,
+}
+
+pub(super) struct ChunkRead {
+    id: ChunkId,
+    result: Result<Vec<Block>, ReadError>,
+}
+
+pub(super) struct Streams {
+    streams: BTreeMap<StreamKey, Stream>,
+    last_stream_id: u64,
+    queue: VecDeque<ChunkId>,
+    read_count: usize,
+}
+
+/// Divides the smallest path that answers `request` into chunks. Returns none if there is no path.
+fn plan_chunks(graph: &Graph, request: &FetchRequest) -> Vec<Chunk> {
+    let paths = graph.find_paths(&request.origins, |layer| layer.byte_count.into());
+    let (mut chunks, mut chunk, mut chunk_bytes) = (Vec::new(), Chunk::new(), 0);
+    for step in paths.build_path(request.to) {
+        for block in &step.layer.blocks {
+            chunk.push((step.from, block.clone()));
+            chunk_bytes += u64::from(block.entry.length);
+            if chunk_bytes >= TARGET_CHUNK_BYTES {
+                chunks.push(std::mem::take(&mut chunk));
+                chunk_bytes = 0;
+            }
+        }
+    }
+    chunks.extend((!chunk.is_empty()).then_some(chunk));
+    chunks
+}
+
+fn send_reply(
+    (client, fetch_id): StreamKey,
+    body: FetchReplyBody,
+    effects: &mut Effects<StoreEvent>,
+) {
+    effects.send(client, Message::Fetched(FetchReply { fetch_id, body }));
+}
+
+impl Streams {
+    /// Stream ids follow `seed`, which is random so that they differ between restarts.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            streams: BTreeMap::new(),
+            last_stream_id: seed,
+            queue: VecDeque::new(),
+            read_count: 0,
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        now: Time,
+        client: NodeId,
+        request: FetchRequest,
+        graph: &Graph,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        let (key, sequence) = ((client, request.fetch_id), request.sequence);
+        let query = (request.shard, request.origins.clone(), request.to);
+        let existing = self.streams.remove(&key).filter(|stream| stream.query == query);
+        let Some(indices) = request.chunks.as_ref() else { return };
+        if self.streams.len() >= MAX_STREAM_COUNT {
+            return;
+        }
+        let mut stream = existing.unwrap_or_else(|| {
+            self.last_stream_id = self.last_stream_id.wrapping_add(1);
+            let (id, chunks) = (self.last_stream_id, plan_chunks(graph, &request));
+            Stream { id, query, chunks, pending: BTreeSet::new(), deadline: now }
+        });
+        if stream.chunks.is_empty() {
+            return send_reply(key, FetchReplyBody::Unavailable { sequence }, effects);
+        }
+        let (stream_id, chunk_count) = (stream.id, stream.chunks.len() as u32);
+        for index in indices.iter().copied().filter(|index| *index < chunk_count) {
+            if stream.pending.len() < FETCH_WINDOW as usize && stream.pending.insert(index) {
+                self.queue.push_back(ChunkId { key, stream_id, index });
+            }
+        }
+        let pending = stream.pending.iter().copied().collect();
+        send_reply(
+            key,
+            FetchReplyBody::Open { sequence, stream_id, chunk_count, pending },
+            effects,
+        );
+        stream.deadline = now + STREAM_TIMEOUT;
+        self.streams.insert(key, stream);
+    }
+
+    fn find_stream(&mut self, id: ChunkId) -> Option<&mut Stream> {
+        self.streams.get_mut(&id.key).filter(|stream| stream.id == id.stream_id)
+    }
+
+    pub fn start_reads(&mut self, effects: &mut Effects<StoreEvent>) {
+        while self.read_count < MAX_CONCURRENT_READS
+            && let Some(id) = self.queue.pop_front()
+        {
+            let Some(stream) = self.find_stream(id) else { continue };
+            let chunk = stream.chunks[id.index as usize].clone();
+            let is_restore = id.key.0.role == Role::Server;
+            self.read_count += 1;
+            effects.spawn(
+                if is_restore { JobClass::Urgent } else { JobClass::Background },
+                move || {
+                    let blocks =
+                        chunk.iter().map(|(from, stored)| Ok(stored.read()?.with_from(*from)));
+                    StoreEvent(Event::ChunkRead(ChunkRead { id, result: blocks.collect() }))
+                },
+            );
+        }
+    }
+
+    /// Sends a chunk. After an error the stream ends, so the client's next request finds another
+    /// path or learns that there is none.
+    pub fn handle_read(
+        &mut self,
+        ChunkRead { id, result }: ChunkRead,
+        effects: &mut Effects<StoreEvent>,
+    ) -> Result<(), ReadError> {
+        self.read_count -= 1;
+        let Some(stream) = self.find_stream(id) else { return result.map(drop) };
+        stream.pending.remove(&id.index);
+        let blocks = result.inspect_err(|_| drop(self.streams.remove(&id.key)))?;
+        let ChunkId { key, stream_id, index } = id;
+        send_reply(key, FetchReplyBody::Chunk { stream_id, index, blocks }, effects);
+        Ok(())
+    }
+
+    pub fn expire_streams(&mut self, now: Time) {
+        self.streams.retain(|_, stream| now < stream.deadline);
+    }
+}

@@ -1,0 +1,135 @@
+//! What the catalog requires of this store, and the garbage collection that follows from it.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::frame::{LayerKey, Watermark};
+use super::index::Graph;
+use crate::ids::{Epoch, NodeId, ShardId};
+use crate::node::Time;
+use crate::placement::Placement;
+
+/// A snapshot completes without its slowest replica, so a store may trail `complete` by this much
+/// before it counts as having a gap.
+const MAX_LAG: Duration = Duration::from_millis(500);
+/// A partial layer of a complete snapshot is dropped when it has had no new block for this long.
+const PARTIAL_LAYER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A placement, and a `complete` that the leader announced together with it. A snapshot is pinned
+/// only while it is the newest, so every pin below `complete` is in the placement.
+pub(super) struct View {
+    pub placement: Arc<Placement>,
+    pub complete: Epoch,
+    /// The shards whose group lists this store in `stores`.
+    pub assigned_shards: Vec<ShardId>,
+    id: NodeId,
+    /// Each `complete` received since the generation or the groups changed, oldest first.
+    history: VecDeque<(Time, Epoch)>,
+    /// The oldest `complete` received within [`MAX_LAG`].
+    recent: Epoch,
+    /// Layers of this generation up to this epoch are old enough to merge.
+    horizon: Epoch,
+}
+
+/// Returns whether two placements have the same generation and assign shards to the same stores.
+pub(super) fn has_same_replicas(left: &Placement, right: &Placement) -> bool {
+    let list_groups = |placement: &Placement| -> Vec<u32> {
+        placement.shards.iter().map(|shard| shard.group).collect()
+    };
+    left.version == right.version
+        || (left.generation, &left.groups) == (right.generation, &right.groups)
+            && list_groups(left) == list_groups(right)
+}
+
+impl View {
+    pub fn new(id: NodeId, placement: Arc<Placement>, complete: Epoch) -> Self {
+        let shards = (0..placement.shards.len()).map(|index| ShardId(index as u16));
+        let is_assigned = |shard: &ShardId| placement.get_group(*shard).stores.contains(&id);
+        let assigned_shards = shards.filter(is_assigned).collect();
+        let history = VecDeque::new();
+        Self { placement, complete, assigned_shards, id, history, recent: complete, horizon: 0 }
+    }
+
+    pub fn get_watermark(&self) -> Watermark {
+        let Placement { generation, version, .. } = *self.placement;
+        Watermark { generation, complete: self.complete, placement_version: version }
+    }
+
+    pub fn record_complete(&mut self, now: Time, complete: Epoch) {
+        self.complete = complete;
+        self.history.push_back((now, complete));
+    }
+
+    /// Advances the epochs that trail `complete` in time.
+    pub fn advance_time(&mut self, now: Time, merge_delay: Duration) {
+        let count_older = |age| self.history.partition_point(|(time, _)| *time + age <= now);
+        self.recent = self.history.get(count_older(MAX_LAG)).map_or(self.complete, |entry| entry.1);
+        if let Some(index) = count_older(merge_delay).checked_sub(1) {
+            self.horizon = self.history[index].1;
+        }
+        self.history.drain(..count_older(merge_delay.max(MAX_LAG)));
+    }
+
+    /// Returns whether a layer that ends at `epoch` is old enough to merge or move.
+    pub fn is_settled(&self, epoch: Epoch) -> bool {
+        epoch <= self.horizon || epoch < self.placement.first_epoch
+    }
+
+    /// Returns the newest recent complete snapshot that `graph` holds.
+    pub fn find_head(&self, graph: &Graph) -> Option<Epoch> {
+        let Placement { base, first_epoch, .. } = *self.placement;
+        let newest = graph.list_reachable(self.complete).next().filter(|e| *e >= first_epoch);
+        newest.or(graph.is_reachable(base).then_some(base)).filter(|head| *head >= self.recent)
+    }
+
+    pub fn list_missing_pins(&self, graph: &Graph) -> impl Iterator<Item = Epoch> {
+        self.placement.pinned.iter().copied().filter(|pin| !graph.is_reachable(*pin))
+    }
+
+    pub fn is_whole(&self, graph: &Graph) -> bool {
+        self.find_head(graph).is_some() && self.list_missing_pins(graph).next().is_none()
+    }
+
+    /// Returns whether the store may forget `shard`. A server may know a newer placement than this
+    /// one, so a shard with a write for an open epoch stays.
+    pub fn is_released(&self, shard: ShardId, graph: &Graph) -> bool {
+        let is_known = shard.to_index() < self.placement.shards.len();
+        is_known
+            && !self.placement.get_group(shard).list_holders().any(|store| store == self.id)
+            && !self.is_after(graph.get_max_epoch(), self.complete)
+    }
+
+    /// Returns whether `epoch` may descend from the complete snapshot `head`.
+    fn is_after(&self, epoch: Epoch, head: Epoch) -> bool {
+        epoch > head && epoch >= self.placement.first_epoch
+    }
+
+    /// Drops the layers that no pinned, newest complete or open snapshot needs.
+    ///
+    /// Fragments of a missing snapshot stay, because a repair may only have to bridge them.
+    pub fn collect_garbage(&self, now: Time, graph: &mut Graph) {
+        graph.retain_partial_layers(|key, last_insertion| {
+            let is_from_server = key.variant == LayerKey::SERVER_VARIANT;
+            let is_abandoned = is_from_server && key.id.to < self.placement.first_epoch;
+            let is_active = now < last_insertion + PARTIAL_LAYER_TIMEOUT;
+            !is_abandoned && (is_active || self.is_after(key.id.to, self.complete))
+        });
+        let Some(head) = self.find_head(graph) else { return };
+        let last_missing_pin = self.list_missing_pins(graph).last().unwrap_or(0);
+        let open_epochs = graph.list_reachable(Epoch::MAX).take_while(|e| self.is_after(*e, head));
+        let paths = graph.find_kept_paths();
+        let mut needed = BTreeSet::new();
+        for root in self.placement.pinned.iter().copied().chain([head]).chain(open_epochs) {
+            for step in paths.trace_back(root) {
+                if !needed.insert(step.layer.key) {
+                    break;
+                }
+            }
+        }
+        graph.retain_layers(|layer| {
+            let to = layer.key.id.to;
+            needed.contains(&layer.key) || self.is_after(to, head) || to <= last_missing_pin
+        });
+    }
+}
