@@ -1,5 +1,7 @@
 //! Tunable settings, as named by `--set section.key=value`.
 
+use std::num::NonZeroU32;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -87,6 +89,14 @@ define_section!(StoreSettings {
 define_section!(GatewaySettings {
     /// The largest client frame.
     max_frame_bytes: usize = 64 << 10,
+    /// The rate at which a gateway reads one connection. A frame counts once per started KiB.
+    max_frames_per_s: NonZeroU32 = NonZeroU32::new(20_000).unwrap(),
+    /// The most client sockets of one gateway. Further ones wait in the listen backlog.
+    max_connections: u32 = 16_384,
+    /// A PEM certificate chain. With it and `tls_key`, gateways serve `wss://` instead of `ws://`.
+    tls_certificate: Option<PathBuf> = None,
+    /// The PEM private key of `tls_certificate`.
+    tls_key: Option<PathBuf> = None,
 });
 
 define_section!(TransportSettings {

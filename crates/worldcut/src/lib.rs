@@ -6,7 +6,9 @@
 pub mod admin;
 pub mod cli;
 pub mod cluster;
+pub mod gateway;
 pub mod runtime;
+pub mod token;
 
 pub use cli::{Cli, run_cli};
 

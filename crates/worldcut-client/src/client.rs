@@ -1,0 +1,152 @@
+//! The asynchronous SDK: handles to a background task that owns the connection.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::{Mutex, broadcast, mpsc, watch};
+
+use crate::worker::{Progress, Status, Submission, Worker};
+use crate::{ActionResult, Event, GatewayError, Json, Outcome, ProtocolError};
+
+const SUBMISSION_QUEUE_CAPACITY: usize = 1_024;
+const EVENT_QUEUE_CAPACITY: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// `ws://` or `wss://` URLs. The client starts at a random one and tries them in turn.
+    pub gateways: Vec<String>,
+    pub token: String,
+    /// Whether a lost action is sent again instead of finishing as [`Outcome::Lost`].
+    pub resubmit_lost: bool,
+    /// A gateway that is silent for this long, despite a ping, is abandoned.
+    pub silence_timeout: Duration,
+    /// How long [`Client::connect`] tries. Later reconnects have no limit.
+    pub connect_timeout: Duration,
+}
+
+impl ClientOptions {
+    pub fn new(gateways: Vec<String>, token: String) -> Self {
+        Self {
+            gateways,
+            token,
+            resubmit_lost: false,
+            silence_timeout: Duration::from_secs(2),
+            connect_timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum ClientError {
+    #[error("`gateways` is empty")]
+    NoGateways,
+    #[error("no gateway accepted the session within `connect_timeout`: {0}")]
+    Unreachable(String),
+    #[error("the gateway refused the session: {0}")]
+    Refused(GatewayError),
+    #[error("the gateway broke the protocol: {0}")]
+    Protocol(ProtocolError),
+    #[error("the action cannot be encoded as JSON: {0}")]
+    InvalidAction(String),
+    #[error("the client's runtime has shut down")]
+    Stopped,
+}
+
+/// A session of one actor. It ends when the client and all its [`ActionHandle`]s are dropped.
+pub struct Client {
+    submissions: mpsc::Sender<Submission>,
+    token: watch::Sender<String>,
+    status: watch::Receiver<Status>,
+    events: Mutex<broadcast::Receiver<Event>>,
+}
+
+impl Client {
+    /// Starts a new session, and waits until a gateway has accepted it.
+    pub async fn connect(options: ClientOptions) -> Result<Self, ClientError> {
+        if options.gateways.is_empty() {
+            return Err(ClientError::NoGateways);
+        }
+        let (submissions, submission_receiver) = mpsc::channel(SUBMISSION_QUEUE_CAPACITY);
+        let (event_sender, events) = broadcast::channel(EVENT_QUEUE_CAPACITY);
+        let (token, connect_timeout) =
+            (watch::Sender::new(options.token.clone()), options.connect_timeout);
+        let worker = Worker::new(options, token.subscribe(), submission_receiver, event_sender);
+        let mut status = worker.subscribe_status();
+        tokio::spawn(worker.run());
+
+        let settled = status.wait_for(|status| !matches!(status, Status::Connecting { .. }));
+        _ = tokio::time::timeout(connect_timeout, settled).await;
+        let first_status = status.borrow().clone();
+        match first_status {
+            Status::Started => Ok(Self { submissions, token, status, events: Mutex::new(events) }),
+            Status::Connecting { last_failure } => Err(ClientError::Unreachable(last_failure)),
+            Status::Failed(error) => Err(error),
+        }
+    }
+
+    /// Queues an action. Actions start in the order of submission. This waits only while
+    /// thousands of earlier ones have no outcome.
+    pub async fn submit(&self, action: &impl Serialize) -> Result<ActionHandle, ClientError> {
+        let action = Json::from_value(action)
+            .map_err(|error| ClientError::InvalidAction(error.to_string()))?;
+        let (sender, progress) = watch::channel(Progress::Pending);
+        let submission = Submission { action, progress: sender };
+        self.submissions.send(submission).await.map_err(|_| self.get_failure())?;
+        Ok(ActionHandle { progress, _submissions: self.submissions.clone() })
+    }
+
+    /// Returns the next [`Event::Synced`], [`Event::Update`] or [`Event::Error`]. A caller that
+    /// falls 256 events behind misses the oldest.
+    pub async fn receive_event(&self) -> Result<Event, ClientError> {
+        let mut events = self.events.lock().await;
+        loop {
+            match events.recv().await {
+                Ok(event) => return Ok(event),
+                Err(RecvError::Lagged(_)) => {}
+                Err(RecvError::Closed) => return Err(self.get_failure()),
+            }
+        }
+    }
+
+    /// Replaces the token for later reconnects. Call it before the current one expires.
+    pub fn set_token(&self, token: String) {
+        self.token.send_replace(token);
+    }
+
+    fn get_failure(&self) -> ClientError {
+        match &*self.status.borrow() {
+            Status::Failed(error) => error.clone(),
+            _ => ClientError::Stopped,
+        }
+    }
+}
+
+/// Follows one action. Dropping it does not cancel the action.
+pub struct ActionHandle {
+    progress: watch::Receiver<Progress>,
+    /// Keeps the worker running.
+    _submissions: mpsc::Sender<Submission>,
+}
+
+impl ActionHandle {
+    /// Waits for a result, which a rollback can still undo or change. Returns `None` if the
+    /// action has an outcome other than [`Outcome::Durable`].
+    pub async fn wait_for_result(&mut self) -> Option<ActionResult> {
+        let progress = self.progress.wait_for(|progress| !matches!(progress, Progress::Pending));
+        match &*progress.await.ok()? {
+            Progress::Provisional(result) | Progress::Finished(Outcome::Durable(result)) => {
+                Some(result.clone())
+            }
+            _ => None,
+        }
+    }
+
+    pub async fn wait_for_outcome(&mut self) -> Outcome {
+        let progress = self.progress.wait_for(|progress| matches!(progress, Progress::Finished(_)));
+        match progress.await.as_deref() {
+            Ok(Progress::Finished(outcome)) => outcome.clone(),
+            _ => Outcome::Unknown,
+        }
+    }
+}

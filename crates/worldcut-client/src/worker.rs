@@ -1,0 +1,238 @@
+//! The background task of a [`crate::Client`]: drives a [`Session`] over one WebSocket at a time.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::{SinkExt, StreamExt};
+use tokio::net::TcpStream;
+use tokio::sync::{broadcast, mpsc, watch};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async_with_config};
+
+use crate::protocol::{ClientFrame, GatewayFrame};
+use crate::{
+    ActionId, ActionResult, ClientError, ClientOptions, Event, Json, Outcome, Session,
+    SessionOptions,
+};
+
+/// Submissions wait while the session has this many unfinished actions.
+const MAX_UNFINISHED_ACTIONS: usize = 16_384;
+const FIRST_RECONNECT_DELAY: Duration = Duration::from_millis(20);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+const READ_BUFFER_BYTES: usize = 8 << 10;
+
+type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
+
+pub(crate) struct Submission {
+    pub action: Json,
+    pub progress: watch::Sender<Progress>,
+}
+
+pub(crate) enum Progress {
+    Pending,
+    Provisional(ActionResult),
+    Finished(Outcome),
+}
+
+#[derive(Clone)]
+pub(crate) enum Status {
+    /// No `sync` has arrived yet.
+    Connecting {
+        last_failure: String,
+    },
+    Started,
+    Failed(ClientError),
+}
+
+/// Why a connection ended.
+enum Interruption {
+    Retry(String),
+    Stop(ClientError),
+}
+
+impl<E: std::error::Error> From<E> for Interruption {
+    fn from(error: E) -> Self {
+        Self::Retry(error.to_string())
+    }
+}
+
+pub(crate) struct Worker {
+    options: ClientOptions,
+    session: Session,
+    token: watch::Receiver<String>,
+    submissions: mpsc::Receiver<Submission>,
+    actions: HashMap<ActionId, watch::Sender<Progress>>,
+    events: broadcast::Sender<Event>,
+    status: watch::Sender<Status>,
+    reconnect_delay: Duration,
+}
+
+impl Worker {
+    pub fn new(
+        options: ClientOptions,
+        token: watch::Receiver<String>,
+        submissions: mpsc::Receiver<Submission>,
+        events: broadcast::Sender<Event>,
+    ) -> Self {
+        let session = Session::new(SessionOptions {
+            token: options.token.clone(),
+            session_id: format!("{:032x}", rand::random::<u128>()),
+            resubmit_lost: options.resubmit_lost,
+        });
+        let last_failure = "the cluster is not taking actions".to_owned();
+        Self {
+            options,
+            session,
+            token,
+            submissions,
+            actions: HashMap::new(),
+            events,
+            status: watch::Sender::new(Status::Connecting { last_failure }),
+            reconnect_delay: FIRST_RECONNECT_DELAY,
+        }
+    }
+
+    pub fn subscribe_status(&self) -> watch::Receiver<Status> {
+        self.status.subscribe()
+    }
+
+    pub async fn run(mut self) {
+        let error = self.reconnect_until_stopped().await;
+        self.status.send_replace(Status::Failed(error));
+        self.submissions.close();
+        while let Some(submission) = self.submissions.recv().await {
+            self.add_submission(submission);
+        }
+        self.session.close();
+        _ = self.dispatch_events();
+    }
+
+    async fn reconnect_until_stopped(&mut self) -> ClientError {
+        let mut index = rand::random_range(0..self.options.gateways.len());
+        while !self.submissions.is_closed() {
+            let url = self.options.gateways[index].clone();
+            let cause = match self.run_connection(&url).await {
+                Err(Interruption::Stop(error)) => return error,
+                Err(Interruption::Retry(cause)) => cause,
+            };
+            self.status.send_modify(|status| {
+                if let Status::Connecting { last_failure } = status {
+                    *last_failure = format!("{url}: {cause}");
+                }
+            });
+            // The jitter spreads out the clients of a gateway that failed.
+            sleep(self.reconnect_delay.mul_f64(rand::random_range(0.5..1.0))).await;
+            self.reconnect_delay = MAX_RECONNECT_DELAY.min(self.reconnect_delay * 2);
+            index = (index + 1) % self.options.gateways.len();
+        }
+        ClientError::Stopped
+    }
+
+    async fn run_connection(&mut self, url: &str) -> Result<Infallible, Interruption> {
+        let silence_timeout = self.options.silence_timeout;
+        let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
+        let connect = connect_async_with_config(url, Some(config), true);
+        let (mut socket, _) = timeout(silence_timeout, connect).await??;
+        self.session.set_token(self.token.borrow().clone());
+        let mut control_frame = Some(self.session.start_connection());
+        let mut timer = pin!(sleep(silence_timeout / 2));
+        let mut is_ping_unanswered = false;
+        loop {
+            self.send_frames(&mut socket, control_frame.take()).await?;
+            let has_capacity = self.session.get_unfinished_count() < MAX_UNFINISHED_ACTIONS;
+            tokio::select! {
+                biased;
+                message = socket.next() => {
+                    self.handle_message(message.transpose()?)?;
+                    is_ping_unanswered = false;
+                    timer.as_mut().reset(Instant::now() + silence_timeout / 2);
+                }
+                () = &mut timer => {
+                    if std::mem::replace(&mut is_ping_unanswered, true) {
+                        return Err(Interruption::Retry("the gateway is silent".into()));
+                    }
+                    control_frame = Some(ClientFrame::Ping);
+                    timer.as_mut().reset(Instant::now() + silence_timeout / 2);
+                }
+                submission = self.submissions.recv(), if has_capacity => {
+                    self.add_submission(submission.ok_or(Interruption::Stop(ClientError::Stopped))?);
+                }
+            }
+        }
+    }
+
+    /// Writes everything that is ready, in as few packets as possible.
+    async fn send_frames(
+        &mut self,
+        socket: &mut Socket,
+        control_frame: Option<ClientFrame>,
+    ) -> Result<(), Interruption> {
+        while self.session.get_unfinished_count() < MAX_UNFINISHED_ACTIONS
+            && let Ok(submission) = self.submissions.try_recv()
+        {
+            self.add_submission(submission);
+        }
+        let action_frames = std::iter::from_fn(|| self.session.poll_frame());
+        for frame in control_frame.into_iter().chain(action_frames) {
+            let message = Message::text(frame.encode());
+            timeout(self.options.silence_timeout, socket.feed(message)).await??;
+        }
+        Ok(timeout(self.options.silence_timeout, socket.flush()).await??)
+    }
+
+    fn add_submission(&mut self, Submission { action, progress }: Submission) {
+        self.actions.insert(self.session.submit_action(action), progress);
+    }
+
+    fn handle_message(&mut self, message: Option<Message>) -> Result<(), Interruption> {
+        let text = match message {
+            Some(Message::Text(text)) => text,
+            Some(_) => return Ok(()),
+            None => return Err(Interruption::Retry("the gateway closed the connection".into())),
+        };
+        if let Some(frame) = GatewayFrame::decode(text.into())? {
+            let result = self.session.handle_frame(frame);
+            result.map_err(|error| Interruption::Stop(ClientError::Protocol(error)))?;
+        }
+        self.dispatch_events()
+    }
+
+    fn dispatch_events(&mut self) -> Result<(), Interruption> {
+        let mut interruption = None;
+        while let Some(event) = self.session.poll_event() {
+            match event {
+                Event::Provisional { id, result } => {
+                    self.set_progress(id, Progress::Provisional(result));
+                }
+                Event::Voided { id, .. } => self.set_progress(id, Progress::Pending),
+                Event::Resubmitted { .. } => {}
+                Event::Finished { id, outcome } => {
+                    self.set_progress(id, Progress::Finished(outcome));
+                    self.actions.remove(&id);
+                }
+                Event::Synced { .. } => {
+                    self.reconnect_delay = FIRST_RECONNECT_DELAY;
+                    self.status.send_replace(Status::Started);
+                    _ = self.events.send(event);
+                }
+                Event::Error(ref error) => {
+                    interruption = Some(match error.code.is_fatal() {
+                        true => Interruption::Stop(ClientError::Refused(error.clone())),
+                        false => Interruption::Retry(error.to_string()),
+                    });
+                    _ = self.events.send(event);
+                }
+                Event::Update(_) => _ = self.events.send(event),
+            }
+        }
+        interruption.map_or(Ok(()), Err)
+    }
+
+    fn set_progress(&self, id: ActionId, progress: Progress) {
+        self.actions[&id].send_replace(progress);
+    }
+}

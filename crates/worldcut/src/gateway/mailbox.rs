@@ -1,0 +1,159 @@
+//! The bounded queues between the state machine and the socket tasks. Delivery never waits, so a
+//! client that stops reading affects no other.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{HashMap, VecDeque};
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use futures_util::task::AtomicWaker;
+use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
+use worldcut_client::protocol::{ErrorCode, GatewayError, GatewayFrame};
+use worldcut_core::gateway::{Output, SocketId};
+
+/// A socket with this many unsent bytes is lagging, and its updates are dropped.
+const LAGGING_BYTES: usize = 256 << 10;
+/// A socket with this many unsent bytes is closed.
+pub(super) const MAX_SOCKET_BYTES: usize = 16 << 20;
+/// While all sockets together have this many unsent bytes, lagging ones are closed.
+const MAX_TOTAL_BYTES: usize = 256 << 20;
+
+#[derive(Default)]
+pub(super) struct Mailboxes {
+    by_socket: RefCell<HashMap<SocketId, Rc<Mailbox>, foldhash::fast::RandomState>>,
+    total_byte_count: Rc<Cell<usize>>,
+}
+
+impl Mailboxes {
+    pub fn add_mailbox(&self, socket: SocketId) -> Rc<Mailbox> {
+        let mailbox = Rc::new(Mailbox {
+            state: RefCell::default(),
+            waker: AtomicWaker::new(),
+            total_byte_count: Rc::clone(&self.total_byte_count),
+        });
+        self.by_socket.borrow_mut().insert(socket, Rc::clone(&mailbox));
+        mailbox
+    }
+
+    pub fn remove_mailbox(&self, socket: SocketId) {
+        self.by_socket.borrow_mut().remove(&socket);
+    }
+
+    pub fn deliver_output(&self, socket: SocketId, output: Output) {
+        if let Some(mailbox) = self.by_socket.borrow().get(&socket) {
+            mailbox.deliver_output(output);
+        }
+    }
+}
+
+#[derive(Default)]
+struct State {
+    is_accepted: bool,
+    messages: VecDeque<Message>,
+    byte_count: usize,
+    /// The last frame of the connection. Nothing is queued after it is set.
+    error: Option<GatewayError>,
+}
+
+pub(super) struct Mailbox {
+    state: RefCell<State>,
+    waker: AtomicWaker,
+    total_byte_count: Rc<Cell<usize>>,
+}
+
+impl Mailbox {
+    fn deliver_output(&self, output: Output) {
+        let byte_count = self.state.borrow().byte_count;
+        let is_lagging = byte_count >= LAGGING_BYTES;
+        let is_full = byte_count >= MAX_SOCKET_BYTES
+            || is_lagging && self.total_byte_count.get() >= MAX_TOTAL_BYTES;
+        match output {
+            Output::Accept => self.state.borrow_mut().is_accepted = true,
+            Output::Frame(GatewayFrame::Error(error)) => self.set_error(error),
+            Output::Frame(GatewayFrame::Update(_)) if is_lagging => return,
+            Output::Frame(_) if is_full => {
+                let message = format!("the client has left {byte_count} bytes unread");
+                self.set_error(GatewayError::new(ErrorCode::Overloaded, message));
+            }
+            Output::Frame(frame) => self.push_message(encode_frame(&frame)),
+        }
+        self.waker.wake();
+    }
+
+    fn set_error(&self, error: GatewayError) {
+        self.state.borrow_mut().error.get_or_insert(error);
+    }
+
+    pub fn push_message(&self, message: Message) {
+        let mut state = self.state.borrow_mut();
+        if state.error.is_none() {
+            state.byte_count += message.len();
+            self.total_byte_count.update(|total| total + message.len());
+            state.messages.push_back(message);
+        }
+    }
+
+    pub fn pop_message(&self) -> Option<Message> {
+        let mut state = self.state.borrow_mut();
+        let message = state.messages.pop_front()?;
+        state.byte_count -= message.len();
+        self.total_byte_count.update(|total| total - message.len());
+        Some(message)
+    }
+
+    /// Is ready once the handshake may finish.
+    pub fn poll_accepted(&self, context: &mut Context) -> Poll<()> {
+        self.waker.register(context.waker());
+        if self.state.borrow().is_accepted { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    /// Is ready once the connection must close. Until then, every delivery wakes the task.
+    pub fn poll_error(&self, context: &mut Context) -> Poll<GatewayError> {
+        self.waker.register(context.waker());
+        self.state.borrow().error.clone().map_or(Poll::Pending, Poll::Ready)
+    }
+}
+
+impl Drop for Mailbox {
+    fn drop(&mut self) {
+        let byte_count = self.state.get_mut().byte_count;
+        self.total_byte_count.update(|total| total - byte_count);
+    }
+}
+
+pub(super) fn encode_frame(frame: &GatewayFrame) -> Message {
+    Message::Text(Utf8Bytes::try_from(frame.encode()).expect("JSON is UTF-8"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use worldcut_client::protocol::Durable;
+
+    use super::*;
+
+    #[test]
+    fn a_lagging_socket_loses_updates_first_and_is_closed_when_full() {
+        let mailboxes = Mailboxes::default();
+        let mailbox = mailboxes.add_mailbox(SocketId(0));
+        let get_error = || mailbox.poll_error(&mut Context::from_waker(Waker::noop()));
+        let deliver_frame = |frame| mailboxes.deliver_output(SocketId(0), Output::Frame(frame));
+
+        for _ in 0..1_000 {
+            deliver_frame(GatewayFrame::Update(vec![b' '; LAGGING_BYTES / 4].into()));
+        }
+        assert_eq!(mailboxes.total_byte_count.get(), LAGGING_BYTES);
+        let durable = GatewayFrame::Durable(Durable { snapshot: 1, seqs: vec![u64::MAX; 10_000] });
+        while mailboxes.total_byte_count.get() < MAX_SOCKET_BYTES {
+            assert!(get_error().is_pending());
+            deliver_frame(durable.clone());
+        }
+        deliver_frame(durable);
+        assert_eq!(get_error().map(|error| error.code), Poll::Ready(ErrorCode::Overloaded));
+
+        mailboxes.remove_mailbox(SocketId(0));
+        drop(mailbox);
+        assert_eq!(mailboxes.total_byte_count.get(), 0);
+    }
+}

@@ -1,0 +1,107 @@
+//! Runs a gateway: its state machine, and one task for each client socket, all on one thread.
+
+mod mailbox;
+mod socket;
+mod tls;
+
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::spawn_local;
+use tokio_rustls::TlsAcceptor;
+use worldcut_core::gateway::{Gateway, Input, SocketId};
+use worldcut_core::node::NodeConfig;
+use worldcut_core::settings::GatewaySettings;
+
+use self::mailbox::Mailboxes;
+use crate::runtime::{Credentials, Driver, FaultHooks, block_on};
+use crate::token::TokenKey;
+
+/// Every client of a lost gateway arrives at once. The kernel may apply a lower limit.
+const LISTEN_BACKLOG: u32 = 16_384;
+/// The pause after `accept` failed, for example for lack of descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// What the socket tasks share.
+struct Shared {
+    settings: GatewaySettings,
+    token_key: TokenKey,
+    hooks: FaultHooks,
+    tls: Option<TlsAcceptor>,
+    inputs: mpsc::Sender<(SocketId, Input)>,
+    mailboxes: Mailboxes,
+}
+
+/// Runs a gateway on the calling thread until a tool stops it.
+pub fn run_gateway(
+    config: &NodeConfig,
+    credentials: &Credentials,
+    hooks: &FaultHooks,
+    token_key: TokenKey,
+) -> Result<()> {
+    block_on(async {
+        let settings = config.settings.gateway.clone();
+        let tls = tls::load_acceptor(&settings)?;
+        let listener = bind_public_listener(config).await?;
+        let driver = Driver::bind(Gateway::new(config.clone()), config, credentials, hooks).await?;
+        let shared = Rc::new(Shared {
+            settings,
+            token_key,
+            hooks: hooks.clone(),
+            tls,
+            inputs: driver.get_event_sender(),
+            mailboxes: Mailboxes::default(),
+        });
+        spawn_local(accept_sockets(listener, Rc::clone(&shared)));
+        let deliver_outputs = move |gateway: &mut Gateway| {
+            for (socket, output) in gateway.drain_outputs() {
+                shared.mailboxes.deliver_output(socket, output);
+            }
+        };
+        Ok(spawn_local(driver.run(deliver_outputs)).await?)
+    })
+}
+
+async fn bind_public_listener(config: &NodeConfig) -> Result<TcpListener> {
+    let (id, topology) = (config.id, &config.topology);
+    let address =
+        topology.nodes.get(&id).with_context(|| format!("{id} is not in the topology"))?;
+    let port = address.public_port.with_context(|| format!("{id} has no public_port"))?;
+    let host = topology.machines[&address.machine].host.as_str();
+    let bind = async {
+        let address = tokio::net::lookup_host((host, port)).await?.next().context("no address")?;
+        let socket = match address {
+            SocketAddr::V4(_) => TcpSocket::new_v4()?,
+            SocketAddr::V6(_) => TcpSocket::new_v6()?,
+        };
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        anyhow::Ok(socket.listen(LISTEN_BACKLOG)?)
+    };
+    bind.await.with_context(|| format!("{id} cannot listen for clients on {host}:{port}"))
+}
+
+async fn accept_sockets(listener: TcpListener, shared: Rc<Shared>) {
+    let permits = Arc::new(Semaphore::new(shared.settings.max_connections as usize));
+    for socket in (0..).map(SocketId) {
+        let permit = Arc::clone(&permits).acquire_owned().await;
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                let shared = Rc::clone(&shared);
+                spawn_local(async move {
+                    socket::serve_socket(socket, stream, &shared).await;
+                    drop(permit);
+                });
+            }
+            Err(error) => {
+                tracing::error!("cannot accept a client: {error}");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Client tokens: JSON Web Tokens, signed with HS256 under the cluster's secret.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use serde::{Deserialize, Serialize};
+use worldcut_core::gateway::Identity;
+use worldcut_core::ids::ObjectId;
+use worldcut_core::protocol::session::Principal;
+
+const SECRET_FILE: &str = "token.secret";
+/// RFC 7518 requires an HS256 key of at least 256 bits.
+const MIN_SECRET_BYTES: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+struct Claims {
+    sub: ObjectId,
+    principal: Principal,
+    /// Seconds since the Unix epoch.
+    exp: u64,
+}
+
+/// Signs and verifies tokens. The secret is the text of the file `token.secret`, so a studio's
+/// login service can sign tokens with any JWT library.
+#[derive(Clone)]
+pub struct TokenKey {
+    encoding: EncodingKey,
+    decoding: DecodingKey,
+    validation: Validation,
+}
+
+impl TokenKey {
+    /// Creates a random secret in `directory`. Fails if it already has one.
+    pub fn generate(directory: &Path) -> Result<Self> {
+        let path = directory.join(SECRET_FILE);
+        let secret = format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>());
+        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
+        file.and_then(|mut file| file.write_all(secret.as_bytes()).and_then(|()| file.sync_all()))
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        Self::load(directory)
+    }
+
+    /// Reads the file that [`TokenKey::generate`] wrote.
+    pub fn load(directory: &Path) -> Result<Self> {
+        let path = directory.join(SECRET_FILE);
+        let secret = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let secret = secret.trim_ascii();
+        ensure!(
+            secret.len() >= MIN_SECRET_BYTES,
+            "{} has fewer than {MIN_SECRET_BYTES} bytes",
+            path.display()
+        );
+        let mut validation = Validation::new(Algorithm::HS256);
+        // `verify_token` checks the expiry, against its caller's clock and without leeway.
+        validation.validate_exp = false;
+        let (encoding, decoding) =
+            (EncodingKey::from_secret(secret)?, DecodingKey::from_secret(secret)?);
+        Ok(Self { encoding, decoding, validation })
+    }
+
+    /// Returns a token that opens connections for `actor` during `lifetime`.
+    pub fn issue_token(&self, actor: ObjectId, principal: Principal, lifetime: Duration) -> String {
+        let exp = get_unix_time(SystemTime::now()).saturating_add(lifetime).as_secs();
+        let claims = Claims { sub: actor, principal, exp };
+        jsonwebtoken::encode(&Header::new(Algorithm::HS256), &claims, &self.encoding)
+            .expect("the key is an HS256 key")
+    }
+
+    pub fn verify_token(&self, token: &str, now: SystemTime) -> Result<Identity> {
+        let token = jsonwebtoken::decode::<Claims>(token, &self.decoding, &self.validation);
+        let Claims { sub, principal, exp } = token.context("the token is invalid")?.claims;
+        ensure!(get_unix_time(now).as_secs() < exp, "the token expired at Unix time {exp}");
+        Ok(Identity { actor: sub, principal })
+    }
+}
+
+fn get_unix_time(time: SystemTime) -> Duration {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIFETIME: Duration = Duration::from_secs(600);
+
+    fn generate_key() -> TokenKey {
+        TokenKey::generate(tempfile::tempdir().unwrap().path()).unwrap()
+    }
+
+    #[test]
+    fn a_token_names_its_identity_until_it_expires() {
+        let key = generate_key();
+        let identity = Identity { actor: ObjectId(u64::MAX), principal: Principal::Service(3) };
+        let token = key.issue_token(identity.actor, identity.principal, LIFETIME);
+        assert_eq!(key.verify_token(&token, SystemTime::now()).unwrap(), identity);
+        let error = key.verify_token(&token, SystemTime::now() + LIFETIME).unwrap_err();
+        assert!(error.to_string().contains("expired"), "{error}");
+    }
+
+    #[test]
+    fn foreign_altered_and_unsigned_tokens_are_invalid() {
+        let key = generate_key();
+        let issue_parts = |principal| -> Vec<String> {
+            key.issue_token(ObjectId(7), principal, LIFETIME).split('.').map(Into::into).collect()
+        };
+        let (player, operator) = (issue_parts(Principal::Player), issue_parts(Principal::Operator));
+        // The header `{"alg":"none"}`.
+        let unsigned_header = "eyJhbGciOiJub25lIn0";
+        for token in [
+            generate_key().issue_token(ObjectId(7), Principal::Player, LIFETIME),
+            format!("{}.{}.{}", player[0], operator[1], player[2]),
+            format!("{unsigned_header}.{}.", operator[1]),
+            String::new(),
+        ] {
+            assert!(key.verify_token(&token, SystemTime::now()).is_err(), "{token}");
+        }
+    }
+}
