@@ -11,6 +11,4 @@ pub mod runtime;
 pub mod token;
 
 pub use cli::{Cli, run_cli};
-
-/// Placeholder for the game API.
-pub struct Game;
+pub use worldcut_core::api::*;

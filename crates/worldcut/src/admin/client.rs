@@ -21,6 +21,11 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
 const REPEAT_PERIOD: Duration = Duration::from_millis(50);
 const STATUS_PERIOD: Duration = Duration::from_millis(500);
 
+/// The leader's refusal of a request, which repeating it does not change.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct Rejection(String);
+
 /// Finds the leader, and repeats each request until it has the answer.
 ///
 /// A request fails when no leader has answered, or the cluster has been blocked, for the timeout.
@@ -185,7 +190,7 @@ impl AdminClient {
                         self.progress.set_length(total_steps);
                         self.progress.set_position(finished_steps);
                     }
-                    AdminReply::Failed(cause) => bail!(cause),
+                    AdminReply::Failed(cause) => bail!(Rejection(cause)),
                     reply => return Ok(reply),
                 }
             }

@@ -1,10 +1,11 @@
 //! The JSON forms of the managers' records, shared by the command line and the HTTP API.
 
 use serde::Serialize;
+use utoipa::ToSchema;
 use worldcut_core::protocol::admin::SnapshotInfo;
 
 /// A complete snapshot.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct SnapshotReport {
     /// The snapshot's epoch.
     pub id: u64,

@@ -9,7 +9,6 @@ mod up;
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
-use crate::Game;
 use anyhow::Result;
 pub use arguments::Options;
 use arguments::{Arguments, Command, Invocation, NodeCommand};
@@ -18,6 +17,7 @@ pub use output::{print_json, print_line, start_progress};
 use rustix::process::{Resource, Rlimit};
 use tracing_subscriber::EnvFilter;
 pub use up::{UpOptions, run_foreground};
+use worldcut_core::api::Game;
 
 use crate::cluster::supervisor::{CHECK_PERIOD, Supervisor};
 use crate::cluster::{Cluster, Config};
@@ -115,7 +115,7 @@ impl Cli {
     fn build_game(&self, config: &Config) -> Result<Game> {
         let parameters = config.get_parameters();
         (self.validator)(&parameters)?;
-        let mut game = Game;
+        let mut game = Game::new(parameters);
         (self.register)(&mut game);
         Ok(game)
     }

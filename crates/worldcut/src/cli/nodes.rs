@@ -224,7 +224,14 @@ pub(super) async fn print_summary(
     options: &Options,
 ) -> Result<()> {
     let status = cluster.get_status(admin).await?;
-    print_result(options, &status, format_summary(&status))
+    let mut text = format_summary(&status);
+    if cluster.is_demo() {
+        text = text.replace(
+            &status.dashboard,
+            &format!("{}/#token={}", status.dashboard, cluster.read_admin_token()?),
+        );
+    }
+    print_result(options, &status, text)
 }
 
 fn format_summary(status: &Status) -> String {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
+use worldcut_client::{ActionResult, Client, ClientOptions, Outcome};
 use worldcut_core::ids::{Epoch, NodeId, ObjectId, Role, ShardId};
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::session::Principal;
@@ -181,6 +182,12 @@ impl Cluster {
         // An actor has one connection at a time, so concurrent commands use different zones.
         let shard = rand::random_range(0..self.get_topology().map.get_shard_count()) as u16;
         let token = self.issue_token(ObjectId::from_zone(ShardId(shard)), Principal::Operator)?;
-        bail!("the client is not implemented: {token} {action}")
+        let mut options = ClientOptions::new(self.list_gateway_urls(), token);
+        options.resubmit_lost = true;
+        let client = Client::connect(options).await?;
+        match client.submit(&action).await?.wait_for_outcome().await {
+            Outcome::Durable(ActionResult { epoch, value }) => Ok(value.map(|_| epoch)?),
+            outcome => bail!("the action's outcome is {outcome:?}"),
+        }
     }
 }

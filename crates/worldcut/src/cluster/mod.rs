@@ -41,11 +41,13 @@ use worldcut_core::topology::{Machine, MachineIndex, Topology};
 use self::ports::PortAllocator;
 use crate::admin::AdminClient;
 use crate::runtime::Credentials;
+use crate::token::TokenKey;
 
 const CONFIG_FILE: &str = "worldcut.toml";
 const TOPOLOGY_FILE: &str = "topology.json";
 const WORLD_MARKER_FILE: &str = "world-created";
 const FAULT_HOOKS_MARKER_FILE: &str = "run/fault-hooks";
+const DEMO_MARKER_FILE: &str = "run/demo";
 const CREDENTIALS_DIRECTORY: &str = "credentials";
 const ADMIN_TOKEN_FILE: &str = "admin-token";
 const LOOPBACK_HOST: &str = "127.0.0.1";
@@ -59,6 +61,7 @@ pub struct Cluster {
     config: Arc<Config>,
     topology: Arc<Mutex<Arc<Topology>>>,
     credentials: Credentials,
+    token_key: TokenKey,
     children: Arc<processes::Children>,
 }
 
@@ -84,7 +87,7 @@ impl Cluster {
         let directory = create_directory(directory.as_ref())?;
         let lock = File::open(&directory)?;
         lock.lock()?;
-        for name in [TOPOLOGY_FILE, WORLD_MARKER_FILE, "data"] {
+        for name in [TOPOLOGY_FILE, WORLD_MARKER_FILE, CREDENTIALS_DIRECTORY, "data"] {
             let path = directory.join(name);
             ensure!(!path.exists(), "cannot create a cluster, because {} exists", path.display());
         }
@@ -112,6 +115,7 @@ impl Cluster {
             config: Arc::new(Config::load(directory.join(CONFIG_FILE))?),
             topology: Arc::new(Mutex::new(Arc::new(load_topology(&directory)?))),
             credentials: Credentials::load(&credentials_directory)?,
+            token_key: TokenKey::load(&credentials_directory)?,
             children: Arc::default(),
             directory,
         })
@@ -199,6 +203,19 @@ impl Cluster {
         self.directory.join(format!("run/{node}.faults"))
     }
 
+    /// Lets the dashboard kill servers, until the next `up` command.
+    pub fn enable_demo_controls(&self) -> Result<()> {
+        write_durably(&self.directory.join(DEMO_MARKER_FILE), "")
+    }
+
+    pub(crate) fn disable_demo_controls(&self) -> Result<()> {
+        remove_if_present(&self.directory.join(DEMO_MARKER_FILE))
+    }
+
+    pub(crate) fn is_demo(&self) -> bool {
+        self.directory.join(DEMO_MARKER_FILE).exists()
+    }
+
     /// Returns the bearer token of the HTTP admin API and the dashboard.
     pub fn read_admin_token(&self) -> Result<String> {
         read_file(&self.directory.join(CREDENTIALS_DIRECTORY).join(ADMIN_TOKEN_FILE))
@@ -215,7 +232,7 @@ impl Cluster {
         principal: Principal,
         lifetime: Duration,
     ) -> Result<String> {
-        anyhow::bail!("tokens are not implemented: {actor} {principal:?} {lifetime:?}")
+        Ok(self.token_key.issue_token(actor, principal, lifetime))
     }
 
     /// Returns the URL of each gateway, in index order.
@@ -226,7 +243,7 @@ impl Cluster {
     }
 
     fn get_gateway_scheme(&self) -> &'static str {
-        "ws"
+        if self.config.get_settings().gateway.tls_certificate.is_some() { "wss" } else { "ws" }
     }
 
     pub async fn connect_admin(&self) -> Result<AdminClient> {
@@ -283,8 +300,9 @@ fn build_topology(directory: &Path, shape: Shape, hosts: &[String]) -> Result<To
 }
 
 fn generate_credentials(directory: &Path) -> Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    DirBuilder::new().mode(0o700).create(directory)?;
     Credentials::generate(directory)?;
+    TokenKey::generate(directory)?;
     write_durably(&directory.join(ADMIN_TOKEN_FILE), &format!("{:032x}", rand::random::<u128>()))
 }
 

@@ -3,18 +3,22 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use crate::Game;
 use anyhow::{Context, Result, bail, ensure};
+use worldcut_core::api::Game;
 use worldcut_core::defect::Defects;
 use worldcut_core::disk::Disk;
 use worldcut_core::ids::{Incarnation, NodeId, Role};
 use worldcut_core::manager::{Manager, ManagerOptions};
 use worldcut_core::node::NodeConfig;
+use worldcut_core::store::Store;
 
 use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory};
-use crate::runtime::{FaultHooks, FileDisk, run_node};
+use crate::admin::{AdminClient, build_router};
+use crate::gateway::run_gateway;
+use crate::runtime::{FaultHooks, FileDisk, bind_public_listener, run_node};
 
 const CREATION_POLL_PERIOD: Duration = Duration::from_millis(100);
+const MARKER_RETRY_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub(crate) struct NodeOptions {
@@ -64,12 +68,17 @@ impl Cluster {
         let credentials = &self.credentials;
         match id.role {
             Role::Server => drop(build_game()?),
+            Role::Store => {
+                let store = Store::open(config.clone(), self.open_disk(id, &hooks)?);
+                run_node(store.context("cannot open the archive")?, &config, credentials, &hooks)?;
+            }
             Role::Manager => {
                 let manager = self.open_manager(config.clone(), options, &hooks)?;
-                self.spawn_admin_thread(id)?;
+                self.spawn_admin_thread(&config)?;
                 run_node(manager, &config, credentials, &hooks)?;
             }
-            Role::Gateway | Role::Store | Role::Tool => bail!("{id} is not a node that can be run"),
+            Role::Gateway => run_gateway(&config, credentials, &hooks, self.token_key.clone())?,
+            Role::Tool => bail!("{id} is not a node that can be run"),
         }
         tracing::info!(node = %id, "stopping at an operator's request");
         self.mark_stopped(id)
@@ -98,26 +107,31 @@ impl Cluster {
     }
 
     /// Starts the part of a manager's process that acts as a tool, away from its state machine.
-    fn spawn_admin_thread(&self, _id: NodeId) -> Result<()> {
+    fn spawn_admin_thread(&self, config: &NodeConfig) -> Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listener = runtime.block_on(bind_public_listener(config))?;
+        let admin = runtime.block_on(self.connect_admin())?;
+        let router = build_router(self.clone(), admin.clone(), config.id)?;
+        runtime.spawn(axum::serve(listener, router).into_future());
+
         let cluster = self.clone();
         std::thread::Builder::new().name("admin".into()).spawn(move || {
-            if let Err(error) = runtime.block_on(cluster.record_world_creation()) {
-                tracing::error!("{error:#}");
-            }
+            runtime.block_on(cluster.record_world_creation(&admin));
+            runtime.block_on(std::future::pending::<()>());
         })?;
         Ok(())
     }
 
     /// Writes the marker on this manager's machine, whether or not an `up` is waiting there.
-    async fn record_world_creation(&self) -> Result<()> {
-        let admin = self.connect_admin().await?;
-        while !self.is_world_created()? {
+    async fn record_world_creation(&self, admin: &AdminClient) {
+        while !self.is_world_created().unwrap_or(false) {
             tokio::time::sleep(CREATION_POLL_PERIOD).await;
-            if admin.get_status().await.is_ok_and(|status| status.newest_complete_snapshot > 0) {
-                self.mark_world_created()?;
+            if admin.get_status().await.is_ok_and(|status| status.newest_complete_snapshot > 0)
+                && let Err(error) = self.mark_world_created()
+            {
+                tracing::error!("{error:#}");
+                tokio::time::sleep(MARKER_RETRY_PERIOD).await;
             }
         }
-        Ok(())
     }
 }

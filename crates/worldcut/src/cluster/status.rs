@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
-use worldcut_core::ids::{Epoch, Generation, NodeId, Role};
+use utoipa::ToSchema;
+use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
 use worldcut_core::topology::Topology;
 
@@ -15,7 +16,7 @@ use crate::admin::AdminClient;
 /// Longer than an election, so that a change of leader does not look like a lost quorum.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
     Starting,
@@ -25,15 +26,15 @@ pub enum State {
 }
 
 /// The state of a cluster and of each node.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Status {
     pub state: State,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
     /// 0 while no manager can answer.
-    pub generation: Generation,
+    pub generation: u32,
     /// 0 while no manager can answer.
-    pub newest_complete_snapshot: Epoch,
+    pub newest_complete_snapshot: u64,
     pub milliseconds_since_snapshot: Option<u64>,
     /// Those that are up come first.
     pub gateways: Vec<String>,
@@ -42,7 +43,7 @@ pub struct Status {
     pub nodes: Vec<NodeReport>,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct NodeReport {
     pub name: String,
     pub role: &'static str,
@@ -50,13 +51,14 @@ pub struct NodeReport {
     pub up: bool,
     /// Known only on the node's own machine.
     pub pid: Option<u32>,
+    #[schema(value_type = String)]
     pub data_directory: PathBuf,
     #[serde(flatten)]
     pub details: NodeDetails,
 }
 
 /// The fields of one role. Measurements are 0 while the node is down.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 #[serde(untagged)]
 pub enum NodeDetails {
     Manager { leader: bool, voter: bool },

@@ -4,13 +4,12 @@ mod mailbox;
 mod socket;
 mod tls;
 
-use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use tokio::net::{TcpListener, TcpSocket};
+use anyhow::Result;
+use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_local;
 use tokio_rustls::TlsAcceptor;
@@ -19,11 +18,9 @@ use worldcut_core::node::NodeConfig;
 use worldcut_core::settings::GatewaySettings;
 
 use self::mailbox::Mailboxes;
-use crate::runtime::{Credentials, Driver, FaultHooks, block_on};
+use crate::runtime::{Credentials, Driver, FaultHooks, bind_public_listener, block_on};
 use crate::token::TokenKey;
 
-/// Every client of a lost gateway arrives at once. The kernel may apply a lower limit.
-const LISTEN_BACKLOG: u32 = 16_384;
 /// The pause after `accept` failed, for example for lack of descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -65,25 +62,6 @@ pub fn run_gateway(
         };
         Ok(spawn_local(driver.run(deliver_outputs)).await?)
     })
-}
-
-async fn bind_public_listener(config: &NodeConfig) -> Result<TcpListener> {
-    let (id, topology) = (config.id, &config.topology);
-    let address =
-        topology.nodes.get(&id).with_context(|| format!("{id} is not in the topology"))?;
-    let port = address.public_port.with_context(|| format!("{id} has no public_port"))?;
-    let host = topology.machines[&address.machine].host.as_str();
-    let bind = async {
-        let address = tokio::net::lookup_host((host, port)).await?.next().context("no address")?;
-        let socket = match address {
-            SocketAddr::V4(_) => TcpSocket::new_v4()?,
-            SocketAddr::V6(_) => TcpSocket::new_v6()?,
-        };
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        anyhow::Ok(socket.listen(LISTEN_BACKLOG)?)
-    };
-    bind.await.with_context(|| format!("{id} cannot listen for clients on {host}:{port}"))
 }
 
 async fn accept_sockets(listener: TcpListener, shared: Rc<Shared>) {

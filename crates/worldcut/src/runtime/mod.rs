@@ -15,3 +15,4 @@ pub use faults::{FaultHooks, Faults, Partition, SlowNet};
 pub use threads::block_on;
 pub use tool::ToolClient;
 pub use transport::Delivery;
+pub(crate) use transport::bind_public_listener;

@@ -29,7 +29,8 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// The idle time after which the kernel checks that the peer's machine still exists.
 const KEEPALIVE_PERIOD: Duration = Duration::from_secs(30);
 
-const LISTEN_BACKLOG: u32 = 4096;
+/// Every client of a lost gateway arrives at once. The kernel may apply a lower limit.
+const LISTEN_BACKLOG: u32 = 16_384;
 
 /// rustls reads 4 KiB at a time, so the socket has a buffer of its own.
 pub type Stream = TlsStream<BufReader<TcpStream>>;

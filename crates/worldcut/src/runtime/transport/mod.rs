@@ -17,10 +17,12 @@ use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use anyhow::Context;
+use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use worldcut_core::codec;
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::node::NodeConfig;
 use worldcut_core::protocol::{Lane, Message};
 use worldcut_core::settings::TransportSettings;
 use worldcut_core::topology::Topology;
@@ -290,4 +292,15 @@ fn decode_relay_frame(from: Endpoint, mut body: &[u8]) -> Option<(RelayFrame, &[
     let frame = codec::decode_next(&mut body);
     let frame = frame.inspect_err(|error| tracing::error!("dropping a frame from {from}: {error}"));
     Some((frame.ok()?, body))
+}
+
+/// Opens a gateway's WebSocket port or a manager's HTTP port.
+pub(crate) async fn bind_public_listener(config: &NodeConfig) -> anyhow::Result<TcpListener> {
+    let (id, topology) = (config.id, &config.topology);
+    let address =
+        topology.nodes.get(&id).with_context(|| format!("{id} is not in the topology"))?;
+    let port = address.public_port.with_context(|| format!("{id} has no public_port"))?;
+    let host = &topology.machines[&address.machine].host;
+    let listener = connection::bind_listener(host, port).await;
+    listener.with_context(|| format!("{id} cannot listen for clients on {host}:{port}"))
 }

@@ -1,0 +1,242 @@
+//! The HTTP listener of each manager: admin API, health checks, metrics and dashboard.
+//!
+//! It is a client of the leader like any other tool, so every manager gives the same answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{OpenApi, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::admin::ClusterState;
+
+use super::client::Rejection;
+use super::overview::Overview;
+use super::{AdminClient, SnapshotReport, metrics};
+use crate::cluster::{Cluster, Status};
+
+/// Health checks and scrapes must answer while there is no leader.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The path, media type and contents of the dashboard's files. They hold no data of the cluster.
+const DASHBOARD_FILES: [(&str, &str, &str); 3] = [
+    ("/", "text/html; charset=utf-8", include_str!("dashboard/index.html")),
+    ("/dashboard.css", "text/css", include_str!("dashboard/dashboard.css")),
+    ("/dashboard.js", "text/javascript", include_str!("dashboard/dashboard.js")),
+];
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "worldcut admin API", description = "Served by every manager."),
+    security(("admin_token" = []))
+)]
+struct Document;
+
+struct Service {
+    cluster: Cluster,
+    admin: AdminClient,
+    manager: NodeId,
+    token: String,
+}
+
+type ServiceState = State<Arc<Service>>;
+type ApiResult<T> = Result<T, ApiError>;
+
+#[derive(Serialize, ToSchema)]
+struct ApiError {
+    #[serde(skip)]
+    status: StatusCode,
+    error: String,
+}
+
+impl ApiError {
+    fn new(status: StatusCode, error: impl Into<String>) -> Self {
+        Self { status, error: error.into() }
+    }
+}
+
+impl From<anyhow::Error> for ApiError {
+    fn from(error: anyhow::Error) -> Self {
+        let status = match error.is::<Rejection>() {
+            true => StatusCode::CONFLICT,
+            false => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Self::new(status, format!("{error:#}"))
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        (self.status, Json(self)).into_response()
+    }
+}
+
+pub(crate) fn build_router(
+    cluster: Cluster,
+    admin: AdminClient,
+    manager: NodeId,
+) -> anyhow::Result<Router> {
+    let service = Arc::new(Service { token: cluster.read_admin_token()?, cluster, admin, manager });
+    let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(get_status))
+        .routes(routes!(get_overview))
+        .routes(routes!(list_snapshots, create_snapshot))
+        .routes(routes!(delete_snapshot))
+        .routes(routes!(restore_snapshot))
+        .routes(routes!(drain_server))
+        .routes(routes!(kill_server))
+        .routes(routes!(get_metrics))
+        .route_layer(middleware::from_fn_with_state(service.clone(), require_token))
+        .routes(routes!(check_liveness))
+        .routes(routes!(check_readiness))
+        .split_for_parts();
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("admin_token", scheme);
+
+    let mut router = router.route("/openapi.json", get(async move || Json(document)));
+    for (path, media_type, contents) in DASHBOARD_FILES {
+        let policy = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+        let headers =
+            [(header::CONTENT_TYPE, media_type), (header::CONTENT_SECURITY_POLICY, policy)];
+        router = router.route(path, get((headers, contents)));
+    }
+    Ok(router.with_state(service))
+}
+
+async fn require_token(State(service): ServiceState, request: Request, next: Next) -> Response {
+    let authorization = request.headers().get(header::AUTHORIZATION);
+    let token = authorization.and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    if token.is_some_and(|token| token.ct_eq(service.token.as_bytes()).into()) {
+        return next.run(request).await;
+    }
+    let error = "expected `Authorization: Bearer` with the contents of credentials/admin-token";
+    ([(header::WWW_AUTHENTICATE, "Bearer")], ApiError::new(StatusCode::UNAUTHORIZED, error))
+        .into_response()
+}
+
+fn parse_server(name: &str) -> ApiResult<NodeId> {
+    let server = name.parse().ok().filter(|node: &NodeId| node.role == Role::Server);
+    server
+        .ok_or_else(|| ApiError::new(StatusCode::BAD_REQUEST, format!("{name:?} is not a server")))
+}
+
+/// Answers while this manager's process runs.
+#[utoipa::path(get, path = "/healthz", security(()), responses((status = OK)))]
+async fn check_liveness() -> &'static str {
+    "ok\n"
+}
+
+/// Succeeds while the world takes actions.
+#[utoipa::path(get, path = "/readyz", security(()),
+    responses((status = OK), (status = SERVICE_UNAVAILABLE)))]
+async fn check_readiness(State(service): ServiceState) -> (StatusCode, &'static str) {
+    match service.admin.with_timeout(PROBE_TIMEOUT).get_status().await {
+        Ok(status) if status.state == ClusterState::Running => (StatusCode::OK, "ok\n"),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, "not running\n"),
+    }
+}
+
+/// Metrics in the OpenMetrics format. The leader reports those of every node.
+#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
+async fn get_metrics(State(service): ServiceState) -> ApiResult<impl IntoResponse> {
+    let status = service.admin.with_timeout(PROBE_TIMEOUT).get_status().await.ok();
+    let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    Ok(([(header::CONTENT_TYPE, media_type)], metrics::encode_metrics(service.manager, status)?))
+}
+
+/// The same as `status --json`.
+#[utoipa::path(get, path = "/api/status", responses((status = OK, body = Status)))]
+async fn get_status(State(service): ServiceState) -> ApiResult<Json<Status>> {
+    Ok(Json(service.cluster.get_status(&service.admin).await?))
+}
+
+/// Everything that the dashboard shows.
+#[utoipa::path(get, path = "/api/overview", responses((status = OK, body = Overview)))]
+async fn get_overview(State(service): ServiceState) -> ApiResult<Json<Overview>> {
+    let answer = service.admin.with_timeout(PROBE_TIMEOUT).get_status().await;
+    let status = service.cluster.build_status(answer.as_ref())?;
+    Ok(Json(Overview::new(status, answer.ok(), service.cluster.is_demo())))
+}
+
+/// The retained snapshots and the newest complete one, oldest first.
+#[utoipa::path(get, path = "/api/snapshots",
+    responses((status = OK, body = [SnapshotReport]), (status = "default", body = ApiError)))]
+async fn list_snapshots(State(service): ServiceState) -> ApiResult<Json<Vec<SnapshotReport>>> {
+    Ok(Json(service.admin.list_snapshots().await?.into_iter().map(Into::into).collect()))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewSnapshot {
+    /// Makes every server rewrite all of its state.
+    #[serde(default)]
+    full: bool,
+    /// Keeps the snapshot until it is deleted.
+    name: Option<String>,
+}
+
+/// Waits for a new retained snapshot.
+#[utoipa::path(post, path = "/api/snapshots", request_body = NewSnapshot,
+    responses((status = OK, body = SnapshotReport), (status = "default", body = ApiError)))]
+async fn create_snapshot(
+    State(service): ServiceState,
+    Json(NewSnapshot { full, name }): Json<NewSnapshot>,
+) -> ApiResult<Json<SnapshotReport>> {
+    Ok(Json(service.admin.create_snapshot(full, true, name).await?.into()))
+}
+
+/// Stops retaining a snapshot.
+#[utoipa::path(delete, path = "/api/snapshots/{id}", params(("id" = u64, Path)),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn delete_snapshot(
+    State(service): ServiceState,
+    Path(id): Path<u64>,
+) -> ApiResult<StatusCode> {
+    service.admin.delete_snapshot(id).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Rolls the whole world back, and returns the new snapshot that republishes the old one.
+#[utoipa::path(post, path = "/api/snapshots/{id}/restore", params(("id" = u64, Path)),
+    responses((status = OK, body = SnapshotReport), (status = "default", body = ApiError)))]
+async fn restore_snapshot(
+    State(service): ServiceState,
+    Path(id): Path<u64>,
+) -> ApiResult<Json<SnapshotReport>> {
+    Ok(Json(service.admin.restore_snapshot(id).await?.into()))
+}
+
+/// Waits until every shard has moved off a server.
+#[utoipa::path(post, path = "/api/servers/{name}/drain", params(("name" = String, Path)),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn drain_server(
+    State(service): ServiceState,
+    Path(name): Path<String>,
+) -> ApiResult<StatusCode> {
+    service.admin.drain_server(parse_server(&name)?).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Kills a server's process. It is forbidden unless `demo` runs the cluster.
+#[utoipa::path(post, path = "/api/servers/{name}/kill", params(("name" = String, Path)),
+    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+async fn kill_server(
+    State(service): ServiceState,
+    Path(name): Path<String>,
+) -> ApiResult<StatusCode> {
+    if !service.cluster.is_demo() {
+        return Err(ApiError::new(StatusCode::FORBIDDEN, "servers can be killed only in `demo`"));
+    }
+    service.cluster.signal_node(parse_server(&name)?, crate::cluster::Signal::KILL)?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,176 @@
+//! Prometheus metrics, computed from the status that every node already sends to the leader.
+//!
+//! Only the leader exports the cluster's series, so scraping all managers counts nothing twice,
+//! and a thousand servers need no listener or scrape target of their own.
+
+use std::fmt;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use prometheus_client::registry::Registry;
+use worldcut_core::ids::NodeId;
+use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
+
+use super::overview::list_replica_health;
+
+const TICK_GAP_BOUNDS_MS: [u32; 8] = [52, 55, 60, 75, 100, 200, 500, 1000];
+
+/// A metric's name, type and help text, and a function that returns its value if it has one.
+struct Metric<T>(&'static str, MetricType, &'static str, fn(&T) -> Option<f64>);
+
+#[rustfmt::skip]
+const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
+    Metric("generation", Gauge, "The current generation; each rollback increments it",
+        |status| Some(status.placement.as_ref()?.generation.into())),
+    Metric("warnings", Gauge, "The conditions in `status` that need an operator",
+        |status| Some(status.warnings.len() as f64)),
+    Metric("snapshots_completed", Counter, "Snapshots that have completed",
+        |status| Some(status.completed_count as f64)),
+    Metric("snapshot_id", Gauge, "The newest complete snapshot",
+        |status| Some(status.newest_complete_snapshot as f64)),
+    Metric("snapshot_age_seconds", Gauge, "The time since a snapshot last completed",
+        |status| Some(status.milliseconds_since_snapshot as f64 / 1e3)),
+    Metric("snapshot_duration_seconds", Gauge, "From the newest snapshot's cut until it was durable",
+        |status| Some(f64::from(status.recent_snapshots.last()?.duration_ms) / 1e3)),
+    Metric("snapshot_bytes", Gauge, "The size of the newest snapshot's changes",
+        |status| Some(status.recent_snapshots.last()?.byte_count as f64)),
+    Metric("snapshot_in_flight_messages", Gauge, "The in-flight messages in the newest snapshot",
+        |status| Some(status.recent_snapshots.last()?.in_flight_count as f64)),
+    Metric("objects", Gauge, "The objects in the newest snapshot",
+        |status| Some(status.recent_snapshots.last()?.object_count as f64)),
+    Metric("gold_supply", Gauge, "The gold in the newest snapshot",
+        |status| Some(status.recent_snapshots.last()?.gold_supply as f64)),
+    Metric("replica_groups_degraded", Gauge, "Replica groups with a store that is down or incomplete",
+        |status| Some(list_replica_health(status).iter().filter(|group| group.intact_count < group.store_count).count() as f64)),
+    Metric("replica_groups_below_quorum", Gauge, "Replica groups that keep snapshots from completing",
+        |status| Some(list_replica_health(status).iter().filter(|group| group.intact_count < group.quorum).count() as f64)),
+];
+
+#[rustfmt::skip]
+const NODE_METRICS: &[Metric<NodeStatus>] = &[
+    Metric("node_up", Gauge, "Whether the leader hears from the node",
+        |node| Some(node.is_up.into())),
+    Metric("server_shards", Gauge, "The shards that the server owns",
+        |node| Some(node.server.as_ref()?.shards.len() as f64)),
+    Metric("server_objects", Gauge, "The objects in the server's shards",
+        |node| Some(node.server.as_ref()?.shards.iter().map(|shard| f64::from(shard.object_count)).sum())),
+    Metric("server_live_bytes", Gauge, "The size of the rows in the server's shards",
+        |node| Some(node.server.as_ref()?.shards.iter().map(|shard| shard.live_bytes as f64).sum())),
+    Metric("server_busy_ratio", Gauge, "The fraction of the last second spent in game logic",
+        |node| Some(node.server.as_ref()?.busy_fraction.into())),
+    Metric("server_ticks", Counter, "Ticks",
+        |node| Some(node.server.as_ref()?.tick_count as f64)),
+    Metric("server_messages", Counter, "Messages sent to other servers",
+        |node| Some(node.server.as_ref()?.cross_server_message_count as f64)),
+    Metric("server_migrations", Counter, "Objects sent to other servers",
+        |node| Some(node.server.as_ref()?.migration_count as f64)),
+    Metric("server_overloaded", Counter, "Actions and requests refused as overloaded",
+        |node| Some(node.server.as_ref()?.overloaded_count as f64)),
+    Metric("server_changed_bytes", Counter, "The size of the row values that handlers changed",
+        |node| Some(node.server.as_ref()?.changed_bytes as f64)),
+    Metric("store_disk_bytes", Gauge, "The size of the store's files",
+        |node| Some(node.store.as_ref()?.disk_bytes as f64)),
+    Metric("store_written_bytes", Counter, "Bytes written, compaction and repair included",
+        |node| Some(node.store.as_ref()?.written_bytes as f64)),
+    Metric("store_corrupt_blocks", Counter, "Blocks that failed their checksum",
+        |node| Some(node.store.as_ref()?.corrupt_block_count as f64)),
+    Metric("store_disk_failing", Gauge, "Whether the store's last write failed",
+        |node| Some(node.store.as_ref()?.disk_error.is_some().into())),
+    Metric("gateway_connections", Gauge, "Connected clients",
+        |node| Some(node.gateway?.connection_count.into())),
+];
+
+/// Returns the metrics that `manager` exports. `status` is `None` if no leader answers.
+pub(super) fn encode_metrics(
+    manager: NodeId,
+    status: Option<ClusterStatus>,
+) -> anyhow::Result<String> {
+    let mut registry = Registry::with_prefix("worldcut");
+    registry.register_collector(Box::new(Scrape { manager, status }));
+    let mut output = String::new();
+    text::encode(&mut output, &registry)?;
+    Ok(output)
+}
+
+#[derive(Debug)]
+struct Scrape {
+    manager: NodeId,
+    status: Option<ClusterStatus>,
+}
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let led = self.status.as_ref().filter(|status| status.leader == self.manager);
+        for (name, help, value) in [
+            ("manager_has_leader", "Whether this manager reaches a leader", self.status.is_some()),
+            ("manager_is_leader", "Whether this manager is the leader", led.is_some()),
+        ] {
+            encoder.encode_descriptor(name, help, None, Gauge)?.encode_gauge(&u32::from(value))?;
+        }
+        let Some(status) = led else { return Ok(()) };
+        encode_state(&mut encoder, &status.state)?;
+        encode_tick_gaps(&mut encoder, status)?;
+        for Metric(name, metric_type, help, get_value) in CLUSTER_METRICS {
+            let mut metric = encoder.encode_descriptor(name, help, None, *metric_type)?;
+            get_value(status)
+                .map_or(Ok(()), |value| encode_value(&mut metric, *metric_type, value))?;
+        }
+        for Metric(name, metric_type, help, get_value) in NODE_METRICS {
+            let mut metric = encoder.encode_descriptor(name, help, None, *metric_type)?;
+            for (id, value) in
+                status.nodes.iter().filter_map(|(id, node)| Some((id, get_value(node)?)))
+            {
+                let labels = [("node", id.to_string()), ("role", id.role.get_name().into())];
+                encode_value(&mut metric.encode_family(&labels)?, *metric_type, value)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn encode_value(metric: &mut MetricEncoder, metric_type: MetricType, value: f64) -> fmt::Result {
+    match metric_type {
+        Counter => metric.encode_counter::<NoLabelSet, _, f64>(&value, None),
+        _ => metric.encode_gauge(&value),
+    }
+}
+
+fn encode_state(encoder: &mut DescriptorEncoder, state: &ClusterState) -> fmt::Result {
+    let mut metric =
+        encoder.encode_descriptor("state", "1 for the cluster's state", None, Gauge)?;
+    for (name, is_current) in [
+        ("starting", *state == ClusterState::Starting),
+        ("running", *state == ClusterState::Running),
+        ("recovering", *state == ClusterState::Recovering),
+        ("blocked", matches!(state, ClusterState::Blocked { .. })),
+    ] {
+        metric.encode_family(&[("state", name)])?.encode_gauge(&u32::from(is_current))?;
+    }
+    Ok(())
+}
+
+fn encode_tick_gaps(encoder: &mut DescriptorEncoder, status: &ClusterStatus) -> fmt::Result {
+    let (name, help) =
+        ("server_tick_gap_seconds", "From the start of one tick to that of the next");
+    let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+    for (id, load) in status.nodes.iter().filter_map(|(id, node)| Some((id, node.server.as_ref()?)))
+    {
+        let bounds = TICK_GAP_BOUNDS_MS.iter().map(|bound_ms| f64::from(*bound_ms) / 1e3);
+        let mut buckets = Vec::from_iter(bounds.chain([f64::MAX]).map(|bound| (bound, 0)));
+        let (mut sum, mut total_count) = (0.0, 0);
+        for &(gap_ms, count) in &load.tick_gaps_ms {
+            buckets[TICK_GAP_BOUNDS_MS.partition_point(|bound_ms| *bound_ms < gap_ms)].1 += count;
+            sum += f64::from(gap_ms) * count as f64 / 1e3;
+            total_count += count;
+        }
+        let labels = [("node", id.to_string())];
+        metric.encode_family(&labels)?.encode_histogram::<NoLabelSet>(
+            sum,
+            total_count,
+            &buckets,
+            None,
+        )?;
+    }
+    Ok(())
+}

@@ -1,0 +1,146 @@
+//! The data behind the dashboard.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use utoipa::ToSchema;
+use worldcut_core::ids::{NodeId, ShardId};
+use worldcut_core::placement::Placement;
+use worldcut_core::protocol::admin::ClusterStatus;
+use worldcut_core::topology::ZONE_SIZE;
+
+use super::SnapshotReport;
+use crate::cluster::Status;
+
+/// The lists are empty while no manager can answer.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Overview {
+    status: Status,
+    is_demo: bool,
+    completed_snapshot_count: u64,
+    /// Oldest first. Each has passed the audit, or it would not have completed.
+    recent_snapshots: Vec<SnapshotReport>,
+    /// Oldest first.
+    rollbacks: Vec<Rollback>,
+    zones: Vec<Zone>,
+    servers: Vec<ServerCounters>,
+    replica_groups: Vec<ReplicaHealth>,
+    /// For each duration in milliseconds, the tick gaps of all running servers that took it.
+    tick_gap_counts: BTreeMap<u32, u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Rollback {
+    generation: u32,
+    base: u64,
+    unix_time_ms: u64,
+    cause: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Zone {
+    column: u32,
+    row: u32,
+    /// The index of the server that owns the zone's shard.
+    server: u32,
+    /// The index of the server to which the shard is moving.
+    target: Option<u32>,
+    object_count: u32,
+    busy_fraction: f32,
+}
+
+/// Counts since the server's process started.
+#[derive(Serialize, ToSchema)]
+struct ServerCounters {
+    index: u32,
+    tick_count: u64,
+    cross_server_message_count: u64,
+    migration_count: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct ReplicaHealth {
+    pub store_count: usize,
+    /// The stores that are up and hold all of the group's data.
+    pub intact_count: usize,
+    pub quorum: usize,
+}
+
+impl Overview {
+    pub fn new(status: Status, view: Option<ClusterStatus>, is_demo: bool) -> Self {
+        let view = view.as_ref();
+        let placed = view.and_then(|view| Some((view, view.placement.as_deref()?)));
+        let nodes = view.iter().flat_map(|view| &view.nodes).filter(|(_, node)| node.is_up);
+        let (mut servers, mut tick_gap_counts) = (Vec::new(), BTreeMap::new());
+        for (id, load) in nodes.filter_map(|(id, node)| Some((id, node.server.as_ref()?))) {
+            servers.push(ServerCounters {
+                index: id.index,
+                tick_count: load.tick_count,
+                cross_server_message_count: load.cross_server_message_count,
+                migration_count: load.migration_count,
+            });
+            for (gap_ms, count) in &load.tick_gaps_ms {
+                *tick_gap_counts.entry(*gap_ms).or_default() += count;
+            }
+        }
+        let snapshots = view.iter().flat_map(|view| &view.recent_snapshots);
+        let rollbacks = view.iter().flat_map(|view| &view.rollbacks).map(|rollback| Rollback {
+            generation: rollback.generation,
+            base: rollback.base,
+            unix_time_ms: rollback.unix_time_ms,
+            cause: rollback.cause.clone(),
+        });
+        Self {
+            status,
+            is_demo,
+            completed_snapshot_count: view.map_or(0, |view| view.completed_count),
+            recent_snapshots: snapshots.cloned().map(Into::into).collect(),
+            rollbacks: rollbacks.collect(),
+            zones: placed.map(|(view, placement)| list_zones(view, placement)).unwrap_or_default(),
+            servers,
+            replica_groups: view.map(list_replica_health).unwrap_or_default(),
+            tick_gap_counts,
+        }
+    }
+}
+
+/// Returns the zones in shard order.
+fn list_zones(view: &ClusterStatus, placement: &Placement) -> Vec<Zone> {
+    let map = placement.topology.map;
+    let build_zone = |shard: ShardId| {
+        let origin = map.get_zone_origin(shard);
+        let server = placement.shards[shard.to_index()].server;
+        let loads = view.nodes.get(&server).and_then(|node| node.server.as_ref());
+        let load = loads.and_then(|loads| loads.shards.iter().find(|load| load.shard == shard));
+        let target = placement.handoff.as_ref().and_then(|handoff| handoff.targets.get(&shard));
+        Zone {
+            column: (origin.x / ZONE_SIZE) as u32,
+            row: (origin.y / ZONE_SIZE) as u32,
+            server: server.index,
+            target: target.map(|target| target.index),
+            object_count: load.map_or(0, |load| load.object_count),
+            busy_fraction: load.map_or(0.0, |load| load.busy_fraction),
+        }
+    };
+    map.list_shards().map(build_zone).collect()
+}
+
+/// Returns the health of each replica group that has a shard.
+pub(super) fn list_replica_health(view: &ClusterStatus) -> Vec<ReplicaHealth> {
+    let Some(placement) = &view.placement else { return Vec::new() };
+    let is_intact = |store: &NodeId, index| {
+        let node = view.nodes.get(store).filter(|node| node.is_up);
+        node.and_then(|node| node.store.as_ref())
+            .is_some_and(|store| store.whole_groups.contains(&index))
+    };
+    let indices = BTreeSet::from_iter(placement.shards.iter().map(|shard| shard.group));
+    let build_health = |index| {
+        let group = &placement.groups[index as usize];
+        ReplicaHealth {
+            store_count: group.stores.len(),
+            intact_count: group.stores.iter().filter(|store| is_intact(store, index)).count(),
+            quorum: group.get_quorum(),
+        }
+    };
+    indices.into_iter().map(build_health).collect()
+}
