@@ -64,11 +64,16 @@ define_section!(ServerSettings {
 define_section!(ManagerSettings {
     /// Whether the manager moves shards to even out the servers' load.
     balance: bool = true,
+    /// The bytes of Raft entries above which a manager compacts its log, if they also exceed the
+    /// size of its catalog.
+    max_log_bytes: usize = 128 << 10,
 });
 
 define_section!(RetentionSettings {
     /// The time between two retained snapshots.
     period_s: u64 = 300,
+    /// While a store holds more than this, the oldest automatically retained snapshots are removed.
+    max_store_bytes: u64 = 256 << 30,
 });
 
 define_section!(StoreSettings {

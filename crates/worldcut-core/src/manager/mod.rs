@@ -1,48 +1,187 @@
-//! The archive manager.
+//! The archive manager: decides which snapshots are complete and who owns and stores each shard.
+//!
+//! Every manager replicates the `catalog` through `consensus`. The Raft leader also runs a
+//! `leader`, whose own state can be rebuilt from the catalog and the nodes' status messages:
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `rounds` | Cuts, seals and audits snapshots. |
+//! | `health`, `eviction` | Detect servers that are lost, or alive but unusable. |
+//! | `recovery` | Starts generations and maintains their membership. |
+//! | `groups` | Chooses the stores that replicate each shard. |
+//! | `handoff`, `balancer` | Move shards between servers without a rollback. |
+//! | `retention` | Chooses the snapshots to keep. |
+//! | `broadcast`, `tickets`, `admin`, `status` | Talk to the other nodes and to tools. |
+
+mod admin;
+mod balancer;
+mod broadcast;
+mod catalog;
+mod consensus;
+mod eviction;
+mod groups;
+mod handoff;
+mod health;
+mod leader;
+mod recovery;
+mod retention;
+mod rounds;
+mod status;
+mod tickets;
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 
+use self::consensus::Consensus;
+use self::leader::Leader;
 use crate::disk::Disk;
-use crate::ids::NodeId;
+use crate::ids::{NodeId, Role};
 use crate::node::{Effects, Node, NodeConfig, Time};
 use crate::protocol::Message;
-use crate::settings::HEARTBEAT_PERIOD;
+use crate::protocol::admin::AdminReply;
+use crate::topology::Topology;
 
 /// What a manager needs beside its [`NodeConfig`].
 #[derive(Clone, Debug, Default)]
 pub struct ManagerOptions {
     /// Whether an empty catalog means a new cluster. Otherwise it means lost state, and blocks.
     pub may_create_world: bool,
-    /// The wall clock at the first call of a [`Node`] method.
+    /// The wall clock at the first call of [`Node::poll`].
     pub unix_time_ms: u64,
-    /// For `manager recover`: the surviving managers, which become the only voters. Each of them
-    /// is started once with the same set, while every other manager is stopped.
+    /// For `manager recover`: the surviving managers, which form a new quorum from the most
+    /// complete of their logs. Each of them is started once with the same set, while every other
+    /// manager is stopped.
     pub forced_voters: Option<BTreeSet<NodeId>>,
 }
 
-/// The result of one of a manager's jobs.
-pub struct Event;
+/// The result of a write to a manager's log.
+pub struct Event(io::Result<()>);
 
 /// One replica of the archive manager.
-pub struct Manager;
+pub struct Manager {
+    config: NodeConfig,
+    options: ManagerOptions,
+    start_time: Option<Time>,
+    consensus: Consensus,
+    leader: Option<Leader>,
+    /// The topology that the transport has.
+    topology: Arc<Topology>,
+}
 
 impl Manager {
-    /// Reads the log on `disk`.
-    pub fn open(_: NodeConfig, _: Arc<dyn Disk>, _: ManagerOptions) -> io::Result<Self> {
-        Ok(Self)
+    /// Reads the log on `disk`. A damaged log is not an error: the other managers repair it.
+    pub fn open(
+        config: NodeConfig,
+        disk: Arc<dyn Disk>,
+        options: ManagerOptions,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            consensus: Consensus::open(config.clone(), disk, &options)?,
+            topology: config.topology.clone(),
+            config,
+            options,
+            start_time: None,
+            leader: None,
+        })
+    }
+
+    /// Returns whether this manager acts as the leader. A deposed one may still believe so.
+    pub fn is_leader(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// Creates or drops the leader's state to match Raft's.
+    fn update_leadership(&mut self, now: Time) {
+        let replica =
+            self.consensus.get_replica().filter(|replica| replica.is_established_leader());
+        let term = replica.map(|replica| replica.get_term());
+        if term == self.leader.as_ref().map(|leader| leader.term) {
+            return;
+        }
+        let uptime = now - *self.start_time.get_or_insert(now);
+        let unix_time_ms = self.options.unix_time_ms + uptime.as_millis() as u64;
+        let options = ManagerOptions { unix_time_ms, ..self.options.clone() };
+        self.leader = term.map(|term| Leader::new(now, term, self.config.clone(), options));
+        match term {
+            Some(term) => tracing::info!("{} leads term {term}", self.config.id),
+            None => tracing::info!("{} no longer leads", self.config.id),
+        }
+    }
+
+    fn update_topology(&mut self, effects: &mut Effects<Event>) {
+        let Some(replica) = self.consensus.get_replica() else { return };
+        let Some(placement) = &replica.catalog.placement else { return };
+        if !Arc::ptr_eq(&placement.topology, &self.topology) {
+            if placement.topology != self.topology {
+                effects.topology = Some(placement.topology.clone());
+            }
+            self.topology = placement.topology.clone();
+        }
     }
 }
 
 impl Node for Manager {
     type Event = Event;
 
-    fn handle_message(&mut self, _: Time, _: NodeId, _: Message, _: &mut Effects<Event>) {}
+    fn handle_message(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        message: Message,
+        effects: &mut Effects<Event>,
+    ) {
+        self.update_leadership(now);
+        match (message, &mut self.leader, self.consensus.get_replica()) {
+            (Message::Consensus(bytes), ..) if from.role == Role::Manager => {
+                self.consensus.handle_message(now, from, &bytes, effects);
+            }
+            (message, Some(leader), Some(replica)) => {
+                leader.handle_message(now, from, message, replica, effects);
+            }
+            (Message::AdminRequest { request_id, .. }, ..) => {
+                let (leader, reason) = self.consensus.describe_state();
+                let reply = AdminReply::NotLeader { leader, reason };
+                effects.send(from, Message::AdminReply { request_id, reply });
+            }
+            _ => {}
+        }
+    }
 
-    fn handle_event(&mut self, _: Time, _: Event, _: &mut Effects<Event>) {}
+    fn handle_event(&mut self, now: Time, Event(result): Event, effects: &mut Effects<Event>) {
+        self.consensus.handle_write(now, result, effects);
+    }
 
-    fn poll(&mut self, now: Time, _: &mut Effects<Event>) -> Time {
-        now + HEARTBEAT_PERIOD
+    fn handle_refusal(&mut self, _now: Time, peer: NodeId) {
+        match (peer.role, &mut self.leader, self.consensus.get_replica()) {
+            (Role::Manager, _, Some(replica)) => replica.handle_refusal(peer),
+            (_, Some(leader), _) => leader.handle_refusal(peer),
+            _ => {}
+        }
+    }
+
+    fn poll(&mut self, now: Time, effects: &mut Effects<Event>) -> Time {
+        self.start_time.get_or_insert(now);
+        let mut deadline = self.consensus.poll(now, effects);
+        self.update_leadership(now);
+        self.update_topology(effects);
+        if let (Some(leader), Some(replica)) = (&mut self.leader, self.consensus.get_replica()) {
+            deadline = deadline.min(leader.poll(now, replica, effects));
+            replica.advance(effects);
+        }
+        deadline
+    }
+}
+
+/// Lists the first few `values` for an operator.
+fn join_names(values: impl IntoIterator<Item = impl Display>) -> String {
+    const MAX_LISTED_COUNT: usize = 16;
+    let mut values = values.into_iter();
+    let listed = values.by_ref().take(MAX_LISTED_COUNT);
+    let text = listed.map(|value| value.to_string()).collect::<Vec<_>>().join(", ");
+    match values.count() {
+        0 => text,
+        rest_count => format!("{text} and {rest_count} more"),
     }
 }

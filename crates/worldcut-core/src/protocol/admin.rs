@@ -30,6 +30,8 @@ pub enum AdminRequest {
     RestoreSnapshot { id: Epoch },
     /// Moves every shard off a server, and assigns it no more. Answered by `Done`.
     DrainServer { server: NodeId },
+    /// Lets a drained server take shards again. Answered by `Done`.
+    UndrainServer { server: NodeId },
     /// Adds and removes machines and nodes. Answered by `Done` once removed nodes hold no shard,
     /// replica or vote. `expected` makes a concurrent change fail instead of being overwritten.
     SetTopology { expected: Arc<Topology>, topology: Arc<Topology> },
@@ -90,6 +92,8 @@ pub struct ClusterStatus {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub is_up: bool,
+    /// An operator has drained this server, so it is given no shards.
+    pub is_drained: bool,
     pub server: Option<ServerLoad>,
     pub store: Option<StoreStatus>,
     pub gateway: Option<GatewayStatus>,

@@ -1,0 +1,398 @@
+//! Operators' requests that change the catalog.
+//!
+//! A request is evaluated against the catalog again and again until it has an answer. Whatever it
+//! has done so far is in the catalog, so a repeat, even at a new leader, continues from there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Event;
+use super::catalog::{
+    Catalog, Change, Hold, KeptSnapshot, Operation, OrderStage, RequestKey, SnapshotOrder,
+    edit_placement,
+};
+use super::consensus::VOTER_COUNT;
+use super::leader::{Observations, View};
+use super::recovery::{Obstacle, Recovery};
+use super::retention::{self, Retention};
+use super::status::find_blockage;
+use crate::ids::{Epoch, NodeId, Role};
+use crate::node::Effects;
+use crate::protocol::Message;
+use crate::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
+use crate::topology::Topology;
+
+const MAX_WAITING_REQUESTS: usize = 256;
+const MAX_PENDING_ORDERS: usize = 64;
+const MAX_NAME_BYTES: usize = 256;
+
+/// A request that is not repeated within this time is no longer evaluated.
+const REPEAT_TIMEOUT: Duration = Duration::from_secs(10);
+
+const NOT_STARTED: Step = Step::Wait { finished_steps: 0, total_steps: 1 };
+
+enum Step {
+    Reply(AdminReply),
+    Propose(Vec<Change>),
+    Wait { finished_steps: u64, total_steps: u64 },
+}
+
+/// The error is the message of [`AdminReply::Failed`].
+type StepResult = Result<Step, String>;
+
+struct WaitingRequest {
+    request: AdminRequest,
+    repeat_time: Duration,
+    finished_steps: u64,
+    total_steps: u64,
+}
+
+#[derive(Default)]
+pub struct Admin {
+    waiting: BTreeMap<RequestKey, WaitingRequest>,
+    /// Something has changed since the waiting requests were evaluated.
+    pub has_news: bool,
+}
+
+impl Admin {
+    /// Returns the progress of a repeated request. A new one is answered by `serve_requests`.
+    pub fn add_request(
+        &mut self,
+        key: RequestKey,
+        request: AdminRequest,
+        clock: Duration,
+    ) -> Option<AdminReply> {
+        if let Some(waiting) = self.waiting.get_mut(&key) {
+            waiting.repeat_time = clock;
+            let WaitingRequest { finished_steps, total_steps, .. } = *waiting;
+            return Some(AdminReply::Pending { finished_steps, total_steps });
+        }
+        if self.waiting.len() == MAX_WAITING_REQUESTS {
+            return Some(AdminReply::Pending { finished_steps: 0, total_steps: 1 });
+        }
+        let waiting =
+            WaitingRequest { request, repeat_time: clock, finished_steps: 0, total_steps: 1 };
+        self.waiting.insert(key, waiting);
+        self.has_news = true;
+        None
+    }
+
+    /// Answers the requests that have finished, and returns the first proposal that one needs.
+    pub fn serve_requests(
+        &mut self,
+        observed: &Observations,
+        catalog: &Catalog,
+        recovery: &Recovery,
+        retention: &mut Retention,
+        effects: &mut Effects<Event>,
+    ) -> Option<Vec<Change>> {
+        if !std::mem::take(&mut self.has_news) || self.waiting.is_empty() {
+            return None;
+        }
+        let blockage = find_blockage(observed, recovery, catalog);
+        // Until a store has reported, the catalog may be stale without the leader knowing.
+        let is_checked = observed.is_authoritative(catalog) && !observed.health.stores.is_empty();
+        let view = observed.get_view(catalog).filter(|_| is_checked);
+        let mut evaluator =
+            view.map(|view| Evaluator { view, recovery, retention, blockage: &blockage });
+        let mut proposal = None;
+        self.waiting.retain(|key, waiting| {
+            let step = match &mut evaluator {
+                Some(evaluator) => evaluator.evaluate_request(*key, &waiting.request),
+                None => check_unblocked(&blockage).map(|()| NOT_STARTED),
+            };
+            match step.unwrap_or_else(|message| Step::Reply(AdminReply::Failed(message))) {
+                Step::Reply(reply) => {
+                    effects.send(key.0, Message::AdminReply { request_id: key.1, reply });
+                    return false;
+                }
+                Step::Propose(changes) => drop(proposal.get_or_insert(changes)),
+                Step::Wait { finished_steps, total_steps } => {
+                    (waiting.finished_steps, waiting.total_steps) = (finished_steps, total_steps);
+                }
+            }
+            observed.health.clock < waiting.repeat_time + REPEAT_TIMEOUT
+        });
+        proposal
+    }
+}
+
+fn check_unblocked(blockage: &Option<String>) -> Result<(), String> {
+    blockage.as_ref().map_or(Ok(()), |reason| Err(format!("the cluster is blocked: {reason}")))
+}
+
+struct Evaluator<'a> {
+    view: View<'a>,
+    recovery: &'a Recovery,
+    retention: &'a mut Retention,
+    blockage: &'a Option<String>,
+}
+
+impl<'a> Evaluator<'a> {
+    fn evaluate_request(&mut self, key: RequestKey, request: &AdminRequest) -> StepResult {
+        if let Some(operation) = self.view.catalog.find_operation(key) {
+            return self.report_operation(operation);
+        }
+        match request {
+            AdminRequest::CreateSnapshot { is_full, is_retained, name } => {
+                let hold = (*is_retained || name.is_some()).then_some(Hold::Manual);
+                self.create_snapshot(key, *is_full, hold, name)
+            }
+            AdminRequest::DeleteSnapshot { id } => self.delete_snapshot(key, *id),
+            AdminRequest::PinSnapshot { id } => self.pin_snapshot(*id),
+            AdminRequest::RestoreSnapshot { id } => self.restore_snapshot(key, *id),
+            AdminRequest::DrainServer { server } => self.drain_server(*server),
+            AdminRequest::UndrainServer { server } => self.undrain_server(*server),
+            AdminRequest::SetTopology { expected, topology } => {
+                self.set_topology(expected, topology)
+            }
+            AdminRequest::GetStatus | AdminRequest::ListSnapshots => {
+                unreachable!("the leader answers reads on arrival")
+            }
+        }
+    }
+
+    fn report_operation(&self, operation: &Operation) -> StepResult {
+        match operation {
+            Operation::Created(info) => Ok(Step::Reply(AdminReply::Snapshot(info.clone()))),
+            Operation::Done => Ok(Step::Reply(AdminReply::Done)),
+            Operation::Failed(message) => Err(message.clone()),
+            Operation::Pending(order) => {
+                let (finished_steps, owner_count) = match order.stage {
+                    OrderStage::Rewriting { rewrite_id } => count_rewrites(self.view, rewrite_id),
+                    OrderStage::Cutting { .. } => (0, 0),
+                };
+                Ok(Step::Wait { finished_steps, total_steps: owner_count + 1 })
+            }
+        }
+    }
+
+    fn find_snapshot(&self, id: Epoch) -> Result<&'a SnapshotInfo, String> {
+        let snapshot = self.view.catalog.find_snapshot(id);
+        snapshot
+            .ok_or_else(|| format!("snapshot {id} is neither retained nor the newest complete one"))
+    }
+
+    fn create_snapshot(
+        &self,
+        key: RequestKey,
+        is_full: bool,
+        hold: Option<Hold>,
+        name: &Option<String>,
+    ) -> StepResult {
+        let View { catalog, placement, rounds, .. } = self.view;
+        if name.as_ref().is_some_and(|name| !(1..=MAX_NAME_BYTES).contains(&name.len())) {
+            return Err(format!("a snapshot's name must have 1 to {MAX_NAME_BYTES} bytes"));
+        }
+        check_unblocked(self.blockage)?;
+        let can_rewrite =
+            rounds.is_running && placement.handoff.is_none() && catalog.get_rewrite_id().is_none();
+        if !rounds.is_cut_known
+            || self.recovery.is_pending()
+            || is_full && !can_rewrite
+            || catalog.list_orders().count() >= MAX_PENDING_ORDERS
+        {
+            return Ok(NOT_STARTED);
+        }
+        let stage = match is_full {
+            true => OrderStage::Rewriting { rewrite_id: catalog.last_rewrite_id + 1 },
+            false => OrderStage::Cutting { first_epoch: rounds.cut + 1 },
+        };
+        let order = SnapshotOrder { stage, hold, name: name.clone(), is_full };
+        Ok(Step::Propose(vec![Change::SetOperation(key, Operation::Pending(order))]))
+    }
+
+    fn delete_snapshot(&self, key: RequestKey, id: Epoch) -> StepResult {
+        let info = self.view.catalog.find_snapshot(id).filter(|info| info.is_retained);
+        let info = info.ok_or_else(|| format!("snapshot {id} is not retained"))?;
+        Ok(Step::Propose(vec![
+            retention::stop_retaining(info),
+            Change::SetOperation(key, Operation::Done),
+        ]))
+    }
+
+    fn pin_snapshot(&mut self, id: Option<Epoch>) -> StepResult {
+        let View { catalog, rounds, health, .. } = self.view;
+        if catalog.newest.id == 0 {
+            return Err("no snapshot is complete yet".into());
+        }
+        let info = self.find_snapshot(id.unwrap_or(catalog.newest.id))?;
+        self.retention.renew_lease(info.id, health.clock);
+        if !catalog.kept.contains_key(&info.id) {
+            let kept = KeptSnapshot { info: info.clone(), hold: Hold::Reading };
+            return Ok(Step::Propose(vec![Change::Keep(kept)]));
+        }
+        let (owners, placement) = (catalog.get_owners(info.id), rounds.placement.clone());
+        Ok(Step::Reply(AdminReply::Pinned { snapshot: info.clone(), owners, placement }))
+    }
+
+    fn restore_snapshot(&self, key: RequestKey, id: Epoch) -> StepResult {
+        let catalog = self.view.catalog;
+        let mut changes = match self.recovery.plan_restore(self.view, self.find_snapshot(id)?) {
+            Ok(changes) => changes,
+            Err(Obstacle::Waiting(_)) => return Ok(NOT_STARTED),
+            Err(Obstacle::Blocked(reason)) => return Err(format!("cannot restore now: {reason}")),
+        };
+        // The replaced world stays retained, so that a mistaken restore can be undone.
+        let replaced = self.find_snapshot(catalog.newest.id)?;
+        if !replaced.is_retained {
+            changes
+                .push(Change::Keep(KeptSnapshot { info: replaced.clone(), hold: Hold::Automatic }));
+        }
+        let stage = OrderStage::Cutting { first_epoch: catalog.highest_epoch + 1 };
+        let order =
+            SnapshotOrder { stage, hold: Some(Hold::Automatic), name: None, is_full: false };
+        changes.push(Change::SetOperation(key, Operation::Pending(order)));
+        Ok(Step::Propose(changes))
+    }
+
+    fn check_server(&self, server: NodeId) -> Result<(), String> {
+        match server.role == Role::Server
+            && self.view.placement.topology.nodes.contains_key(&server)
+        {
+            true => Ok(()),
+            false => Err(format!("{server} is not a server of this cluster")),
+        }
+    }
+
+    fn drain_server(&self, server: NodeId) -> StepResult {
+        let View { catalog, placement, .. } = self.view;
+        self.check_server(server)?;
+        if !placement.members.keys().any(|other| *other != server && catalog.is_assignable(*other))
+        {
+            return Err(format!("cannot drain {server}: no other server can take its shards"));
+        }
+        if !catalog.drained.contains(&server) {
+            return Ok(Step::Propose(vec![Change::SetDrained { server, is_drained: true }]));
+        }
+        Ok(match self.view.is_in_use(server) {
+            true => NOT_STARTED,
+            false => Step::Reply(AdminReply::Done),
+        })
+    }
+
+    fn undrain_server(&self, server: NodeId) -> StepResult {
+        self.check_server(server)?;
+        Ok(match self.view.catalog.drained.contains(&server) {
+            true => Step::Propose(vec![Change::SetDrained { server, is_drained: false }]),
+            false => Step::Reply(AdminReply::Done),
+        })
+    }
+
+    /// The placement gets the union of both topologies until the removed nodes are empty.
+    fn set_topology(&self, expected: &Arc<Topology>, topology: &Arc<Topology>) -> StepResult {
+        let View { catalog, placement, .. } = self.view;
+        let current = &placement.topology;
+        match &catalog.target_topology {
+            None if current == topology => return Ok(Step::Reply(AdminReply::Done)),
+            Some(target) if target == topology => return Ok(NOT_STARTED),
+            target if current != expected && target.as_ref() != Some(expected) => {
+                return Err("the topology has changed since it was read; try again".into());
+            }
+            _ => check_topology(current, topology)?,
+        }
+        let mut union = Topology::clone(current);
+        union.machines.extend(topology.machines.clone());
+        union.nodes.extend(topology.nodes.clone());
+        Ok(Step::Propose(vec![
+            edit_placement(placement, |next| next.topology = Arc::new(union)),
+            Change::SetTargetTopology(Some(topology.clone())),
+        ]))
+    }
+}
+
+fn check_topology(current: &Topology, new: &Topology) -> Result<(), String> {
+    if new.map != current.map {
+        return Err("the world's map cannot change".into());
+    }
+    for (role, min_count) in
+        [(Role::Manager, VOTER_COUNT), (Role::Server, 1), (Role::Store, 1), (Role::Gateway, 1)]
+    {
+        let (count, name) = (new.list_nodes(role).count(), role.get_name());
+        if count < min_count {
+            return Err(format!("the topology has {count} {name} nodes; it needs {min_count}"));
+        }
+    }
+    for (node, address) in &new.nodes {
+        let machine = address.machine;
+        if !new.machines.contains_key(&machine) {
+            return Err(format!("{node} is on machine-{machine}, which is not in the topology"));
+        }
+        // Two replicas of a group could otherwise end up on one machine.
+        if node.role == Role::Store && current.get_machine(*node).is_some_and(|old| old != machine)
+        {
+            return Err(format!("{node} cannot move to machine-{machine}; add a new store there"));
+        }
+    }
+    Ok(())
+}
+
+/// Drops the departing nodes from the placement once none holds a shard, replica or Raft role.
+pub fn finish_topology_change(view: View, managers: &BTreeSet<NodeId>) -> Option<Vec<Change>> {
+    let View { catalog, placement, .. } = view;
+    let target = catalog.target_topology.as_ref()?;
+    let stores = placement.groups.iter().flat_map(|group| group.list_holders());
+    let mut used = stores.chain(placement.members.keys().chain(managers).copied());
+    if used.any(|node| catalog.is_departing(node)) {
+        return None;
+    }
+    let removed = catalog.drained.iter().filter(|server| catalog.is_departing(**server));
+    let mut changes: Vec<_> =
+        removed.map(|&server| Change::SetDrained { server, is_drained: false }).collect();
+    changes.push(Change::SetTargetTopology(None));
+    if *target != placement.topology {
+        changes.push(edit_placement(placement, |next| next.topology = target.clone()));
+    }
+    Some(changes)
+}
+
+/// Returns the number of owners that have finished a rewrite, and the number of owners.
+fn count_rewrites(view: View, rewrite_id: u64) -> (u64, u64) {
+    let owners = view.rounds.get_owners(view.rounds.cut + 1);
+    let statuses =
+        owners.iter().filter_map(|owner| view.health.get_member_status(view.placement, *owner));
+    let finished = statuses.filter(|status| status.finished_rewrite_id == rewrite_id);
+    (finished.count() as u64, owners.len() as u64)
+}
+
+/// Orders the snapshot that follows a rewrite, once every base is durable.
+pub fn finish_rewrite(view: View) -> Option<Vec<Change>> {
+    let rewrite_id = view.catalog.get_rewrite_id()?;
+    let (finished_count, owner_count) = count_rewrites(view, rewrite_id);
+    let stage = OrderStage::Rewriting { rewrite_id };
+    let (key, order) = view.catalog.list_orders().find(|(_, order)| order.stage == stage)?;
+    let stage = OrderStage::Cutting { first_epoch: view.rounds.cut + 1 };
+    let operation = Operation::Pending(SnapshotOrder { stage, ..order.clone() });
+    (finished_count == owner_count).then(|| vec![Change::SetOperation(key, operation)])
+}
+
+/// Returns the highest epoch that must be cut for the pending orders, or 0.
+pub fn get_requested_epoch(catalog: &Catalog) -> Epoch {
+    let epochs = catalog.list_orders().filter_map(|(_, order)| match order.stage {
+        OrderStage::Cutting { first_epoch } => Some(first_epoch.max(catalog.newest.id + 1)),
+        OrderStage::Rewriting { .. } => None,
+    });
+    epochs.max().unwrap_or(0)
+}
+
+/// Finishes the orders that the completion of `info` satisfies. A snapshot has one name, so a
+/// second named order waits for the next.
+pub fn fulfill_orders(catalog: &Catalog, info: &SnapshotInfo) -> Vec<Change> {
+    let (mut info, mut hold, mut keys) = (info.clone(), None, Vec::new());
+    for (key, order) in catalog.list_orders() {
+        let is_due =
+            matches!(order.stage, OrderStage::Cutting { first_epoch } if first_epoch <= info.id);
+        if is_due && (order.name.is_none() || info.name.is_none()) {
+            info.name = info.name.or(order.name.clone());
+            hold = hold.max(order.hold);
+            keys.push(key);
+        }
+    }
+    info.is_retained = hold.is_some();
+    let replies =
+        keys.into_iter().map(|key| Change::SetOperation(key, Operation::Created(info.clone())));
+    replies
+        .chain(hold.map(|hold| Change::Keep(KeptSnapshot { info: info.clone(), hold })))
+        .collect()
+}

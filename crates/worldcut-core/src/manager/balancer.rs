@@ -1,0 +1,256 @@
+//! Chooses which shards to move: off servers that are leaving, onto empty ones, and away from
+//! those whose measured load is far above the median.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::leader::View;
+use crate::ids::{NodeId, ShardId};
+
+/// Servers measure their load about once a second.
+const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
+
+/// A server is relieved once its load has exceeded this multiple of the median in
+/// `REQUIRED_SAMPLES` consecutive samples, and until it is down to `TARGET_RATIO`.
+const TRIGGER_RATIO: f64 = 1.5;
+const TARGET_RATIO: f64 = 1.15;
+const REQUIRED_SAMPLES: u32 = 3;
+
+/// A measure of load, as an index into [`Weights`]. A busy tick thread delays players, so the
+/// balancer evens that out first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Metric {
+    BusyFraction,
+    LiveBytes,
+}
+
+impl Metric {
+    /// Returns the excess over the median that is too small to be worth a move.
+    fn get_tolerance(self) -> f64 {
+        match self {
+            Self::BusyFraction => 0.05,
+            Self::LiveBytes => f64::from(256 << 20),
+        }
+    }
+}
+
+type Weights = [f64; 2];
+
+#[derive(Default)]
+pub struct Balancer {
+    next_sample_time: Duration,
+    /// The number of consecutive samples in which each server has been overloaded.
+    overload_counts: BTreeMap<NodeId, u32>,
+}
+
+impl Balancer {
+    /// Returns the shards to move and their targets, if there are any.
+    pub fn plan_moves(&mut self, view: View) -> Option<BTreeMap<ShardId, NodeId>> {
+        let View { health, catalog, placement, rounds, .. } = view;
+        let is_sample_due = health.clock >= self.next_sample_time;
+        let is_misplaced =
+            |server: &NodeId| catalog.is_assignable(*server) != rounds.is_essential(*server);
+        if !is_sample_due && !placement.members.keys().any(is_misplaced) {
+            return None;
+        }
+        let mut layout = Layout::new(view);
+        layout.empty_leaving_servers();
+        layout.fill_empty_servers();
+        if is_sample_due {
+            self.next_sample_time = health.clock + SAMPLE_PERIOD;
+            if layout.moves.is_empty() && view.settings.manager.balance {
+                self.relieve_overloaded_servers(&mut layout);
+            }
+        }
+        if layout.moves.is_empty() {
+            return None;
+        }
+        self.overload_counts.clear();
+        Some(layout.moves)
+    }
+
+    fn relieve_overloaded_servers(&mut self, layout: &mut Layout) {
+        let previous_counts = std::mem::take(&mut self.overload_counts);
+        if !layout.is_measured {
+            return;
+        }
+        for metric in [Metric::BusyFraction, Metric::LiveBytes] {
+            for server in layout.list_overloaded(metric) {
+                let count = previous_counts.get(&server).unwrap_or(&0) + 1;
+                self.overload_counts.insert(server, count);
+                if count >= REQUIRED_SAMPLES {
+                    layout.relieve_server(server, metric);
+                }
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Server {
+    /// The shards that it owns and that are not planned to move.
+    shards: Vec<ShardId>,
+    /// The number and weight of its shards after the planned moves.
+    shard_count: usize,
+    weights: Weights,
+    is_leaving: bool,
+    is_target: bool,
+}
+
+/// The assignment of shards, with the moves planned so far.
+struct Layout {
+    servers: BTreeMap<NodeId, Server>,
+    /// Indexed by shard.
+    weights: Vec<Weights>,
+    initial_servers: Vec<NodeId>,
+    medians: Weights,
+    /// Every shard's owner has reported its load.
+    is_measured: bool,
+    moves: BTreeMap<ShardId, NodeId>,
+}
+
+impl Layout {
+    fn new(view: View) -> Self {
+        let View { placement, health, .. } = view;
+        let mut measured = vec![None; placement.shards.len()];
+        let mut servers = BTreeMap::new();
+        for id in placement.members.keys().copied() {
+            let load = health.servers.get(&id).and_then(|record| record.load.as_ref());
+            for shard in load.iter().flat_map(|load| &load.shards) {
+                let index = shard.shard.to_index();
+                if placement.shards.get(index).is_some_and(|placed| placed.server == id) {
+                    measured[index] = Some([shard.busy_fraction.into(), shard.live_bytes as f64]);
+                }
+            }
+            let is_leaving = !view.catalog.is_assignable(id);
+            // A server that crashes soon after each start would cause a rollback each time.
+            let is_stable = health.is_responsive(id) && health.get_uptime(id) > health.timeout / 2;
+            servers.insert(
+                id,
+                Server { is_leaving, is_target: !is_leaving && is_stable, ..Server::default() },
+            );
+        }
+        let map = &placement.topology.map;
+        let mut layout = Self {
+            servers,
+            weights: measured.iter().map(|weights| weights.unwrap_or_default()).collect(),
+            initial_servers: map.list_shards().map(|shard| map.get_initial_server(shard)).collect(),
+            medians: Weights::default(),
+            is_measured: measured.iter().all(Option::is_some),
+            moves: BTreeMap::new(),
+        };
+        for (shard, placed) in map.list_shards().zip(&placement.shards) {
+            layout.add_shard(placed.server, shard).shards.push(shard);
+        }
+        layout.medians = [0, 1].map(|index| {
+            let mut loads: Vec<_> =
+                layout.servers.values().map(|server| server.weights[index]).collect();
+            loads.sort_by(f64::total_cmp);
+            loads[(loads.len() - 1) / 2]
+        });
+        layout
+    }
+
+    fn add_shard(&mut self, id: NodeId, shard: ShardId) -> &mut Server {
+        let (server, weights) =
+            (self.servers.entry(id).or_default(), self.weights[shard.to_index()]);
+        server.shard_count += 1;
+        server.weights = [0, 1].map(|index| server.weights[index] + weights[index]);
+        server
+    }
+
+    fn move_shard(&mut self, shard: ShardId, source: NodeId, target: NodeId) {
+        let (server, weights) =
+            (self.servers.entry(source).or_default(), self.weights[shard.to_index()]);
+        server.shards.retain(|other| *other != shard);
+        server.shard_count -= 1;
+        server.weights = [0, 1].map(|index| server.weights[index] - weights[index]);
+        self.add_shard(target, shard);
+        self.moves.insert(shard, target);
+    }
+
+    fn list_targets(&self) -> impl Iterator<Item = (NodeId, &Server)> {
+        self.servers.iter().filter(|(_, server)| server.is_target).map(|(id, server)| (*id, server))
+    }
+
+    fn empty_leaving_servers(&mut self) {
+        let leaving = self.servers.iter().filter(|(_, server)| server.is_leaving);
+        let shards =
+            leaving.flat_map(|(id, server)| server.shards.iter().map(|shard| (*shard, *id)));
+        for (shard, source) in shards.collect::<Vec<_>>() {
+            let target = self.list_targets().min_by_key(|(_, server)| server.shard_count);
+            let Some((target, _)) = target else { return };
+            self.move_shard(shard, source, target);
+        }
+    }
+
+    /// Gives each empty server an equal share of the shards. A restarted server gets its initial
+    /// shards back, whose zones are adjacent and whose first replica is on its machine.
+    fn fill_empty_servers(&mut self) {
+        let empty = self.list_targets().filter(|(_, server)| server.shard_count == 0);
+        let mut unfilled: Vec<_> = empty.map(|(id, _)| id).collect();
+        while !unfilled.is_empty() {
+            unfilled.retain(|target| {
+                let choice = self.choose_shard_for(*target);
+                choice.map(|(shard, source)| self.move_shard(shard, source, *target)).is_some()
+            });
+        }
+    }
+
+    fn choose_shard_for(&self, target: NodeId) -> Option<(ShardId, NodeId)> {
+        let min_count = self.servers[&target].shard_count + 2;
+        let donors = self.servers.iter().filter(|(_, server)| server.shard_count >= min_count);
+        let shards = donors
+            .flat_map(|(id, server)| server.shards.iter().map(move |shard| (*shard, *id, server)));
+        let best = shards.max_by_key(|(shard, id, server)| {
+            let initial_server = self.initial_servers[shard.to_index()];
+            (initial_server == target, server.shard_count, initial_server != *id)
+        });
+        best.map(|(shard, id, _)| (shard, id))
+    }
+
+    fn get_limit(&self, metric: Metric, ratio: f64) -> f64 {
+        let median = self.medians[metric as usize];
+        median
+            + (median * (ratio - 1.0))
+                .max(metric.get_tolerance() * (ratio - 1.0) / (TRIGGER_RATIO - 1.0))
+    }
+
+    fn list_overloaded(&self, metric: Metric) -> Vec<NodeId> {
+        let limit = self.get_limit(metric, TRIGGER_RATIO);
+        let overloaded =
+            self.servers.iter().filter(|(_, server)| server.weights[metric as usize] > limit);
+        overloaded.map(|(id, _)| *id).collect()
+    }
+
+    fn relieve_server(&mut self, source: NodeId, metric: Metric) {
+        while self.servers[&source].weights[metric as usize] > self.get_limit(metric, TARGET_RATIO)
+            && let Some((shard, target)) = self.choose_relief(source, metric)
+        {
+            self.move_shard(shard, source, target);
+        }
+    }
+
+    /// Chooses the move that leaves the lowest peak load on `source` and the least loaded target.
+    fn choose_relief(&self, source: NodeId, metric: Metric) -> Option<(ShardId, NodeId)> {
+        let (index, busy) = (metric as usize, Metric::BusyFraction as usize);
+        // Moving bytes onto a busy server would undo the balancing of tick time.
+        let max_busy = self.get_limit(Metric::BusyFraction, TARGET_RATIO);
+        let (target, target_server) = self
+            .list_targets()
+            .filter(|(_, server)| server.weights[busy] <= max_busy)
+            .min_by(|(_, a), (_, b)| a.weights[index].total_cmp(&b.weights[index]))?;
+        let (source_load, target_load) =
+            (self.servers[&source].weights[index], target_server.weights[index]);
+        let is_allowed = |shard: &&ShardId| {
+            let target_busy = target_server.weights[busy] + self.weights[shard.to_index()][busy];
+            index == busy || target_busy <= self.get_limit(Metric::BusyFraction, TRIGGER_RATIO)
+        };
+        let peaks = self.servers[&source].shards.iter().filter(is_allowed).map(|shard| {
+            let weight = self.weights[shard.to_index()][index];
+            (*shard, (source_load - weight).max(target_load + weight))
+        });
+        let (shard, peak) = peaks.min_by(|(_, a), (_, b)| a.total_cmp(b))?;
+        (source_load - peak > metric.get_tolerance() / 25.0).then_some((shard, target))
+    }
+}

@@ -1,0 +1,96 @@
+//! Sends each directive and placement to the nodes that wait for it, and heartbeats to the rest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Event;
+use super::leader::Observations;
+use crate::ids::{NodeId, Role};
+use crate::node::{Effects, Time};
+use crate::placement::Placement;
+use crate::protocol::Message;
+use crate::protocol::control::Directive;
+use crate::settings::HEARTBEAT_PERIOD;
+
+/// The heartbeat period grows by [`HEARTBEAT_PERIOD`] for each multiple of this many nodes.
+const NODES_PER_HEARTBEAT_PERIOD: usize = 800;
+
+/// The shortest time between two copies of a placement to one node.
+const PLACEMENT_RESEND_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct Broadcaster {
+    /// The directive of the last call of `poll`.
+    directive: Option<Directive>,
+    next_heartbeat_time: Time,
+    placement_send_times: BTreeMap<NodeId, Time>,
+}
+
+impl Broadcaster {
+    pub fn expedite_heartbeat(&mut self) {
+        self.next_heartbeat_time = Time::ZERO;
+    }
+
+    /// Sends `placement` to a node whose status shows an older one.
+    pub fn resend_placement(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        placement: &Arc<Placement>,
+        effects: &mut Effects<Event>,
+    ) {
+        let last_time = self.placement_send_times.get(&node);
+        if last_time.is_none_or(|time| now >= *time + PLACEMENT_RESEND_DELAY) {
+            self.placement_send_times.insert(node, now);
+            effects.send(node, Message::Placement(placement.clone()));
+            effects.sends.extend(self.directive.map(|last| (node, Message::Directive(last))));
+        }
+    }
+
+    /// Returns the time of the next heartbeat.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        directive: Directive,
+        placement: Option<&Arc<Placement>>,
+        observed: &Observations,
+        effects: &mut Effects<Event>,
+    ) -> Time {
+        let topology = observed.get_topology();
+        // A new leader sends its placement only to those who need it, which their status shows.
+        let last = self.directive.replace(directive).unwrap_or(directive);
+        let new_placement = placement.filter(|new| new.version != last.placement_version);
+        let is_heartbeat = now >= self.next_heartbeat_time || new_placement.is_some();
+        if is_heartbeat {
+            let period_count = 1 + topology.nodes.len() / NODES_PER_HEARTBEAT_PERIOD;
+            self.next_heartbeat_time = now + HEARTBEAT_PERIOD * period_count as u32;
+        }
+        let is_handoff = placement.is_some_and(|placement| placement.handoff.is_some());
+        // Gateways come first, since players wait for their notices.
+        let roles = [Role::Gateway, Role::Server, Role::Store].into_iter();
+        let roles =
+            roles.filter(|role| is_heartbeat || is_news(*role, last, directive, is_handoff));
+        for node in roles.flat_map(|role| topology.list_nodes(role)) {
+            if let Some(placement) = new_placement.filter(|_| observed.health.is_up(node)) {
+                self.placement_send_times.insert(node, now);
+                effects.send(node, Message::Placement(placement.clone()));
+            }
+            effects.send(node, Message::Directive(directive));
+        }
+        self.next_heartbeat_time
+    }
+}
+
+/// Returns whether nodes with `role` wait for the difference between two directives.
+fn is_news(role: Role, old: Directive, new: Directive, is_handoff: bool) -> bool {
+    let is_completion = old.complete != new.complete;
+    match role {
+        Role::Gateway => is_completion || old.is_running != new.is_running,
+        Role::Server => {
+            is_handoff && is_completion
+                || new != Directive { complete: new.complete, tick: new.tick, ..old }
+        }
+        _ => false,
+    }
+}

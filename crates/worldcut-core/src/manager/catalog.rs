@@ -1,0 +1,277 @@
+//! The replicated state machine: everything that must survive a change of leader.
+//!
+//! The leader has one proposal outstanding at a time, so each one applies to exactly the catalog
+//! from which it was computed. Changes are therefore plain assignments, with no conflict to detect.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Epoch, Generation, NodeId};
+use crate::placement::Placement;
+use crate::protocol::admin::{RollbackInfo, SnapshotInfo};
+use crate::topology::Topology;
+
+const MAX_RECENT_SNAPSHOTS: usize = 64;
+const MAX_ROLLBACKS: usize = 128;
+const MAX_OPERATIONS: usize = 256;
+
+/// The tool that sent an admin request, and the request's id.
+pub type RequestKey = (NodeId, u64);
+
+/// Why stores keep a snapshot that is not the newest, from the weakest reason to the strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Hold {
+    /// It is not retained, but a tool may still be reading it.
+    Reading,
+    /// The retention policy chose it, and removes it.
+    Automatic,
+    /// An operator asked for it, and only an operator removes it.
+    Manual,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeptSnapshot {
+    pub info: SnapshotInfo,
+    pub hold: Hold,
+}
+
+/// An admin request that waits for a new snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotOrder {
+    pub stage: OrderStage,
+    pub hold: Option<Hold>,
+    pub name: Option<String>,
+    /// A rollback fails the order, since it may abandon the rewritten bases.
+    pub is_full: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OrderStage {
+    Rewriting {
+        rewrite_id: u64,
+    },
+    /// Any complete snapshot from `first_epoch` on satisfies the order.
+    Cutting {
+        first_epoch: Epoch,
+    },
+}
+
+/// The state of an admin request that is not idempotent by itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operation {
+    Pending(SnapshotOrder),
+    Created(SnapshotInfo),
+    Done,
+    Failed(String),
+}
+
+/// An audit failure, or an inconsistency that a server reported.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    pub description: String,
+    pub unix_time_ms: u64,
+    /// The fault has recurred, so the world takes no actions.
+    pub is_halted: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// Marks a snapshot of the current generation complete.
+    Complete(SnapshotInfo),
+    /// Makes an older snapshot the base of later generations, until a new one completes.
+    SetBase(SnapshotInfo),
+    /// The catalog derives [`Placement::pinned`] itself.
+    SetPlacement(Box<Placement>),
+    RecordRollback(RollbackInfo),
+    SetFault(Option<Fault>),
+    /// Applies to the newest snapshot or a kept one.
+    Keep(KeptSnapshot),
+    Release(Epoch),
+    SetDrained {
+        server: NodeId,
+        is_drained: bool,
+    },
+    SetTargetTopology(Option<Arc<Topology>>),
+    SetOperation(RequestKey, Operation),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    /// `None` until the first generation starts.
+    pub placement: Option<Arc<Placement>>,
+    /// The snapshot from which the next generation would start. Its id is 0 before the first.
+    pub newest: SnapshotInfo,
+    /// The highest epoch that ever completed. It is above `newest.id` only during a restore.
+    pub highest_epoch: Epoch,
+    pub completed_count: u64,
+    pub recent_snapshots: VecDeque<SnapshotInfo>,
+    pub rollbacks: VecDeque<RollbackInfo>,
+    pub fault: Option<Fault>,
+    pub kept: BTreeMap<Epoch, KeptSnapshot>,
+    /// Each shard's server, in the snapshots from the key up to the next key.
+    owners: BTreeMap<Epoch, Vec<NodeId>>,
+    pub drained: BTreeSet<NodeId>,
+    /// The topology that replaces the placement's once the nodes that it omits are empty.
+    pub target_topology: Option<Arc<Topology>>,
+    operations: VecDeque<(RequestKey, Operation)>,
+    pub last_rewrite_id: u64,
+    /// `manager recover` has forced this catalog, which may lack the lost managers' last entries.
+    /// The next placement starts a generation that accounts for them.
+    pub is_recovered: bool,
+}
+
+impl Catalog {
+    /// Applies one log entry.
+    pub fn apply_changes(&mut self, changes: Vec<Change>) {
+        let version = self.get_placement_version();
+        for change in changes {
+            self.apply_change(change);
+        }
+        let pinned = self.list_pinned();
+        self.prune_owners(&pinned);
+        if let Some(placement) = self.placement.as_mut().filter(|current| current.pinned != pinned)
+        {
+            let placement = Arc::make_mut(placement);
+            placement.version = placement.version.max(version + 1);
+            placement.pinned = pinned;
+        }
+    }
+
+    fn apply_change(&mut self, change: Change) {
+        match change {
+            Change::Complete(info) => {
+                self.completed_count += 1;
+                push_bounded(&mut self.recent_snapshots, info.clone(), MAX_RECENT_SNAPSHOTS);
+                self.set_newest(info);
+            }
+            Change::SetBase(info) => self.set_newest(info),
+            Change::SetPlacement(placement) => {
+                self.placement = Some(Arc::from(placement));
+                self.is_recovered = false;
+            }
+            Change::RecordRollback(info) => push_bounded(&mut self.rollbacks, info, MAX_ROLLBACKS),
+            Change::SetFault(fault) => self.fault = fault,
+            Change::Keep(mut kept) => {
+                kept.info.is_retained = kept.hold > Hold::Reading;
+                self.kept.insert(kept.info.id, kept);
+            }
+            Change::Release(id) => drop(self.kept.remove(&id)),
+            Change::SetDrained { server, is_drained: true } => drop(self.drained.insert(server)),
+            Change::SetDrained { server, is_drained: false } => drop(self.drained.remove(&server)),
+            Change::SetTargetTopology(topology) => self.target_topology = topology,
+            Change::SetOperation(key, operation) => self.set_operation(key, operation),
+        }
+    }
+
+    fn set_newest(&mut self, info: SnapshotInfo) {
+        if let Some(placement) = self.placement.as_ref().filter(|_| info.id > self.highest_epoch) {
+            let shards = placement.topology.map.list_shards();
+            let owners: Vec<_> = shards.map(|shard| placement.get_owner(shard, info.id)).collect();
+            if self.owners.values().next_back() != Some(&owners) {
+                self.owners.insert(info.id, owners);
+            }
+        }
+        self.highest_epoch = self.highest_epoch.max(info.id);
+        self.newest = SnapshotInfo { name: None, is_retained: false, ..info };
+    }
+
+    fn set_operation(&mut self, key: RequestKey, operation: Operation) {
+        self.operations.retain(|(other, _)| *other != key);
+        self.operations.push_back((key, operation));
+        self.last_rewrite_id = self.get_rewrite_id().unwrap_or(self.last_rewrite_id);
+        let is_finished = |(_, operation): &(_, _)| !matches!(operation, Operation::Pending(_));
+        if self.operations.len() > MAX_OPERATIONS
+            && let Some(oldest) = self.operations.iter().position(is_finished)
+        {
+            self.operations.remove(oldest);
+        }
+    }
+
+    fn list_pinned(&self) -> BTreeSet<Epoch> {
+        let handoff = self.placement.as_ref().and_then(|placement| placement.handoff.as_ref());
+        let restored = Some(self.newest.id).filter(|id| *id < self.highest_epoch);
+        let preload = handoff.map(|handoff| handoff.preload);
+        self.kept.keys().copied().chain(preload).chain(restored).collect()
+    }
+
+    fn prune_owners(&mut self, pinned: &BTreeSet<Epoch>) {
+        let starts: Vec<Epoch> = self.owners.keys().copied().collect();
+        for range in starts.windows(2) {
+            if pinned.range(range[0]..range[1]).next().is_none() {
+                self.owners.remove(&range[0]);
+            }
+        }
+    }
+
+    pub fn get_placement_version(&self) -> u64 {
+        self.placement.as_ref().map_or(0, |placement| placement.version)
+    }
+
+    pub fn get_generation(&self) -> Generation {
+        self.placement.as_ref().map_or(0, |placement| placement.generation)
+    }
+
+    /// Returns a kept snapshot or the newest one.
+    pub fn find_snapshot(&self, id: Epoch) -> Option<&SnapshotInfo> {
+        let kept = self.kept.get(&id).map(|kept| &kept.info);
+        kept.or(Some(&self.newest).filter(|newest| newest.id == id && id != 0))
+    }
+
+    /// Returns each shard's server in a kept snapshot or the newest one.
+    pub fn get_owners(&self, id: Epoch) -> Vec<NodeId> {
+        let entry = self.owners.range(..=id).next_back();
+        entry.map(|(_, owners)| owners.clone()).unwrap_or_default()
+    }
+
+    pub fn find_operation(&self, key: RequestKey) -> Option<&Operation> {
+        self.operations.iter().find(|(other, _)| *other == key).map(|(_, operation)| operation)
+    }
+
+    /// Returns the pending orders, oldest first.
+    pub fn list_orders(&self) -> impl Iterator<Item = (RequestKey, &SnapshotOrder)> {
+        self.operations.iter().filter_map(|(key, operation)| match operation {
+            Operation::Pending(order) => Some((*key, order)),
+            _ => None,
+        })
+    }
+
+    /// Returns the id of the rewrite in progress, if any.
+    pub fn get_rewrite_id(&self) -> Option<u64> {
+        self.list_orders().find_map(|(_, order)| match order.stage {
+            OrderStage::Rewriting { rewrite_id } => Some(rewrite_id),
+            OrderStage::Cutting { .. } => None,
+        })
+    }
+
+    /// Returns the fault that keeps the world from running, if any.
+    pub fn get_halting_fault(&self) -> Option<&Fault> {
+        self.fault.as_ref().filter(|fault| fault.is_halted)
+    }
+
+    /// Returns whether `node` is being removed from the topology.
+    pub fn is_departing(&self, node: NodeId) -> bool {
+        self.target_topology.as_ref().is_some_and(|target| !target.nodes.contains_key(&node))
+    }
+
+    /// Returns whether `server` may be given shards.
+    pub fn is_assignable(&self, server: NodeId) -> bool {
+        !self.drained.contains(&server) && !self.is_departing(server)
+    }
+}
+
+/// Returns the change that replaces `placement` by its next version, as modified by `edit`.
+pub fn edit_placement(placement: &Placement, edit: impl FnOnce(&mut Placement)) -> Change {
+    let mut next = Box::new(placement.clone());
+    next.version += 1;
+    edit(&mut next);
+    Change::SetPlacement(next)
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, value: T, max_length: usize) {
+    if queue.len() == max_length {
+        queue.pop_front();
+    }
+    queue.push_back(value);
+}

@@ -1,0 +1,274 @@
+//! A replica's whole Raft state in memory, and its encoding in the log file.
+//!
+//! The file is a sequence of checksummed records: a format version, an [`Image`], and then one
+//! [`Append`] for each write. A damaged record ends the file. What remains is an older state of
+//! the replica, which the restart rule tolerates.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use protobuf::Message as _;
+use raft::prelude::{
+    ConfChange, ConfChangeType, ConfState, Entry, EntryType, HardState, RaftState, Snapshot,
+};
+use raft::{GetEntriesContext, StorageError};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{VOTER_COUNT, to_node_id, to_raft_id};
+use crate::codec;
+use crate::disk::Disk;
+use crate::ids::NodeId;
+use crate::manager::catalog::Catalog;
+
+const FILE_NAME: &str = "catalog.log";
+const TEMPORARY_FILE_NAME: &str = "catalog.new";
+const FORMAT_VERSION: u32 = 1;
+
+/// The term and index of a log's last entry. The greater position is the more complete log.
+pub type LogPosition = (u64, u64);
+
+/// The position of a log to which no leader has appended.
+pub const INITIAL_POSITION: LogPosition = (1, 1);
+
+/// One of the Raft library's protobuf types, as a byte string within a serde type.
+#[derive(Clone, Debug)]
+pub struct Protobuf<T>(pub T);
+
+impl<T: protobuf::Message> Serialize for Protobuf<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0.write_to_bytes().map_err(serde::ser::Error::custom)?)
+    }
+}
+
+impl<'de, T: protobuf::Message> Deserialize<'de> for Protobuf<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        T::parse_from_bytes(bytes).map(Self).map_err(serde::de::Error::custom)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Image {
+    pub hard_state: Protobuf<HardState>,
+    /// An encoded [`Catalog`], and the membership at its index.
+    pub checkpoint: Protobuf<Snapshot>,
+    /// The entries after `checkpoint`.
+    pub entries: Vec<Protobuf<Entry>>,
+}
+
+/// A change to an [`Image`]. `entries` replace those from the same index on.
+#[derive(Serialize, Deserialize)]
+pub struct Append {
+    pub hard_state: Protobuf<HardState>,
+    pub entries: Vec<Protobuf<Entry>>,
+}
+
+pub fn build_checkpoint(catalog: &Catalog, position: LogPosition, members: ConfState) -> Snapshot {
+    let mut checkpoint = Snapshot::default();
+    checkpoint.set_data(codec::encode(catalog).into());
+    let metadata = checkpoint.mut_metadata();
+    (metadata.term, metadata.index) = position;
+    metadata.set_conf_state(members);
+    checkpoint
+}
+
+/// Returns the membership change that `entry` holds, if any.
+pub fn parse_membership_change(entry: &Entry) -> Option<ConfChange> {
+    (entry.get_entry_type() == EntryType::EntryConfChange)
+        .then(|| ConfChange::parse_from_bytes(&entry.data).expect("the leader encoded it"))
+}
+
+impl Image {
+    /// Returns the image of a new cluster, in which the first `managers` vote.
+    pub fn new(managers: impl Iterator<Item = NodeId>) -> Self {
+        let mut voters: Vec<u64> = managers.map(to_raft_id).collect();
+        let learners = voters.split_off(VOTER_COUNT.min(voters.len()));
+        let members = ConfState::from((voters, learners));
+        Self::from_checkpoint(build_checkpoint(&Catalog::default(), INITIAL_POSITION, members))
+    }
+
+    pub fn from_checkpoint(checkpoint: Snapshot) -> Self {
+        let metadata = checkpoint.get_metadata();
+        let hard_state =
+            HardState { term: metadata.term, commit: metadata.index, ..HardState::default() };
+        Self {
+            hard_state: Protobuf(hard_state),
+            checkpoint: Protobuf(checkpoint),
+            entries: Vec::new(),
+        }
+    }
+
+    pub fn get_checkpoint_index(&self) -> u64 {
+        self.checkpoint.0.get_metadata().index
+    }
+
+    pub fn get_position(&self) -> LogPosition {
+        let metadata = self.checkpoint.0.get_metadata();
+        let last = self.entries.last();
+        last.map_or((metadata.term, metadata.index), |entry| (entry.0.term, entry.0.index))
+    }
+
+    pub fn decode_catalog(&self) -> Catalog {
+        codec::decode(&self.checkpoint.0.data).expect("the format version and checksum match")
+    }
+
+    /// Returns the voters at the checkpoint and after each later change. Any of these sets may be
+    /// the one in force.
+    pub fn list_voter_sets(&self) -> Vec<BTreeSet<NodeId>> {
+        let members = self.checkpoint.0.get_metadata().get_conf_state();
+        let mut voters: BTreeSet<_> = members.voters.iter().copied().map(to_node_id).collect();
+        let mut sets = vec![voters.clone()];
+        for change in self.entries.iter().filter_map(|entry| parse_membership_change(&entry.0)) {
+            match change.get_change_type() {
+                ConfChangeType::AddNode => voters.insert(to_node_id(change.node_id)),
+                _ => voters.remove(&to_node_id(change.node_id)),
+            };
+            sets.push(voters.clone());
+        }
+        sets
+    }
+
+    pub fn apply_append(&mut self, append: Append) {
+        if let Some(first) = append.entries.first() {
+            self.entries.truncate(self.get_offset(first.0.index));
+        }
+        self.entries.extend(append.entries);
+        self.hard_state = append.hard_state;
+    }
+
+    /// Replaces the entries that `checkpoint` covers.
+    pub fn compact_to(&mut self, checkpoint: Snapshot) {
+        self.entries.drain(..self.get_offset(checkpoint.get_metadata().index + 1));
+        self.checkpoint = Protobuf(checkpoint);
+    }
+
+    fn get_offset(&self, index: u64) -> usize {
+        (index - self.get_checkpoint_index() - 1) as usize
+    }
+
+    /// Returns the contents of a log file that holds this image.
+    pub fn encode_file(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        encode_record(&FORMAT_VERSION, &mut bytes);
+        encode_record(self, &mut bytes);
+        bytes
+    }
+
+    /// Reads the log file up to its first damaged record.
+    pub fn read_file(disk: &dyn Disk) -> io::Result<Option<Self>> {
+        let files = disk.list_files()?;
+        let Some((_, length)) = files.iter().find(|(name, _)| name == FILE_NAME) else {
+            return Ok(None);
+        };
+        let bytes = disk.read_at(FILE_NAME, 0, *length as usize)?;
+        let rest = &mut bytes.as_slice();
+        let image = match decode_record::<u32>(rest)? {
+            None => None,
+            Some(FORMAT_VERSION) => decode_record::<Self>(rest)?,
+            Some(version) => {
+                return Err(io::Error::other(format!(
+                    "{FILE_NAME} has format version {version}; this build reads {FORMAT_VERSION}"
+                )));
+            }
+        };
+        let Some(mut image) = image else {
+            tracing::warn!("{FILE_NAME} is damaged from its first record on");
+            return Ok(None);
+        };
+        while let Some(append) = decode_record(rest)? {
+            image.apply_append(append);
+        }
+        if !rest.is_empty() {
+            tracing::warn!("ignoring {} torn or damaged bytes that end {FILE_NAME}", rest.len());
+        }
+        Ok(Some(image))
+    }
+}
+
+/// Appends a record: the payload's length, a checksum of that length and the payload, the payload.
+pub fn encode_record(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    let payload = codec::encode(value);
+    bytes.extend((payload.len() as u32).to_le_bytes());
+    bytes.extend(compute_checksum(&payload).to_le_bytes());
+    bytes.extend(payload);
+}
+
+/// Includes the length, so that a run of zeros is not a valid empty record.
+fn compute_checksum(payload: &[u8]) -> u32 {
+    crc32c::crc32c_append(crc32c::crc32c(&(payload.len() as u32).to_le_bytes()), payload)
+}
+
+/// Decodes a record and advances `bytes` past it. Returns `None` if it is torn or damaged.
+fn decode_record<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> io::Result<Option<T>> {
+    let split_record = |bytes: &'a [u8]| {
+        let (length, rest) = bytes.split_first_chunk()?;
+        let (checksum, rest) = rest.split_first_chunk()?;
+        let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        (compute_checksum(payload) == u32::from_le_bytes(*checksum)).then_some((payload, rest))
+    };
+    let Some((payload, rest)) = split_record(bytes) else { return Ok(None) };
+    *bytes = rest;
+    codec::decode(payload).map(Some).map_err(io::Error::other)
+}
+
+/// Makes `bytes` durable at the end of the log file.
+pub fn append_to_file(disk: &dyn Disk, bytes: &[u8]) -> io::Result<()> {
+    disk.append(FILE_NAME, &[bytes])?;
+    disk.sync_file(FILE_NAME)
+}
+
+/// Atomically makes `bytes` the durable contents of the log file.
+pub fn replace_file(disk: &dyn Disk, bytes: &[u8]) -> io::Result<()> {
+    if disk.list_files()?.iter().any(|(name, _)| name == TEMPORARY_FILE_NAME) {
+        disk.remove_file(TEMPORARY_FILE_NAME)?;
+    }
+    disk.append(TEMPORARY_FILE_NAME, &[bytes])?;
+    disk.sync_file(TEMPORARY_FILE_NAME)?;
+    disk.rename_file(TEMPORARY_FILE_NAME, FILE_NAME)?;
+    disk.sync_directory()
+}
+
+impl raft::Storage for Image {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let members = self.checkpoint.0.get_metadata().get_conf_state();
+        Ok(RaftState::new(self.hard_state.0.clone(), members.clone()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.get_checkpoint_index() {
+            return Err(StorageError::Compacted.into());
+        }
+        let range = &self.entries[self.get_offset(low)..self.get_offset(high)];
+        let mut entries = range.iter().map(|entry| entry.0.clone()).collect();
+        raft::util::limit_size(&mut entries, max_size.into());
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        let metadata = self.checkpoint.0.get_metadata();
+        if index <= metadata.index {
+            let term = (index == metadata.index).then_some(metadata.term);
+            return term.ok_or(StorageError::Compacted.into());
+        }
+        let entry = self.entries.get(self.get_offset(index));
+        entry.map(|entry| entry.0.term).ok_or(StorageError::Unavailable.into())
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.get_checkpoint_index() + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.get_position().1)
+    }
+
+    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
+        Ok(self.checkpoint.0.clone())
+    }
+}

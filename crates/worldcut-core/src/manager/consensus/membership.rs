@@ -1,0 +1,65 @@
+//! Keeps Raft's membership equal to the topology's managers, with live ones as the voters.
+
+use std::collections::BTreeSet;
+
+use raft::prelude::{ConfChange, ConfChangeType};
+
+use super::{Replica, VOTER_COUNT, to_node_id, to_raft_id};
+use crate::ids::NodeId;
+use crate::manager::health::Health;
+use crate::node::Time;
+
+/// The most committed entries that a standby may lack when it is promoted.
+const MAX_STANDBY_LAG: u64 = 16;
+
+impl Replica {
+    /// Returns the voters and the standbys.
+    pub fn list_members(&self) -> BTreeSet<NodeId> {
+        self.node.raft.prs().iter().map(|(id, _)| to_node_id(*id)).collect()
+    }
+
+    /// Proposes the next step towards a membership of `managers`, if the leader can propose.
+    ///
+    /// A voter is demoted before its successor is promoted. Two live voters survive the restart of
+    /// either one; three live voters and a dead one do not.
+    pub fn update_membership(&mut self, now: Time, health: &Health, managers: &BTreeSet<NodeId>) {
+        if !self.can_propose() || self.node.raft.has_pending_conf() {
+            return;
+        }
+        let (voters, members) = (self.list_voters(), self.list_members());
+        let mut standbys = members.iter().copied().filter(|member| !voters.contains(member));
+        let is_ready =
+            |standby: &NodeId| managers.contains(standby) && self.is_current(now, *standby);
+        let successor = standbys.clone().find(is_ready);
+        let departing = voters.iter().copied().find(|voter| {
+            !managers.contains(voter)
+                || self.get_silence(now, *voter).min(health.clock) > health.timeout
+        });
+        if let Some(added) = managers.difference(&members).next() {
+            self.propose_membership(ConfChangeType::AddLearnerNode, *added);
+        } else if let Some(successor) = successor.filter(|_| voters.len() < VOTER_COUNT) {
+            self.propose_membership(ConfChangeType::AddNode, successor);
+        } else if let Some(departing) = successor.and(departing) {
+            match to_raft_id(departing) == self.node.raft.id {
+                true => self.resign(now),
+                false => self.propose_membership(ConfChangeType::AddLearnerNode, departing),
+            }
+        } else if let Some(removed) = standbys.find(|standby| !managers.contains(standby)) {
+            self.propose_membership(ConfChangeType::RemoveNode, removed);
+        }
+    }
+
+    fn is_current(&self, now: Time, standby: NodeId) -> bool {
+        let progress = self.node.raft.prs().get(to_raft_id(standby));
+        let matched = progress.map_or(0, |progress| progress.matched);
+        self.is_in_contact(now, standby)
+            && matched > 0
+            && matched + MAX_STANDBY_LAG >= self.applied_index
+    }
+
+    fn propose_membership(&mut self, change_type: ConfChangeType, manager: NodeId) {
+        tracing::info!("proposing {change_type:?} for {manager}");
+        let change = ConfChange { change_type, node_id: to_raft_id(manager), ..Default::default() };
+        self.node.propose_conf_change(Vec::new(), change).expect("`can_propose` holds");
+    }
+}

@@ -1,0 +1,248 @@
+//! Replicates the [`Catalog`] through Raft.
+//!
+//! A manager is either restarted ([`restart`]) or a running [`Replica`]. A disk error sends it
+//! back to the first state, so one mechanism repairs an old, empty, corrupt or failing disk.
+
+mod image;
+mod membership;
+mod replica;
+mod restart;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raft::prelude::{Entry, EntryType};
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use serde::{Deserialize, Serialize};
+
+use self::image::{Image, LogPosition, Protobuf};
+pub use self::replica::Replica;
+use self::restart::{PeerState, Restart};
+use super::catalog::Catalog;
+use super::{Event, ManagerOptions};
+use crate::codec;
+use crate::defect::Defect;
+use crate::disk::Disk;
+use crate::ids::{NodeId, Role};
+use crate::node::{Effects, NodeConfig, Time};
+use crate::protocol::Message;
+
+/// The number of managers that vote. The others are standbys.
+pub const VOTER_COUNT: usize = 3;
+
+/// The time after a disk error before the manager tries to join again.
+const DISK_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Serialize, Deserialize)]
+enum PeerMessage {
+    Raft(Box<Protobuf<raft::prelude::Message>>),
+    /// From a restarted manager, whose most complete log ends at `position`.
+    Probe {
+        nonce: u64,
+        position: LogPosition,
+    },
+    /// `log` is present if it is more complete than the probe's.
+    ProbeReply {
+        nonce: u64,
+        state: PeerState,
+        log: Option<Box<Image>>,
+    },
+    /// To a late leader. It has no answer, but provokes a refusal if the process has exited.
+    Ping,
+}
+
+fn send_to_peer(to: NodeId, message: &PeerMessage, effects: &mut Effects<Event>) {
+    effects.send(to, Message::Consensus(codec::encode(message).into()));
+}
+
+/// Raft reserves id 0.
+fn to_raft_id(manager: NodeId) -> u64 {
+    u64::from(manager.index) + 1
+}
+
+fn to_node_id(raft_id: u64) -> NodeId {
+    NodeId::new(Role::Manager, (raft_id - 1) as u32)
+}
+
+fn apply_entry(catalog: &mut Catalog, entry: &Entry) {
+    if entry.get_entry_type() == EntryType::EntryNormal && !entry.data.is_empty() {
+        catalog.apply_changes(codec::decode(&entry.data).expect("the leader encoded it"));
+    }
+}
+
+enum Phase {
+    Restarted(Box<Restart>),
+    Running(Box<Replica>),
+}
+
+pub struct Consensus {
+    config: NodeConfig,
+    may_create_world: bool,
+    disk: Arc<dyn Disk>,
+    rng: Pcg64Mcg,
+    phase: Phase,
+    /// A stopped replica's write is still running, so no other may start.
+    has_abandoned_write: bool,
+    /// Why the last replica stopped, until another one has written its log.
+    stop_cause: Option<String>,
+}
+
+impl Consensus {
+    pub fn open(
+        config: NodeConfig,
+        disk: Arc<dyn Disk>,
+        options: &ManagerOptions,
+    ) -> io::Result<Self> {
+        let survivors = options.forced_voters.clone();
+        if survivors.as_ref().is_some_and(|survivors| !survivors.contains(&config.id)) {
+            let message = format!("forced_voters {survivors:?} does not include {}", config.id);
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        let image = Image::read_file(&*disk)?;
+        let image = image.unwrap_or_else(|| Image::new(config.topology.list_nodes(Role::Manager)));
+        let mut rng = Pcg64Mcg::seed_from_u64(config.incarnation);
+        let restart = Restart::new(config.id, rng.random(), image, Time::ZERO, survivors);
+        Ok(Self {
+            config,
+            may_create_world: options.may_create_world,
+            disk,
+            rng,
+            phase: Phase::Restarted(Box::new(restart)),
+            has_abandoned_write: false,
+            stop_cause: None,
+        })
+    }
+
+    pub fn get_replica(&mut self) -> Option<&mut Replica> {
+        match &mut self.phase {
+            Phase::Running(replica) => Some(replica),
+            Phase::Restarted(_) => None,
+        }
+    }
+
+    /// Returns the leader, if known, and why this manager cannot act as one.
+    pub fn describe_state(&self) -> (Option<NodeId>, String) {
+        let id = self.config.id;
+        match (&self.phase, &self.stop_cause) {
+            (_, Some(cause)) => (None, format!("{id} is out of service: {cause}")),
+            (Phase::Restarted(restart), None) => {
+                let obstacle = restart.find_obstacle(self.may_create_world);
+                (None, obstacle.unwrap_or_else(|| format!("{id} is starting")))
+            }
+            (Phase::Running(replica), None) => match replica.get_leader() {
+                Some(leader) if leader != id => (Some(leader), format!("{leader} is the leader")),
+                _ => {
+                    let voters = super::join_names(replica.list_voters());
+                    (None, format!("{id} waits for a quorum of {voters}"))
+                }
+            },
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        bytes: &[u8],
+        effects: &mut Effects<Event>,
+    ) {
+        match (codec::decode(bytes), &mut self.phase) {
+            (Ok(PeerMessage::Raft(message)), Phase::Running(replica)) => {
+                match replica.has_lost_entries(&message.0) {
+                    true => self.stop_replica(now, "its log lacks acknowledged entries".into()),
+                    false => replica.handle_message(now, message.0),
+                }
+            }
+            (Ok(PeerMessage::Probe { nonce, position }), _) => {
+                let (state, image) = self.get_peer_state();
+                let log = (image.get_position() > position).then(|| Box::new(image.clone()));
+                send_to_peer(from, &PeerMessage::ProbeReply { nonce, state, log }, effects);
+            }
+            (Ok(PeerMessage::ProbeReply { nonce, state, log }), Phase::Restarted(restart)) => {
+                restart.handle_reply(from, nonce, state, log.map(|log| *log));
+            }
+            (Ok(_), _) => {}
+            (Err(error), _) => tracing::warn!("dropped a message from {from}: {error}"),
+        }
+    }
+
+    fn get_peer_state(&self) -> (PeerState, &Image) {
+        match &self.phase {
+            Phase::Restarted(restart) => {
+                let term = restart.image.hard_state.0.term;
+                (PeerState { term, is_restarted: true, is_leader: false }, &restart.image)
+            }
+            Phase::Running(replica) => {
+                let (term, is_leader) = (replica.get_term(), replica.is_leader());
+                (PeerState { term, is_restarted: false, is_leader }, replica.node.store())
+            }
+        }
+    }
+
+    pub fn handle_write(
+        &mut self,
+        now: Time,
+        result: io::Result<()>,
+        effects: &mut Effects<Event>,
+    ) {
+        if let Phase::Running(replica) = &mut self.phase {
+            match result {
+                Ok(()) => {
+                    self.stop_cause = None;
+                    replica.finish_write(effects);
+                }
+                Err(error) => self.stop_replica(now, format!("cannot write its log: {error}")),
+            }
+        }
+        self.has_abandoned_write = false;
+    }
+
+    fn stop_replica(&mut self, now: Time, cause: String) {
+        let Phase::Running(replica) = &self.phase else { return };
+        if self.stop_cause.as_ref() != Some(&cause) {
+            tracing::error!("{} leaves the quorum: {cause}", self.config.id);
+        }
+        self.stop_cause = Some(cause);
+        self.has_abandoned_write = replica.is_writing();
+        let (image, retry_time) = (replica.node.store().clone(), now + DISK_RETRY_DELAY);
+        let restart = Restart::new(self.config.id, self.rng.random(), image, retry_time, None);
+        self.phase = Phase::Restarted(Box::new(restart));
+    }
+
+    /// Returns the time of the next call.
+    pub fn poll(&mut self, now: Time, effects: &mut Effects<Event>) -> Time {
+        if self.get_replica().is_some_and(|replica| replica.is_write_overdue()) {
+            self.stop_replica(now, "a write to its log has timed out".into());
+        }
+        self.join_if_allowed(now);
+        match &mut self.phase {
+            Phase::Restarted(restart) => {
+                restart.send_probes(now, self.config.topology.list_nodes(Role::Manager), effects);
+                restart.next_probe_time
+            }
+            Phase::Running(replica) => {
+                replica.run_timers(now, effects);
+                replica.advance(effects);
+                replica.next_tick_time
+            }
+        }
+    }
+
+    fn join_if_allowed(&mut self, now: Time) {
+        let Phase::Restarted(restart) = &self.phase else { return };
+        if self.has_abandoned_write || now < restart.earliest_join_time {
+            return;
+        }
+        let image = match restart.find_obstacle(self.may_create_world) {
+            _ if self.config.defects.contains(Defect::SkipRestartRule) => restart.image.clone(),
+            Some(_) => return,
+            None => restart.build_image(),
+        };
+        tracing::debug!("joining Raft at log position {:?}", image.get_position());
+        let rng = Pcg64Mcg::from_rng(&mut self.rng);
+        let replica = Replica::new(&self.config, image, self.disk.clone(), rng, now);
+        self.phase = Phase::Running(Box::new(replica));
+    }
+}

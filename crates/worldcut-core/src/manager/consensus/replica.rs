@@ -1,0 +1,404 @@
+//! A running Raft replica: drives the library's `RawNode`, writes its log, applies the catalog.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raft::prelude::{ConfChange, Message as RaftMessage, MessageType, RawNode, Ready, Snapshot};
+use raft::{GetEntriesContext, INVALID_ID, SnapshotStatus, StateRole};
+use rand::RngExt;
+use rand_pcg::Pcg64Mcg;
+
+use super::image::{self, Append, Image, Protobuf};
+use super::{PeerMessage, apply_entry, send_to_peer, to_node_id, to_raft_id};
+use crate::codec;
+use crate::disk::Disk;
+use crate::ids::NodeId;
+use crate::manager::Event;
+use crate::manager::catalog::{Catalog, Change};
+use crate::node::{Effects, JobClass, NodeConfig, Time};
+
+const TICK_PERIOD: Duration = Duration::from_millis(25);
+const HEARTBEAT_TICKS: usize = 2;
+const ELECTION_TICKS: std::ops::Range<usize> = 16..28;
+/// A write that takes this long counts as failed, which bounds the entries that wait behind it.
+const WRITE_TIMEOUT_TICKS: u32 = 400;
+/// A peer that has sent a Raft message within this time is in contact.
+const CONTACT_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// One write to the log file, and the messages that must not be sent before it is durable.
+#[derive(Default)]
+struct Batch {
+    bytes: Vec<u8>,
+    /// Whether `bytes` replace the file instead of extending it.
+    is_replacement: bool,
+    ready_number: u64,
+    messages: Vec<RaftMessage>,
+}
+
+pub struct Replica {
+    pub(super) node: RawNode<Image>,
+    /// The state at `applied_index`.
+    pub catalog: Catalog,
+    /// Follows the commit index even where the library's own applied index waits for the local
+    /// disk, so that a leader's slow disk delays nothing.
+    pub applied_index: u64,
+    disk: Arc<dyn Disk>,
+    rng: Pcg64Mcg,
+    start_time: Time,
+    pub next_tick_time: Time,
+    election_ticks: usize,
+    /// The last term that had a leader.
+    led_term: u64,
+    pending: Batch,
+    writing: Option<Batch>,
+    write_tick_count: u32,
+    has_written: bool,
+    appended_bytes: usize,
+    max_log_bytes: usize,
+    /// Replaces the log's prefix once that prefix is on the local disk.
+    next_checkpoint: Option<Snapshot>,
+    heard_times: BTreeMap<u64, Time>,
+    /// The highest term and number of `request_confirmation` that a quorum has confirmed.
+    confirmed: (u64, u64),
+}
+
+impl Replica {
+    pub fn new(
+        node_config: &NodeConfig,
+        image: Image,
+        disk: Arc<dyn Disk>,
+        rng: Pcg64Mcg,
+        now: Time,
+    ) -> Self {
+        let config = raft::Config {
+            id: to_raft_id(node_config.id),
+            heartbeat_tick: HEARTBEAT_TICKS,
+            election_tick: ELECTION_TICKS.start,
+            max_election_tick: ELECTION_TICKS.end,
+            applied: image.get_checkpoint_index(),
+            max_size_per_msg: 1 << 20,
+            check_quorum: true,
+            pre_vote: true,
+            skip_bcast_commit: true,
+            ..raft::Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut replica = Self {
+            catalog: image.decode_catalog(),
+            applied_index: image.get_checkpoint_index(),
+            led_term: image.hard_state.0.term,
+            node: RawNode::new(&config, image, &logger).expect("the configuration is valid"),
+            disk,
+            rng,
+            start_time: now,
+            next_tick_time: now + TICK_PERIOD,
+            election_ticks: ELECTION_TICKS.start,
+            pending: Batch::default(),
+            writing: None,
+            write_tick_count: 0,
+            has_written: false,
+            appended_bytes: 0,
+            max_log_bytes: node_config.settings.manager.max_log_bytes,
+            next_checkpoint: None,
+            heard_times: BTreeMap::new(),
+            confirmed: (0, 0),
+        };
+        replica.rewrite_file();
+        replica.expedite_election();
+        replica
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.node.raft.term
+    }
+
+    pub fn get_leader(&self) -> Option<NodeId> {
+        Some(self.node.raft.leader_id).filter(|id| *id != INVALID_ID).map(to_node_id)
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    /// Returns whether this replica leads, and has applied every entry of earlier terms.
+    pub fn is_established_leader(&self) -> bool {
+        self.is_leader() && self.node.raft.raft_log.match_term(self.applied_index, self.get_term())
+    }
+
+    /// Returns whether the catalog is the state to which a new proposal would apply.
+    pub fn can_propose(&self) -> bool {
+        let raft = &self.node.raft;
+        self.is_leader()
+            && raft.lead_transferee.is_none()
+            && self.applied_index == raft.raft_log.last_index()
+    }
+
+    pub fn list_voters(&self) -> Vec<NodeId> {
+        let voters = self.node.raft.prs().conf().voters().ids();
+        let mut voters: Vec<_> = voters.iter().map(to_node_id).collect();
+        voters.sort_unstable();
+        voters
+    }
+
+    /// Returns the time since the last Raft message of `manager`. Only a leader hears every peer.
+    pub fn get_silence(&self, now: Time, manager: NodeId) -> Duration {
+        match to_raft_id(manager) {
+            id if id == self.node.raft.id => Duration::ZERO,
+            id => now - self.heard_times.get(&id).copied().unwrap_or(self.start_time),
+        }
+    }
+
+    pub fn is_in_contact(&self, now: Time, manager: NodeId) -> bool {
+        let id = to_raft_id(manager);
+        (id == self.node.raft.id || self.heard_times.contains_key(&id))
+            && self.get_silence(now, manager) < CONTACT_TIMEOUT
+    }
+
+    pub fn has_quorum_contact(&self, now: Time) -> bool {
+        let voters = self.list_voters();
+        voters.iter().filter(|voter| self.is_in_contact(now, **voter)).count() > voters.len() / 2
+    }
+
+    pub fn propose_changes(&mut self, changes: &[Change]) {
+        self.node.propose(Vec::new(), codec::encode(changes)).expect("`can_propose` holds");
+    }
+
+    /// Asks a quorum to confirm that this replica still leads. `number` increases with each call.
+    pub fn request_confirmation(&mut self, number: u64) {
+        self.node.read_index(codec::encode(&(self.get_term(), number)));
+    }
+
+    pub fn is_confirmed(&self, number: u64) -> bool {
+        self.confirmed >= (self.get_term(), number)
+    }
+
+    /// Hands leadership to another voter, if one is in contact.
+    pub fn resign(&mut self, now: Time) {
+        let is_peer = |voter: &NodeId| to_raft_id(*voter) != self.node.raft.id;
+        let mut peers = self.list_voters().into_iter().filter(is_peer);
+        if let Some(successor) = peers.find(|peer| self.is_in_contact(now, *peer)) {
+            tracing::info!("transferring leadership to {successor}");
+            self.node.transfer_leader(to_raft_id(successor));
+        }
+    }
+
+    /// Campaigns soon if `peer`, whose process has exited, was the leader.
+    pub fn handle_refusal(&mut self, peer: NodeId) {
+        if !self.is_leader() && self.get_leader() == Some(peer) {
+            self.node.raft.leader_id = INVALID_ID;
+            self.expedite_election();
+        }
+    }
+
+    /// Staggers the voters' campaigns, so that they do not split the vote.
+    fn expedite_election(&mut self) {
+        let is_lower = |voter: &&NodeId| to_raft_id(**voter) < self.node.raft.id;
+        let rank = self.list_voters().iter().filter(is_lower).count();
+        self.node.raft.election_elapsed = self.election_ticks.saturating_sub(1 + 2 * rank);
+    }
+
+    /// Returns whether the leader counts on entries that this replica lacks. The library would
+    /// panic on such a message.
+    pub fn has_lost_entries(&self, message: &RaftMessage) -> bool {
+        message.get_msg_type() == MessageType::MsgHeartbeat
+            && message.term >= self.get_term()
+            && message.commit > self.node.raft.raft_log.last_index()
+    }
+
+    pub fn handle_message(&mut self, now: Time, message: RaftMessage) {
+        self.heard_times.insert(message.from, now);
+        if message.get_msg_type() == MessageType::MsgTimeoutNow && !self.can_campaign() {
+            return;
+        }
+        if let Err(error) = self.node.step(message) {
+            tracing::debug!("dropped a Raft message: {error}");
+        }
+    }
+
+    /// The library requires a candidate's log to be durable, and a checkpoint in it to be applied.
+    fn can_campaign(&self) -> bool {
+        let log = &self.node.raft.raft_log;
+        self.writing.is_none() && log.persisted == log.last_index()
+    }
+
+    pub fn is_write_overdue(&self) -> bool {
+        self.write_tick_count > WRITE_TIMEOUT_TICKS
+    }
+
+    /// Advances Raft's timers by at most one tick, so that a pause of this process expires none.
+    pub fn run_timers(&mut self, now: Time, effects: &mut Effects<Event>) {
+        if now < self.next_tick_time {
+            return;
+        }
+        if self.get_leader().is_some() {
+            self.led_term = self.get_term();
+        }
+        // An election takes two writes, so on slow disks it needs a longer timeout.
+        let failed_election_count = (self.get_term() - self.led_term).saturating_sub(1).min(8);
+        self.next_tick_time = now + TICK_PERIOD * (1 + failed_election_count as u32);
+        self.write_tick_count += u32::from(self.writing.is_some());
+        if self.is_leader() {
+            self.resume_after_checkpoints();
+            self.node.tick();
+        } else if self.can_campaign() {
+            // This replaces the library's own draw, which is not seeded.
+            self.node.raft.set_randomized_election_timeout(self.election_ticks);
+            if self.node.tick() {
+                self.election_ticks = self.rng.random_range(ELECTION_TICKS);
+            }
+            let is_late = self.node.raft.election_elapsed > 2 * HEARTBEAT_TICKS;
+            if let Some(leader) = self.get_leader().filter(|_| is_late) {
+                send_to_peer(leader, &PeerMessage::Ping, effects);
+            }
+        }
+    }
+
+    /// Performs everything that the library asks for.
+    pub fn advance(&mut self, effects: &mut Effects<Event>) {
+        loop {
+            if self.node.has_ready() {
+                let ready = self.node.ready();
+                self.handle_ready(ready, effects);
+            }
+            self.apply_committed_entries();
+            self.compact_log();
+            self.start_write(effects);
+            if !self.node.has_ready() {
+                return;
+            }
+        }
+    }
+
+    fn handle_ready(&mut self, mut ready: Ready, effects: &mut Effects<Event>) {
+        send_messages(ready.take_messages(), effects);
+        let entries = ready.take_entries().into_iter().map(Protobuf).collect();
+        let append = Append { hard_state: Protobuf(self.node.raft.hard_state()), entries };
+        if ready.snapshot().is_empty() {
+            if ready.must_sync() {
+                image::encode_record(&append, &mut self.pending.bytes);
+            }
+            self.node.mut_store().apply_append(append);
+        } else {
+            let mut image = Image::from_checkpoint(ready.snapshot().clone());
+            image.apply_append(append);
+            self.catalog = image.decode_catalog();
+            self.applied_index = image.get_checkpoint_index();
+            self.next_checkpoint = None;
+            *self.node.mut_store() = image;
+            self.rewrite_file();
+        }
+        for state in ready.take_read_states() {
+            let context = codec::decode(&state.request_ctx).expect("this replica encoded it");
+            self.confirmed = self.confirmed.max(context);
+        }
+        // A heartbeat response promises no entry, so a slow disk need not look like a dead peer.
+        let is_urgent = |message: &RaftMessage| {
+            self.has_written && message.get_msg_type() == MessageType::MsgHeartbeatResponse
+        };
+        let (urgent, held): (Vec<_>, _) =
+            ready.take_persisted_messages().into_iter().partition(is_urgent);
+        self.pending.messages.extend(held);
+        self.pending.ready_number = ready.number();
+        self.node.advance_append_async(ready);
+        send_messages(urgent, effects);
+    }
+
+    fn apply_committed_entries(&mut self) {
+        let log = &self.node.raft.raft_log;
+        let context = GetEntriesContext::empty(false);
+        let entries = log.slice(self.applied_index + 1, log.committed + 1, None, context);
+        for entry in entries.expect("unapplied entries are not compacted") {
+            apply_entry(&mut self.catalog, &entry);
+            self.applied_index = entry.index;
+            self.appended_bytes += entry.data.len();
+            if let Some(change) = image::parse_membership_change(&entry) {
+                self.apply_membership_change(&change);
+            }
+        }
+        let log = &self.node.raft.raft_log;
+        self.node.advance_apply_to(log.committed.min(log.persisted));
+    }
+
+    /// Takes a checkpoint too: a new member accepts only one that lists it, and the restart rule
+    /// waits for the voters of the checkpoint.
+    fn apply_membership_change(&mut self, change: &ConfChange) {
+        self.node.apply_conf_change(change).expect("the leader proposes valid changes");
+        self.take_checkpoint();
+    }
+
+    fn take_checkpoint(&mut self) {
+        let raft = &self.node.raft;
+        let term = raft.raft_log.term(self.applied_index).expect("the entry is in the log");
+        let members = raft.prs().conf().to_conf_state();
+        let position = (term, self.applied_index);
+        self.next_checkpoint = Some(image::build_checkpoint(&self.catalog, position, members));
+        self.appended_bytes = 0;
+    }
+
+    fn compact_log(&mut self) {
+        let checkpoint_bytes = self.node.store().checkpoint.0.data.len();
+        if self.appended_bytes > checkpoint_bytes.max(self.max_log_bytes) {
+            self.take_checkpoint();
+        }
+        let durable_index = self.node.raft.raft_log.applied;
+        let is_durable = |next: &mut Snapshot| next.get_metadata().index <= durable_index;
+        if let Some(checkpoint) = self.next_checkpoint.take_if(is_durable) {
+            self.node.mut_store().compact_to(checkpoint);
+            self.rewrite_file();
+        }
+    }
+
+    fn rewrite_file(&mut self) {
+        self.pending.bytes = self.node.store().encode_file();
+        self.pending.is_replacement = true;
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.writing.is_some()
+    }
+
+    fn start_write(&mut self, effects: &mut Effects<Event>) {
+        if self.writing.is_some() {
+            return;
+        }
+        let mut batch = mem::take(&mut self.pending);
+        if batch.bytes.is_empty() {
+            return self.finish_batch(batch, effects);
+        }
+        let (disk, bytes) = (self.disk.clone(), mem::take(&mut batch.bytes));
+        let write = if batch.is_replacement { image::replace_file } else { image::append_to_file };
+        effects.spawn(JobClass::Urgent, move || Event(write(&*disk, &bytes)));
+        self.writing = Some(batch);
+    }
+
+    pub fn finish_write(&mut self, effects: &mut Effects<Event>) {
+        let batch = self.writing.take().expect("one write is outstanding");
+        self.has_written = true;
+        self.write_tick_count = 0;
+        self.finish_batch(batch, effects);
+    }
+
+    fn finish_batch(&mut self, batch: Batch, effects: &mut Effects<Event>) {
+        self.node.on_persist_ready(batch.ready_number);
+        send_messages(batch.messages, effects);
+    }
+
+    /// The transport gives no delivery report, so every checkpoint counts as delivered. If it was
+    /// lost, the follower rejects the next probe and the library sends it again.
+    fn resume_after_checkpoints(&mut self) {
+        let progress = self.node.raft.prs().iter();
+        let waiting = progress.filter(|(_, progress)| progress.pending_snapshot != 0);
+        for id in waiting.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.node.report_snapshot(id, SnapshotStatus::Finish);
+        }
+    }
+}
+
+fn send_messages(messages: Vec<RaftMessage>, effects: &mut Effects<Event>) {
+    for message in messages {
+        let to = to_node_id(message.to);
+        send_to_peer(to, &PeerMessage::Raft(Box::new(Protobuf(message))), effects);
+    }
+}

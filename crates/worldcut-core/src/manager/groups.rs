@@ -1,0 +1,225 @@
+//! Replica groups: a fixed number of copysets, about one per machine.
+//!
+//! A failed store is replaced at once, since it holds up nothing by leaving. A working store leaves
+//! only after its successor, added as a further member, holds all the data.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::catalog::{Change, edit_placement};
+use super::leader::View;
+use crate::ids::{NodeId, Role};
+use crate::placement::ReplicaGroup;
+use crate::topology::{Topology, order_by_rack};
+
+const REPLICA_COUNT: usize = 3;
+
+/// A store is replaced after an outage of this many failure timeouts. Copying its data costs more
+/// than waiting for a restart.
+const REPLACEMENT_TIMEOUTS: u32 = 5;
+
+/// Makes one group for each machine: its store, and those of the next machines in rack order. So
+/// every store is in the same number of groups, and neighbors are in different racks.
+pub fn build_initial_groups(topology: &Topology) -> Vec<ReplicaGroup> {
+    let stores = topology.list_nodes(Role::Store).map(|store| (topology.get_machine(store), store));
+    let stores: BTreeMap<_, _> = stores.collect();
+    let machines = order_by_rack(&topology.machines).into_iter();
+    let ring: Vec<_> = machines.filter_map(|machine| stores.get(&Some(machine)).copied()).collect();
+    let build_group = |start| {
+        let stores = ring.iter().copied().cycle().skip(start).take(REPLICA_COUNT.min(ring.len()));
+        ReplicaGroup { stores: stores.collect(), retiring: Vec::new() }
+    };
+    (0..ring.len()).map(build_group).collect()
+}
+
+/// Returns the group whose first store is on the machine of `server`, if there is one.
+pub fn choose_initial_group(topology: &Topology, groups: &[ReplicaGroup], server: NodeId) -> u32 {
+    let machine = topology.get_machine(server);
+    let local = groups.iter().position(|group| topology.get_machine(group.stores[0]) == machine);
+    local.unwrap_or(server.index as usize % groups.len()) as u32
+}
+
+#[derive(Default)]
+pub struct GroupMaintenance {
+    last_change_time: Duration,
+    next_review_time: Duration,
+}
+
+impl GroupMaintenance {
+    pub fn plan_changes(&mut self, view: View) -> Option<Vec<Change>> {
+        let health = view.health;
+        if health.clock < self.next_review_time {
+            return None;
+        }
+        self.next_review_time = health.clock + health.timeout / 8;
+        // A store reports a group as whole if it holds a recent snapshot. After this delay, that
+        // snapshot is no older than the last change, so a retiring store has nothing newer.
+        let is_settled = health.clock > self.last_change_time + health.timeout;
+        let mut planner = Planner::new(view);
+        let mut groups = view.placement.groups.clone();
+        for (index, group) in groups.iter_mut().enumerate() {
+            planner.replace_failed_stores(group, index);
+            planner.fill_group(group);
+            if is_settled && *group == view.placement.groups[index] {
+                planner.shrink_group(group, index);
+            }
+        }
+        if is_settled && groups == view.placement.groups {
+            planner.balance_stores(&mut groups);
+        }
+        let changed = groups.iter().zip(&view.placement.groups).enumerate();
+        let mut changed = changed.filter(|(_, (new, old))| new != old).peekable();
+        changed.peek()?;
+        changed.for_each(|(index, (group, _))| tracing::info!("group {index} becomes {group:?}"));
+        self.last_change_time = health.clock;
+        Some(vec![edit_placement(view.placement, |next| next.groups = groups)])
+    }
+}
+
+struct Planner<'a> {
+    view: View<'a>,
+    /// The number of groups of each store that may take more.
+    loads: BTreeMap<NodeId, usize>,
+    group_size: usize,
+}
+
+impl<'a> Planner<'a> {
+    fn new(view: View<'a>) -> Self {
+        let topology = &view.placement.topology;
+        let stores =
+            || topology.list_nodes(Role::Store).filter(|store| !view.catalog.is_departing(*store));
+        let machines: BTreeSet<_> = stores().map(|store| topology.get_machine(store)).collect();
+        let writable = stores().filter(|store| view.health.is_writable(*store));
+        let mut loads: BTreeMap<_, _> = writable.map(|store| (store, 0)).collect();
+        for store in view.placement.groups.iter().flat_map(|group| &group.stores) {
+            loads.entry(*store).and_modify(|load| *load += 1);
+        }
+        Self { view, loads, group_size: machines.len().min(REPLICA_COUNT) }
+    }
+
+    fn get_rack(&self, store: NodeId) -> u32 {
+        let topology = &self.view.placement.topology;
+        topology.machines[&topology.nodes[&store].machine].rack
+    }
+
+    fn has_rack_mate(&self, store: NodeId, stores: &[NodeId]) -> bool {
+        stores.iter().any(|other| *other != store && self.get_rack(*other) == self.get_rack(store))
+    }
+
+    /// Chooses a store to join `stores`. A retiring one already has most of the data.
+    fn choose_store(&self, stores: &[NodeId], retiring: &[NodeId]) -> Option<NodeId> {
+        let topology = &self.view.placement.topology;
+        let machines: Vec<_> = stores.iter().map(|store| topology.get_machine(*store)).collect();
+        let candidates = self.loads.iter();
+        let candidates =
+            candidates.filter(|(store, _)| !machines.contains(&topology.get_machine(**store)));
+        let best = candidates.min_by_key(|(store, load)| {
+            (self.has_rack_mate(**store, stores), !retiring.contains(store), **load)
+        });
+        best.map(|(store, _)| *store)
+    }
+
+    /// Chooses the store that leaves a group that has too many.
+    fn choose_surplus(&self, stores: &[NodeId]) -> NodeId {
+        let surplus = stores.iter().max_by_key(|store| {
+            let load = self.loads.get(store);
+            (load.is_none(), self.has_rack_mate(**store, stores), load)
+        });
+        *surplus.expect("a group has a store")
+    }
+
+    fn add_store(&mut self, group: &mut ReplicaGroup, store: NodeId) {
+        group.retiring.retain(|other| *other != store);
+        group.stores.push(store);
+        self.loads.entry(store).and_modify(|load| *load += 1);
+    }
+
+    fn retire_store(&mut self, group: &mut ReplicaGroup, store: NodeId) {
+        group.stores.retain(|other| *other != store);
+        group.retiring.push(store);
+        self.loads.entry(store).and_modify(|load| *load -= 1);
+    }
+
+    fn replace_failed_stores(&mut self, group: &mut ReplicaGroup, index: usize) {
+        let View { health, rounds, .. } = self.view;
+        // Without a holder, a replacement could not be filled. A new world has nothing to copy.
+        let has_holder = group.list_holders().any(|store| health.is_whole(store, index));
+        if !has_holder && self.view.catalog.highest_epoch > 0 {
+            return;
+        }
+        let writable_count =
+            group.stores.iter().filter(|store| health.is_writable(**store)).count();
+        // Before the world runs, the missing stores may just be starting.
+        let is_urgent =
+            writable_count < group.get_quorum() && rounds.is_running && rounds.is_fenced();
+        let max_outage = health.timeout * if is_urgent { 1 } else { REPLACEMENT_TIMEOUTS };
+        for failed in group.stores.clone() {
+            if health.get_store_outage(failed) <= max_outage {
+                continue;
+            }
+            let others: Vec<_> =
+                group.stores.iter().copied().filter(|store| *store != failed).collect();
+            if others.len() >= self.group_size {
+                self.retire_store(group, failed);
+            } else if let Some(successor) = self.choose_store(&others, &group.retiring) {
+                self.retire_store(group, failed);
+                self.add_store(group, successor);
+            }
+        }
+    }
+
+    /// Adds a store if the group has too few that are staying in the topology.
+    fn fill_group(&mut self, group: &mut ReplicaGroup) {
+        let staying = group.stores.iter().filter(|store| !self.view.catalog.is_departing(**store));
+        let staying: Vec<_> = staying.copied().collect();
+        if staying.len() < self.group_size
+            && let Some(store) = self.choose_store(&staying, &group.retiring)
+        {
+            self.add_store(group, store);
+        }
+    }
+
+    /// Once the remaining stores are whole, retires a surplus store or forgets the retiring ones.
+    fn shrink_group(&mut self, group: &mut ReplicaGroup, index: usize) {
+        let View { health, placement, .. } = self.view;
+        let is_whole = |store: &NodeId| {
+            health.is_whole(*store, index)
+                && health.stores[store].status.placement_version == placement.version
+        };
+        if group.stores.len() > self.group_size {
+            let surplus = self.choose_surplus(&group.stores);
+            if group.stores.iter().filter(|store| **store != surplus).all(is_whole) {
+                self.retire_store(group, surplus);
+            }
+        } else if group.stores.iter().all(is_whole) {
+            group.retiring.clear();
+        }
+    }
+
+    /// Starts to move one replica to the least loaded store, such as a new or returned one.
+    fn balance_stores(&mut self, groups: &mut [ReplicaGroup]) {
+        let View { health, placement, .. } = self.view;
+        let is_steady = |(index, group): (usize, &ReplicaGroup)| {
+            let is_sound =
+                |store: &NodeId| self.loads.contains_key(store) && health.is_whole(*store, index);
+            group.retiring.is_empty()
+                && group.stores.len() == self.group_size
+                && group.stores.iter().all(is_sound)
+        };
+        let Some((&idle, &idle_load)) = self.loads.iter().min_by_key(|(_, load)| **load) else {
+            return;
+        };
+        if !groups.iter().enumerate().all(is_steady) || health.get_uptime(idle) < health.timeout {
+            return;
+        }
+        let machine = placement.topology.get_machine(idle);
+        let is_improvement = |group: &&mut ReplicaGroup| {
+            let stores = [group.stores.as_slice(), &[idle]].concat();
+            group.stores.iter().all(|store| placement.topology.get_machine(*store) != machine)
+                && self.loads[&self.choose_surplus(&stores)] > idle_load + 1
+        };
+        if let Some(group) = groups.iter_mut().find(is_improvement) {
+            self.add_store(group, idle);
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! The leader's failure detector, and the last status of every node.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::ids::{Epoch, Generation, Incarnation, NodeId};
+use crate::node::Time;
+use crate::placement::{Member, Placement};
+use crate::protocol::control::{GatewayStatus, ServerLoad, ServerStatus, StoreStatus};
+use crate::settings::HEARTBEAT_PERIOD;
+use crate::topology::Topology;
+
+/// The most that the clock advances at once. A longer gap was a pause of the leader itself.
+const MAX_CLOCK_STEP: Duration = Duration::from_millis(100);
+
+/// A refusal this soon after an incarnation's first status may have come from before its start.
+/// A status this soon after a refusal may have been sent before the exit.
+const REORDERING_WINDOW: Duration = Duration::from_millis(200);
+
+const MAX_RETIRED_INCARNATIONS: usize = 8;
+
+#[derive(Clone, Copy, Default)]
+struct Contact {
+    /// `None` until the first status.
+    incarnation: Option<Incarnation>,
+    first_heard_time: Duration,
+    last_heard_time: Duration,
+    refusal_time: Option<Duration>,
+}
+
+#[derive(Default)]
+pub struct ServerRecord {
+    pub status: ServerStatus,
+    pub load: Option<ServerLoad>,
+    /// Incarnations have no order, so a delayed status is recognized by having been replaced.
+    retired: VecDeque<Incarnation>,
+}
+
+pub struct StoreRecord {
+    pub status: StoreStatus,
+    /// When the store last reported no disk error.
+    last_writable_time: Duration,
+}
+
+/// Every time in here is on [`Health::clock`].
+pub struct Health {
+    /// How long this leader has been able to hear the cluster. It stands still while the leader is
+    /// paused or has no quorum, so that it then blames no one.
+    pub clock: Duration,
+    last_update_time: Time,
+    pub timeout: Duration,
+    contacts: BTreeMap<NodeId, Contact>,
+    pub servers: BTreeMap<NodeId, ServerRecord>,
+    pub stores: BTreeMap<NodeId, StoreRecord>,
+    pub gateways: BTreeMap<NodeId, GatewayStatus>,
+}
+
+impl Health {
+    pub fn new(now: Time, timeout: Duration) -> Self {
+        Self {
+            clock: Duration::ZERO,
+            last_update_time: now,
+            timeout,
+            contacts: BTreeMap::new(),
+            servers: BTreeMap::new(),
+            stores: BTreeMap::new(),
+            gateways: BTreeMap::new(),
+        }
+    }
+
+    pub fn advance_clock(&mut self, now: Time, has_quorum_contact: bool) {
+        if has_quorum_contact {
+            self.clock += (now - self.last_update_time).min(MAX_CLOCK_STEP);
+        }
+        self.last_update_time = now;
+    }
+
+    /// Records a status, unless it is older than the last one. Returns whether it was recorded.
+    pub fn record_server(&mut self, server: NodeId, mut status: ServerStatus) -> bool {
+        let is_lost = self.is_lost(server);
+        let record = self.servers.entry(server).or_default();
+        let known = self.contacts.get(&server).and_then(|contact| contact.incarnation);
+        match known {
+            Some(known)
+                if known == status.incarnation && status.sequence <= record.status.sequence =>
+            {
+                return false;
+            }
+            Some(known) if known == status.incarnation => {}
+            // A retired incarnation that outlives its successor was the newer of the two.
+            Some(_) if record.retired.contains(&status.incarnation) && !is_lost => return false,
+            Some(known) => {
+                record.retired.push_front(known);
+                record.retired.truncate(MAX_RETIRED_INCARNATIONS);
+                record.load = None;
+            }
+            None => {}
+        }
+        if let Some(load) = status.load.take() {
+            record.load = Some(load);
+        }
+        let incarnation = status.incarnation;
+        record.status = status;
+        self.record_contact(server, incarnation);
+        true
+    }
+
+    pub fn record_store(&mut self, store: NodeId, status: StoreStatus) {
+        self.record_contact(store, status.incarnation);
+        let last_writable_time = match (&status.disk_error, self.stores.get(&store)) {
+            (Some(_), Some(record)) => record.last_writable_time,
+            _ => self.clock,
+        };
+        self.stores.insert(store, StoreRecord { status, last_writable_time });
+    }
+
+    pub fn record_gateway(&mut self, gateway: NodeId, status: GatewayStatus) {
+        self.record_contact(gateway, status.incarnation);
+        self.gateways.insert(gateway, status);
+    }
+
+    fn record_contact(&mut self, node: NodeId, incarnation: Incarnation) {
+        let (clock, incarnation) = (self.clock, Some(incarnation));
+        let contact = self.contacts.entry(node).or_default();
+        if contact.incarnation != incarnation {
+            *contact = Contact { incarnation, first_heard_time: clock, ..Contact::default() };
+        }
+        contact.last_heard_time = clock;
+        contact.refusal_time.take_if(|time| clock > *time + REORDERING_WINDOW);
+    }
+
+    /// Returns whether the refusal shows the exit of a node that was not known to be lost.
+    pub fn record_refusal(&mut self, node: NodeId) -> bool {
+        let contact = self.contacts.entry(node).or_default();
+        let is_current = contact.incarnation.is_none()
+            || self.clock > contact.first_heard_time + REORDERING_WINDOW;
+        let is_new = is_current && contact.refusal_time.is_none();
+        if is_new {
+            contact.refusal_time = Some(self.clock);
+        }
+        is_new
+    }
+
+    pub fn forget_removed_nodes(&mut self, topology: &Topology) {
+        self.contacts.retain(|node, _| topology.nodes.contains_key(node));
+        self.servers.retain(|node, _| topology.nodes.contains_key(node));
+        self.stores.retain(|node, _| topology.nodes.contains_key(node));
+        self.gateways.retain(|node, _| topology.nodes.contains_key(node));
+    }
+
+    fn get_contact(&self, node: NodeId) -> Contact {
+        self.contacts.get(&node).copied().unwrap_or_default()
+    }
+
+    pub fn get_incarnation(&self, node: NodeId) -> Option<Incarnation> {
+        self.get_contact(node).incarnation
+    }
+
+    pub fn get_silence(&self, node: NodeId) -> Duration {
+        self.clock - self.get_contact(node).last_heard_time
+    }
+
+    /// Returns how long this leader has known the current incarnation of `node`.
+    pub fn get_uptime(&self, node: NodeId) -> Duration {
+        self.clock - self.get_contact(node).first_heard_time
+    }
+
+    pub fn has_exited(&self, node: NodeId) -> bool {
+        self.get_contact(node).refusal_time.is_some()
+    }
+
+    pub fn is_lost(&self, node: NodeId) -> bool {
+        self.has_exited(node) || self.get_silence(node) > self.timeout
+    }
+
+    /// Returns whether `node` is about to time out. The nodes of a machine that fails silently
+    /// sent their last heartbeats at different times, and one rollback should cover them all.
+    pub fn is_nearly_lost(&self, node: NodeId) -> bool {
+        self.get_silence(node) + (3 * HEARTBEAT_PERIOD).min(self.timeout / 4) > self.timeout
+    }
+
+    /// Returns whether `node` has missed no more than two heartbeats.
+    pub fn is_responsive(&self, node: NodeId) -> bool {
+        self.is_up(node) && self.get_silence(node) < 3 * HEARTBEAT_PERIOD
+    }
+
+    /// A node that this leader has not heard yet is neither up nor lost.
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.get_incarnation(node).is_some() && !self.is_lost(node)
+    }
+
+    /// Returns why `member` counts as lost, or `None` if it does not.
+    pub fn describe_loss(&self, server: NodeId, member: &Member) -> Option<String> {
+        if self.get_incarnation(server).is_some_and(|current| current != member.incarnation) {
+            Some(format!("{server} restarted"))
+        } else if self.has_exited(server) {
+            Some(format!("{server} exited"))
+        } else {
+            let timeout_ms = self.timeout.as_millis();
+            self.is_lost(server).then(|| format!("{server} was silent for {timeout_ms} ms"))
+        }
+    }
+
+    /// Returns the last status of `server`, if it is that of a member in the current generation.
+    pub fn get_member_status(
+        &self,
+        placement: &Placement,
+        server: NodeId,
+    ) -> Option<&ServerStatus> {
+        let (member, status) =
+            (placement.members.get(&server)?, &self.servers.get(&server)?.status);
+        let is_current = status.incarnation == member.incarnation
+            && status.generation == placement.generation
+            && status.placement_version >= member.joined_version;
+        is_current.then_some(status)
+    }
+
+    /// Returns how long `store` has been silent or unable to write.
+    pub fn get_store_outage(&self, store: NodeId) -> Duration {
+        let record = self.stores.get(&store);
+        self.clock - record.map_or(Duration::ZERO, |record| record.last_writable_time)
+    }
+
+    pub fn is_writable(&self, store: NodeId) -> bool {
+        self.is_up(store) && self.stores[&store].status.disk_error.is_none()
+    }
+
+    /// Returns whether `store` is up and holds all the data of the group at `group_index`.
+    pub fn is_whole(&self, store: NodeId, group_index: usize) -> bool {
+        self.is_up(store) && self.stores[&store].status.whole_groups.contains(&(group_index as u32))
+    }
+
+    /// Returns whether enough stores of a group work for its parts to become durable.
+    pub fn has_quorum(&self, placement: &Placement, group_index: usize) -> bool {
+        let group = &placement.groups[group_index];
+        let counts =
+            |store: &&NodeId| self.is_writable(**store) && self.is_whole(**store, group_index);
+        group.stores.iter().filter(counts).count() >= group.get_quorum()
+    }
+
+    /// Returns the newest generation and complete snapshot that any store knows of.
+    pub fn get_newest_known(&self) -> (Generation, Epoch) {
+        self.stores.values().map(|record| record.status.newest_known).max().unwrap_or_default()
+    }
+
+    /// Returns whether most of the nodes that this leader has heard are now silent. The fault is
+    /// then more likely in the leader's own connectivity than in theirs.
+    pub fn is_isolated(&self) -> bool {
+        let heard = || self.contacts.keys().filter(|node| self.get_incarnation(**node).is_some());
+        let silent = heard().filter(|node| self.is_nearly_lost(**node) && !self.has_exited(**node));
+        2 * silent.count() > heard().count()
+    }
+}

@@ -1,0 +1,429 @@
+//! The leader's loop: reads status messages, chooses the next proposal, and announces the result.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::admin::{self, Admin};
+use super::broadcast::Broadcaster;
+use super::catalog::{Catalog, Change};
+use super::consensus::Replica;
+use super::groups::GroupMaintenance;
+use super::handoff::Handoffs;
+use super::health::Health;
+use super::recovery::{self, Recovery};
+use super::retention::{self, Retention};
+use super::rounds::Rounds;
+use super::tickets::Tickets;
+use super::{Event, ManagerOptions, status};
+use crate::ids::{Epoch, Generation, NodeId, Role};
+use crate::node::{Effects, NodeConfig, Time};
+use crate::placement::Placement;
+use crate::protocol::Message;
+use crate::protocol::admin::{AdminReply, AdminRequest};
+use crate::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS, ServerStatus};
+use crate::settings::Settings;
+use crate::topology::Topology;
+
+/// The time between two reviews: the decisions that look at every node.
+const REVIEW_PERIOD: Duration = Duration::from_millis(50);
+
+/// Everything that a decision within a generation depends on.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub catalog: &'a Catalog,
+    pub placement: &'a Placement,
+    pub rounds: &'a Rounds,
+    pub health: &'a Health,
+    pub settings: &'a Settings,
+    pub unix_time_ms: u64,
+}
+
+impl View<'_> {
+    /// Returns whether `server` owns a shard or is about to.
+    pub fn is_in_use(&self, server: NodeId) -> bool {
+        let mut targets =
+            self.placement.handoff.iter().flat_map(|handoff| handoff.targets.values());
+        self.rounds.is_essential(server) || targets.any(|target| *target == server)
+    }
+}
+
+/// What the leader knows beside the catalog.
+pub struct Observations {
+    pub config: NodeConfig,
+    pub health: Health,
+    /// `None` until the first generation starts.
+    pub rounds: Option<Rounds>,
+    pub unix_time_ms: u64,
+    /// Why the catalog cannot be the newest one, and when that showed. Either this leader has been
+    /// deposed or the managers have lost entries; in both cases it decides nothing more.
+    pub staleness: Option<(String, Duration)>,
+}
+
+impl Observations {
+    pub fn get_view<'a>(&'a self, catalog: &'a Catalog) -> Option<View<'a>> {
+        let rounds = self.rounds.as_ref()?;
+        Some(View {
+            catalog,
+            placement: &rounds.placement,
+            rounds,
+            health: &self.health,
+            settings: &self.config.settings,
+            unix_time_ms: self.unix_time_ms,
+        })
+    }
+
+    pub fn get_topology(&self) -> &Arc<Topology> {
+        self.rounds.as_ref().map_or(&self.config.topology, |rounds| &rounds.placement.topology)
+    }
+
+    /// Returns whether the leader may act on `catalog` as the newest one.
+    pub fn is_authoritative(&self, catalog: &Catalog) -> bool {
+        self.staleness.is_none() && !catalog.is_recovered
+    }
+}
+
+pub struct Leader {
+    pub term: u64,
+    /// `unix_time_ms` is the wall clock at `start_time`.
+    options: ManagerOptions,
+    start_time: Time,
+    observed: Observations,
+    /// The log index that `observed.rounds` and `requested_epoch` reflect.
+    applied_index: u64,
+    requested_epoch: Epoch,
+    /// The outstanding proposal is a placement, which may name the next cut as a handoff's last.
+    is_placement_pending: bool,
+    next_review_time: Time,
+    /// This leader has offered its role to a manager that may have better connectivity.
+    has_resigned: bool,
+    recovery: Recovery,
+    groups: GroupMaintenance,
+    handoffs: Handoffs,
+    retention: Retention,
+    admin: Admin,
+    tickets: Tickets,
+    broadcaster: Broadcaster,
+}
+
+impl Leader {
+    pub fn new(now: Time, term: u64, config: NodeConfig, options: ManagerOptions) -> Self {
+        let health = Health::new(now, Duration::from_millis(config.settings.failure.timeout_ms));
+        let unix_time_ms = options.unix_time_ms;
+        Self {
+            term,
+            options,
+            start_time: now,
+            observed: Observations { config, health, rounds: None, unix_time_ms, staleness: None },
+            applied_index: 0,
+            requested_epoch: 0,
+            is_placement_pending: false,
+            next_review_time: now,
+            has_resigned: false,
+            recovery: Recovery::default(),
+            groups: GroupMaintenance::default(),
+            handoffs: Handoffs::default(),
+            retention: Retention::default(),
+            admin: Admin::default(),
+            tickets: Tickets::default(),
+            broadcaster: Broadcaster::default(),
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        message: Message,
+        replica: &mut Replica,
+        effects: &mut Effects<Event>,
+    ) {
+        self.follow_catalog(replica);
+        let catalog = &replica.catalog;
+        let is_known = self.observed.get_topology().nodes.contains_key(&from);
+        let version = match (from.role, message) {
+            (Role::Server, Message::ServerStatus(status)) if is_known => {
+                let version = status.placement_version;
+                self.handle_server_status(now, from, *status, catalog);
+                version
+            }
+            (Role::Store, Message::StoreStatus(status)) if is_known => {
+                let version = status.placement_version;
+                self.check_staleness(from, version, status.newest_known, catalog);
+                self.observed.health.record_store(from, *status);
+                version
+            }
+            (Role::Gateway, Message::GatewayStatus(status)) if is_known => {
+                self.observed.health.record_gateway(from, status);
+                status.placement_version
+            }
+            (Role::Gateway, Message::TicketRequest { request_id, count }) => {
+                return self.tickets.add_request(from, request_id, count);
+            }
+            (_, Message::AdminRequest { request_id, request }) => {
+                let reply = self.answer_admin_request(now, (from, request_id), request, replica);
+                if let Some(reply) = reply {
+                    effects.send(from, Message::AdminReply { request_id, reply });
+                }
+                return;
+            }
+            _ => return,
+        };
+        if let Some(rounds) = &self.observed.rounds
+            && version < rounds.placement.version
+            && self.observed.is_authoritative(catalog)
+        {
+            self.broadcaster.resend_placement(now, from, &rounds.placement, effects);
+        }
+    }
+
+    fn handle_server_status(
+        &mut self,
+        now: Time,
+        server: NodeId,
+        status: ServerStatus,
+        catalog: &Catalog,
+    ) {
+        // A server that has not seen this term may still obey an earlier leader.
+        if status.term != self.term {
+            return;
+        }
+        let first_epoch = catalog.placement.as_ref().map_or(0, |placement| placement.first_epoch);
+        let implied_complete = status.epoch.saturating_sub(MAX_OPEN_SNAPSHOTS + 1);
+        let implied_complete = if implied_complete < first_epoch { 0 } else { implied_complete };
+        let known = (status.generation, implied_complete);
+        self.check_staleness(server, status.placement_version, known, catalog);
+        let Observations { health, rounds, .. } = &mut self.observed;
+        if health.get_incarnation(server) != Some(status.incarnation) {
+            self.next_review_time = self.next_review_time.min(now + recovery::GATHER_DELAY);
+        }
+        if health.record_server(server, status)
+            && let Some(rounds) = rounds
+            && let Some(status) = health.get_member_status(&rounds.placement, server)
+        {
+            rounds.handle_status(now, server, status);
+        }
+    }
+
+    /// Compares the catalog with a placement version, generation and snapshot that `node` has seen.
+    fn check_staleness(
+        &mut self,
+        node: NodeId,
+        version: u64,
+        (generation, complete): (Generation, Epoch),
+        catalog: &Catalog,
+    ) {
+        let known =
+            (catalog.get_placement_version(), catalog.get_generation(), catalog.highest_epoch);
+        let is_ahead = version > known.0 || generation > known.1 || complete > known.2;
+        if is_ahead && self.observed.is_authoritative(catalog) {
+            let reason = format!(
+                "{node} knows placement {version}, generation {generation} and snapshot \
+                 {complete}, but the catalog ends at placement {}, generation {} and snapshot {}; \
+                 start a manager that has the newer catalog, or run `manager recover`",
+                known.0, known.1, known.2
+            );
+            tracing::warn!("{reason}");
+            self.observed.staleness = Some((reason, self.observed.health.clock));
+        }
+    }
+
+    pub fn handle_refusal(&mut self, peer: NodeId) {
+        let is_known = self.observed.get_topology().nodes.contains_key(&peer);
+        if is_known && self.observed.health.record_refusal(peer) && peer.role == Role::Server {
+            // The heartbeat provokes a refusal from every other server that exited with this one.
+            self.broadcaster.expedite_heartbeat();
+            self.next_review_time = Time::ZERO;
+        }
+    }
+
+    /// Returns `None` if the answer waits for the next `poll`.
+    fn answer_admin_request(
+        &mut self,
+        now: Time,
+        key: (NodeId, u64),
+        request: AdminRequest,
+        replica: &Replica,
+    ) -> Option<AdminReply> {
+        if !replica.has_quorum_contact(now) {
+            let reason = format!("{} has lost contact with its quorum", self.observed.config.id);
+            return Some(AdminReply::NotLeader { leader: None, reason });
+        }
+        let (observed, recovery) = (&self.observed, &self.recovery);
+        match request {
+            AdminRequest::GetStatus => {
+                let status = status::build_status(now, observed, recovery, replica);
+                Some(AdminReply::Status(Box::new(status)))
+            }
+            AdminRequest::ListSnapshots => {
+                Some(AdminReply::Snapshots(retention::list_snapshots(&replica.catalog)))
+            }
+            request => self.admin.add_request(key, request, observed.health.clock),
+        }
+    }
+
+    /// Brings the rounds up to date with the entries that were applied since the last call.
+    fn follow_catalog(&mut self, replica: &Replica) {
+        if replica.applied_index == self.applied_index {
+            return;
+        }
+        let is_takeover = self.applied_index == 0;
+        self.applied_index = replica.applied_index;
+        self.admin.has_news = true;
+        let catalog = &replica.catalog;
+        self.requested_epoch = admin::get_requested_epoch(catalog);
+        let Some(placement) = &catalog.placement else { return };
+        match &mut self.observed.rounds {
+            Some(rounds) if rounds.placement.version == placement.version => {}
+            Some(rounds) if rounds.placement.generation == placement.generation => {
+                rounds.set_placement(placement.clone());
+                self.observed.health.forget_removed_nodes(&placement.topology);
+            }
+            rounds => *rounds = Some(Rounds::new(placement.clone(), catalog, is_takeover)),
+        }
+        if let Some(rounds) = &mut self.observed.rounds {
+            rounds.set_complete(catalog.newest.id);
+        }
+    }
+
+    /// Returns the time of the next call.
+    pub fn poll(&mut self, now: Time, replica: &mut Replica, effects: &mut Effects<Event>) -> Time {
+        let has_quorum_contact = replica.has_quorum_contact(now);
+        self.observed.health.advance_clock(now, has_quorum_contact);
+        self.observed.unix_time_ms =
+            self.options.unix_time_ms + (now - self.start_time).as_millis() as u64;
+        self.follow_catalog(replica);
+        let mut deadline = Time::MAX;
+        if replica.can_propose() && has_quorum_contact {
+            self.is_placement_pending = false;
+            self.propose_next_entry(now, replica, effects);
+            deadline = self.next_review_time.max(now + Duration::from_millis(1));
+        }
+        let is_authoritative = self.observed.is_authoritative(&replica.catalog);
+        if is_authoritative && !self.is_placement_pending {
+            deadline = deadline.min(self.cut_if_due(now));
+        }
+        let rounds = self.observed.rounds.as_ref().filter(|_| is_authoritative);
+        self.tickets.serve_requests(self.term, rounds, replica, effects);
+        let directive = build_directive(self.term, rounds, &replica.catalog);
+        let placement = rounds.map(|rounds| &rounds.placement);
+        deadline.min(self.broadcaster.poll(now, directive, placement, &self.observed, effects))
+    }
+
+    /// Returns when the next cut is due.
+    fn cut_if_due(&mut self, now: Time) -> Time {
+        let Some(rounds) = &mut self.observed.rounds else { return Time::MAX };
+        let interval = Duration::from_millis(self.observed.config.settings.snapshot.interval_ms);
+        match rounds.get_next_cut_time(interval, self.requested_epoch) {
+            Some(time) if time > now => return time,
+            Some(_) => rounds.announce_cut(now),
+            None => {}
+        }
+        Time::MAX
+    }
+
+    /// Completions come last, because at a short interval one is nearly always ready.
+    fn propose_next_entry(
+        &mut self,
+        now: Time,
+        replica: &mut Replica,
+        effects: &mut Effects<Event>,
+    ) {
+        let is_review_due = now >= self.next_review_time;
+        if is_review_due {
+            self.next_review_time = now + REVIEW_PERIOD;
+            self.admin.has_news = true;
+            self.review_managers(now, replica);
+            if !replica.can_propose() {
+                return;
+            }
+        }
+        let changes = (is_review_due.then(|| self.plan_recovery(now, &replica.catalog)).flatten())
+            .or_else(|| {
+                let (observed, catalog) = (&self.observed, &replica.catalog);
+                self.admin.serve_requests(
+                    observed,
+                    catalog,
+                    &self.recovery,
+                    &mut self.retention,
+                    effects,
+                )
+            })
+            .or_else(|| is_review_due.then(|| self.plan_maintenance(replica)).flatten())
+            .or_else(|| self.plan_completion(&replica.catalog));
+        if let Some(changes) = changes {
+            let is_placement = |change: &Change| matches!(change, Change::SetPlacement(_));
+            self.is_placement_pending = changes.iter().any(is_placement);
+            replica.propose_changes(&changes);
+        }
+    }
+
+    fn review_managers(&mut self, now: Time, replica: &mut Replica) {
+        let health = &self.observed.health;
+        if !self.has_resigned && health.is_isolated() {
+            tracing::warn!("most nodes are silent, so another manager should judge them");
+            self.has_resigned = true;
+            return replica.resign(now);
+        }
+        let managers = self.observed.get_topology().list_nodes(Role::Manager);
+        let managers: BTreeSet<_> =
+            managers.filter(|manager| !replica.catalog.is_departing(*manager)).collect();
+        replica.update_membership(now, health, &managers);
+    }
+
+    fn plan_recovery(&mut self, now: Time, catalog: &Catalog) -> Option<Vec<Change>> {
+        if self.observed.staleness.is_some() {
+            return None;
+        }
+        let changes = self.recovery.plan_changes(&self.observed, catalog, &self.options);
+        if self.recovery.is_gathering(&self.observed.health) {
+            self.next_review_time = now + recovery::GATHER_DELAY;
+        }
+        changes
+    }
+
+    fn plan_maintenance(&mut self, replica: &Replica) -> Option<Vec<Change>> {
+        let view = self.observed.get_view(&replica.catalog)?;
+        if !self.observed.is_authoritative(view.catalog) || view.health.stores.is_empty() {
+            return None;
+        }
+        let is_steady = view.rounds.is_fenced() && !self.recovery.is_pending();
+        self.groups
+            .plan_changes(view)
+            .or_else(|| is_steady.then(|| self.handoffs.plan_changes(view)).flatten())
+            .or_else(|| is_steady.then(|| admin::finish_rewrite(view)).flatten())
+            .or_else(|| admin::finish_topology_change(view, &replica.list_members()))
+            .or_else(|| self.retention.plan_changes(view))
+    }
+
+    fn plan_completion(&mut self, catalog: &Catalog) -> Option<Vec<Change>> {
+        let is_authoritative = self.observed.is_authoritative(catalog);
+        let mut info =
+            self.observed.rounds.as_mut().filter(|_| is_authoritative)?.take_audited()?;
+        info.unix_time_ms = self.observed.unix_time_ms;
+        let view = self.observed.get_view(catalog)?;
+        let mut changes = vec![Change::Complete(info.clone())];
+        changes.extend(retention::retain_if_due(view, &info));
+        changes.extend(admin::fulfill_orders(catalog, &info));
+        Some(changes)
+    }
+}
+
+/// Without `rounds`, the directive only tells nodes where to send their status.
+fn build_directive(term: u64, rounds: Option<&Rounds>, catalog: &Catalog) -> Directive {
+    let Some(rounds) = rounds else { return Directive { term, ..Directive::default() } };
+    let placement = &rounds.placement;
+    let if_announced = |epoch| if epoch >= placement.first_epoch { epoch } else { 0 };
+    Directive {
+        term,
+        generation: placement.generation,
+        placement_version: placement.version,
+        is_running: rounds.is_running,
+        is_idle: rounds.is_idle,
+        cut: if_announced(rounds.cut),
+        sealed: if_announced(rounds.sealed),
+        complete: catalog.newest.id,
+        tick: rounds.tick,
+        rewrite_id: catalog.get_rewrite_id().unwrap_or(0),
+    }
+}

@@ -1,0 +1,415 @@
+//! Starts generations: the first one, rollbacks, cold starts and restores. Between them it admits
+//! and removes the members that own no shards.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::catalog::{Catalog, Change, Fault, Operation, edit_placement};
+use super::eviction::Evictions;
+use super::health::Health;
+use super::leader::{Observations, View};
+use super::{ManagerOptions, groups, join_names};
+use crate::ids::{Generation, NodeId, Role, ShardId};
+use crate::placement::{Member, Placement, Restore, ShardPlacement};
+use crate::protocol::admin::{RollbackInfo, SnapshotInfo};
+use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
+use crate::topology::Topology;
+
+/// How long a rollback waits for news of the other servers of a failed machine.
+pub const GATHER_DELAY: Duration = Duration::from_millis(15);
+
+/// A second fault within this time halts the world.
+const FAULT_RECURRENCE_MS: u64 = 10 * 60 * 1000;
+
+/// `manager recover` skips this many generations, and this many epochs and placement versions, in
+/// case the lost managers used some that no surviving node has seen.
+const SKIPPED_GENERATIONS: Generation = 16;
+const SKIPPED_NUMBERS: u64 = 1 << 20;
+
+/// Why a generation that is due cannot start.
+#[derive(Clone, Debug)]
+pub enum Obstacle {
+    /// Nodes that are expected to report soon.
+    Waiting(String),
+    /// Something that may need an operator.
+    Blocked(String),
+}
+
+#[derive(Default)]
+pub struct Recovery {
+    pub evictions: Evictions,
+    /// Since when a new generation has been due.
+    due_time: Option<Duration>,
+    pub obstacle: Option<Obstacle>,
+}
+
+/// The servers of the next generation.
+struct Roster {
+    /// The members that keep their state.
+    survivors: BTreeMap<NodeId, Member>,
+    /// The live servers that would join empty.
+    newcomers: BTreeSet<NodeId>,
+    /// The other members, with the cause of each loss.
+    lost: BTreeMap<NodeId, String>,
+}
+
+impl Roster {
+    fn contains(&self, server: NodeId) -> bool {
+        self.survivors.contains_key(&server) || self.newcomers.contains(&server)
+    }
+
+    fn list_members(&self, health: &Health, joined_version: u64) -> BTreeMap<NodeId, Member> {
+        let newcomers = self.newcomers.iter().map(|server| {
+            let incarnation = health.servers[server].status.incarnation;
+            (*server, Member { incarnation, joined_version })
+        });
+        self.survivors.clone().into_iter().chain(newcomers).collect()
+    }
+}
+
+impl Recovery {
+    /// Returns whether the current generation is about to end.
+    pub fn is_pending(&self) -> bool {
+        self.due_time.is_some()
+    }
+
+    pub fn is_gathering(&self, health: &Health) -> bool {
+        self.due_time.is_some_and(|time| health.clock < time + GATHER_DELAY)
+    }
+
+    pub fn plan_changes(
+        &mut self,
+        observed: &Observations,
+        catalog: &Catalog,
+        options: &ManagerOptions,
+    ) -> Option<Vec<Change>> {
+        let health = &observed.health;
+        let plan = match observed.get_view(catalog) {
+            _ if catalog.is_recovered => plan_forced_generation(observed, catalog),
+            _ if catalog.highest_epoch == 0 && !options.may_create_world => Err(Obstacle::Blocked(
+                "the catalog has no snapshot although the world exists; restore a manager's data \
+                 directory, or run `manager recover`"
+                    .into(),
+            )),
+            None => plan_first_generation(&observed.config.topology, health),
+            Some(view) => {
+                self.obstacle = None;
+                self.evictions.review(view);
+                let roster = self.build_roster(view, false);
+                let fault = self.find_fault(view);
+                if fault.is_none()
+                    && !roster.lost.keys().any(|lost| view.rounds.is_essential(*lost))
+                {
+                    self.due_time = None;
+                    return update_members(view, &roster).map(|change| vec![change]);
+                }
+                self.due_time.get_or_insert(health.clock);
+                if self.is_gathering(health) {
+                    return None;
+                }
+                plan_rollback(view, &self.build_roster(view, true), fault)
+            }
+        };
+        self.obstacle = plan.as_ref().err().cloned();
+        self.due_time = plan.is_err().then(|| self.due_time.unwrap_or(health.clock));
+        plan.ok()
+    }
+
+    /// Returns the changes that start a generation from the older snapshot `base`.
+    pub fn plan_restore(&self, view: View, base: &SnapshotInfo) -> Result<Vec<Change>, Obstacle> {
+        let roster = self.build_roster(view, true);
+        let mut placement = build_next_generation(view, &roster)?;
+        placement.base = base.id;
+        placement.restore = Some(Restore { snapshot: base.id, generation: placement.generation });
+        let cause = format!("an operator restored snapshot {}", base.id);
+        let mut changes =
+            start_generation(view.catalog, view.unix_time_ms, placement, &roster, cause);
+        changes.extend([Change::SetBase(base.clone()), Change::SetFault(None)]);
+        Ok(changes)
+    }
+
+    fn find_fault(&self, view: View) -> Option<String> {
+        let fault = view.rounds.fault.clone().or_else(|| self.evictions.find_lost_messages(view));
+        fault.filter(|_| view.catalog.get_halting_fault().is_none())
+    }
+
+    /// With `is_rolling_back`, the servers that are about to time out count as lost too.
+    fn build_roster(&self, view: View, is_rolling_back: bool) -> Roster {
+        let View { placement, health, .. } = view;
+        let (mut survivors, mut lost) = (BTreeMap::new(), BTreeMap::new());
+        for (server, member) in &placement.members {
+            let is_failing = is_rolling_back && health.is_nearly_lost(*server);
+            let is_dismissed = view.catalog.is_departing(*server) && !view.is_in_use(*server);
+            let cause = (health.describe_loss(*server, member))
+                .or_else(|| self.evictions.get_cause(*server, health).map(str::to_string))
+                .or_else(|| is_failing.then(|| format!("{server} was silent")))
+                .or_else(|| is_dismissed.then(|| format!("{server} was removed")));
+            match cause {
+                Some(cause) => drop(lost.insert(*server, cause)),
+                None => drop(survivors.insert(*server, *member)),
+            }
+        }
+        let newcomers = health.servers.iter().filter(|(server, record)| {
+            let (server, status) = (**server, &record.status);
+            let member = placement.members.get(&server);
+            // A former member must have seen a placement without itself, and so dropped its state.
+            let is_empty = member.is_none_or(|member| member.incarnation != status.incarnation)
+                && [0, placement.version].contains(&status.placement_version);
+            is_empty
+                && health.is_up(server)
+                && !health.is_nearly_lost(server)
+                && !view.catalog.is_departing(server)
+                && self.evictions.get_cause(server, health).is_none()
+        });
+        Roster { survivors, newcomers: newcomers.map(|(server, _)| *server).collect(), lost }
+    }
+}
+
+/// Changes the membership without a rollback. No essential server is in `roster.lost`.
+fn update_members(view: View, roster: &Roster) -> Option<Change> {
+    if roster.lost.is_empty() && roster.newcomers.is_empty() {
+        return None;
+    }
+    roster.lost.values().for_each(|cause| tracing::info!("removing an empty member: {cause}"));
+    roster.newcomers.iter().for_each(|server| tracing::info!("admitting {server}"));
+    Some(edit_placement(view.placement, |next| {
+        next.members = roster.list_members(view.health, next.version);
+        next.handoff.take_if(|handoff| {
+            handoff.targets.values().any(|target| roster.lost.contains_key(target))
+        });
+    }))
+}
+
+fn plan_first_generation(
+    topology: &Arc<Topology>,
+    health: &Health,
+) -> Result<Vec<Change>, Obstacle> {
+    let mut placement = build_initial_placement(topology);
+    let mut missing =
+        topology.list_nodes(Role::Server).filter(|server| !health.is_up(*server)).peekable();
+    if missing.peek().is_some() {
+        return Err(Obstacle::Waiting(format!("waiting for {}", join_names(missing))));
+    }
+    check_stores_heard(&placement, health).map_err(Obstacle::Waiting)?;
+    placement.members = list_live_servers(topology, health).list_members(health, placement.version);
+    tracing::info!("creating the world on {} servers", placement.members.len());
+    Ok(vec![Change::SetPlacement(Box::new(placement))])
+}
+
+/// Returns the placement of a new world, without members.
+fn build_initial_placement(topology: &Arc<Topology>) -> Placement {
+    let groups = groups::build_initial_groups(topology);
+    let shards = topology.map.list_shards().map(|shard| {
+        let server = topology.map.get_initial_server(shard);
+        ShardPlacement { server, group: groups::choose_initial_group(topology, &groups, server) }
+    });
+    Placement {
+        version: 1,
+        generation: 1,
+        base: 0,
+        first_epoch: 1,
+        restore: None,
+        topology: topology.clone(),
+        members: BTreeMap::new(),
+        shards: shards.collect(),
+        groups,
+        handoff: None,
+        pinned: BTreeSet::new(),
+    }
+}
+
+fn list_live_servers(topology: &Topology, health: &Health) -> Roster {
+    let newcomers = topology.list_nodes(Role::Server).filter(|server| health.is_up(*server));
+    Roster { survivors: BTreeMap::new(), newcomers: newcomers.collect(), lost: BTreeMap::new() }
+}
+
+/// Checks that a store of every group has had the chance to show that the catalog is stale.
+fn check_stores_heard(placement: &Placement, health: &Health) -> Result<(), String> {
+    let is_heard = |store: NodeId| health.stores.contains_key(&store);
+    let is_silent = |shard: &ShardId| !placement.get_group(*shard).list_holders().any(is_heard);
+    let shards: Vec<_> = placement.topology.map.list_shards().filter(is_silent).collect();
+    let stores = shards.iter().flat_map(|shard| placement.get_group(*shard).list_holders());
+    let stores = join_names(stores.collect::<BTreeSet<_>>());
+    match shards.is_empty() {
+        true => Ok(()),
+        false => Err(format!("no replica of shards {} is up: start {stores}", join_names(shards))),
+    }
+}
+
+fn plan_rollback(
+    view: View,
+    roster: &Roster,
+    fault: Option<String>,
+) -> Result<Vec<Change>, Obstacle> {
+    let placement = build_next_generation(view, roster)?;
+    let is_cold_start = roster.survivors.is_empty();
+    let cause = match &fault {
+        Some(fault) => fault.clone(),
+        None if is_cold_start => "cold start: no server has survived".to_string(),
+        None => join_names(roster.lost.values()),
+    };
+    let mut changes = start_generation(view.catalog, view.unix_time_ms, placement, roster, cause);
+    if let Some(description) = fault {
+        tracing::error!("rolling back because of an inconsistency: {description}");
+        let unix_time_ms = view.unix_time_ms;
+        let is_recent =
+            |last: &Fault| last.unix_time_ms.abs_diff(unix_time_ms) < FAULT_RECURRENCE_MS;
+        let is_halted = view.catalog.fault.as_ref().is_some_and(is_recent);
+        changes.push(Change::SetFault(Some(Fault { description, unix_time_ms, is_halted })));
+    } else if is_cold_start && view.catalog.get_halting_fault().is_some() {
+        changes.push(Change::SetFault(None));
+    }
+    Ok(changes)
+}
+
+fn build_next_generation(view: View, roster: &Roster) -> Result<Placement, Obstacle> {
+    check_readiness(view, roster)?;
+    let View { catalog, placement: old, .. } = view;
+    let mut next = Placement {
+        version: old.version + 1,
+        generation: old.generation + 1,
+        base: catalog.newest.id,
+        first_epoch: catalog.highest_epoch.max(old.first_epoch - 1) + MAX_OPEN_SNAPSHOTS + 1,
+        members: roster.list_members(view.health, old.version + 1),
+        handoff: None,
+        ..old.clone()
+    };
+    for shard in old.topology.map.list_shards() {
+        next.shards[shard.to_index()].server = old.get_owner(shard, catalog.newest.id + 1);
+    }
+    assign_lost_shards(&mut next, roster, catalog);
+    Ok(next)
+}
+
+fn check_readiness(view: View, roster: &Roster) -> Result<(), Obstacle> {
+    let health = view.health;
+    let escalate = |reason| match health.clock > health.timeout {
+        true => Obstacle::Blocked(reason),
+        false => Obstacle::Waiting(reason),
+    };
+    let unheard: Vec<_> =
+        roster.survivors.keys().filter(|server| !health.is_up(**server)).collect();
+    if !unheard.is_empty() {
+        return Err(Obstacle::Waiting(format!("waiting for {}", join_names(unheard))));
+    }
+    // Survivors vouch for the catalog's generation, and should stop playing even if nothing loads.
+    if roster.survivors.is_empty() || health.stores.is_empty() {
+        check_stores_heard(view.placement, health).map_err(escalate)?;
+    }
+    if !roster.survivors.is_empty() {
+        return Ok(());
+    }
+    let Some(quiet_time) = roster.newcomers.iter().map(|server| health.get_uptime(*server)).min()
+    else {
+        return Err(escalate("no server is up".into()));
+    };
+    // Servers start at different times, and the first few may not have the memory for every shard.
+    let owners = view.rounds.get_owners(view.catalog.newest.id + 1);
+    let missing: Vec<_> = owners.iter().filter(|owner| !roster.contains(**owner)).collect();
+    let timeout_count = if 2 * missing.len() > owners.len() { 10 } else { 1 };
+    match missing.is_empty() || quiet_time > health.timeout * timeout_count {
+        true => Ok(()),
+        false => Err(Obstacle::Waiting(format!("waiting for {}", join_names(missing)))),
+    }
+}
+
+/// Spreads the shards of lost servers evenly, so that many servers load them in parallel, and near
+/// their replicas. If most shards are lost, that gains nothing, and restarted owners keep theirs.
+fn assign_lost_shards(placement: &mut Placement, roster: &Roster, catalog: &Catalog) {
+    let is_survivor = |shard: &&ShardPlacement| roster.survivors.contains_key(&shard.server);
+    let keeps_owners =
+        2 * placement.shards.iter().filter(is_survivor).count() < placement.shards.len();
+    let is_kept =
+        |server| roster.survivors.contains_key(&server) || keeps_owners && roster.contains(server);
+    let topology = &placement.topology;
+    // The number of shards that each candidate has been assigned here, and that it kept.
+    let mut counts: BTreeMap<_, _> =
+        placement.members.keys().map(|server| (*server, (0, 0))).collect();
+    for shard in placement.shards.iter().filter(|shard| is_kept(shard.server)) {
+        counts.entry(shard.server).or_default().1 += 1;
+    }
+    for shard in placement.shards.iter_mut().filter(|shard| !is_kept(shard.server)) {
+        let stores = &placement.groups[shard.group as usize].stores;
+        let machines: Vec<_> = stores.iter().map(|store| topology.get_machine(*store)).collect();
+        let candidates = counts.iter_mut();
+        let best = candidates.min_by_key(|(server, (assigned_count, kept_count))| {
+            let is_remote = !machines.contains(&topology.get_machine(**server));
+            (!catalog.is_assignable(**server), *assigned_count, is_remote, *kept_count)
+        });
+        let (server, (assigned_count, _)) = best.expect("a generation has a member");
+        *assigned_count += 1;
+        shard.server = *server;
+    }
+}
+
+fn start_generation(
+    catalog: &Catalog,
+    unix_time_ms: u64,
+    placement: Placement,
+    roster: &Roster,
+    cause: String,
+) -> Vec<Change> {
+    let (generation, base) = (placement.generation, placement.base);
+    tracing::warn!("starting generation {generation} from snapshot {base}: {cause}");
+    let failure = format!("the full snapshot was abandoned by a rollback: {cause}");
+    let abandoned = catalog.list_orders().filter(|(_, order)| order.is_full);
+    let mut changes: Vec<_> = abandoned
+        .map(|(key, _)| Change::SetOperation(key, Operation::Failed(failure.clone())))
+        .collect();
+    let lost_servers = roster.lost.keys().copied().collect();
+    changes.extend([
+        Change::RecordRollback(RollbackInfo {
+            generation,
+            base,
+            unix_time_ms,
+            cause,
+            lost_servers,
+        }),
+        Change::SetPlacement(Box::new(placement)),
+    ]);
+    changes
+}
+
+/// Starts the generation that follows `manager recover`. The lost managers may have committed more
+/// than the catalog has, so it continues from the newest snapshot that any store knows of.
+fn plan_forced_generation(
+    observed: &Observations,
+    catalog: &Catalog,
+) -> Result<Vec<Change>, Obstacle> {
+    let (health, topology) = (&observed.health, observed.get_topology());
+    let old = catalog.placement.as_deref().cloned();
+    let mut next = old.unwrap_or_else(|| build_initial_placement(topology));
+    let roster = list_live_servers(topology, health);
+    let is_storage_or_server = |node: &&NodeId| matches!(node.role, Role::Store | Role::Server);
+    let nodes = topology.nodes.keys().filter(is_storage_or_server);
+    let missing: Vec<_> = nodes.filter(|node| !health.is_up(**node)).collect();
+    if roster.newcomers.is_empty() || !missing.is_empty() && health.clock < 2 * health.timeout {
+        return Err(Obstacle::Waiting(format!("waiting for {}", join_names(missing))));
+    }
+    check_stores_heard(&next, health).map_err(Obstacle::Blocked)?;
+    let mut base = catalog.newest.clone();
+    let (known_generation, known_epoch) = health.get_newest_known();
+    if (known_generation, known_epoch) > (catalog.get_generation(), base.id) {
+        base = SnapshotInfo { id: known_epoch, generation: known_generation, ..Default::default() };
+        // The groups may have changed too, so no store discards anything until they are whole.
+        for group in &mut next.groups {
+            let stores = topology.list_nodes(Role::Store);
+            group.retiring = stores.filter(|store| !group.stores.contains(store)).collect();
+        }
+    }
+    let statuses = || health.servers.values().map(|record| &record.status);
+    let generations = statuses().map(|status| status.generation).chain([known_generation]);
+    let epochs = statuses().map(|status| status.epoch).chain([known_epoch, catalog.highest_epoch]);
+    let versions = health.stores.values().map(|record| record.status.placement_version);
+    next.generation = generations.fold(next.generation, Ord::max) + SKIPPED_GENERATIONS;
+    next.first_epoch = epochs.fold(next.first_epoch, Ord::max) + SKIPPED_NUMBERS;
+    next.version = versions.fold(next.version, Ord::max) + SKIPPED_NUMBERS;
+    (next.base, next.handoff) = (base.id, None);
+    next.members = roster.list_members(health, next.version);
+    assign_lost_shards(&mut next, &roster, catalog);
+    let cause = "an operator ran `manager recover`".to_string();
+    let mut changes = start_generation(catalog, observed.unix_time_ms, next, &roster, cause);
+    changes.push(Change::SetBase(base));
+    Ok(changes)
+}

@@ -1,0 +1,125 @@
+//! Chooses the snapshots that stores keep beside the newest one.
+//!
+//! The policy counts snapshots instead of measuring their age, so that neither downtime nor a
+//! wrong clock can expire them all at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::catalog::{Catalog, Change, Hold, KeptSnapshot};
+use super::leader::View;
+use crate::ids::Epoch;
+use crate::protocol::admin::SnapshotInfo;
+
+const DAY_S: u64 = 24 * 60 * 60;
+const DAILY_COUNT: usize = 30;
+
+/// Bounds the snapshots of the last day when `retention.period_s` is very short.
+const MAX_PERIODIC_COUNT: u64 = 24 * 60;
+
+/// How long a pin keeps a snapshot readable.
+const LEASE_DURATION: Duration = Duration::from_secs(60);
+
+const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+
+/// The time that stores get to reclaim a snapshot before the disk budget removes another.
+const RECLAIM_DELAY: Duration = Duration::from_secs(30);
+
+/// Returns the retained snapshots and the newest one, oldest first.
+pub fn list_snapshots(catalog: &Catalog) -> Vec<SnapshotInfo> {
+    let retained = catalog.kept.iter().filter(|(_, kept)| kept.info.is_retained);
+    let ids: BTreeSet<_> = retained.map(|(id, _)| *id).chain([catalog.newest.id]).collect();
+    ids.into_iter().filter_map(|id| catalog.find_snapshot(id)).cloned().collect()
+}
+
+/// Retains the snapshot that is about to complete, if a period has passed since the last one.
+pub fn retain_if_due(view: View, info: &SnapshotInfo) -> Option<Change> {
+    let last = view.catalog.kept.values().rfind(|kept| kept.hold == Hold::Automatic);
+    let period_s = view.settings.retention.period_s;
+    let is_due = last
+        .is_none_or(|last| last.info.unix_time_ms.abs_diff(info.unix_time_ms) / 1000 >= period_s);
+    is_due.then(|| Change::Keep(KeptSnapshot { info: info.clone(), hold: Hold::Automatic }))
+}
+
+/// Stops retaining a snapshot. It stays readable while a tool has it pinned.
+pub fn stop_retaining(info: &SnapshotInfo) -> Change {
+    Change::Keep(KeptSnapshot { info: info.clone(), hold: Hold::Reading })
+}
+
+#[derive(Default)]
+pub struct Retention {
+    lease_end_times: BTreeMap<Epoch, Duration>,
+    next_review_time: Duration,
+    next_reclaim_time: Duration,
+}
+
+impl Retention {
+    pub fn renew_lease(&mut self, id: Epoch, clock: Duration) {
+        self.lease_end_times.insert(id, clock + LEASE_DURATION);
+    }
+
+    pub fn plan_changes(&mut self, view: View) -> Option<Vec<Change>> {
+        let clock = view.health.clock;
+        if clock < self.next_review_time {
+            return None;
+        }
+        self.next_review_time = clock + REVIEW_PERIOD;
+        let with_hold = |hold| {
+            view.catalog.kept.values().filter(move |kept| kept.hold == hold).map(|kept| &kept.info)
+        };
+        let automatic: Vec<_> = with_hold(Hold::Automatic).collect();
+        let mut expired = list_expired(&automatic, view.settings.retention.period_s);
+        let max_bytes = view.settings.retention.max_store_bytes;
+        let is_over_budget =
+            view.health.stores.values().any(|store| store.status.disk_bytes > max_bytes);
+        if is_over_budget
+            && expired.is_empty()
+            && automatic.len() > 1
+            && clock >= self.next_reclaim_time
+        {
+            tracing::warn!(
+                "a store exceeds retention.max_store_bytes: removing snapshot {}",
+                automatic[0].id
+            );
+            self.next_reclaim_time = clock + RECLAIM_DELAY;
+            expired.push(automatic[0]);
+        }
+        self.lease_end_times.retain(|_, end_time| clock < *end_time);
+        // Leases are not replicated, so a new leader waits until its predecessor's have ended.
+        let is_unread = |info: &&SnapshotInfo| {
+            clock > LEASE_DURATION && !self.lease_end_times.contains_key(&info.id)
+        };
+        let released =
+            with_hold(Hold::Reading).filter(is_unread).map(|info| Change::Release(info.id));
+        let changes: Vec<_> = expired.into_iter().map(stop_retaining).chain(released).collect();
+        (!changes.is_empty()).then_some(changes)
+    }
+}
+
+/// Keeps a day's worth of the newest `snapshots`, and before those the first of each of
+/// [`DAILY_COUNT`] days. Returns the rest.
+fn list_expired<'a>(snapshots: &[&'a SnapshotInfo], period_s: u64) -> Vec<&'a SnapshotInfo> {
+    let periodic_count = DAY_S.div_ceil(period_s.max(1)).min(MAX_PERIODIC_COUNT) as usize;
+    let older = &snapshots[..snapshots.len().saturating_sub(periodic_count)];
+    let get_day = |info: &SnapshotInfo| info.unix_time_ms / 1000 / DAY_S;
+    let days = older.chunk_by(|a, b| get_day(a) == get_day(b)).rev().enumerate();
+    days.flat_map(|(age, day)| &day[usize::from(age < DAILY_COUNT)..]).copied().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forty_days_leave_a_day_of_periodic_snapshots_and_a_month_of_daily_ones() {
+        let mut kept = Vec::new();
+        for id in 0..40 * 24 {
+            kept.push(SnapshotInfo { id, unix_time_ms: id * 3_600_000, ..Default::default() });
+            let expired = list_expired(&kept.iter().collect::<Vec<_>>(), 3600);
+            let expired: Vec<_> = expired.iter().map(|info| info.id).collect();
+            kept.retain(|info| !expired.contains(&info.id));
+        }
+        let expected: Vec<_> = (9..39).map(|day| day * 24).chain(39 * 24..40 * 24).collect();
+        assert_eq!(kept.iter().map(|info| info.id).collect::<Vec<_>>(), expected);
+    }
+}

@@ -1,0 +1,290 @@
+//! The snapshot rounds of one generation: cut, seal, complete. See [`crate::protocol::control`].
+//!
+//! Each step waits for a set of servers, and a status removes its sender from those sets. So a
+//! status costs one lookup per set, and only a cut does work for every server.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::catalog::Catalog;
+use crate::audit::{Audit, Tally};
+use crate::ids::{Currency, Epoch, NodeId, Tick};
+use crate::node::Time;
+use crate::placement::Placement;
+use crate::protocol::admin::SnapshotInfo;
+use crate::protocol::control::{MAX_OPEN_SNAPSHOTS, PartReport, ServerStatus};
+
+/// The most snapshots that are open while no server needs a cut. More would add work to stores that
+/// are already behind.
+const USUAL_OPEN_SNAPSHOTS: u64 = 3;
+
+struct OpenSnapshot {
+    cut_time: Time,
+    /// The owners whose parts are not durable yet.
+    unreported: BTreeSet<NodeId>,
+    audit: Audit,
+    change_count: u64,
+    info: SnapshotInfo,
+}
+
+pub struct Rounds {
+    pub placement: Arc<Placement>,
+    /// The servers that own shards up to the handoff's last epoch, and after it.
+    owners: [BTreeSet<NodeId>; 2],
+    /// `cut`, `sealed` and `complete` start at the epoch before the generation's first.
+    pub cut: Epoch,
+    pub sealed: Epoch,
+    complete: Epoch,
+    pub tick: Tick,
+    pub is_running: bool,
+    pub is_idle: bool,
+    is_halted: bool,
+    /// No earlier leader has announced a cut above `cut`. After a takeover this holds only once
+    /// this leader has cut: its predecessor's last announcement may have reached gateways alone.
+    pub is_cut_known: bool,
+    last_cut_time: Option<Time>,
+    needs_cut: bool,
+    has_changes: bool,
+    /// The members that may still obey an earlier leader.
+    unfenced: BTreeSet<NodeId>,
+    /// The members that do not know the handoff's last epoch.
+    uninformed: BTreeSet<NodeId>,
+    /// The owners that have not loaded the current epoch's shards.
+    unloaded: BTreeSet<NodeId>,
+    /// The balance of each owner in snapshot `cut`, the number that have none, and their sum.
+    balances: BTreeMap<NodeId, Option<Tally>>,
+    missing_balance_count: usize,
+    balance_sum: Tally,
+    open: BTreeMap<Epoch, OpenSnapshot>,
+    /// The newest audited snapshot that has not been proposed.
+    audited: Option<SnapshotInfo>,
+    /// The first violation of this generation. Nothing completes after it.
+    pub fault: Option<String>,
+}
+
+impl Rounds {
+    /// `is_inherited` says that an earlier leader started the generation.
+    pub fn new(placement: Arc<Placement>, catalog: &Catalog, is_inherited: bool) -> Self {
+        let start = catalog.newest.id.max(placement.first_epoch - 1);
+        let members = placement.members.keys().copied();
+        let mut rounds = Self {
+            placement: placement.clone(),
+            owners: Default::default(),
+            cut: start,
+            sealed: start,
+            complete: start,
+            tick: 0,
+            is_running: start >= placement.first_epoch,
+            is_idle: false,
+            is_halted: catalog.get_halting_fault().is_some(),
+            is_cut_known: !is_inherited,
+            last_cut_time: None,
+            needs_cut: false,
+            has_changes: false,
+            unfenced: members.filter(|_| is_inherited).collect(),
+            uninformed: BTreeSet::new(),
+            unloaded: BTreeSet::new(),
+            balances: BTreeMap::new(),
+            missing_balance_count: 0,
+            balance_sum: Tally::default(),
+            open: BTreeMap::new(),
+            audited: None,
+            fault: None,
+        };
+        rounds.set_placement(placement);
+        rounds.unloaded = rounds.get_owners(start + 1).clone();
+        rounds
+    }
+
+    /// Adopts another placement of the same generation.
+    pub fn set_placement(&mut self, placement: Arc<Placement>) {
+        self.owners = [0, Epoch::MAX].map(|epoch| {
+            let shards = placement.topology.map.list_shards();
+            shards.map(|shard| placement.get_owner(shard, epoch)).collect()
+        });
+        self.unfenced.retain(|server| placement.members.contains_key(server));
+        self.placement = placement;
+        let members = self.placement.members.keys().copied();
+        self.uninformed = members.filter(|_| self.get_last_epoch().is_some()).collect();
+    }
+
+    /// Adopts the newest complete snapshot, which supersedes the open ones before it.
+    pub fn set_complete(&mut self, epoch: Epoch) {
+        if epoch > self.complete {
+            self.complete = epoch;
+            self.is_running = true;
+            self.open = self.open.split_off(&(epoch + 1));
+        }
+    }
+
+    fn get_last_epoch(&self) -> Option<Epoch> {
+        self.placement.handoff.as_ref().and_then(|handoff| handoff.last_epoch)
+    }
+
+    pub fn get_owners(&self, epoch: Epoch) -> &BTreeSet<NodeId> {
+        &self.owners[usize::from(self.get_last_epoch().is_some_and(|last| epoch > last))]
+    }
+
+    /// Returns whether the loss of `server` needs a rollback.
+    pub fn is_essential(&self, server: NodeId) -> bool {
+        self.owners.iter().any(|owners| owners.contains(&server))
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.unfenced.is_empty()
+    }
+
+    /// Returns the owners that the oldest open snapshot waits for, and its epoch, if it is sealed.
+    pub fn get_awaited_parts(&self) -> Option<(Epoch, &BTreeSet<NodeId>)> {
+        let (epoch, snapshot) = self.open.range(..=self.sealed).next()?;
+        Some((*epoch, &snapshot.unreported))
+    }
+
+    /// `status` has this leader's term, and is the newest of a member in this generation.
+    pub fn handle_status(&mut self, now: Time, server: NodeId, status: &ServerStatus) {
+        if status.epoch > self.complete + MAX_OPEN_SNAPSHOTS + 1 {
+            return;
+        }
+        while self.cut + 1 < status.epoch {
+            self.open_snapshot(now);
+            self.is_running |= self.placement.base != 0;
+        }
+        self.unfenced.remove(&server);
+        if status.placement_version >= self.placement.version {
+            self.uninformed.remove(&server);
+        }
+        self.tick = self.tick.max(status.tick);
+        if let Some(fault) = &status.fault {
+            self.fault.get_or_insert_with(|| format!("{server} reported: {fault}"));
+        }
+        if status.epoch == self.cut + 1 {
+            self.handle_current_status(server, status);
+        }
+        for part in &status.parts {
+            self.record_part(now, server, part);
+        }
+    }
+
+    fn handle_current_status(&mut self, server: NodeId, status: &ServerStatus) {
+        self.needs_cut |= status.needs_cut;
+        self.has_changes |= status.has_changes;
+        if status.is_loaded {
+            self.unloaded.remove(&server);
+            let has_base = self.placement.base != 0;
+            self.is_running |= has_base && !self.is_halted && self.unloaded.is_empty();
+        }
+        if let (Some(balance), Some(known)) = (status.balance, self.balances.get_mut(&server)) {
+            self.balance_sum += balance;
+            match known.replace(balance) {
+                Some(previous) => self.balance_sum += -previous,
+                None => self.missing_balance_count -= 1,
+            }
+            self.seal_if_balanced();
+        }
+    }
+
+    /// A balance only falls after its cut, so the sum is zero only once every message has arrived.
+    fn seal_if_balanced(&mut self) {
+        let sum = self.balance_sum;
+        if self.missing_balance_count > 0 || sum.count > 0 || self.sealed == self.cut {
+            return;
+        }
+        match sum.is_zero() {
+            true => self.sealed = self.cut,
+            false => self.report_fault(self.cut, format!("the message balances sum to {sum:?}")),
+        }
+    }
+
+    fn report_fault(&mut self, epoch: Epoch, violation: String) {
+        self.fault.get_or_insert_with(|| format!("snapshot {epoch}: {violation}"));
+    }
+
+    fn record_part(&mut self, now: Time, server: NodeId, part: &PartReport) {
+        let Some(snapshot) = self.open.get_mut(&part.epoch) else { return };
+        if !snapshot.unreported.remove(&server) {
+            return;
+        }
+        snapshot.audit.add_audit(&part.audit);
+        snapshot.change_count += part.change_count;
+        snapshot.info.byte_count += part.byte_count;
+        // A part is written only after a seal, which an earlier leader may have announced.
+        self.sealed = self.sealed.max(part.epoch);
+        if !snapshot.unreported.is_empty() {
+            return;
+        }
+        let audit = &snapshot.audit;
+        if let Err(violation) = audit.check(self.placement.shards.len()) {
+            return self.report_fault(part.epoch, violation);
+        }
+        if self.audited.as_ref().is_some_and(|audited| audited.id > part.epoch) {
+            return;
+        }
+        self.is_idle = snapshot.change_count == 0 && audit.in_flight.count == 0;
+        self.audited = Some(SnapshotInfo {
+            duration_ms: (now - snapshot.cut_time).as_secs_f32() * 1000.0,
+            in_flight_count: audit.in_flight.count as u64,
+            object_count: audit.actual.objects.count as u64,
+            gold_supply: audit.actual.get_amount(Currency::GOLD).try_into().unwrap_or(u64::MAX),
+            slowest_server: Some(server),
+            ..snapshot.info.clone()
+        });
+    }
+
+    /// Returns the snapshot to commit as complete, if there is one.
+    pub fn take_audited(&mut self) -> Option<SnapshotInfo> {
+        self.audited.take().filter(|info| info.id > self.complete && self.fault.is_none())
+    }
+
+    /// Returns when the next cut is due, or `None` while it depends on a status or a commit.
+    /// `requested_epoch` is the highest epoch that an admin request waits for.
+    pub fn get_next_cut_time(&self, interval: Duration, requested_epoch: Epoch) -> Option<Time> {
+        let is_urgent = self.needs_cut || !self.is_cut_known;
+        let max_open_count = if is_urgent { MAX_OPEN_SNAPSHOTS } else { USUAL_OPEN_SNAPSHOTS };
+        let is_handoff = self.get_last_epoch() == Some(self.cut + 1);
+        // A new world is cut before it runs: once for its bases, and then as its servers ask.
+        let is_creation = self.placement.base == 0 && (self.last_cut_time.is_none() || is_urgent);
+        let is_possible = (self.is_running || is_creation && !self.is_halted)
+            && self.fault.is_none()
+            && self.is_fenced()
+            && self.sealed == self.cut
+            && self.unloaded.is_empty()
+            && self.cut - self.complete < max_open_count
+            && (!is_handoff || self.uninformed.is_empty());
+        if !is_possible {
+            return None;
+        }
+        match self.last_cut_time {
+            _ if is_urgent || is_handoff || requested_epoch > self.cut => Some(Time::ZERO),
+            None => Some(Time::ZERO),
+            Some(_) if self.is_idle && !self.has_changes => None,
+            Some(time) => Some(time.saturating_add(interval)),
+        }
+    }
+
+    pub fn announce_cut(&mut self, now: Time) {
+        self.open_snapshot(now);
+        self.is_cut_known = true;
+        self.last_cut_time = Some(now);
+    }
+
+    fn open_snapshot(&mut self, now: Time) {
+        self.sealed = self.cut;
+        self.cut += 1;
+        let owners = self.get_owners(self.cut).clone();
+        self.balances = owners.iter().map(|owner| (*owner, None)).collect();
+        self.missing_balance_count = owners.len();
+        self.balance_sum = Tally::default();
+        self.unloaded = self.get_owners(self.cut + 1).clone();
+        (self.needs_cut, self.has_changes, self.is_idle) = (false, false, false);
+        let (id, generation, tick) = (self.cut, self.placement.generation, self.tick);
+        let snapshot = OpenSnapshot {
+            cut_time: now,
+            unreported: owners,
+            audit: Audit::default(),
+            change_count: 0,
+            info: SnapshotInfo { id, generation, tick, ..SnapshotInfo::default() },
+        };
+        self.open.insert(id, snapshot);
+    }
+}

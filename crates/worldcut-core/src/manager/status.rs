@@ -1,0 +1,197 @@
+//! Describes the cluster to operators.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::catalog::Catalog;
+use super::consensus::{Replica, VOTER_COUNT};
+use super::join_names;
+use super::leader::{Observations, View};
+use super::recovery::{Obstacle, Recovery};
+use crate::ids::{NodeId, Role};
+use crate::node::Time;
+use crate::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
+
+/// A deposed leader loses its quorum, and so its clock stops, well within this time. One that is
+/// still behind the stores afterwards has really lost entries.
+const STALENESS_DELAY: Duration = Duration::from_millis(500);
+
+/// How long a fault that a rollback repaired stays among the warnings.
+const FAULT_WARNING_MS: u64 = 24 * 60 * 60 * 1000;
+
+pub fn build_status(
+    now: Time,
+    observed: &Observations,
+    recovery: &Recovery,
+    replica: &Replica,
+) -> ClusterStatus {
+    let (catalog, health) = (&replica.catalog, &observed.health);
+    let build_node_status = |node: NodeId| NodeStatus {
+        is_up: match node.role {
+            Role::Manager => replica.is_in_contact(now, node),
+            _ => health.is_up(node),
+        },
+        is_drained: catalog.drained.contains(&node),
+        server: health.servers.get(&node).and_then(|record| record.load.clone()),
+        store: health.stores.get(&node).map(|record| record.status.clone()),
+        gateway: health.gateways.get(&node).copied(),
+    };
+    let nodes = observed.get_topology().nodes.keys();
+    let nodes: BTreeMap<_, _> = nodes.map(|node| (*node, build_node_status(*node))).collect();
+    let voters = replica.list_voters();
+    let mut warnings = list_node_warnings(observed, recovery, &nodes, &voters);
+    if let Some(view) = observed.get_view(catalog) {
+        warnings.extend(list_archive_warnings(view));
+    }
+    let newest = &catalog.newest;
+    ClusterStatus {
+        state: get_state(observed, recovery, catalog),
+        leader: observed.config.id,
+        voters,
+        placement: catalog.placement.clone(),
+        newest_complete_snapshot: newest.id,
+        milliseconds_since_snapshot: match newest.unix_time_ms {
+            0 => 0,
+            time_ms => observed.unix_time_ms.saturating_sub(time_ms),
+        },
+        completed_count: catalog.completed_count,
+        recent_snapshots: catalog.recent_snapshots.iter().cloned().collect(),
+        rollbacks: catalog.rollbacks.iter().cloned().collect(),
+        nodes,
+        warnings,
+    }
+}
+
+fn get_state(observed: &Observations, recovery: &Recovery, catalog: &Catalog) -> ClusterState {
+    let is_running = observed.get_view(catalog).is_some_and(|view| {
+        let has_loss = || {
+            let mut members = view.placement.members.iter();
+            members.any(|(server, member)| {
+                view.rounds.is_essential(*server)
+                    && view.health.describe_loss(*server, member).is_some()
+            })
+        };
+        view.rounds.is_running && view.rounds.is_fenced() && !recovery.is_pending() && !has_loss()
+    });
+    match find_blockage(observed, recovery, catalog) {
+        Some(reason) => ClusterState::Blocked { reason },
+        None if is_running && observed.is_authoritative(catalog) => ClusterState::Running,
+        None if catalog.highest_epoch == 0 => ClusterState::Starting,
+        None => ClusterState::Recovering,
+    }
+}
+
+/// Returns why the world cannot run until a node returns or an operator acts, if that is so.
+pub fn find_blockage(
+    observed: &Observations,
+    recovery: &Recovery,
+    catalog: &Catalog,
+) -> Option<String> {
+    if let Some((reason, since)) = &observed.staleness {
+        return (observed.health.clock > *since + STALENESS_DELAY).then(|| reason.clone());
+    }
+    if let Some(Obstacle::Blocked(reason)) = &recovery.obstacle {
+        return Some(reason.clone());
+    }
+    if let Some(fault) = catalog.get_halting_fault() {
+        return Some(format!(
+            "an inconsistency has recurred ({}); restart every server with a corrected build, or \
+             run `snapshot restore`",
+            fault.description
+        ));
+    }
+    let View { placement, health, .. } = observed.get_view(catalog)?;
+    let servers = placement.members.keys().filter(|server| health.is_up(**server));
+    let statuses = servers.filter_map(|server| health.get_member_status(placement, *server));
+    let shards: BTreeSet<_> = statuses.flat_map(|status| &status.missing_shards).collect();
+    let holders = shards.iter().flat_map(|shard| placement.get_group(**shard).list_holders());
+    let holders = join_names(holders.collect::<BTreeSet<_>>());
+    (!shards.is_empty()).then(|| {
+        let (shards, id) = (join_names(shards), catalog.newest.id);
+        format!(
+            "no store can supply shards {shards} of snapshot {id}; their replicas are on {holders}"
+        )
+    })
+}
+
+fn list_node_warnings(
+    observed: &Observations,
+    recovery: &Recovery,
+    nodes: &BTreeMap<NodeId, NodeStatus>,
+    voters: &[NodeId],
+) -> Vec<String> {
+    let mut warnings = Vec::new();
+    if let Some(Obstacle::Waiting(reason)) = &recovery.obstacle {
+        warnings.push(reason.clone());
+    }
+    if observed.get_topology().machines.len() == 1 {
+        warnings.push(
+            "the cluster has one machine, so one replica: use it for development only".into(),
+        );
+    }
+    let down: Vec<_> =
+        nodes.iter().filter(|(_, status)| !status.is_up).map(|(node, _)| node).collect();
+    if !down.is_empty() {
+        warnings.push(format!("down or out of service: {}", join_names(down)));
+    }
+    let voter_count =
+        voters.iter().filter(|voter| nodes.get(voter).is_some_and(|status| status.is_up)).count();
+    if voter_count < VOTER_COUNT {
+        warnings.push(format!(
+            "only {voter_count} managers vote, so the loss of one blocks the cluster"
+        ));
+    }
+    for (node, status) in nodes {
+        if let Some(cause) = recovery.evictions.get_cause(*node, &observed.health) {
+            warnings.push(format!("{node} is banned for now: {cause}"));
+        }
+        let Some(store) = &status.store else { continue };
+        if let Some(error) = &store.disk_error {
+            warnings.push(format!("the disk of {node} is failing: {error}"));
+        }
+        if store.corrupt_block_count > 0 {
+            warnings.push(format!("{node} has found {} corrupt blocks", store.corrupt_block_count));
+        }
+        if store.disk_bytes > observed.config.settings.retention.max_store_bytes {
+            warnings.push(format!(
+                "{node} holds {} bytes, above retention.max_store_bytes",
+                store.disk_bytes
+            ));
+        }
+    }
+    warnings
+}
+
+fn list_archive_warnings(view: View) -> Vec<String> {
+    let View { catalog, placement, health, .. } = view;
+    let mut warnings = Vec::new();
+    if let Some(fault) = &catalog.fault
+        && view.unix_time_ms.abs_diff(fault.unix_time_ms) < FAULT_WARNING_MS
+    {
+        warnings.push(format!(
+            "the world was rolled back after an inconsistency: {}",
+            fault.description
+        ));
+    }
+    if catalog.highest_epoch == 0 {
+        return warnings;
+    }
+    let (mut degraded, mut unwritable) = (Vec::new(), Vec::new());
+    for (index, group) in placement.groups.iter().enumerate() {
+        if !health.has_quorum(placement, index) {
+            unwritable.push(index);
+        } else if !group.stores.iter().all(|store| health.is_whole(*store, index)) {
+            degraded.push(index);
+        }
+    }
+    if !unwritable.is_empty() {
+        warnings.push(format!(
+            "snapshots wait for a quorum of replica groups {}",
+            join_names(unwritable)
+        ));
+    }
+    if !degraded.is_empty() {
+        warnings.push(format!("a replica is missing in groups {}", join_names(degraded)));
+    }
+    warnings
+}

@@ -1,0 +1,69 @@
+//! Issues the tickets with which gateways serve connections.
+//!
+//! A ticket from a deposed leader could carry an old epoch, and let a player who has seen a later
+//! one act inside the earlier snapshot. So a quorum confirms the leadership after each request.
+
+use std::collections::VecDeque;
+
+use super::Event;
+use super::consensus::Replica;
+use super::rounds::Rounds;
+use crate::ids::NodeId;
+use crate::node::Effects;
+use crate::protocol::Message;
+use crate::protocol::session::{ConnectionId, Ticket};
+
+/// Gateways repeat the requests that are dropped above this count.
+const MAX_WAITING_REQUESTS: usize = 4096;
+
+struct Request {
+    gateway: NodeId,
+    request_id: u64,
+    count: u32,
+    /// The first confirmation that started after the request arrived.
+    confirmation: u64,
+}
+
+#[derive(Default)]
+pub struct Tickets {
+    waiting: VecDeque<Request>,
+    last_confirmation: u64,
+    issued_count: u64,
+}
+
+impl Tickets {
+    pub fn add_request(&mut self, gateway: NodeId, request_id: u64, count: u32) {
+        if self.waiting.len() == MAX_WAITING_REQUESTS {
+            self.waiting.pop_front();
+        }
+        let confirmation = self.last_confirmation + 1;
+        self.waiting.push_back(Request { gateway, request_id, count, confirmation });
+    }
+
+    pub fn serve_requests(
+        &mut self,
+        term: u64,
+        rounds: Option<&Rounds>,
+        replica: &mut Replica,
+        effects: &mut Effects<Event>,
+    ) {
+        let Some(rounds) = rounds.filter(|rounds| rounds.is_cut_known) else { return };
+        let is_confirmed = |request: &mut Request| replica.is_confirmed(request.confirmation);
+        while let Some(request) = self.waiting.pop_front_if(is_confirmed) {
+            let first = Ticket {
+                connection: ConnectionId { term, counter: self.issued_count + 1 },
+                generation: rounds.placement.generation,
+                epoch: rounds.cut + 1,
+            };
+            self.issued_count += u64::from(request.count);
+            effects
+                .send(request.gateway, Message::Tickets { request_id: request.request_id, first });
+        }
+        // One confirmation at a time covers every request that arrived before it.
+        let is_idle = self.last_confirmation == 0 || replica.is_confirmed(self.last_confirmation);
+        if is_idle && !self.waiting.is_empty() {
+            self.last_confirmation += 1;
+            replica.request_confirmation(self.last_confirmation);
+        }
+    }
+}
