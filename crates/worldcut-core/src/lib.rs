@@ -24,4 +24,5 @@ pub mod manager;
 pub mod store;
 
 pub mod api;
+pub mod server;
 mod world;

@@ -46,6 +46,8 @@ pub struct Settings {
 define_section!(SnapshotSettings {
     /// The shortest time between two cuts.
     interval_ms: u64 = 100,
+    /// How fast each server rewrites its state for a full snapshot.
+    rewrite_mib_per_s: u64 = 64,
 });
 
 define_section!(FailureSettings {
@@ -55,7 +57,7 @@ define_section!(FailureSettings {
 
 define_section!(ServerSettings {
     /// The bytes of queued messages above which new actions and requests fail with `overloaded`.
-    max_queue_bytes: usize = 64 << 20,
+    max_queue_bytes: usize = 32 << 20,
     /// The bytes of unsaved changes above which new actions and requests fail with `overloaded`.
     /// A quarter of it forces a snapshot before the interval has passed.
     max_journal_bytes: usize = 1 << 30,

@@ -35,6 +35,8 @@ pub(crate) struct Executor {
     pub map: WorldMap,
     /// The server of each shard in the current epoch.
     pub owners: Vec<NodeId>,
+    /// The placement version from which `owners` comes.
+    pub owners_version: u64,
     /// 0 during world creation.
     pub generation: Generation,
     pub epoch: Epoch,
@@ -61,6 +63,7 @@ impl Executor {
             server,
             map,
             owners: vec![server; map.get_shard_count()],
+            owners_version: 0,
             generation: 0,
             epoch: 0,
             tick: 0,

@@ -20,6 +20,6 @@ pub(crate) use dispatch::Invocation;
 pub(crate) use executor::{Executor, Pressure};
 pub(crate) use mail::{list_messages, peek_shard, push_message, split_message};
 pub(crate) use shard::Shard;
-pub(crate) use table::{Journal, Object, RowImage};
+pub(crate) use table::{Journal, JournalEntry, Object, RowImage};
 pub(crate) use ticking::TickProgress;
 pub(crate) use value::Value;

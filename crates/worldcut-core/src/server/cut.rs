@@ -1,0 +1,229 @@
+//! The cut, the in-flight log, and the history from which a shard is rolled back.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::meter::Usage;
+use super::part::{EncodedPart, OpenPart, ShardCut};
+use super::{Effects, Event, JobResult, Server, free_value};
+use crate::archive::Tail;
+use crate::audit::Tally;
+use crate::defect::{Defect, Defects};
+use crate::ids::Epoch;
+use crate::world::{Journal, Shard, list_messages};
+
+/// A shard in memory, and the snapshots to which it can return without reading the archive.
+pub(super) struct OwnedShard {
+    pub shard: Shard,
+    /// Oldest first, from the newest complete snapshot on. Never empty.
+    checkpoints: VecDeque<Checkpoint>,
+    pub usage: Usage,
+}
+
+struct Checkpoint {
+    epoch: Epoch,
+    /// The changes that led here from the previous checkpoint.
+    journal: Arc<Journal>,
+    /// Known once the part has been encoded, which precedes completion.
+    tail: Option<Arc<Tail>>,
+}
+
+impl OwnedShard {
+    /// Takes a shard whose rows are those of snapshot `epoch`.
+    pub fn new(mut shard: Shard, epoch: Epoch, tail: Tail) -> Self {
+        shard.summary = tail.summary.clone();
+        let journal = Arc::new(shard.table.rotate_journal());
+        let checkpoint = Checkpoint { epoch, journal, tail: Some(Arc::new(tail)) };
+        Self { shard, checkpoints: VecDeque::from([checkpoint]), usage: Usage::default() }
+    }
+
+    pub fn get_tail(&self, epoch: Epoch) -> Option<Arc<Tail>> {
+        self.checkpoints.iter().find(|checkpoint| checkpoint.epoch == epoch)?.tail.clone()
+    }
+
+    /// Returns the memory that the current journal and the checkpoints' journals hold.
+    pub fn get_journal_bytes(&self) -> usize {
+        let journals = self.checkpoints.iter().map(|checkpoint| checkpoint.journal.byte_count);
+        self.shard.table.get_journal_bytes() + journals.sum::<usize>()
+    }
+
+    /// Undoes everything after snapshot `base`. Returns its tail, or `None` if that snapshot is
+    /// not in this shard's history.
+    pub fn roll_back(&mut self, base: Epoch, defects: Defects) -> Option<Arc<Tail>> {
+        let tail = self.get_tail(base)?;
+        let kept_count = self.checkpoints.partition_point(|checkpoint| checkpoint.epoch <= base);
+        let undone = self.checkpoints.split_off(kept_count);
+        let skipped_count = usize::from(defects.contains(Defect::CoalesceUndo));
+        let journals = undone.iter().skip(skipped_count).map(|checkpoint| &*checkpoint.journal);
+        self.shard.table.undo_journals(journals.rev());
+        let abandoned = std::mem::replace(&mut self.shard.summary, tail.summary.clone());
+        if defects.contains(Defect::KeepMessageCounts) {
+            self.shard.summary.outstanding = abandoned.outstanding;
+        }
+        Some(tail)
+    }
+
+    /// Ends `epoch` for this shard, in constant time.
+    fn cut(&mut self, epoch: Epoch) -> ShardCut {
+        let journal = Arc::new(self.shard.table.rotate_journal());
+        let parent = self.checkpoints.back().map_or(0, |checkpoint| checkpoint.epoch);
+        self.checkpoints.push_back(Checkpoint { epoch, journal: journal.clone(), tail: None });
+        ShardCut { shard: self.shard.id, parent, journal, summary: self.shard.summary.clone() }
+    }
+}
+
+/// The snapshots that this server has cut and not yet encoded.
+#[derive(Default)]
+pub(super) struct Cuts {
+    /// Oldest first. Only the newest one can be unsealed.
+    open_parts: VecDeque<OpenPart>,
+    is_encoding: bool,
+    pub sealed: Epoch,
+    pub complete: Epoch,
+    /// See [`crate::protocol::control::ServerStatus::balance`].
+    pub balance: Option<Tally>,
+    pub has_sent_messages: bool,
+    /// The last cut was the last one for some of this server's shards.
+    pub has_given_away_shards: bool,
+    /// The last cut was a new world's first. It has no delta, so only a later one can complete.
+    pub needs_first_delta: bool,
+}
+
+impl Server {
+    /// Cuts until the current epoch is at least `epoch`.
+    pub(super) fn advance_epoch(&mut self, epoch: Epoch, effects: &mut Effects) {
+        while self.executor.epoch < epoch {
+            if self.shards.is_empty() {
+                // A server that joins late has no share in the epochs that it missed.
+                self.executor.epoch = epoch - 1;
+            }
+            self.cut(effects);
+        }
+    }
+
+    /// Ends the current epoch. The cost depends on the shard count and the inbox, not the world.
+    fn cut(&mut self, effects: &mut Effects) {
+        self.flush_mail(effects);
+        let epoch = self.executor.epoch;
+        if !self.is_loaded() {
+            self.run.fault = Some(format!("epoch {epoch} was cut before all shards were loaded"));
+        }
+        let mut part = OpenPart { epoch, shards: Vec::new(), batches: Vec::new() };
+        let mut balance = Tally::default();
+        for owned in self.shards.values_mut() {
+            if self.executor.owns_shard(owned.shard.id) {
+                owned.shard.summary.tick = self.executor.tick;
+                balance += owned.shard.summary.outstanding;
+                part.shards.push(owned.cut(epoch));
+            }
+        }
+        for batch in self.run.inbox.list_batches() {
+            balance += -tally_batch(batch);
+            part.batches.push(batch.clone());
+        }
+        self.start_bases(&part);
+
+        self.executor.epoch += 1;
+        self.update_owners();
+        let cuts = &mut self.run.cuts;
+        cuts.has_given_away_shards =
+            part.shards.iter().any(|cut| !self.executor.owns_shard(cut.shard));
+        if cuts.has_given_away_shards {
+            self.run.inbox.retain_shards(|shard| self.executor.owns_shard(shard));
+        }
+        // The leader announces a cut only when it has sealed the one before.
+        cuts.sealed = cuts.sealed.max(epoch - 1);
+        cuts.balance = Some(balance);
+        cuts.has_sent_messages = false;
+        cuts.needs_first_delta = part.shards.iter().any(|cut| cut.parent == 0);
+        if !part.shards.is_empty() {
+            cuts.open_parts.push_back(part);
+        }
+        self.reporter.request_status();
+    }
+
+    /// Logs a batch that was sent before the last cut and has arrived after it.
+    pub(super) fn log_late_batch(&mut self, color: Epoch, batch: &Bytes) {
+        let cuts = &mut self.run.cuts;
+        let part =
+            cuts.open_parts.back_mut().filter(|part| part.epoch == color && color > cuts.sealed);
+        let (Some(part), Some(balance)) = (part, &mut cuts.balance) else {
+            self.run.fault = Some(format!("a message of epoch {color} arrived after its seal"));
+            return;
+        };
+        *balance += -tally_batch(batch);
+        if !self.config.defects.contains(Defect::SkipLateMessages) {
+            part.batches.push(batch.clone());
+        }
+        self.reporter.request_delayed_status();
+    }
+
+    pub(super) fn seal_snapshots(&mut self, sealed: Epoch) {
+        self.run.cuts.sealed = self.run.cuts.sealed.max(sealed);
+    }
+
+    /// Encodes the oldest sealed part. Parts go one at a time, since each extends the totals of
+    /// the one before.
+    pub(super) fn start_encoding(&mut self, effects: &mut Effects) {
+        let cuts = &mut self.run.cuts;
+        let is_ready = |part: &mut OpenPart| part.epoch <= cuts.sealed && !cuts.is_encoding;
+        let Some(mut part) = cuts.open_parts.pop_front_if(is_ready) else { return };
+        cuts.is_encoding = true;
+        if self.config.defects.contains(Defect::SkipInFlightLog) {
+            part.batches.clear();
+        }
+        let get_parent = |cut: &ShardCut| self.shards[&cut.shard].get_tail(cut.parent);
+        let parents: Option<Vec<_>> = part.shards.iter().map(get_parent).collect();
+        let parents =
+            parents.expect("a parent is encoded first, and outlives its child's encoding");
+        let run_id = self.run.id;
+        effects.spawn(part.choose_job_class(), move || {
+            Event(JobResult::PartEncoded { run_id, part: part.encode(&parents) })
+        });
+    }
+
+    pub(super) fn handle_encoded_part(&mut self, part: EncodedPart, effects: &mut Effects) {
+        self.run.cuts.is_encoding = false;
+        self.meter.changed_bytes += part.changed_bytes;
+        let epoch = part.report.epoch;
+        for (shard, tail) in &part.tails {
+            let checkpoints = self.shards.get_mut(shard).map(|owned| &mut owned.checkpoints);
+            let mut checkpoints = checkpoints.into_iter().flatten();
+            if let Some(checkpoint) = checkpoints.find(|checkpoint| checkpoint.epoch == epoch) {
+                checkpoint.tail = Some(tail.clone());
+            }
+        }
+        self.run.rewrite.record_tails(epoch, &part.tails);
+        if let Some(placement) = self.get_placement() {
+            self.run.uploader.add_part(part, &placement);
+        }
+        self.start_encoding(effects);
+    }
+
+    /// Releases what was kept for snapshots before `complete`, to which no rollback can return.
+    pub(super) fn forget_before(&mut self, complete: Epoch, effects: &mut Effects) {
+        if complete <= self.run.cuts.complete {
+            return;
+        }
+        self.run.cuts.complete = complete;
+        self.run.uploader.forget_parts(complete);
+        let mut journals = Vec::new();
+        for OwnedShard { checkpoints, .. } in self.shards.values_mut() {
+            while checkpoints.get(1).is_some_and(|next| next.epoch <= complete) {
+                checkpoints.pop_front();
+                journals.push(std::mem::take(&mut checkpoints[0].journal));
+            }
+        }
+        let byte_count = journals.iter().map(|journal| journal.byte_count).sum::<usize>();
+        // Most of those bytes are shared rows, which cost little to release.
+        free_value(journals, byte_count / 8, effects);
+    }
+}
+
+fn tally_batch(batch: &[u8]) -> Tally {
+    let mut tally = Tally::default();
+    list_messages(batch).for_each(|message| tally += Tally::from_bytes(message));
+    tally
+}

@@ -1,0 +1,125 @@
+//! Colored traffic into and out of the world: batches from servers, and requests from gateways.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::inbox::filter_batch;
+use super::{Effects, Server};
+use crate::api::Zone;
+use crate::defect::Defect;
+use crate::ids::{Epoch, NodeId};
+use crate::node::Time;
+use crate::protocol::Message;
+use crate::protocol::session::{EventKind, SessionEvent, SessionEvents, SessionRequests};
+use crate::protocol::traffic::{Payload, Traffic};
+use crate::world::peek_shard;
+
+/// One step applies at most this many messages, or stops once it has passed this many bytes.
+const STEP_MESSAGE_COUNT: u32 = 512;
+const STEP_MESSAGE_BYTES: usize = 1 << 20;
+
+/// During a tick, outputs wait this long for others to the same destination.
+const TICK_LINGER: Duration = Duration::from_millis(1);
+
+impl Server {
+    pub(super) fn handle_traffic(&mut self, from: NodeId, traffic: Traffic, effects: &mut Effects) {
+        let has_capacity =
+            self.run.inbox.get_byte_count() < self.config.settings.server.max_queue_bytes;
+        match self.run.channels.receive(from, traffic, has_capacity) {
+            Some(Payload::Batch { color, messages, .. }) => {
+                self.receive_batch(color, messages, effects)
+            }
+            Some(Payload::Unsaved { color, .. }) => self.advance_epoch(color, effects),
+            Some(Payload::Acknowledgement) | None => {}
+        }
+    }
+
+    /// The two rules of the cut: a later color forces it, and an earlier color is in flight.
+    fn receive_batch(&mut self, color: Epoch, mut batch: Bytes, effects: &mut Effects) {
+        if !self.config.defects.contains(Defect::SkipColorCheck) {
+            self.advance_epoch(color, effects);
+        }
+        if color < self.executor.epoch {
+            self.log_late_batch(color, &batch);
+            if self.run.cuts.has_given_away_shards {
+                // Their new owner finds these messages in the snapshot.
+                batch = filter_batch(&batch, |shard| self.executor.owns_shard(shard));
+            }
+        }
+        self.run.inbox.push_batch(batch);
+    }
+
+    pub(super) fn handle_requests(
+        &mut self,
+        gateway: NodeId,
+        requests: &SessionRequests,
+        effects: &mut Effects,
+    ) {
+        if !self.run.is_member || requests.generation != self.executor.generation {
+            return;
+        }
+        // A gateway sends nothing in a generation until the leader has said that it runs.
+        self.run.is_running = true;
+        self.advance_epoch(requests.color, effects);
+        for request in &requests.requests {
+            let is_owned = self.executor.owns_shard(request.shard);
+            if let Some(owned) = self.shards.get_mut(&request.shard).filter(|_| is_owned) {
+                owned.usage.handler_count += 1;
+                let (game, executor) = (&*self.game, &mut self.executor);
+                Zone { game, shard: &mut owned.shard, executor }
+                    .serve_session_request(gateway, request);
+            } else {
+                let (connection, shard) = (request.connection, request.shard);
+                let event = SessionEvent { connection, shard, kind: EventKind::Moved };
+                self.executor.events.push((gateway, event));
+            }
+        }
+    }
+
+    /// Applies one step's worth of messages from the inbox, and returns their number.
+    pub(super) fn apply_messages(&mut self) -> u32 {
+        let (mut message_count, mut total_bytes) = (0, 0);
+        while message_count < STEP_MESSAGE_COUNT && total_bytes < STEP_MESSAGE_BYTES {
+            let apply = |message: &[u8]| {
+                let Some(owned) = self.shards.get_mut(&peek_shard(message)) else { return false };
+                owned.usage.handler_count += 1;
+                let (game, executor) = (&*self.game, &mut self.executor);
+                Zone { game, shard: &mut owned.shard, executor }.apply_message(message);
+                true
+            };
+            let Some(byte_count) = self.run.inbox.apply_next(apply) else { break };
+            message_count += 1;
+            total_bytes += byte_count;
+        }
+        message_count
+    }
+
+    /// Sends what handlers have produced, unless the running tick is about to add to it.
+    pub(super) fn flush_outputs(&mut self, now: Time, effects: &mut Effects) {
+        if self.run.ticker.is_in_tick() && now < self.run.ticker.last_flush + TICK_LINGER {
+            return;
+        }
+        self.run.ticker.last_flush = now;
+        self.flush_mail(effects);
+        let (generation, color) = (self.executor.generation, self.executor.epoch);
+        self.executor.events.sort_by_key(|(gateway, _)| *gateway);
+        let mut events = self.executor.events.drain(..).peekable();
+        while let Some(&(gateway, _)) = events.peek() {
+            let same_gateway = std::iter::from_fn(|| events.next_if(|(to, _)| *to == gateway));
+            let events = same_gateway.map(|(_, event)| event).collect();
+            effects
+                .send(gateway, Message::SessionEvents(SessionEvents { generation, color, events }));
+        }
+    }
+
+    /// Colors the messages that handlers have sent, and passes them to the inbox or a channel.
+    pub(super) fn flush_mail(&mut self, effects: &mut Effects) {
+        let (own_id, color, run) = (self.config.id, self.executor.epoch, &mut self.run);
+        run.cuts.has_sent_messages |= !self.executor.mail.is_empty();
+        self.executor.mail.drain_batches(|server, batch| match server == own_id {
+            true => run.inbox.push_batch(batch),
+            false => run.channels.send_batch(server, color, batch, &mut effects.sends),
+        });
+    }
+}

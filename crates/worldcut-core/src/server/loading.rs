@@ -1,0 +1,259 @@
+//! Brings shards into memory, many at once: from the archive, or by creating them.
+
+use std::time::Duration;
+
+use super::cut::OwnedShard;
+use super::{Effects, Event, JobResult, Server, free_value};
+use crate::archive::{Block, Fetch, FetchEvent, Tail};
+use crate::ids::{Epoch, NodeId, ShardId};
+use crate::node::{JobClass, Time};
+use crate::placement::Placement;
+use crate::protocol::storage::FetchReply;
+use crate::world::{Executor, Shard};
+
+const MAX_CONCURRENT_FETCHES: usize = 24;
+/// The delay before another try at a shard whose stored bytes did not add up.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A shard that is on its way into memory.
+pub(super) struct Loader {
+    /// Names the current job or fetch.
+    id: u64,
+    /// The first snapshot to load: a generation's base, or a handoff's preload.
+    pub origin: Epoch,
+    /// `None` while a job has it.
+    image: Option<Box<Image>>,
+    fetch: Option<(Fetch, Epoch)>,
+    failure_count: usize,
+    retry_at: Time,
+}
+
+struct Image {
+    shard: Shard,
+    tail: Tail,
+    /// The snapshot that the rows were last verified to be.
+    epoch: Option<Epoch>,
+}
+
+impl Image {
+    fn new(shard: ShardId) -> Box<Self> {
+        Box::new(Self { shard: Shard::new(shard), tail: Tail::default(), epoch: None })
+    }
+
+    fn apply_blocks(&mut self, blocks: &[Block]) -> Result<(), String> {
+        for block in blocks {
+            if let Some(tail) = self.shard.apply_block(block).map_err(|error| error.to_string())? {
+                self.tail = tail;
+            }
+        }
+        Ok(())
+    }
+
+    /// Recounts the loaded rows, and compares them with the totals that the manager audited.
+    fn verify(&mut self, epoch: Epoch) -> Result<(), String> {
+        let (actual, expected) = (self.shard.count_holdings(), &self.tail.held);
+        if actual.as_ref() != Ok(expected) {
+            return Err(format!("snapshot {epoch} should hold {expected:?}, but holds {actual:?}"));
+        }
+        self.epoch = Some(epoch);
+        Ok(())
+    }
+}
+
+pub(super) struct Loaded {
+    loader_id: u64,
+    shard: ShardId,
+    result: Result<Box<Image>, String>,
+}
+
+impl Loader {
+    pub fn new(shard: ShardId, origin: Epoch) -> Self {
+        let image = Some(Image::new(shard));
+        Self { id: 0, origin, image, fetch: None, failure_count: 0, retry_at: Time::ZERO }
+    }
+
+    /// Returns whether the loader holds the whole of some snapshot, and is fetching no other.
+    pub fn is_ready(&self) -> bool {
+        self.fetch.is_none() && self.get_epoch().is_some()
+    }
+
+    pub fn is_missing(&self) -> bool {
+        self.failure_count > 0
+            || self.fetch.as_ref().is_some_and(|(fetch, _)| fetch.is_unavailable())
+    }
+
+    pub fn handle_refusal(&mut self, now: Time, peer: NodeId) {
+        if let Some((fetch, _)) = &mut self.fetch {
+            fetch.handle_refusal(now, peer);
+        }
+    }
+
+    fn get_epoch(&self) -> Option<Epoch> {
+        self.image.as_ref()?.epoch
+    }
+
+    /// Moves the image into a job.
+    fn spawn_job(
+        &mut self,
+        class: JobClass,
+        effects: &mut Effects,
+        work: impl FnOnce(&mut Image) -> Result<(), String> + Send + 'static,
+    ) {
+        let (loader_id, Some(mut image)) = (self.id, self.image.take()) else { return };
+        effects.spawn(class, move || {
+            let (shard, result) = (image.shard.id, work(&mut image).map(|()| image));
+            Event(JobResult::Loaded(Loaded { loader_id, shard, result }))
+        });
+    }
+
+    /// Passes what the fetch has received to a job, unless one is running.
+    fn poll_fetch(&mut self, now: Time, class: JobClass, effects: &mut Effects) -> Time {
+        let Some((fetch, goal)) = &mut self.fetch else { return Time::MAX };
+        let event = self.image.as_ref().and_then(|_| fetch.take_event());
+        let (deadline, goal) = (fetch.poll(now, &mut effects.sends), *goal);
+        match event {
+            None => {}
+            Some(FetchEvent::Blocks(blocks)) => {
+                self.spawn_job(class, effects, move |image| image.apply_blocks(&blocks));
+            }
+            Some(FetchEvent::Restart) => {
+                // Rows of an earlier snapshot have been overwritten too, so their fetch is void.
+                if self.get_epoch().is_some() {
+                    self.fetch = None;
+                }
+                self.spawn_job(class, effects, |image| {
+                    *image = *Image::new(image.shard.id);
+                    Ok(())
+                });
+            }
+            Some(FetchEvent::Done) => {
+                self.fetch = None;
+                self.spawn_job(class, effects, move |image| image.verify(goal));
+            }
+        }
+        deadline
+    }
+}
+
+impl Server {
+    pub(super) fn handle_fetched(&mut self, now: Time, from: NodeId, reply: FetchReply) {
+        let loader = self.loaders.values_mut().find(|loader| loader.id == reply.fetch_id);
+        if let Some((fetch, _)) = loader.and_then(|loader| loader.fetch.as_mut()) {
+            fetch.handle_reply(now, from, reply);
+        }
+    }
+
+    pub(super) fn handle_loaded(&mut self, now: Time, Loaded { loader_id, shard, result }: Loaded) {
+        let Some(loader) = self.loaders.get_mut(&shard).filter(|loader| loader.id == loader_id)
+        else {
+            return;
+        };
+        match result {
+            Ok(image) => loader.image = Some(image),
+            Err(cause) => {
+                tracing::error!(%shard, cause, "cannot load a shard from the archive");
+                let (failure_count, retry_at) = (loader.failure_count + 1, now + RETRY_DELAY);
+                *loader = Loader { failure_count, retry_at, ..Loader::new(shard, loader.origin) };
+            }
+        }
+        if loader.is_ready() {
+            loader.failure_count = 0;
+            self.reporter.request_status();
+        }
+    }
+
+    pub(super) fn poll_loaders(
+        &mut self,
+        now: Time,
+        placement: &Placement,
+        effects: &mut Effects,
+    ) -> Time {
+        let (mut deadline, mut fetch_count) = (Time::MAX, 0);
+        for (shard, mut loader) in std::mem::take(&mut self.loaders) {
+            let is_owned = self.executor.owns_shard(shard);
+            // A handoff's target stays at the preload until the source's last snapshot is complete.
+            let handoff =
+                placement.handoff.as_ref().filter(|handoff| handoff.targets.contains_key(&shard));
+            let last = handoff.map_or(Some(placement.base), |handoff| handoff.last_epoch);
+            let last = last.filter(|last| is_owned && *last <= self.run.cuts.complete);
+            let goal = last.unwrap_or(loader.origin);
+
+            let is_idle = loader.fetch.is_none() && loader.image.is_some();
+            if is_idle && loader.get_epoch() == Some(goal) {
+                if let Some(image) = loader.image.take_if(|_| last.is_some()) {
+                    self.activate_shard(OwnedShard::new(image.shard, goal, image.tail), goal);
+                    continue;
+                }
+            } else if is_idle && now < loader.retry_at {
+                deadline = deadline.min(loader.retry_at);
+            } else if is_idle && fetch_count < MAX_CONCURRENT_FETCHES {
+                self.start_loading(&mut loader, shard, goal, placement, effects);
+            }
+            fetch_count += usize::from(loader.fetch.is_some());
+            let class = if is_owned { JobClass::Urgent } else { JobClass::Background };
+            deadline = deadline.min(loader.poll_fetch(now, class, effects));
+            self.loaders.insert(shard, loader);
+        }
+        deadline
+    }
+
+    fn start_loading(
+        &mut self,
+        loader: &mut Loader,
+        shard: ShardId,
+        goal: Epoch,
+        placement: &Placement,
+        effects: &mut Effects,
+    ) {
+        loader.id = self.generate_id();
+        if goal != 0 {
+            let stores = rank_stores(self.config.id, shard, loader.failure_count, placement);
+            let from = loader.get_epoch().unwrap_or(0);
+            loader.fetch = Some((Fetch::new(loader.id, shard, from, goal, stores), goal));
+            return;
+        }
+        let (game, owners) = (self.game.clone(), self.executor.owners.clone());
+        let executor =
+            Executor::new(self.config.id, self.executor.map, shard.0.into(), self.config.defects);
+        let executor = Executor { owners, ..executor };
+        loader.spawn_job(JobClass::Background, effects, move |image| {
+            (image.shard, image.tail) = Shard::create(shard, &game, executor);
+            image.epoch = Some(0);
+            Ok(())
+        });
+    }
+
+    /// Drops the loaders that `is_needed` rejects.
+    pub(super) fn retain_loaders(
+        &mut self,
+        effects: &mut Effects,
+        is_needed: impl Fn(ShardId, &Loader) -> bool,
+    ) {
+        for (_, loader) in self.loaders.extract_if(.., |shard, loader| !is_needed(*shard, loader)) {
+            let byte_count =
+                loader.image.as_ref().map_or(0, |image| image.shard.table.get_byte_count());
+            free_value(loader.image, byte_count, effects);
+        }
+    }
+}
+
+/// Orders the holders of `shard`: this machine's store first, then the others in an order that
+/// differs between shards, and last those on a machine whose servers are all lost.
+fn rank_stores(
+    server: NodeId,
+    shard: ShardId,
+    failure_count: usize,
+    placement: &Placement,
+) -> Vec<NodeId> {
+    let (topology, group) = (&placement.topology, placement.get_group(shard));
+    let mut stores: Vec<_> = group.list_holders().collect();
+    let store_count = stores.len();
+    stores.rotate_left(shard.to_index() % store_count);
+    stores.sort_by_cached_key(|store| {
+        let is_on_same_machine =
+            |node: &NodeId| topology.get_machine(*node) == topology.get_machine(*store);
+        (!is_on_same_machine(&server), !placement.members.keys().any(is_on_same_machine))
+    });
+    stores.rotate_left(failure_count % store_count);
+    stores
+}

@@ -1,0 +1,212 @@
+//! The server: runs the tick loop over its shards, cuts them, and writes its part of each snapshot.
+//!
+//! It keeps nothing on disk. One thread runs the state machine in short steps; everything whose
+//! cost grows with the world (encoding, loading, freeing) is a job.
+
+mod channel;
+mod cut;
+mod delivery;
+mod inbox;
+mod loading;
+mod meter;
+mod part;
+mod recovery;
+mod rewrite;
+mod status;
+mod ticks;
+mod upload;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use self::channel::Channels;
+use self::cut::{Cuts, OwnedShard};
+use self::inbox::Inbox;
+use self::loading::Loader;
+use self::meter::Meter;
+use self::rewrite::Rewrite;
+use self::status::Reporter;
+use self::ticks::Ticker;
+use self::upload::Uploader;
+use crate::api::Game;
+use crate::ids::{NodeId, ShardId};
+use crate::node::{JobClass, Node, NodeConfig, Time};
+use crate::placement::Placement;
+use crate::protocol::Message;
+use crate::protocol::control::Directive;
+use crate::world::Executor;
+
+type Effects = crate::node::Effects<Event>;
+
+/// The result of one of a server's jobs.
+pub struct Event(JobResult);
+
+enum JobResult {
+    Loaded(loading::Loaded),
+    /// `run_id` tells the results of an abandoned [`Run`] from those of the current one.
+    PartEncoded {
+        run_id: u64,
+        part: part::EncodedPart,
+    },
+    BaseEncoded(rewrite::EncodedRows),
+    Freed,
+}
+
+/// The state machine of a server.
+pub struct Server {
+    config: NodeConfig,
+    game: Arc<Game>,
+    /// The newest directive, and the leader that sent it.
+    directive: Option<(NodeId, Directive)>,
+    placement: Option<Arc<Placement>>,
+    shards: BTreeMap<ShardId, OwnedShard>,
+    loaders: BTreeMap<ShardId, Loader>,
+    executor: Executor,
+    run: Run,
+    meter: Meter,
+    reporter: Reporter,
+    /// The last id given to a run, a loader, a fetch or a rewrite.
+    last_id: u64,
+}
+
+/// Everything that a rollback, or the loss of membership, discards.
+#[derive(Default)]
+struct Run {
+    id: u64,
+    /// The placement lists this incarnation of the server.
+    is_member: bool,
+    /// The leader has allowed handlers to run.
+    is_running: bool,
+    channels: Channels,
+    inbox: Inbox,
+    cuts: Cuts,
+    uploader: Uploader,
+    rewrite: Rewrite,
+    ticker: Ticker,
+    fault: Option<String>,
+}
+
+impl Server {
+    pub fn new(config: NodeConfig, game: Arc<Game>) -> Self {
+        let NodeConfig { id, incarnation, defects, .. } = config;
+        Self {
+            executor: Executor::new(id, config.topology.map, incarnation, defects),
+            config,
+            game,
+            directive: None,
+            placement: None,
+            shards: BTreeMap::new(),
+            loaders: BTreeMap::new(),
+            run: Run::default(),
+            meter: Meter::default(),
+            reporter: Reporter::default(),
+            last_id: incarnation >> 1,
+        }
+    }
+
+    /// Returns the placement if this server is a member of it.
+    fn get_placement(&self) -> Option<Arc<Placement>> {
+        self.placement.clone().filter(|_| self.run.is_member)
+    }
+
+    /// Returns an id that an earlier incarnation is unlikely to have used.
+    fn generate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    fn handle_directive(&mut self, leader: NodeId, directive: Directive, effects: &mut Effects) {
+        let known = self.directive.map(|(_, known)| known).unwrap_or_default();
+        if directive.term < known.term {
+            return;
+        }
+        if directive.term > known.term {
+            self.reporter.request_status();
+        }
+        self.directive = Some((leader, directive));
+        self.follow_directive(effects);
+    }
+
+    /// Acts on the newest directive, once the placement that it names is here.
+    fn follow_directive(&mut self, effects: &mut Effects) {
+        let (Some((_, directive)), Some(placement)) = (self.directive, self.get_placement()) else {
+            return;
+        };
+        if directive.generation != placement.generation
+            || directive.placement_version > placement.version
+        {
+            return;
+        }
+        self.run.is_running |= directive.is_running;
+        self.executor.tick = self.executor.tick.max(directive.tick);
+        self.request_rewrite(directive.rewrite_id);
+        self.advance_epoch(directive.cut + 1, effects);
+        self.seal_snapshots(directive.sealed);
+        self.forget_before(directive.complete, effects);
+    }
+}
+
+impl Node for Server {
+    type Event = Event;
+
+    fn handle_message(&mut self, now: Time, from: NodeId, message: Message, effects: &mut Effects) {
+        self.meter.stop_interval(now);
+        match message {
+            Message::Directive(directive) => self.handle_directive(from, directive, effects),
+            Message::Placement(placement) => self.handle_placement(placement, effects),
+            Message::Traffic(traffic) => self.handle_traffic(from, traffic, effects),
+            Message::SessionRequests(requests) => self.handle_requests(from, &requests, effects),
+            Message::Written(written) if written.generation == self.executor.generation => {
+                self.run.uploader.handle_written(now, from, &written);
+                self.run.rewrite.handle_written(now, from, &written);
+            }
+            Message::Fetched(reply) => self.handle_fetched(now, from, reply),
+            _ => {}
+        }
+    }
+
+    fn handle_event(&mut self, now: Time, Event(result): Event, effects: &mut Effects) {
+        self.meter.stop_interval(now);
+        match result {
+            JobResult::Loaded(loaded) => self.handle_loaded(now, loaded),
+            JobResult::PartEncoded { run_id, part } if run_id == self.run.id => {
+                self.handle_encoded_part(part, effects);
+            }
+            JobResult::BaseEncoded(rows) => self.run.rewrite.handle_encoded_rows(rows),
+            JobResult::PartEncoded { .. } | JobResult::Freed => {}
+        }
+    }
+
+    fn handle_refusal(&mut self, now: Time, peer: NodeId) {
+        self.loaders.values_mut().for_each(|loader| loader.handle_refusal(now, peer));
+    }
+
+    fn poll(&mut self, now: Time, effects: &mut Effects) -> Time {
+        self.meter.stop_interval(now);
+        let mut deadline = Time::MAX;
+        if let Some(placement) = self.get_placement() {
+            deadline = self.poll_loaders(now, &placement, effects);
+            deadline = deadline.min(self.run_world(now));
+            self.flush_outputs(now, effects);
+            if self.run.is_running && !self.run.inbox.is_empty() {
+                deadline = now;
+            }
+            let sealed = self.run.cuts.sealed;
+            deadline = deadline.min(self.run.channels.poll(now, sealed, &mut effects.sends));
+            self.start_encoding(effects);
+            deadline = deadline.min(self.poll_uploads(now, &placement, effects));
+            deadline = deadline.min(self.poll_rewrite(now, &placement, effects));
+        }
+        deadline.min(self.report_status(now, effects))
+    }
+}
+
+/// Frees `value`, off the tick thread if it holds `byte_count` bytes and that would be slow.
+fn free_value(value: impl Send + 'static, byte_count: usize, effects: &mut Effects) {
+    if byte_count > 1 << 20 {
+        effects.spawn(JobClass::Background, move || {
+            drop(value);
+            Event(JobResult::Freed)
+        });
+    }
+}

@@ -1,0 +1,164 @@
+//! Turns the journals and in-flight messages of one cut into layers, and audits what it writes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::archive::{Block, Change, LayerId, LayerWriter, Operation, Summary, Tail};
+use crate::audit::Totals;
+use crate::codec::Slice;
+use crate::ids::{Epoch, ShardId};
+use crate::node::JobClass;
+use crate::protocol::control::PartReport;
+use crate::rows::{tag, visit_row_holdings};
+use crate::world::{Journal, JournalEntry, list_messages, peek_shard};
+
+/// Up to this size a part takes less time to encode than a thread takes to wake and answer.
+const MAX_INLINE_BYTES: usize = 2 << 20;
+const MAX_INLINE_CHANGES: usize = 4096;
+/// A shorter row is written whole.
+const MIN_PATCHED_ROW_BYTES: usize = 64;
+
+/// A shard as of one cut.
+pub(super) struct ShardCut {
+    pub shard: ShardId,
+    pub parent: Epoch,
+    pub journal: Arc<Journal>,
+    pub summary: Summary,
+}
+
+/// A server's share of a snapshot, before it is encoded.
+pub(super) struct OpenPart {
+    pub epoch: Epoch,
+    /// Sorted by shard.
+    pub shards: Vec<ShardCut>,
+    /// The in-flight log: the inbox at the cut, and the late arrivals.
+    pub batches: Vec<Bytes>,
+}
+
+pub(super) struct EncodedPart {
+    pub report: PartReport,
+    pub tails: Vec<(ShardId, Arc<Tail>)>,
+    /// Empty for a new world's first cut, which is written as bases.
+    pub blocks: Vec<Block>,
+    pub changed_bytes: u64,
+}
+
+impl OpenPart {
+    pub fn choose_job_class(&self) -> JobClass {
+        let journals = self.shards.iter().map(|cut| &cut.journal);
+        let byte_count = journals.clone().map(|journal| journal.byte_count).sum::<usize>()
+            + self.batches.iter().map(Bytes::len).sum::<usize>();
+        let change_count: usize = journals.map(|journal| journal.entries.len()).sum();
+        match byte_count <= MAX_INLINE_BYTES && change_count <= MAX_INLINE_CHANGES {
+            true => JobClass::Inline,
+            false => JobClass::Urgent,
+        }
+    }
+
+    /// `parents` has the tail of each shard's previous snapshot.
+    pub fn encode(self, parents: &[Arc<Tail>]) -> EncodedPart {
+        let mut logs = vec![Vec::new(); self.shards.len()];
+        for batch in &self.batches {
+            for message in list_messages(batch) {
+                // A message for a foreign shard is left out, and the audit then reports it.
+                let shard = peek_shard(message);
+                if let Ok(index) = self.shards.binary_search_by_key(&shard, |cut| cut.shard) {
+                    logs[index].push(batch.slice_ref(message));
+                }
+            }
+        }
+        let report = PartReport { epoch: self.epoch, ..PartReport::default() };
+        let mut part =
+            EncodedPart { report, tails: Vec::new(), blocks: Vec::new(), changed_bytes: 0 };
+        for ((cut, parent), in_flight) in self.shards.into_iter().zip(parents).zip(logs) {
+            part.add_shard(cut, parent.held.clone(), in_flight);
+        }
+        part.report.byte_count = part.blocks.iter().map(|block| block.bytes.len() as u64).sum();
+        part
+    }
+}
+
+impl EncodedPart {
+    fn add_shard(&mut self, cut: ShardCut, mut held: Totals, in_flight: Vec<Bytes>) {
+        let layer = LayerId { shard: cut.shard, from: cut.parent, to: self.report.epoch };
+        let mut writer = LayerWriter::new(layer);
+        for entry in &cut.journal.entries {
+            let Some(operation) = describe_change(entry) else { continue };
+            let JournalEntry { object, key, before, after } = entry;
+            let before = before.as_ref().map_or(Ok(()), |row| {
+                visit_row_holdings(*object, *key, row, &mut |holding| {
+                    held.subtract_holding(holding)
+                })
+            });
+            let after = after.as_ref().map_or(Ok(()), |row| {
+                visit_row_holdings(*object, *key, row, &mut |holding| held.add_holding(holding))
+            });
+            before.and(after).expect("only the engine writes asset rows");
+            if let Operation::Put(bytes) | Operation::Patch { bytes, .. } = operation {
+                self.changed_bytes += bytes.0.len() as u64;
+            }
+            self.report.change_count += 1;
+            self.blocks.extend(writer.push_change(&Change {
+                object: *object,
+                key: *key,
+                operation,
+            }));
+        }
+        let tail = Tail { summary: cut.summary, held, in_flight };
+        tail.add_to_audit(&mut self.report.audit).expect("only the engine writes envelopes");
+        if layer.from != 0 {
+            self.blocks.push(writer.finish(&tail));
+        }
+        self.tails.push((cut.shard, Arc::new(tail)));
+    }
+}
+
+/// Returns the shortest operation that turns the entry's before-image into its after-image.
+fn describe_change(entry: &JournalEntry) -> Option<Operation<'_>> {
+    match (entry.before.as_deref(), entry.after.as_deref()) {
+        (before, after) if before == after => None,
+        (Some(before), Some(after))
+            if entry.key.tag >= tag::FIRST_COMPONENT
+                && before.len() == after.len()
+                && after.len() >= MIN_PATCHED_ROW_BYTES =>
+        {
+            let range = find_changed_range(before, after);
+            Some(match range.len() < after.len() / 2 {
+                true => Operation::Patch { offset: range.start, bytes: Slice(&after[range]) },
+                false => Operation::Put(Slice(after)),
+            })
+        }
+        (_, Some(after)) => Some(Operation::Put(Slice(after))),
+        (_, None) => Some(Operation::Remove),
+    }
+}
+
+/// Returns the smallest range outside of which two different rows of one length are equal.
+fn find_changed_range(before: &[u8], after: &[u8]) -> std::ops::Range<usize> {
+    // Whole chunks compare with vector instructions; only the two at the edges go byte by byte.
+    const CHUNK_BYTES: usize = 64;
+    let chunks = || before.chunks(CHUNK_BYTES).zip(after.chunks(CHUNK_BYTES));
+    let start = chunks().position(|(old, new)| old != new).unwrap_or(0) * CHUNK_BYTES;
+    let end = (chunks().rposition(|(old, new)| old != new).unwrap_or(0) + 1) * CHUNK_BYTES;
+    let mut changed = (start..end.min(after.len())).filter(|index| before[*index] != after[*index]);
+    let first = changed.next().unwrap_or(start);
+    first..changed.next_back().unwrap_or(first) + 1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_changed_range_is_exact_at_every_chunk_boundary() {
+        let before = [0; 200];
+        for first in 0..before.len() {
+            for last in first..before.len() {
+                let mut after = before;
+                (after[first], after[last]) = (1, 1);
+                assert_eq!(find_changed_range(&before, &after), first..last + 1);
+            }
+        }
+    }
+}

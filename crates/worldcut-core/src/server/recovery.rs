@@ -1,0 +1,130 @@
+//! Follows the placement: rollbacks, membership, and the shards that come and go.
+
+use std::sync::Arc;
+
+use super::cut::OwnedShard;
+use super::loading::Loader;
+use super::upload::Uploader;
+use super::{Effects, Run, Server, free_value};
+use crate::ids::{Epoch, ShardId};
+use crate::placement::{Member, Placement};
+use crate::world::{Pressure, peek_shard};
+
+impl Server {
+    pub(super) fn handle_placement(&mut self, placement: Arc<Placement>, effects: &mut Effects) {
+        self.reporter.request_status();
+        let get_order = |placement: &Placement| (placement.generation, placement.version);
+        if self.placement.as_deref().map(get_order) >= Some(get_order(&placement)) {
+            return;
+        }
+        effects.topology = Some(placement.topology.clone());
+        let previous = self.placement.replace(placement.clone());
+        let membership = self.find_membership(&placement);
+        let is_same_run = previous.is_some_and(|previous| {
+            previous.generation == placement.generation
+                && self.find_membership(&previous) == membership
+        });
+        if !is_same_run {
+            self.start_run(&placement, membership.is_some(), effects);
+        }
+        if self.run.is_member {
+            self.run.channels.update_members(self.config.id, &placement);
+            self.update_owners();
+            self.reconcile_shards(&placement, effects);
+            self.follow_directive(effects);
+        }
+    }
+
+    fn find_membership(&self, placement: &Placement) -> Option<Member> {
+        let member = placement.members.get(&self.config.id).copied();
+        member.filter(|member| member.incarnation == self.config.incarnation)
+    }
+
+    /// Abandons everything after the placement's base. Shards that stay here undo their changes
+    /// in memory. A server that is not a member keeps nothing.
+    fn start_run(&mut self, placement: &Placement, is_member: bool, effects: &mut Effects) {
+        let id = self.generate_id();
+        self.run = Run { id, is_member, uploader: Uploader::new(id), ..Run::default() };
+        self.run.cuts.complete = placement.base;
+        let executor = &mut self.executor;
+        executor.mail.drain_batches(|_, _| {});
+        executor.events.clear();
+        executor.generation = placement.generation;
+        executor.epoch = placement.first_epoch;
+        executor.restore = placement.restore;
+        executor.owners_version = 0;
+        executor.tick = 0;
+        executor.pressure = Pressure::Normal;
+        self.update_owners();
+
+        self.retain_loaders(effects, |_, loader| is_member && loader.origin == placement.base);
+        for (shard, mut owned) in std::mem::take(&mut self.shards) {
+            let is_kept = is_member && self.executor.owns_shard(shard);
+            if is_kept && owned.roll_back(placement.base, self.config.defects).is_some() {
+                self.activate_shard(owned, placement.base);
+            } else {
+                free_shard(owned, effects);
+            }
+        }
+    }
+
+    /// Recomputes each shard's owner, after a change of placement or epoch.
+    pub(super) fn update_owners(&mut self) {
+        let Some(placement) = &self.placement else { return };
+        let executor = &mut self.executor;
+        if executor.owners_version != placement.version {
+            executor.owners_version = placement.version;
+            executor.owners = placement.shards.iter().map(|shard| shard.server).collect();
+        }
+        for shard in placement.handoff.iter().flat_map(|handoff| handoff.targets.keys()) {
+            executor.owners[shard.to_index()] = placement.get_owner(*shard, executor.epoch);
+        }
+    }
+
+    /// Frees the shards that have left, and starts loading those that are or will be this server's.
+    fn reconcile_shards(&mut self, placement: &Placement, effects: &mut Effects) {
+        let own_id = self.config.id;
+        // The snapshot from which this server would load `shard`, if it is to have it at all.
+        let get_origin = |shard: ShardId| match &placement.handoff {
+            Some(handoff) if handoff.targets.get(&shard) == Some(&own_id) => Some(handoff.preload),
+            _ => (placement.shards[shard.to_index()].server == own_id).then_some(placement.base),
+        };
+        // A source keeps its shard until the handoff ends, in case a rollback undoes the move.
+        let executor = &self.executor;
+        let has_left = |shard: &ShardId, _: &mut OwnedShard| {
+            !executor.owns_shard(*shard) && placement.shards[shard.to_index()].server != own_id
+        };
+        for (_, owned) in self.shards.extract_if(.., has_left) {
+            free_shard(owned, effects);
+        }
+        self.retain_loaders(effects, |shard, loader| get_origin(shard) == Some(loader.origin));
+        for shard in self.executor.map.list_shards() {
+            if let Some(origin) = get_origin(shard).filter(|_| !self.shards.contains_key(&shard)) {
+                self.loaders.entry(shard).or_insert_with(|| Loader::new(shard, origin));
+            }
+        }
+    }
+
+    /// Starts running a shard that is at snapshot `epoch`, and injects that snapshot's in-flight
+    /// messages. They stay counted as sent until they are applied.
+    pub(super) fn activate_shard(&mut self, owned: OwnedShard, epoch: Epoch) {
+        let tail = owned.get_tail(epoch).expect("the shard is at this snapshot");
+        for message in &tail.in_flight {
+            self.executor.post_message(peek_shard(message), message);
+        }
+        self.executor.tick = self.executor.tick.max(tail.summary.tick);
+        self.shards.insert(owned.shard.id, owned);
+        self.run.inbox.release_held();
+        self.reporter.request_status();
+    }
+
+    /// Returns whether every shard that this server owns in the current epoch is in memory.
+    pub(super) fn is_loaded(&self) -> bool {
+        !self.loaders.keys().any(|shard| self.executor.owns_shard(*shard))
+    }
+}
+
+fn free_shard(owned: OwnedShard, effects: &mut Effects) {
+    let byte_count = owned.shard.table.get_byte_count();
+    free_value(owned, byte_count, effects);
+}

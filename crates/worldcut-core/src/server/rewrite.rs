@@ -1,0 +1,229 @@
+//! Writes every shard as a new base, for a new world and for `snapshot create --full`.
+//!
+//! A cut starts a scan of each shard. The shards are then encoded and uploaded one after another,
+//! paced, while ordinary snapshots go on. A base that is left unfinished leads to no epoch, so it
+//! can never be loaded.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::part::OpenPart;
+use super::upload::Upload;
+use super::{Effects, Event, JobResult, Server};
+use crate::archive::{Block, Change, LayerId, LayerWriter, Operation, Tail};
+use crate::codec::Slice;
+use crate::ids::{Epoch, NodeId, ShardId};
+use crate::node::{JobClass, Time};
+use crate::placement::{Placement, ReplicaGroup};
+use crate::protocol::storage::Written;
+use crate::world::RowImage;
+
+/// One step collects about this many rows or bytes on the tick thread.
+const STEP_ROW_COUNT: usize = 8192;
+const STEP_BYTES: usize = 4 << 20;
+/// Encoding pauses while a store has this many blocks to acknowledge.
+const MAX_BACKLOG: usize = 12;
+/// A store that is silent for this long is left to repair itself, if a quorum is not.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Rewrite {
+    /// The shards whose scan starts at the next cut.
+    waiting: BTreeSet<ShardId>,
+    /// The shards whose scan has started. The first one is being written.
+    bases: VecDeque<Base>,
+    requested_id: u64,
+    pub finished_id: u64,
+    /// The earliest time for the next step.
+    paced_until: Time,
+}
+
+struct Base {
+    id: u64,
+    layer: LayerId,
+    tail: Option<Arc<Tail>>,
+    state: EncoderState,
+    /// Encoded, and not yet handed to the uploads.
+    blocks: Vec<Block>,
+    uploads: Option<BTreeMap<NodeId, Upload>>,
+}
+
+enum EncoderState {
+    Idle(LayerWriter),
+    InJob,
+    Finished,
+}
+
+pub(super) struct EncodedRows {
+    base_id: u64,
+    state: EncoderState,
+    blocks: Vec<Block>,
+}
+
+impl Rewrite {
+    pub fn needs_cut(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn record_tails(&mut self, epoch: Epoch, tails: &[(ShardId, Arc<Tail>)]) {
+        for base in self.bases.iter_mut().filter(|base| base.layer.to == epoch) {
+            let tail = tails.iter().find(|(shard, _)| *shard == base.layer.shard);
+            base.tail = tail.map(|(_, tail)| tail.clone());
+        }
+    }
+
+    pub fn handle_encoded_rows(&mut self, rows: EncodedRows) {
+        if let Some(base) = self.bases.front_mut().filter(|base| base.id == rows.base_id) {
+            base.state = rows.state;
+            base.blocks.extend(rows.blocks);
+        }
+    }
+
+    pub fn handle_written(&mut self, now: Time, store: NodeId, written: &Written) {
+        let uploads = self.bases.front_mut().and_then(|base| base.uploads.as_mut());
+        if let Some(upload) = uploads.and_then(|uploads| uploads.get_mut(&store)) {
+            upload.handle_written(now, written);
+        }
+    }
+}
+
+impl Server {
+    /// Queues every shard for a rewrite, once for each nonzero `rewrite_id`.
+    pub(super) fn request_rewrite(&mut self, rewrite_id: u64) {
+        let rewrite = &mut self.run.rewrite;
+        if rewrite_id != 0 && rewrite_id != rewrite.requested_id && self.loaders.is_empty() {
+            rewrite.requested_id = rewrite_id;
+            rewrite.bases.clear();
+            rewrite.waiting = self.shards.keys().copied().collect();
+            self.reporter.request_status();
+        }
+    }
+
+    /// At a cut, starts the scans of the queued shards and of those that have no base yet.
+    pub(super) fn start_bases(&mut self, part: &OpenPart) {
+        let waiting = std::mem::take(&mut self.run.rewrite.waiting);
+        for cut in part.shards.iter().filter(|cut| cut.parent == 0 || waiting.contains(&cut.shard))
+        {
+            let layer = LayerId { shard: cut.shard, from: 0, to: part.epoch };
+            let (id, state) = (self.generate_id(), EncoderState::Idle(LayerWriter::new(layer)));
+            let base = Base { id, layer, tail: None, state, blocks: Vec::new(), uploads: None };
+            self.run.rewrite.bases.push_back(base);
+            if let Some(owned) = self.shards.get_mut(&cut.shard) {
+                owned.shard.table.start_scan();
+            }
+        }
+    }
+
+    pub(super) fn poll_rewrite(
+        &mut self,
+        now: Time,
+        placement: &Placement,
+        effects: &mut Effects,
+    ) -> Time {
+        let rewrite = &mut self.run.rewrite;
+        let Some(base) = rewrite.bases.front_mut() else {
+            if rewrite.waiting.is_empty() && rewrite.finished_id != rewrite.requested_id {
+                rewrite.finished_id = rewrite.requested_id;
+                self.reporter.request_status();
+            }
+            return Time::MAX;
+        };
+        let (shard, group) = (base.layer.shard, placement.get_group(base.layer.shard));
+        let uploads = base.uploads.get_or_insert_with(|| {
+            group.stores.iter().map(|store| (*store, Upload::new([]))).collect()
+        });
+        for block in base.blocks.drain(..) {
+            let write = self.run.uploader.build_write(placement.generation, vec![block]);
+            uploads.values_mut().for_each(|upload| upload.push_write(write.clone()));
+        }
+        drop_failed_uploads(uploads, group, now);
+        let deadlines = uploads.iter_mut().map(|(store, upload)| upload.poll(now, *store, effects));
+        let deadline = deadlines.min().unwrap_or(Time::MAX);
+        let backlog = uploads.values().map(Upload::get_backlog).max().unwrap_or(0);
+
+        let has_failed = uploads.len() < group.get_quorum();
+        let is_finished = matches!(base.state, EncoderState::Finished) && backlog == 0;
+        if has_failed || is_finished || !self.executor.owns_shard(shard) {
+            rewrite.bases.pop_front();
+            if has_failed {
+                rewrite.waiting.insert(shard);
+                self.reporter.request_status();
+            }
+            return now;
+        }
+        if backlog >= MAX_BACKLOG {
+            return deadline;
+        }
+        deadline.min(self.encode_next_rows(now, effects))
+    }
+
+    /// Passes the next rows of the first base to a job, or else its tail.
+    fn encode_next_rows(&mut self, now: Time, effects: &mut Effects) -> Time {
+        let rewrite = &mut self.run.rewrite;
+        let Some(base) = rewrite.bases.front_mut() else { return Time::MAX };
+        let (EncoderState::Idle(_), Some(tail)) = (&base.state, base.tail.clone()) else {
+            return Time::MAX;
+        };
+        if now < rewrite.paced_until {
+            return rewrite.paced_until;
+        }
+        let (EncoderState::Idle(writer), Some(owned)) = (
+            std::mem::replace(&mut base.state, EncoderState::InJob),
+            self.shards.get_mut(&base.layer.shard),
+        ) else {
+            return Time::MAX;
+        };
+
+        let (mut rows, mut byte_count, mut tail) = (Vec::new(), 0, Some(tail));
+        while let Some(images) = owned.shard.table.continue_scan(64) {
+            byte_count += images.iter().map(|(_, _, value)| value.len()).sum::<usize>();
+            rows.extend(images);
+            if rows.len() >= STEP_ROW_COUNT || byte_count >= STEP_BYTES {
+                tail = None;
+                break;
+            }
+        }
+        // A world that is not running yet has no ticks or snapshots to protect.
+        if self.run.is_running {
+            let bytes_per_second = self.config.settings.snapshot.rewrite_mib_per_s.max(1) << 20;
+            rewrite.paced_until =
+                now + Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64);
+        }
+        let base_id = base.id;
+        effects.spawn(JobClass::Background, move || {
+            Event(JobResult::BaseEncoded(encode_rows(base_id, writer, &rows, tail.as_deref())))
+        });
+        Time::MAX
+    }
+}
+
+/// Stops writing to stores that left the group or lost a block, and to those that only delay it.
+fn drop_failed_uploads(uploads: &mut BTreeMap<NodeId, Upload>, group: &ReplicaGroup, now: Time) {
+    uploads.retain(|store, upload| group.stores.contains(store) && !upload.has_gap);
+    let waiting = uploads.values().filter(|upload| upload.get_backlog() == 0);
+    if waiting.count() >= group.get_quorum() {
+        uploads.retain(|_, upload| upload.get_stall(now) < STALL_TIMEOUT);
+    }
+}
+
+fn encode_rows(
+    base_id: u64,
+    mut writer: LayerWriter,
+    rows: &[RowImage],
+    tail: Option<&Tail>,
+) -> EncodedRows {
+    let mut blocks = Vec::new();
+    for (object, key, value) in rows {
+        let operation = Operation::Put(Slice(value));
+        blocks.extend(writer.push_change(&Change { object: *object, key: *key, operation }));
+    }
+    let state = match tail {
+        None => EncoderState::Idle(writer),
+        Some(tail) => {
+            blocks.push(writer.finish(tail));
+            EncoderState::Finished
+        }
+    };
+    EncodedRows { base_id, state, blocks }
+}

@@ -1,0 +1,98 @@
+//! What the server tells the leader, and when.
+
+use std::time::Duration;
+
+use super::{Effects, Server};
+use crate::node::Time;
+use crate::protocol::Message;
+use crate::protocol::control::ServerStatus;
+use crate::settings::HEARTBEAT_PERIOD;
+
+/// Late messages arrive in bursts. This spacing keeps them from costing a status each.
+const BALANCE_SPACING: Duration = Duration::from_millis(2);
+const LOAD_PERIOD: Duration = Duration::from_millis(500);
+
+/// Decides when the next status is due.
+#[derive(Default)]
+pub(super) struct Reporter {
+    sequence: u64,
+    last_sent: Time,
+    due: Time,
+    /// The last status had `has_changes` or `needs_cut`.
+    has_reported: (bool, bool),
+}
+
+impl Reporter {
+    pub fn request_status(&mut self) {
+        self.due = Time::ZERO;
+    }
+
+    pub fn request_delayed_status(&mut self) {
+        self.due = self.due.min(self.last_sent + BALANCE_SPACING);
+    }
+}
+
+impl Server {
+    pub(super) fn report_status(&mut self, now: Time, effects: &mut Effects) -> Time {
+        let Some((leader, directive)) = self.directive else { return now + HEARTBEAT_PERIOD };
+        let (has_reported_changes, has_reported_need) = self.reporter.has_reported;
+        if directive.is_idle && !has_reported_changes && self.has_changes()
+            || !has_reported_need && self.needs_cut()
+        {
+            self.reporter.request_status();
+        }
+        if now >= self.reporter.due {
+            let status = self.build_status(now, directive.term);
+            self.reporter.has_reported = (status.has_changes, status.needs_cut);
+            (self.reporter.last_sent, self.reporter.due) = (now, now + HEARTBEAT_PERIOD);
+            effects.send(leader, Message::ServerStatus(Box::new(status)));
+        }
+        self.reporter.due
+    }
+
+    fn has_changes(&self) -> bool {
+        self.run.cuts.has_sent_messages
+            || !self.run.inbox.is_empty()
+            || self.shards.values().any(|owned| owned.shard.table.get_journal_bytes() > 0)
+    }
+
+    fn needs_cut(&self) -> bool {
+        let limit = self.config.settings.server.max_journal_bytes / 4;
+        let journals = self.shards.values().map(|owned| owned.shard.table.get_journal_bytes());
+        self.run.cuts.needs_first_delta
+            || self.run.rewrite.needs_cut()
+            || self.run.ticker.journal_bytes > limit && journals.sum::<usize>() > limit
+    }
+
+    fn build_status(&mut self, now: Time, term: u64) -> ServerStatus {
+        self.reporter.sequence += 1;
+        let is_load_due = now >= self.meter.get_last_report() + LOAD_PERIOD;
+        let load = is_load_due.then(|| self.measure_load(now));
+        let timeout = Duration::from_millis(self.config.settings.failure.timeout_ms);
+        let missing = self
+            .loaders
+            .iter()
+            .filter(|(id, loader)| self.executor.owns_shard(**id) && loader.is_missing());
+        ServerStatus {
+            incarnation: self.config.incarnation,
+            sequence: self.reporter.sequence,
+            term,
+            generation: self.executor.generation,
+            placement_version: self.placement.as_ref().map_or(0, |placement| placement.version),
+            epoch: self.executor.epoch,
+            tick: self.executor.tick,
+            is_loaded: self.run.is_member && self.is_loaded(),
+            is_preloaded: self.run.is_member
+                && self.loaders.values().all(|loader| loader.is_ready()),
+            missing_shards: missing.map(|(shard, _)| *shard).collect(),
+            has_changes: self.has_changes(),
+            needs_cut: self.needs_cut(),
+            balance: self.run.cuts.balance,
+            parts: self.run.uploader.list_durable_parts(),
+            finished_rewrite_id: self.run.rewrite.finished_id,
+            unreachable: self.run.channels.list_unreachable(timeout),
+            fault: self.run.fault.clone(),
+            load,
+        }
+    }
+}

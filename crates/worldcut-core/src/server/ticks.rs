@@ -1,0 +1,94 @@
+//! The tick loop. A tick is a sequence of short steps, and messages are applied between them.
+
+use super::Server;
+use super::meter::Activity;
+use crate::api::Zone;
+use crate::ids::ShardId;
+use crate::node::Time;
+use crate::settings::TICK_PERIOD;
+use crate::world::{Pressure, TickProgress};
+
+/// Fewer messages than this are not worth the extra poll that would time them.
+const MIN_TIMED_MESSAGE_COUNT: u32 = 64;
+
+#[derive(Default)]
+pub(super) struct Ticker {
+    /// The start of the last tick of this run, and when the next one is due.
+    schedule: Option<(Time, Time)>,
+    /// The shards that have yet to finish the current tick, last first.
+    pending_shards: Vec<ShardId>,
+    progress: TickProgress,
+    pub last_flush: Time,
+    /// The memory that journals held at the start of the tick.
+    pub journal_bytes: usize,
+}
+
+impl Ticker {
+    pub fn is_in_tick(&self) -> bool {
+        !self.pending_shards.is_empty()
+    }
+}
+
+impl Server {
+    /// Applies some messages, or runs one step of the tick, and returns when there is more to do.
+    pub(super) fn run_world(&mut self, now: Time) -> Time {
+        if !self.run.is_running {
+            return Time::MAX;
+        }
+        self.update_pressure();
+        let due = self.run.ticker.schedule.map_or(now, |(_, due)| due);
+        if now >= due && !self.run.ticker.is_in_tick() {
+            self.start_tick(now, due);
+        }
+        let message_count = self.apply_messages();
+        if let Some(shard) = self.run_tick_step() {
+            self.meter.start_interval(now, Activity { message_count, ticked_shard: Some(shard) });
+        } else if message_count >= MIN_TIMED_MESSAGE_COUNT {
+            self.meter.start_interval(now, Activity { message_count, ticked_shard: None });
+        } else if !self.run.ticker.is_in_tick() {
+            return self.run.ticker.schedule.map_or(now, |(_, due)| due);
+        }
+        now
+    }
+
+    fn start_tick(&mut self, now: Time, due: Time) {
+        let ticker = &mut self.run.ticker;
+        self.meter.record_tick(now, ticker.schedule.map(|(start, _)| now - start));
+        // A late tick shortens the next gap, which keeps the rate; a long delay is not made up.
+        ticker.schedule = Some((now, (due + TICK_PERIOD).max(now.saturating_sub(TICK_PERIOD))));
+        ticker.last_flush = now;
+        ticker.pending_shards.extend(self.shards.keys().rev());
+        ticker.journal_bytes = self.shards.values().map(|owned| owned.get_journal_bytes()).sum();
+        self.executor.tick += 1;
+    }
+
+    /// Returns the shard whose step it ran, if any.
+    fn run_tick_step(&mut self) -> Option<ShardId> {
+        let ticker = &mut self.run.ticker;
+        let id = *ticker.pending_shards.last()?;
+        let owned = self.shards.get_mut(&id).filter(|_| self.executor.owns_shard(id));
+        let is_finished = owned.is_none_or(|owned| {
+            let (game, executor) = (&*self.game, &mut self.executor);
+            Zone { game, shard: &mut owned.shard, executor }.run_tick_step(&mut ticker.progress)
+        });
+        if is_finished {
+            ticker.pending_shards.pop();
+            ticker.progress = TickProgress::default();
+        }
+        Some(id)
+    }
+
+    fn update_pressure(&mut self) {
+        let (settings, run) = (&self.config.settings.server, &self.run);
+        let queued_bytes = run.inbox.get_byte_count() + run.channels.get_unacknowledged_bytes();
+        let is_above = |factor: usize| {
+            queued_bytes > factor * settings.max_queue_bytes
+                || run.ticker.journal_bytes > factor * settings.max_journal_bytes
+        };
+        self.executor.pressure = match (is_above(1), is_above(3)) {
+            (false, _) => Pressure::Normal,
+            (true, false) => Pressure::High,
+            (true, true) => Pressure::Full,
+        };
+    }
+}

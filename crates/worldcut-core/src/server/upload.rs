@@ -1,0 +1,195 @@
+//! Writes parts to stores, and tells when a quorum holds them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::part::EncodedPart;
+use super::{Effects, Server};
+use crate::archive::Block;
+use crate::ids::{Epoch, Generation, NodeId};
+use crate::node::Time;
+use crate::placement::Placement;
+use crate::protocol::Message;
+use crate::protocol::control::PartReport;
+use crate::protocol::storage::{Write, Written};
+
+/// A write ends with the block that takes it past this size.
+const TARGET_WRITE_BYTES: usize = 512 << 10;
+/// The most unacknowledged writes of one upload.
+const WINDOW: usize = 6;
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(250);
+const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a store with a gap in its chain gets for repair before it is asked again.
+const REPAIR_DELAY: Duration = Duration::from_millis(200);
+
+/// Sends writes to one store, and repeats them until it has acknowledged each.
+pub(super) struct Upload {
+    /// The unacknowledged writes. The first `sent_count` have been sent.
+    writes: VecDeque<Write>,
+    sent_count: usize,
+    /// When the store last acknowledged a write, or when it last owed nothing.
+    last_progress: Time,
+    retransmit_at: Time,
+    /// The store has said that a layer does not count as replicated.
+    pub has_gap: bool,
+}
+
+impl Upload {
+    pub fn new(writes: impl IntoIterator<Item = Write>) -> Self {
+        let (writes, never) = (writes.into_iter().collect(), Time::ZERO);
+        Self { writes, sent_count: 0, last_progress: never, retransmit_at: never, has_gap: false }
+    }
+
+    pub fn push_write(&mut self, write: Write) {
+        self.writes.push_back(write);
+    }
+
+    pub fn get_backlog(&self) -> usize {
+        self.writes.len()
+    }
+
+    /// Returns how long the store has owed an acknowledgement.
+    pub fn get_stall(&self, now: Time) -> Duration {
+        if self.sent_count == 0 { Duration::ZERO } else { now - self.last_progress }
+    }
+
+    pub fn is_replicated(&self) -> bool {
+        self.writes.is_empty() && !self.has_gap
+    }
+
+    pub fn handle_written(&mut self, now: Time, written: &Written) {
+        let mut sent = self.writes.iter().take(self.sent_count);
+        if let Some(index) = sent.position(|write| write.write_id == written.write_id) {
+            self.writes.remove(index);
+            self.sent_count -= 1;
+            self.has_gap |= !written.incomplete.is_empty();
+            self.record_progress(now);
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, store: NodeId, effects: &mut Effects) -> Time {
+        let mut first = self.sent_count;
+        if first == 0 && !self.writes.is_empty() {
+            self.record_progress(now);
+        } else if first > 0 && now >= self.retransmit_at {
+            first = 0;
+            self.retransmit_at = now + self.get_stall(now).min(MAX_RETRANSMISSION_TIMEOUT);
+        }
+        // A store judges a layer when it gets the last block, so that one must not overtake.
+        let mut is_sendable = true;
+        for (index, write) in self.writes.iter().enumerate().take(WINDOW).skip(first) {
+            is_sendable &=
+                index == 0 || !write.blocks.iter().any(|block| block.is_last && block.index > 0);
+            if is_sendable {
+                effects.send(store, Message::Write(write.clone()));
+                self.sent_count = self.sent_count.max(index + 1);
+            }
+        }
+        if self.sent_count == 0 { Time::MAX } else { self.retransmit_at }
+    }
+
+    fn record_progress(&mut self, now: Time) {
+        self.last_progress = now;
+        self.retransmit_at = now + MIN_RETRANSMISSION_TIMEOUT;
+    }
+}
+
+/// The blocks of one part that belong to one replica group.
+#[derive(Default)]
+struct GroupUpload {
+    writes: Vec<Write>,
+    uploads: BTreeMap<NodeId, Upload>,
+}
+
+struct PartUpload {
+    report: PartReport,
+    groups: BTreeMap<u32, GroupUpload>,
+    is_durable: bool,
+}
+
+/// The parts that are not known to be complete.
+#[derive(Default)]
+pub(super) struct Uploader {
+    parts: VecDeque<PartUpload>,
+    last_write_id: u64,
+}
+
+impl Uploader {
+    /// Creates an uploader whose write ids differ from those of a run with another `run_id`.
+    pub fn new(run_id: u64) -> Self {
+        Self { parts: VecDeque::new(), last_write_id: run_id.rotate_left(40) }
+    }
+
+    pub fn build_write(&mut self, generation: Generation, blocks: Vec<Block>) -> Write {
+        self.last_write_id = self.last_write_id.wrapping_add(1);
+        Write { generation, write_id: self.last_write_id, blocks }
+    }
+
+    pub fn add_part(&mut self, part: EncodedPart, placement: &Placement) {
+        let mut groups = BTreeMap::<u32, GroupUpload>::new();
+        for block in part.blocks {
+            let group = placement.shards[block.layer.shard.to_index()].group;
+            let writes = &mut groups.entry(group).or_default().writes;
+            let count_bytes =
+                |write: &Write| write.blocks.iter().map(|b| b.bytes.len()).sum::<usize>();
+            match writes.last_mut().filter(|write| count_bytes(write) < TARGET_WRITE_BYTES) {
+                Some(write) => write.blocks.push(block),
+                None => writes.push(self.build_write(placement.generation, vec![block])),
+            }
+        }
+        if !groups.is_empty() {
+            self.parts.push_back(PartUpload { report: part.report, groups, is_durable: false });
+        }
+    }
+
+    pub fn handle_written(&mut self, now: Time, store: NodeId, written: &Written) {
+        let groups = self.parts.iter_mut().flat_map(|part| part.groups.values_mut());
+        let uploads = groups.filter_map(|group| group.uploads.get_mut(&store));
+        uploads.for_each(|upload| upload.handle_written(now, written));
+    }
+
+    /// Drops the parts up to `complete`. A store that still lacks one gets it from its peers.
+    pub fn forget_parts(&mut self, complete: Epoch) {
+        self.parts.retain(|part| part.report.epoch > complete);
+    }
+
+    pub fn list_durable_parts(&self) -> Vec<PartReport> {
+        self.parts.iter().filter(|part| part.is_durable).map(|part| part.report.clone()).collect()
+    }
+}
+
+impl Server {
+    pub(super) fn poll_uploads(
+        &mut self,
+        now: Time,
+        placement: &Placement,
+        effects: &mut Effects,
+    ) -> Time {
+        let mut deadline = Time::MAX;
+        for part in &mut self.run.uploader.parts {
+            let mut is_durable = true;
+            for (index, GroupUpload { writes, uploads }) in &mut part.groups {
+                let group = &placement.groups[*index as usize];
+                let mut replica_count = 0;
+                for store in &group.stores {
+                    let upload =
+                        uploads.entry(*store).or_insert_with(|| Upload::new(writes.clone()));
+                    if upload.has_gap && upload.writes.is_empty() && !part.is_durable {
+                        match upload.last_progress + REPAIR_DELAY {
+                            retry_at if retry_at > now => deadline = deadline.min(retry_at),
+                            _ => *upload = Upload::new(writes.clone()),
+                        }
+                    }
+                    deadline = deadline.min(upload.poll(now, *store, effects));
+                    replica_count += usize::from(upload.is_replicated());
+                }
+                is_durable &= replica_count >= group.get_quorum();
+            }
+            if is_durable && !part.is_durable {
+                part.is_durable = true;
+                self.reporter.request_status();
+            }
+        }
+        deadline
+    }
+}
