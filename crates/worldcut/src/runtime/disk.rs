@@ -202,3 +202,64 @@ fn read_synced_length(file: &File) -> Option<u64> {
 fn write_synced_length(file: &File, length: u64) -> io::Result<()> {
     Ok(fsetxattr(file, SYNCED_LENGTH_ATTRIBUTE, &length.to_le_bytes(), XattrFlags::empty())?)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::runtime::Faults;
+
+    #[test]
+    fn files_are_appended_read_renamed_and_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(&directory.path().join("data"), &FaultHooks::default()).unwrap();
+        // More slices than one `writev` takes.
+        disk.append("a", &[&b"xy"[..]; 3000]).unwrap();
+        disk.append("b", &[b"old", b""]).unwrap();
+        disk.rename_file("a", "b").unwrap();
+        disk.append("b", &[b"z"]).unwrap();
+        assert_eq!(disk.list_files().unwrap(), [("b".into(), 6001)]);
+        assert_eq!(disk.read_at("b", 5998, 3).unwrap(), b"xyz");
+        assert_eq!(disk.read_at("b", 5998, 4).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
+        disk.remove_file("b").unwrap();
+        assert_eq!(disk.read_at("b", 0, 1).unwrap_err().kind(), io::ErrorKind::NotFound);
+    }
+
+    #[test]
+    fn the_descriptor_cache_is_bounded_but_keeps_unsynced_files() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(directory.path(), &FaultHooks::default()).unwrap();
+        disk.append("unsynced", &[b"x"]).unwrap();
+        for index in 0..2 * MAX_OPEN_FILE_COUNT {
+            disk.append(&index.to_string(), &[]).unwrap();
+        }
+        let files = disk.files.lock().unwrap();
+        assert!(files.len() <= MAX_OPEN_FILE_COUNT && files.contains_key("unsynced"));
+    }
+
+    #[test]
+    fn a_directory_has_one_owner_at_a_time() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_disk = || FileDisk::open(directory.path(), &FaultHooks::default());
+        let _disk = open_disk().unwrap();
+        assert_eq!(open_disk().err().unwrap().kind(), io::ErrorKind::ResourceBusy);
+    }
+
+    #[test]
+    fn faults_fill_the_disk_and_discard_unsynced_bytes() {
+        let directory = tempfile::tempdir().unwrap();
+        let hooks = FaultHooks::new(Faults::default());
+        let disk = FileDisk::open(directory.path(), &hooks).unwrap();
+        disk.append("log.tmp", &[b"synced"]).unwrap();
+        disk.sync_file("log.tmp").unwrap();
+        disk.rename_file("log.tmp", "log").unwrap();
+        disk.append("log", &[b" unsynced"]).unwrap();
+        disk.append("new", &[b"unsynced"]).unwrap();
+        hooks.set_faults(Faults { fill_disk: true, ..Faults::default() });
+        assert_eq!(disk.append("log", &[b"x"]).unwrap_err().kind(), io::ErrorKind::StorageFull);
+        drop(disk);
+
+        FileDisk::discard_unsynced(directory.path()).unwrap();
+        assert_eq!(fs::read(directory.path().join("log")).unwrap(), b"synced");
+        assert_eq!(fs::read(directory.path().join("new")).unwrap(), b"");
+    }
+}

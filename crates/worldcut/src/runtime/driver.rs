@@ -1,6 +1,7 @@
 //! The loop that connects a state machine to the clock, the transport and the job pools.
 
 use std::future::poll_fn;
+use std::ops::ControlFlow;
 use std::pin::pin;
 
 use anyhow::Result;
@@ -39,7 +40,6 @@ pub struct Driver<N: Node> {
     effects: Effects<N::Event>,
     event_sender: mpsc::Sender<N::Event>,
     events: mpsc::Receiver<N::Event>,
-    is_stopping: bool,
 }
 
 impl<N: Node> Driver<N> {
@@ -57,7 +57,7 @@ impl<N: Node> Driver<N> {
         }
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let (start, effects) = (Instant::now(), Effects::default());
-        Ok(Self { node, start, transport, effects, event_sender, events, is_stopping: false })
+        Ok(Self { node, start, transport, effects, event_sender, events })
     }
 
     /// Returns a sender of inputs for [`Node::handle_event`].
@@ -74,8 +74,7 @@ impl<N: Node> Driver<N> {
 
     async fn run_loop(&mut self, mut after_poll: impl FnMut(&mut N)) {
         let mut timer = pin!(sleep_until(self.start));
-        while !self.is_stopping {
-            self.handle_inputs();
+        while self.handle_inputs().is_continue() {
             let now = self.start.elapsed();
             let next_poll = self.node.poll(now, &mut self.effects);
             after_poll(&mut self.node);
@@ -99,12 +98,13 @@ impl<N: Node> Driver<N> {
     }
 
     /// Handles the inputs that are queued now, but not those that arrive meanwhile.
-    fn handle_inputs(&mut self) {
+    fn handle_inputs(&mut self) -> ControlFlow<()> {
+        let mut flow = ControlFlow::Continue(());
         let now = Instant::now();
         let time = now - self.start;
         self.transport.receive_all(now, |delivery| match delivery {
-            Delivery::Message { from, message: Message::Stop } => {
-                self.is_stopping |= from.role == Role::Tool;
+            Delivery::Message { from, message: Message::Stop } if from.role == Role::Tool => {
+                flow = ControlFlow::Break(());
             }
             Delivery::Message { from, message } => {
                 self.node.handle_message(time, from, message, &mut self.effects);
@@ -115,6 +115,7 @@ impl<N: Node> Driver<N> {
             let Ok(event) = self.events.try_recv() else { break };
             self.node.handle_event(time, event, &mut self.effects);
         }
+        flow
     }
 
     fn handle_event(&mut self, event: N::Event) {

@@ -135,3 +135,31 @@ impl FaultHooks {
 pub(super) fn convert_delay(delay_ms: f64) -> Duration {
     Duration::try_from_secs_f64(delay_ms / 1e3).unwrap_or_default()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hooks_follow_their_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("faults.json");
+        let hooks = FaultHooks::watch_file(&path).unwrap();
+        let peer = "server-1".parse().unwrap();
+        assert!(!hooks.is_partitioned_from(peer));
+        let partition = Some(Partition::Nodes([peer].into()));
+        let faults = Faults { partition, ..Faults::default() };
+        faults.write_file(&path, Some(std::process::id())).unwrap();
+        assert!((0..3_000).any(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            hooks.is_partitioned_from(peer)
+        }));
+    }
+
+    #[test]
+    fn disabled_hooks_ignore_faults() {
+        let hooks = FaultHooks::default();
+        hooks.set_faults(Faults { fill_disk: true, ..Faults::default() });
+        assert!(!hooks.read_faults(|faults| faults.fill_disk));
+    }
+}

@@ -105,7 +105,7 @@ fn create_rejection(reason: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason)
 }
 
-/// Returns the socket with an empty buffer, which [`adopt_stream`] can replace without data loss.
+/// Every read bypasses the one-byte buffer, so [`adopt_stream`] can replace it without data loss.
 fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
     let options = SockRef::from(&socket);
@@ -113,7 +113,7 @@ fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     options.set_tcp_keepalive(&keepalive.with_interval(ACKNOWLEDGEMENT_TIMEOUT))?;
     #[cfg(target_os = "linux")]
     options.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
-    Ok(BufReader::with_capacity(0, socket))
+    Ok(BufReader::with_capacity(1, socket))
 }
 
 /// Writes the protocol version, and then `value`, whose encoding may depend on the version.

@@ -88,3 +88,26 @@ fn may_be_retransmission(message: &Message) -> bool {
         _ => false,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use worldcut_core::ids::Role;
+
+    use super::*;
+    use crate::runtime::transport::tests::harness::create_batch;
+
+    #[test]
+    fn retransmitting_to_every_peer_opens_a_bounded_number_of_detours() {
+        let (mut detours, start) = (Detours::default(), Instant::now());
+        let mut count_copies = |now, is_retransmission| {
+            detours.remove_expired(now);
+            let message = create_batch(0, is_retransmission);
+            let peers = (0..250).map(|index| NodeId::new(Role::Server, index));
+            peers.filter(|peer| detours.record_send(now, *peer, &message)).count()
+        };
+        assert_eq!(count_copies(start, true), 0);
+        assert_eq!(count_copies(start + DETOUR_DELAY, true), MAX_DETOUR_COUNT);
+        assert_eq!(count_copies(start + DETOUR_DELAY, false), 0);
+        assert_eq!(count_copies(start + DETOUR_DELAY + EXPIRY_TIME, true), 0);
+    }
+}

@@ -116,3 +116,71 @@ pub enum RelayFrame {
         is_receiving: bool,
     },
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_pcg::Pcg64;
+    use tokio::io::AsyncWriteExt;
+    use worldcut_core::codec;
+    use worldcut_core::protocol::Message;
+
+    use super::*;
+
+    /// Returns the bodies in `bytes`, which arrive `chunk_bytes` at a time, and the final error.
+    async fn read_bodies(bytes: Vec<u8>, chunk_bytes: usize) -> (Vec<Vec<u8>>, io::ErrorKind) {
+        let (mut writer, reader) = tokio::io::duplex(chunk_bytes);
+        tokio::spawn(async move { writer.write_all(&bytes).await });
+        let (mut reader, mut bodies) = (FrameReader::new(reader, 16), Vec::new());
+        loop {
+            match reader.read_frames().await {
+                Ok(frames) => bodies.extend(frames.list_bodies().map(Vec::from)),
+                Err(error) => return (bodies, error.kind()),
+            }
+        }
+    }
+
+    fn generate_frames(rng: &mut Pcg64) -> (Vec<Vec<u8>>, Vec<u8>) {
+        let mut generate_body =
+            |_| (0..rng.random_range(0..200)).map(|_| rng.random_range(0..20)).collect();
+        let bodies: Vec<Vec<u8>> = (0..20).map(&mut generate_body).collect();
+        let mut bytes = Vec::new();
+        for body in &bodies {
+            append_frame(&mut bytes, |buffer| buffer.extend(body));
+        }
+        (bodies, bytes)
+    }
+
+    #[tokio::test]
+    async fn frames_survive_any_split_of_the_stream() {
+        for seed in 0..200 {
+            let mut rng = Pcg64::seed_from_u64(seed);
+            let (expected, bytes) = generate_frames(&mut rng);
+            let (bodies, _) = read_bodies(bytes, rng.random_range(1..500)).await;
+            assert_eq!(bodies, expected, "seed {seed}");
+        }
+    }
+
+    #[tokio::test]
+    async fn corrupt_streams_end_in_an_error_and_yield_only_their_own_bytes() {
+        let mut oversized_count = 0;
+        for seed in 0..2_000 {
+            let mut rng = Pcg64::seed_from_u64(seed);
+            let (_, mut bytes) = generate_frames(&mut rng);
+            for _ in 0..8 {
+                let index = rng.random_range(0..bytes.len());
+                bytes[index] = rng.random();
+            }
+            let (bodies, error) = read_bodies(bytes.clone(), rng.random_range(1..500)).await;
+            oversized_count += usize::from(error == io::ErrorKind::InvalidData);
+            let mut parsed = Vec::new();
+            for body in bodies {
+                append_frame(&mut parsed, |buffer| buffer.extend(&body));
+                // Either outcome is valid, but a panic is not.
+                _ = (codec::decode::<Message>(&body), codec::decode::<RelayFrame>(&body));
+            }
+            assert!(bytes.starts_with(&parsed), "seed {seed}");
+        }
+        assert!(oversized_count > 0);
+    }
+}

@@ -84,7 +84,7 @@ impl LinkId {
     /// Returns the sizes of the link's outbox and read buffer.
     fn get_buffer_bytes(self) -> (usize, usize) {
         match self.lane {
-            Lane::Control => (16 << 20, 0),
+            Lane::Control => (16 << 20, 2 << 10),
             Lane::World => (32 << 20, 32 << 10),
             Lane::Archive => (128 << 20, 32 << 10),
             Lane::Bulk => (128 << 20, 128 << 10),
@@ -260,7 +260,7 @@ impl Worker {
 
     async fn read_stream(self, reader: ReadHalf<Stream>) {
         let LinkId { peer, lane } = self.id;
-        let mut reader = FrameReader::new(reader, self.id.get_buffer_bytes().1.max(2 << 10));
+        let mut reader = FrameReader::new(reader, self.id.get_buffer_bytes().1);
         loop {
             let input = match reader.read_frames().await {
                 Ok(_) if self.is_partitioned() => continue,

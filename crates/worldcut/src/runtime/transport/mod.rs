@@ -10,6 +10,8 @@ mod link;
 mod listener;
 mod outbox;
 mod relay;
+#[cfg(test)]
+mod tests;
 mod uplink;
 
 use std::collections::VecDeque;

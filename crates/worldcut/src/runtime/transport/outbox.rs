@@ -78,3 +78,21 @@ impl Outbox {
         std::mem::replace(&mut self.batch.lock().unwrap(), empty_batch)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_outbox_drops_frames_until_it_is_emptied() {
+        let outbox = Outbox::new(100);
+        for _ in 0..5 {
+            outbox.push_frame(&(), &[0; 56]);
+        }
+        outbox.push_message(Message::Stop);
+        let batch = outbox.take_batch(Vec::new());
+        assert_eq!((batch.frames.len(), batch.messages.len()), (120, 0));
+        outbox.push_message(Message::Stop);
+        assert_eq!(outbox.take_batch(Vec::new()).messages.len(), 1);
+    }
+}

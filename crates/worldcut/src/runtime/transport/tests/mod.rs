@@ -1,0 +1,3 @@
+mod direct;
+pub mod harness;
+mod relayed;

@@ -1,0 +1,98 @@
+use std::time::Duration;
+
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::settings::TransportMode;
+
+use super::harness::*;
+use crate::runtime::transport::relay::list_relays;
+use crate::runtime::{Faults, Partition};
+
+/// Starts three machines. Server `k` attaches to the relay of gateway `k`.
+fn start_cluster() -> (TestCluster, [TestNode; 3], [TestNode; 3]) {
+    let cluster = TestCluster::new(3, TransportMode::Relay);
+    let (gateways, servers) =
+        (cluster.start_nodes(Role::Gateway), cluster.start_nodes(Role::Server));
+    servers[0].assert_connected(&servers[1]);
+    (cluster, servers, gateways)
+}
+
+/// Starts three machines whose servers have no working direct connections to each other.
+fn start_cluster_without_direct_routes() -> (TestCluster, [TestNode; 3], [TestNode; 3]) {
+    let cluster = TestCluster::new(3, TransportMode::Relay);
+    let gateways = cluster.start_nodes(Role::Gateway);
+    let servers = [0, 1, 2].map(|index| {
+        let (id, mut view) = (NodeId::new(Role::Server, index), cluster.clone());
+        let nodes = &mut std::sync::Arc::make_mut(&mut view.topology).nodes;
+        nodes.retain(|other, _| other.role != Role::Server || *other == id);
+        view.start_node(id)
+    });
+    servers[0].assert_connected(&servers[1]);
+    (cluster, servers, gateways)
+}
+
+#[test]
+fn auto_mode_relays_only_in_a_large_cluster() {
+    let count_relays = |machine_count| {
+        let cluster = TestCluster::new(machine_count, TransportMode::Auto);
+        list_relays(&cluster.topology, &Default::default()).len()
+    };
+    assert_eq!(count_relays(8), 0);
+    assert!((2..=8).contains(&count_relays(64)));
+}
+
+#[test]
+fn servers_and_gateways_reach_each_other_through_relays() {
+    let (_cluster, servers, gateways) = start_cluster_without_direct_routes();
+    for server in &servers {
+        for peer in servers.iter().chain(&gateways) {
+            server.assert_connected(peer);
+        }
+    }
+}
+
+#[test]
+fn nodes_fail_over_from_a_stopped_relay_and_return_to_it() {
+    let (cluster, servers, [first, second, third]) = start_cluster_without_direct_routes();
+    let id = first.id;
+    drop(first);
+    servers[0].assert_connected(&servers[1]);
+    drop(second);
+    servers[0].assert_connected(&servers[1]);
+    let _first = cluster.start_node(id);
+    drop(third);
+    servers[0].assert_connected(&servers[2]);
+}
+
+#[test]
+fn nodes_fail_over_from_a_silent_relay() {
+    let (_cluster, servers, gateways) = start_cluster_without_direct_routes();
+    gateways[0].hooks.set_faults(Faults { partition: Some(Partition::All), ..Faults::default() });
+    servers[0].assert_connected(&servers[1]);
+    gateways[0].set_partition(&[]);
+    servers[1].assert_connected(&gateways[0]);
+}
+
+#[test]
+fn two_relays_that_cannot_reach_each_other_use_a_third() {
+    let (_cluster, servers, gateways) = start_cluster_without_direct_routes();
+    gateways[0].set_partition(&[gateways[1].id]);
+    servers[0].assert_connected(&servers[1]);
+}
+
+#[test]
+fn retransmissions_and_their_answers_bypass_an_isolated_relay() {
+    let (_cluster, [a, b, _], gateways) = start_cluster();
+    // Neither server can fail over to a relay that reaches the other.
+    gateways[0].set_partition(&[gateways[1].id, gateways[2].id, b.id]);
+    a.set_partition(&[gateways[1].id, gateways[2].id]);
+    assert!(!a.try_reach(&b, false, Duration::from_millis(100)));
+    assert!(a.try_reach(&b, true, TIMEOUT));
+    assert!(b.try_reach(&a, false, TIMEOUT));
+}
+
+#[test]
+fn servers_connect_directly_when_no_relay_is_left() {
+    let (_cluster, servers, gateways) = start_cluster();
+    drop(gateways);
+    servers[0].assert_connected(&servers[2]);
+}
