@@ -10,8 +10,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use worldcut_core::ids::NodeId;
 
-/// The largest body of a frame.
-pub const MAX_BODY_BYTES: usize = 128 << 20;
+/// The largest body of a frame. The last block of a layer can hold a backlog of messages.
+pub const MAX_BODY_BYTES: usize = 1 << 30;
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 
