@@ -10,6 +10,7 @@ use worldcut_core::disk::Disk;
 use worldcut_core::ids::{Incarnation, NodeId, Role};
 use worldcut_core::manager::{Manager, ManagerOptions};
 use worldcut_core::node::NodeConfig;
+use worldcut_core::server::Server;
 use worldcut_core::store::Store;
 
 use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory};
@@ -67,7 +68,10 @@ impl Cluster {
 
         let credentials = &self.credentials;
         match id.role {
-            Role::Server => drop(build_game()?),
+            Role::Server => {
+                let server = Server::new(config.clone(), Arc::new(build_game()?));
+                run_node(server, &config, credentials, &hooks)?;
+            }
             Role::Store => {
                 let store = Store::open(config.clone(), self.open_disk(id, &hooks)?);
                 run_node(store.context("cannot open the archive")?, &config, credentials, &hooks)?;
