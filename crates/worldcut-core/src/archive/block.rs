@@ -20,6 +20,8 @@ pub const FORMAT_VERSION: u8 = 1;
 const TARGET_BODY_BYTES: usize = 1 << 20;
 /// Smaller bodies are mostly varints, which LZ4 does not shrink.
 const MIN_COMPRESSED_BODY_BYTES: usize = 16 << 10;
+/// One byte of LZ4 extends a match by at most this many bytes.
+const MAX_LZ4_RATIO: usize = 255;
 const HEADER_BYTES: usize = 6;
 
 /// Names the changes to `shard` after snapshot `from`, up to snapshot `to`.
@@ -157,13 +159,22 @@ impl Block {
         self.verify()?;
         let mut body = self.bytes.slice(HEADER_BYTES..);
         if self.bytes[5] != 0 {
-            let decompressed = lz4_flex::block::decompress_size_prepended(&body);
-            body = decompressed.map_err(DecodeError::new::<Self>)?.into();
+            body = decompress_body(&body)?.into();
         }
         let mut rest = &body[..];
         let tail = codec::decode_next(&mut rest)?;
         Ok(BlockContents { tail, changes: body.slice_ref(rest) })
     }
+}
+
+fn decompress_body(body: &[u8]) -> Result<Vec<u8>, DecodeError> {
+    let (size, compressed) =
+        lz4_flex::block::uncompressed_size(body).map_err(DecodeError::new::<Block>)?;
+    if size > compressed.len().saturating_mul(MAX_LZ4_RATIO) {
+        let cause = format!("{} compressed bytes cannot expand to {size}", compressed.len());
+        return Err(DecodeError::new::<Block>(cause));
+    }
+    lz4_flex::block::decompress(compressed, size).map_err(DecodeError::new::<Block>)
 }
 
 /// The decompressed body of a block.

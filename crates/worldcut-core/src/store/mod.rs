@@ -19,6 +19,8 @@ mod recovery;
 mod repair;
 mod scrub;
 mod streams;
+#[cfg(test)]
+mod tests;
 mod view;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,348 @@
+//! A few stores, driven by a model of the servers and the leader over a faulty network.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+
+use super::changes::build_random_layer;
+use crate::archive::{Block, Fetch, FetchEvent, LayerId, ShardImage};
+use crate::defect::Defects;
+use crate::disk::MemoryDisk;
+use crate::ids::{Epoch, NodeId, Role, ShardId};
+use crate::node::{Effects, Job, Node, NodeConfig, Time};
+use crate::placement::{Placement, ReplicaGroup, ShardPlacement};
+use crate::protocol::Message;
+use crate::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS, StoreStatus};
+use crate::protocol::storage::{Write, Written};
+use crate::settings::{Settings, StoreSettings};
+use crate::store::{Store, StoreEvent};
+use crate::topology::{Machine, Topology, WorldMap};
+
+pub const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
+/// Store 3 starts as a spare.
+pub const STORE_COUNT: usize = 4;
+const STEP: Duration = Duration::from_millis(5);
+/// The sender of every write, directive and fetch.
+const DRIVER: NodeId = NodeId::new(Role::Server, 0);
+
+pub fn get_store_id(index: usize) -> NodeId {
+    NodeId::new(Role::Store, index as u32)
+}
+
+struct Process {
+    store: Store,
+    jobs: Vec<Job<StoreEvent>>,
+    events: Vec<StoreEvent>,
+}
+
+pub struct Cluster {
+    pub random: Pcg64Mcg,
+    pub disks: Vec<Arc<MemoryDisk>>,
+    pub defects: Defects,
+    /// The probability that a message is lost; also that it is duplicated, and that it is delayed.
+    pub fault_probability: f64,
+    /// The longest row that later layers write.
+    pub max_row_bytes: usize,
+    pub placement: Placement,
+    pub complete: Epoch,
+    /// Whether the stores receive `placement`, as opposed to directives only.
+    pub is_placement_sent: bool,
+    /// The expected contents of each snapshot, by shard.
+    pub snapshots: BTreeMap<Epoch, Vec<ShardImage>>,
+    /// The bytes of every block that the model has produced.
+    pub block_bytes: u64,
+    now: Time,
+    processes: Vec<Option<Process>>,
+    messages: Vec<(NodeId, NodeId, Message)>,
+    /// Messages to the driver from the last step.
+    inbox: Vec<(NodeId, Message)>,
+    next_id: u64,
+}
+
+impl Cluster {
+    /// Starts the stores, with no data.
+    pub fn new(seed: u64) -> Self {
+        let machines = vec![Machine { host: "localhost".into(), rack: 0 }; STORE_COUNT];
+        let stores = (0..3).map(get_store_id).collect();
+        let placement = Placement {
+            version: 1,
+            generation: 1,
+            base: 0,
+            first_epoch: 1,
+            restore: None,
+            topology: Arc::new(Topology::new(machines, WorldMap::new(1, 2), |_| 0)),
+            members: BTreeMap::new(),
+            shards: vec![ShardPlacement { server: DRIVER, group: 0 }; SHARDS.len()],
+            groups: vec![ReplicaGroup { stores, retiring: Vec::new() }],
+            handoff: None,
+            pinned: BTreeSet::new(),
+        };
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let mut cluster = Self {
+            disks: (0..STORE_COUNT).map(|_| Arc::new(MemoryDisk::new(random.random()))).collect(),
+            random,
+            defects: Defects::default(),
+            fault_probability: 0.0,
+            max_row_bytes: 200,
+            placement,
+            complete: 0,
+            is_placement_sent: true,
+            snapshots: BTreeMap::from([(0, vec![ShardImage::default(); SHARDS.len()])]),
+            block_bytes: 0,
+            now: Time::ZERO,
+            processes: (0..STORE_COUNT).map(|_| None).collect(),
+            messages: Vec::new(),
+            inbox: Vec::new(),
+            next_id: 0,
+        };
+        (0..STORE_COUNT).for_each(|index| cluster.start_store(index));
+        cluster
+    }
+
+    pub fn build_config(&mut self, index: usize) -> NodeConfig {
+        let store = StoreSettings {
+            segment_bytes: 16 << 10,
+            segment_age_ms: 500,
+            merge_delay_ms: 200,
+            scrub_period_ms: 1_000,
+            ..StoreSettings::default()
+        };
+        NodeConfig {
+            id: get_store_id(index),
+            incarnation: self.random.random(),
+            topology: self.placement.topology.clone(),
+            settings: Settings { store, ..Settings::default() },
+            defects: self.defects,
+        }
+    }
+
+    /// Starts a store, after killing it if it runs.
+    pub fn start_store(&mut self, index: usize) {
+        let store = Store::open(self.build_config(index), self.disks[index].clone()).unwrap();
+        self.processes[index] = Some(Process { store, jobs: Vec::new(), events: Vec::new() });
+    }
+
+    pub fn kill_store(&mut self, index: usize) {
+        self.processes[index] = None;
+    }
+
+    pub fn get_status(&self, index: usize) -> StoreStatus {
+        self.processes[index].as_ref().expect("the store runs").store.build_status()
+    }
+
+    pub fn list_assigned_stores(&self) -> Vec<usize> {
+        self.placement.groups[0].stores.iter().map(|id| id.index as usize).collect()
+    }
+
+    pub fn change_placement(&mut self, change: impl FnOnce(&mut Placement)) {
+        self.placement.version += 1;
+        change(&mut self.placement);
+    }
+
+    pub fn pin_snapshot(&mut self) -> Epoch {
+        let pin = self.complete;
+        self.change_placement(|placement| placement.pinned.extend([pin]));
+        pin
+    }
+
+    pub fn start_generation(&mut self, base: Epoch) {
+        let first_epoch = self.get_next_epoch() + MAX_OPEN_SNAPSHOTS;
+        self.complete = base;
+        self.change_placement(|placement| {
+            (placement.base, placement.first_epoch) = (base, first_epoch);
+            placement.generation += 1;
+        });
+    }
+
+    fn get_next_epoch(&self) -> Epoch {
+        self.placement.first_epoch.max(self.complete + 1)
+    }
+
+    fn run_step(&mut self) {
+        self.now += STEP;
+        self.inbox.clear();
+        if self.now.as_millis().is_multiple_of(20) {
+            self.broadcast_catalog();
+        }
+        let mut messages = std::mem::take(&mut self.messages);
+        if self.fault_probability > 0.0 {
+            messages.shuffle(&mut self.random);
+        }
+        let mut effects: Vec<_> = (0..STORE_COUNT).map(|_| Effects::default()).collect();
+        for (from, to, message) in messages {
+            if self.random.random_bool(self.fault_probability) {
+                self.messages.push((from, to, message.clone()));
+            }
+            if self.random.random_bool(self.fault_probability) {
+                continue;
+            }
+            if to == DRIVER {
+                self.inbox.push((from, message));
+            } else if let Some(process) = &mut self.processes[to.index as usize] {
+                process.store.handle_message(
+                    self.now,
+                    from,
+                    message,
+                    &mut effects[to.index as usize],
+                );
+            }
+        }
+        for (index, mut effects) in effects.into_iter().enumerate() {
+            let Some(Process { store, jobs, events }) = &mut self.processes[index] else {
+                continue;
+            };
+            for event in events.extract_if(.., |_| self.random.random_bool(0.8)) {
+                store.handle_event(self.now, event, &mut effects);
+            }
+            let ready_jobs = jobs.extract_if(.., |_| self.random.random_bool(0.8));
+            events.extend(ready_jobs.map(|job| (job.work)()));
+            store.poll(self.now, &mut effects);
+            jobs.append(&mut effects.jobs);
+            let sends = effects.sends.into_iter();
+            self.messages.extend(sends.map(|(to, message)| (get_store_id(index), to, message)));
+        }
+    }
+
+    fn broadcast_catalog(&mut self) {
+        let directive = Directive {
+            term: 1,
+            generation: self.placement.generation,
+            placement_version: self.placement.version,
+            complete: self.complete,
+            ..Directive::default()
+        };
+        let placement = Arc::new(self.placement.clone());
+        for store in (0..STORE_COUNT).map(get_store_id) {
+            self.messages.push((DRIVER, store, Message::Directive(directive)));
+            if self.is_placement_sent {
+                self.messages.push((DRIVER, store, Message::Placement(placement.clone())));
+            }
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let deadline = self.now + duration;
+        while self.now < deadline {
+            self.run_step();
+        }
+    }
+
+    /// Produces the next epoch's layers, as bases if `is_full`.
+    pub fn build_snapshot(&mut self, is_full: bool) -> Vec<Block> {
+        let (from, to) = (if is_full { 0 } else { self.complete }, self.get_next_epoch());
+        let mut images = self.snapshots[&from].clone();
+        let mut blocks = Vec::new();
+        for (shard, image) in SHARDS.into_iter().zip(&mut images) {
+            let layer = LayerId { shard, from, to };
+            blocks.extend(build_random_layer(&mut self.random, layer, image, self.max_row_bytes));
+        }
+        self.block_bytes += blocks.iter().map(|block| block.bytes.len() as u64).sum::<u64>();
+        self.snapshots.insert(to, images);
+        blocks
+    }
+
+    /// Sends `blocks` to `stores` once, and returns the replies that arrive within 100 ms.
+    pub fn send_write(&mut self, stores: &[usize], blocks: &[Block]) -> BTreeMap<usize, Written> {
+        self.next_id += 1;
+        let generation = self.placement.generation;
+        let write = Write { generation, write_id: self.next_id, blocks: blocks.to_vec() };
+        for store in stores {
+            self.messages.push((DRIVER, get_store_id(*store), Message::Write(write.clone())));
+        }
+        let (mut replies, deadline) = (BTreeMap::new(), self.now + Duration::from_millis(100));
+        while self.now < deadline && replies.len() < stores.len() {
+            self.run_step();
+            for (from, message) in self.inbox.drain(..) {
+                if let Message::Written(written) = message
+                    && written.write_id == write.write_id
+                {
+                    replies.insert(from.index as usize, written);
+                }
+            }
+        }
+        replies
+    }
+
+    /// Writes a snapshot until two stores count as its replicas, and announces it as complete.
+    pub fn complete_snapshot(&mut self, is_full: bool) {
+        let blocks = self.build_snapshot(is_full);
+        let mut remaining = self.list_assigned_stores();
+        for _ in 0..300 {
+            let replies = self.send_write(&remaining, &blocks);
+            remaining.retain(|store| replies.get(store).is_none_or(|w| !w.incomplete.is_empty()));
+            if remaining.len() <= 1 {
+                self.complete = blocks[0].layer.to;
+                return;
+            }
+        }
+        panic!("{:?} did not reach a quorum", blocks[0].layer);
+    }
+
+    pub fn complete_snapshots(&mut self, count: usize) {
+        (0..count).for_each(|_| self.complete_snapshot(false));
+    }
+
+    /// Applies a fetch from `stores` to snapshot `from`, and calls `intervene` after each event.
+    /// Returns `None` if the fetch is unavailable for two seconds.
+    pub fn fetch_image(
+        &mut self,
+        stores: &[usize],
+        LayerId { shard, from, to }: LayerId,
+        mut intervene: impl FnMut(&mut Self, &FetchEvent),
+    ) -> Option<ShardImage> {
+        self.next_id += 1;
+        let stores = stores.iter().copied().map(get_store_id).collect();
+        let mut fetch = Fetch::new(self.next_id, shard, from, to, stores);
+        let origin = self.snapshots[&from][shard.to_index()].clone();
+        let (mut image, mut last_available) = (origin.clone(), self.now);
+        while self.now < last_available + Duration::from_secs(2) {
+            let event = fetch.take_event();
+            let mut sends = Vec::new();
+            fetch.poll(self.now, &mut sends);
+            self.messages.extend(sends.into_iter().map(|(to, message)| (DRIVER, to, message)));
+            match &event {
+                Some(FetchEvent::Blocks(blocks)) => {
+                    blocks.iter().for_each(|block| image.apply_block(block).unwrap());
+                }
+                Some(FetchEvent::Restart) => image = origin.clone(),
+                Some(FetchEvent::Done) => return Some(image),
+                None => {}
+            }
+            event.inspect(|event| intervene(self, event));
+            self.run_step();
+            for (from, message) in self.inbox.drain(..) {
+                if let Message::Fetched(reply) = message {
+                    fetch.handle_reply(self.now, from, reply);
+                }
+            }
+            if !fetch.is_unavailable() {
+                last_available = self.now;
+            }
+        }
+        None
+    }
+
+    /// Returns whether `stores` can supply every shard of snapshot `to`. Panics on wrong contents.
+    pub fn can_restore(&mut self, stores: &[usize], to: Epoch) -> bool {
+        SHARDS.into_iter().all(|shard| {
+            let image = self.fetch_image(stores, LayerId { shard, from: 0, to }, |_, _| {});
+            let expected = &self.snapshots[&to][shard.to_index()];
+            image.inspect(|image| assert!(image == expected, "{shard} of {to} differs")).is_some()
+        })
+    }
+
+    /// Asserts that each assigned store becomes whole, and alone supplies every kept snapshot.
+    pub fn assert_replicas_converge(&mut self) {
+        self.run_for(Duration::from_secs(4));
+        for store in self.list_assigned_stores() {
+            assert_eq!(self.get_status(store).whole_groups, [0], "store {store}");
+            for epoch in self.placement.pinned.clone().into_iter().chain([self.complete]) {
+                assert!(self.can_restore(&[store], epoch), "store {store} lacks {epoch}");
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! The fetch client against real stores.
+
+use super::SECOND;
+use super::cluster::{Cluster, SHARDS};
+use crate::archive::{FetchEvent, LayerId};
+use crate::disk::Disk;
+
+const BASE: LayerId = LayerId { shard: SHARDS[0], from: 0, to: 1 };
+
+/// Returns a cluster whose bases have more chunks than a fetch's window.
+fn build_large_cluster() -> Cluster {
+    let mut cluster = Cluster::new(1);
+    cluster.max_row_bytes = 200_000;
+    cluster.complete_snapshot(true);
+    cluster.max_row_bytes = 200;
+    cluster
+}
+
+#[test]
+fn a_fetch_survives_loss_duplication_and_reordering() {
+    let mut cluster = build_large_cluster();
+    cluster.fault_probability = 0.3;
+    assert!((0..5).all(|_| cluster.can_restore(&[0, 1, 2], 1)));
+}
+
+#[test]
+fn a_fetch_skips_silent_and_empty_stores() {
+    let mut cluster = build_large_cluster();
+    cluster.kill_store(0);
+    assert!(cluster.can_restore(&[0, 3, 1], 1));
+    assert!(!cluster.can_restore(&[0, 3], 1));
+}
+
+#[test]
+fn a_fetch_restarts_when_its_store_dies_restarts_or_finds_a_corrupt_block() {
+    let corrupt_base = |cluster: &mut Cluster| {
+        let files = cluster.disks[0].list_files().unwrap();
+        let (name, length) = files.iter().max_by_key(|(_, length)| *length).unwrap();
+        (1..50).for_each(|index| cluster.disks[0].corrupt_byte(name, length * index / 50));
+    };
+    let faults: [fn(&mut Cluster); 3] = [|c| c.kill_store(0), |c| c.start_store(0), corrupt_base];
+    for fault in faults {
+        let (mut cluster, mut fault, mut restart_count) = (build_large_cluster(), Some(fault), 0);
+        let image = cluster.fetch_image(&[0, 1], BASE, |cluster, event| {
+            fault.take().inspect(|fault| fault(cluster));
+            restart_count += usize::from(*event == FetchEvent::Restart);
+        });
+        assert!(image.as_ref() == Some(&cluster.snapshots[&1][0]));
+        assert_eq!(restart_count, 1);
+    }
+}
+
+#[test]
+fn a_slow_reader_keeps_a_snapshot_that_has_been_superseded() {
+    let (mut cluster, mut is_superseded) = (build_large_cluster(), false);
+    let image = cluster.fetch_image(&[0], BASE, |cluster, _| {
+        if !std::mem::replace(&mut is_superseded, true) {
+            cluster.complete_snapshot(true);
+            cluster.run_for(5 * SECOND);
+        }
+    });
+    assert!(image.as_ref() == Some(&cluster.snapshots[&1][0]));
+    cluster.run_for(SECOND);
+    assert!(cluster.get_status(0).disk_bytes < 100_000);
+}

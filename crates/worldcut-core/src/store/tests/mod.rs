@@ -1,0 +1,19 @@
+mod changes;
+mod cluster;
+mod durability;
+mod fetching;
+mod fuzz;
+mod retention;
+
+use std::time::Duration;
+
+use self::cluster::Cluster;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Returns a cluster with a base and `delta_count` complete deltas.
+fn build_cluster(seed: u64, delta_count: usize) -> Cluster {
+    let mut cluster = Cluster::new(seed);
+    cluster.complete_snapshots(1 + delta_count);
+    cluster
+}
