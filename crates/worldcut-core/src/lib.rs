@@ -12,6 +12,7 @@ pub mod ids;
 pub mod node;
 pub mod placement;
 pub mod protocol;
+pub mod quarantine;
 pub mod rows;
 pub mod settings;
 pub mod topology;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId};
+use crate::quarantine::HandlerId;
 use crate::topology::Topology;
 
 /// The committed layout of the cluster, as sent to every node.
@@ -31,6 +32,8 @@ pub struct Placement {
     /// Complete snapshots that stores keep beside the newest one: retained snapshots, those being
     /// read, and [`Handoff::preload`]. A snapshot is only ever pinned while it is the newest.
     pub pinned: BTreeSet<Epoch>,
+    /// Handlers that have hung or aborted a server. A cold start clears them.
+    pub quarantined: BTreeSet<HandlerId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

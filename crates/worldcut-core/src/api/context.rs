@@ -9,6 +9,7 @@ use super::{Blob, Component, Error, Game, Key, Message, Origin, Result, ZONE_KIN
 use crate::codec;
 use crate::ids::{ObjectId, Tick, UniqueId, pack_unique_id};
 use crate::protocol::session::Principal;
+use crate::quarantine::HandlerId;
 use crate::rows::{Holding, Meta, RowKey, Typed, tag};
 use crate::world::{Executor, Object, Shard, Value};
 
@@ -165,6 +166,18 @@ impl<'a> Context<'a> {
         self.check_destructible()?;
         self.executor.staging.is_destroyed = true;
         Ok(())
+    }
+
+    /// Calls the game's `handler` for `tag`, unless it is quarantined on this object.
+    pub(crate) fn call_game<T>(
+        &mut self,
+        tag: u32,
+        handler: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<()> {
+        self.executor.enter_handler(HandlerId { object: self.id, tag })?;
+        let result = handler(self);
+        self.executor.probe.leave_handler();
+        result.map(drop)
     }
 
     pub(crate) fn check_destructible(&self) -> Result<()> {

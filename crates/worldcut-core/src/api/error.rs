@@ -37,6 +37,8 @@ impl Error {
     pub const LIMIT_EXCEEDED: &'static str = "limit_exceeded";
     /// A stored value cannot be read as the requested type.
     pub const UNREADABLE: &'static str = "unreadable";
+    /// The handler has hung or aborted a server, and does not run until a cold start.
+    pub const QUARANTINED: &'static str = "quarantined";
     /// The handler panicked or misused the API.
     pub const INTERNAL: &'static str = "internal";
 

@@ -7,6 +7,7 @@ use foldhash::fast::FixedState;
 use serde_json::Value as Json;
 
 use super::{Blob, Component, Context, Error, Message, Outcome, Result, Sender, Stored, Zone};
+use crate::quarantine::HandlerId;
 use crate::rows::Typed;
 
 /// The kind of the engine's own object in each zone. See [`super::ObjectId::from_zone`].
@@ -94,7 +95,7 @@ impl Game {
             let action = unit.map_or_else(|| M::deserialize(fields), Ok).map_err(|error| {
                 Error::new(Error::INVALID_ACTION, format!("invalid {name} action: {error}"))
             })?;
-            handler(context, action).map(drop)
+            context.call_game(M::TAG, |context| handler(context, action))
         });
         assert!(self.actions.insert(name, handler).is_none(), "action {name} is registered twice");
     }
@@ -149,7 +150,7 @@ impl Game {
         self.add_type::<R>();
         let handler: Continuation = Box::new(move |context, continuation, reply| {
             let reply = reply.and_then(|reply| reply.decode());
-            handler(context, continuation.decode()?, reply).map(drop)
+            context.call_game(C::TAG, |context| handler(context, continuation.decode()?, reply))
         });
         let is_new = self.continuations.insert(C::TAG, handler).is_none();
         assert!(is_new, "continuation {} is registered twice", type_name::<C>());
@@ -192,8 +193,10 @@ impl Game {
         let handlers = self.handlers.entry(M::TAG).or_default();
         let is_new = handlers.iter().all(|(other, _)| *other != kind);
         assert!(is_new, "the handler of {} for {kind:?} is registered twice", type_name::<M>());
-        handlers
-            .push((kind, Box::new(move |cx, message| handler(cx, message.decode()?).map(drop))));
+        handlers.push((
+            kind,
+            Box::new(move |cx, message| cx.call_game(M::TAG, |cx| handler(cx, message.decode()?))),
+        ));
         handlers.sort_by_key(|(kind, _)| kind.is_none());
     }
 
@@ -231,7 +234,8 @@ impl Game {
     }
 
     pub(crate) fn run_tick_handler(&self, context: &mut Context) -> Result<()> {
-        self.tick_handlers.get(context.get_kind()).map_or(Ok(()), |handler| handler(context))
+        let handler = self.tick_handlers.get(context.get_kind());
+        handler.map_or(Ok(()), |handler| context.call_game(HandlerId::TICK_TAG, handler))
     }
 
     pub(crate) fn convert_to_json(&self, value: Typed) -> Result<Vec<u8>> {

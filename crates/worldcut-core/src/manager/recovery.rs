@@ -95,6 +95,9 @@ impl Recovery {
             None => plan_first_generation(&observed.config.topology, health),
             Some(view) => {
                 self.obstacle = None;
+                if let Some(change) = quarantine_handlers(view) {
+                    return Some(vec![change]);
+                }
                 self.evictions.review(view);
                 let roster = self.build_roster(view, false);
                 let fault = self.find_fault(view);
@@ -166,6 +169,15 @@ impl Recovery {
     }
 }
 
+/// Adds the handlers that restarted servers report as fatal to the placement, if any is new.
+fn quarantine_handlers(view: View) -> Option<Change> {
+    let statuses = view.health.servers.values().map(|record| &record.status);
+    let mut reported = statuses.filter_map(|status| status.fatal_handler);
+    let handler = reported.find(|handler| !view.placement.quarantined.contains(handler))?;
+    tracing::error!("quarantining {handler}, which hung or aborted a server");
+    Some(edit_placement(view.placement, |next| _ = next.quarantined.insert(handler)))
+}
+
 /// Changes the membership without a rollback. No essential server is in `roster.lost`.
 fn update_members(view: View, roster: &Roster) -> Option<Change> {
     if roster.lost.is_empty() && roster.newcomers.is_empty() {
@@ -216,6 +228,7 @@ fn build_initial_placement(topology: &Arc<Topology>) -> Placement {
         groups,
         handoff: None,
         pinned: BTreeSet::new(),
+        quarantined: BTreeSet::new(),
     }
 }
 
@@ -242,8 +255,13 @@ fn plan_rollback(
     roster: &Roster,
     fault: Option<String>,
 ) -> Result<Vec<Change>, Obstacle> {
-    let placement = build_next_generation(view, roster)?;
+    let mut placement = build_next_generation(view, roster)?;
     let is_cold_start = roster.survivors.is_empty();
+    // A cold start may bring a corrected build, unless a handler caused it.
+    let mut statuses = view.health.servers.values().map(|record| &record.status);
+    if is_cold_start && statuses.all(|status| status.fatal_handler.is_none()) {
+        placement.quarantined.clear();
+    }
     let cause = match &fault {
         Some(fault) => fault.clone(),
         None if is_cold_start => "cold start: no server has survived".to_string(),

@@ -173,6 +173,10 @@ fn list_archive_warnings(view: View) -> Vec<String> {
             fault.description
         ));
     }
+    if !placement.quarantined.is_empty() {
+        let handlers = join_names(&placement.quarantined);
+        warnings.push(format!("quarantined after a hang or an abort: {handlers}"));
+    }
     if catalog.highest_epoch == 0 {
         return warnings;
     }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::{Audit, Tally};
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
+use crate::quarantine::HandlerId;
 
 /// The leader announces no cut above `max(complete, first_epoch - 1) + MAX_OPEN_SNAPSHOTS`, which
 /// lets the next generation choose a first epoch that was never used.
@@ -78,7 +79,9 @@ pub struct ServerStatus {
     pub unreachable: Vec<NodeId>,
     /// An inconsistency that only a rollback repairs.
     pub fault: Option<String>,
-    /// Present about once a second.
+    /// The handler that ended this server's previous process, until it has been quarantined.
+    pub fatal_handler: Option<HandlerId>,
+    /// Present about twice a second.
     pub load: Option<ServerLoad>,
 }
 

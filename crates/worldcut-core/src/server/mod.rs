@@ -34,6 +34,7 @@ use crate::node::{JobClass, Node, NodeConfig, Time};
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::control::Directive;
+use crate::quarantine::{HandlerId, Probe};
 use crate::world::Executor;
 
 type Effects = crate::node::Effects<Event>;
@@ -65,6 +66,7 @@ pub struct Server {
     run: Run,
     meter: Meter,
     reporter: Reporter,
+    fatal_handler: Option<HandlerId>,
     /// The last id given to a run, a loader, a fetch or a rewrite.
     last_id: u64,
 }
@@ -100,8 +102,19 @@ impl Server {
             run: Run::default(),
             meter: Meter::default(),
             reporter: Reporter::default(),
+            fatal_handler: None,
             last_id: incarnation >> 1,
         }
+    }
+
+    /// Returns the probe through which a watchdog sees the running handler.
+    pub fn get_probe(&self) -> Arc<Probe> {
+        self.executor.probe.clone()
+    }
+
+    /// Asks the managers to quarantine `handler`, which ended this server's previous process.
+    pub fn report_fatal_handler(&mut self, handler: HandlerId) {
+        self.fatal_handler = Some(handler);
     }
 
     /// Returns the placement if this server is a member of it.

@@ -27,7 +27,9 @@ impl Server {
         if !is_same_run {
             self.start_run(&placement, membership.is_some(), effects);
         }
+        self.executor.quarantined.clone_from(&placement.quarantined);
         if self.run.is_member {
+            self.fatal_handler.take_if(|handler| placement.quarantined.contains(handler));
             self.run.channels.update_members(self.config.id, &placement);
             self.update_owners();
             self.reconcile_shards(&placement, effects);

@@ -92,6 +92,7 @@ impl Server {
             finished_rewrite_id: self.run.rewrite.finished_id,
             unreachable: self.run.channels.list_unreachable(timeout),
             fault: self.run.fault.clone(),
+            fatal_handler: self.fatal_handler,
             load,
         }
     }

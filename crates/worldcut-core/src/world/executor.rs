@@ -1,15 +1,20 @@
 //! What all the shards of one server share while handlers run.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
 use super::directory::Hints;
 use super::mail::Mail;
 use super::staging::Staging;
+use crate::api::{Error, Result};
 use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
 use crate::placement::Restore;
 use crate::protocol::session::SessionEvent;
+use crate::quarantine::{HandlerId, Probe};
 use crate::topology::WorldMap;
 
 /// How full a server's queues and journals are.
@@ -42,6 +47,8 @@ pub(crate) struct Executor {
     pub epoch: Epoch,
     pub tick: Tick,
     pub restore: Option<Restore>,
+    pub quarantined: BTreeSet<HandlerId>,
+    pub probe: Arc<Probe>,
     pub pressure: Pressure,
     pub defects: Defects,
     pub random: Pcg64Mcg,
@@ -68,6 +75,8 @@ impl Executor {
             epoch: 0,
             tick: 0,
             restore: None,
+            quarantined: BTreeSet::new(),
+            probe: Arc::default(),
             pressure: Pressure::Normal,
             defects,
             random: Pcg64Mcg::seed_from_u64(seed),
@@ -83,6 +92,15 @@ impl Executor {
 
     pub fn owns_shard(&self, shard: ShardId) -> bool {
         self.owners.get(shard.to_index()) == Some(&self.server)
+    }
+
+    /// Publishes that game code is about to run, unless it is quarantined.
+    pub fn enter_handler(&self, handler: HandlerId) -> Result<()> {
+        if self.quarantined.contains(&handler) {
+            return Err(Error::new(Error::QUARANTINED, format!("{handler} is quarantined")));
+        }
+        self.probe.enter_handler(handler);
+        Ok(())
     }
 
     /// Queues an encoded envelope for the owner of `shard`. The caller has counted it as sent.

@@ -6,6 +6,7 @@ use super::{Invocation, Pressure};
 use crate::api::{Error, Origin, Sender, TimerRow, Zone};
 use crate::codec;
 use crate::ids::ObjectId;
+use crate::quarantine::HandlerId;
 use crate::rows::{RowKey, tag};
 
 /// The most timers or tick handlers in one step.
@@ -56,9 +57,14 @@ impl Zone<'_> {
                     return false;
                 }
                 TickProgress::Systems(index) => {
-                    if let Some(system) = game.systems.get(*index) {
+                    let tag = HandlerId::FIRST_SYSTEM_TAG + *index as u32;
+                    let handler = HandlerId { object: self.get_zone_object(), tag };
+                    if let Some(system) = game.systems.get(*index)
+                        && self.executor.enter_handler(handler).is_ok()
+                    {
                         // The panic hook has logged it, and each handler so far was atomic.
                         _ = catch_unwind(AssertUnwindSafe(|| system(self)));
+                        self.executor.probe.leave_handler();
                     }
                     *index += 1;
                     return *index >= game.systems.len();
@@ -67,7 +73,7 @@ impl Zone<'_> {
         }
     }
 
-    /// Runs a timer's handler and removes the timer. Under overload it stays due instead.
+    /// Runs a timer's handler and removes the timer. Under overload or quarantine it stays due.
     fn fire_timer(&mut self, object: ObjectId, timer_id: u64) {
         let (table, key) = (&self.shard.table, RowKey::new(tag::TIMER, timer_id));
         // The timer may have been canceled, or have migrated, since the tick started.
@@ -86,7 +92,8 @@ impl Zone<'_> {
             game.run_handler(cx, timer.message)?;
             cx.conclude_step()
         });
-        if result.is_err_and(|error| error.code != Error::OVERLOADED) {
+        let temporary_codes = [Error::OVERLOADED, Error::QUARANTINED];
+        if result.is_err_and(|error| !temporary_codes.contains(&&*error.code)) {
             self.shard.table.write_row(object, key, None);
         }
     }

@@ -16,8 +16,10 @@ use worldcut_core::store::Store;
 use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory};
 use crate::admin::{AdminClient, build_router};
 use crate::gateway::run_gateway;
-use crate::runtime::{FaultHooks, FileDisk, bind_public_listener, run_node};
+use crate::runtime::{FaultHooks, FileDisk, bind_public_listener, run_node, start_watchdog};
 
+/// The only file of a server. See [`worldcut_core::quarantine`].
+const FATAL_HANDLER_FILE: &str = "fatal-handler";
 const CREATION_POLL_PERIOD: Duration = Duration::from_millis(100);
 const MARKER_RETRY_PERIOD: Duration = Duration::from_secs(10);
 
@@ -69,7 +71,13 @@ impl Cluster {
         let credentials = &self.credentials;
         match id.role {
             Role::Server => {
-                let server = Server::new(config.clone(), Arc::new(build_game()?));
+                let mut server = Server::new(config.clone(), Arc::new(build_game()?));
+                // Just under the failure timeout, so that few servers replay a handler that hangs.
+                let timeout = Duration::from_millis(config.settings.failure.timeout_ms) * 3 / 4;
+                let path = self.get_data_directory(id).join(FATAL_HANDLER_FILE);
+                if let Some(handler) = start_watchdog(server.get_probe(), &path, timeout)? {
+                    server.report_fatal_handler(handler);
+                }
                 run_node(server, &config, credentials, &hooks)?;
             }
             Role::Store => {

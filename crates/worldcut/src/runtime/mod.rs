@@ -7,6 +7,7 @@ mod faults;
 mod threads;
 mod tool;
 mod transport;
+mod watchdog;
 
 pub use credentials::Credentials;
 pub use disk::FileDisk;
@@ -16,3 +17,4 @@ pub use threads::block_on;
 pub use tool::ToolClient;
 pub use transport::Delivery;
 pub(crate) use transport::bind_public_listener;
+pub(crate) use watchdog::start_watchdog;

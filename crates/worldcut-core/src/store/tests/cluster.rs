@@ -69,6 +69,7 @@ impl Cluster {
         let machines = vec![Machine { host: "localhost".into(), rack: 0 }; STORE_COUNT];
         let stores = (0..3).map(get_store_id).collect();
         let placement = Placement {
+            quarantined: Default::default(),
             version: 1,
             generation: 1,
             base: 0,

@@ -1,0 +1,83 @@
+//! Ends a server whose handler hangs, and remembers a handler that hung or aborted the process.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::process::Signal;
+use worldcut_core::ids::ObjectId;
+use worldcut_core::quarantine::{HandlerId, Probe};
+
+/// The watchdog counts its own checks, so that a pause of the whole process blames no handler.
+const CHECKS_PER_TIMEOUT: u32 = 4;
+
+/// The object id and the tag, each as a little-endian `u64`.
+type Record = [[u8; 8]; 2];
+
+thread_local! {
+    static IS_TICK_THREAD: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Watches the handlers that the calling thread runs, and returns the handler that ended the
+/// previous process with this `path`, if one did. A handler hangs if it runs for `timeout`.
+pub(crate) fn start_watchdog(
+    probe: Arc<Probe>,
+    path: &Path,
+    timeout: Duration,
+) -> Result<Option<HandlerId>> {
+    let previous = std::fs::read(path).unwrap_or_default();
+    let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+    let file = Arc::new(file);
+
+    IS_TICK_THREAD.set(true);
+    let (signal_probe, signal_file) = (probe.clone(), file.clone());
+    let record_abort = move || {
+        if let Some((_, handler)) =
+            signal_probe.get_running_handler().filter(|_| IS_TICK_THREAD.get())
+        {
+            write_record(&signal_file, handler);
+        }
+    };
+    // SAFETY: the action is async-signal-safe. It loads atomics and a constant-initialized
+    // thread-local without a destructor, and calls `pwrite`.
+    #[expect(unsafe_code, reason = "a signal handler is the only code that runs after an abort")]
+    unsafe { signal_hook_registry::register(Signal::ABORT.as_raw(), record_abort) }?;
+
+    let watch = move || {
+        let handler = wait_for_hang(&probe, timeout);
+        write_record(&file, handler);
+        tracing::error!("aborting, because {handler} has run for {timeout:?}");
+        std::process::abort();
+    };
+    std::thread::Builder::new().name("watchdog".into()).spawn(watch)?;
+
+    Ok(match previous.as_chunks() {
+        (&[object, tag], []) => Some(HandlerId {
+            object: ObjectId(u64::from_le_bytes(object)),
+            tag: u64::from_le_bytes(tag) as u32,
+        }),
+        _ => None,
+    })
+}
+
+fn wait_for_hang(probe: &Probe, timeout: Duration) -> HandlerId {
+    let (mut previous, mut repeat_count) = (None, 0);
+    loop {
+        std::thread::sleep(timeout / CHECKS_PER_TIMEOUT);
+        let running = probe.get_running_handler();
+        repeat_count = if running == previous { repeat_count + 1 } else { 0 };
+        previous = running;
+        if let Some((_, handler)) = running.filter(|_| repeat_count >= CHECKS_PER_TIMEOUT) {
+            return handler;
+        }
+    }
+}
+
+fn write_record(file: &File, handler: HandlerId) {
+    let record: Record = [handler.object.0, handler.tag.into()].map(u64::to_le_bytes);
+    // The process is ending, so there is no one to report a failure to.
+    _ = file.write_at(record.as_flattened(), 0);
+}
