@@ -8,7 +8,7 @@ use lumen_reach::workload::Workload;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    worldcut::Cli::new(|_| {})
+    worldcut::Cli::new(lumen_reach::game::register)
         .with_validator(|parameters| Workload::parse(parameters).map(drop))
         .run()
 }

@@ -123,6 +123,12 @@ impl ObjectId {
     pub fn from_genesis(shard: ShardId, index: u32) -> Self {
         Self((u64::from(index) + 1) << SHARD_BITS | u64::from(shard.0))
     }
+
+    /// The inverse of [`Self::from_genesis`]. Returns `None` for a zone or a later object.
+    pub fn get_genesis_index(self) -> Option<u32> {
+        let serial = self.0 >> SHARD_BITS;
+        (serial >> COUNTER_BITS == 0).then(|| (serial as u32).checked_sub(1))?
+    }
 }
 
 /// A fungible asset, such as gold or a stackable good.

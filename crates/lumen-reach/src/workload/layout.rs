@@ -10,8 +10,7 @@ use std::ops::{Range, RangeInclusive};
 
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use worldcut_core::ids::{MAX_SHARD_COUNT, ObjectId, ShardId};
-use worldcut_core::topology::{Position, WorldMap, ZONE_SIZE};
+use worldcut::{ObjectId, Position, ShardId, WorldMap, ZONE_SIZE};
 
 use super::{Hotspot, Kind, Population, Workload};
 
@@ -145,7 +144,7 @@ pub(super) fn pack_id(shards_per_server: u32, server: u32, ordinal: u32) -> Obje
 /// The inverse of [`pack_id`]. Returns `None` for an id that it cannot return.
 pub(super) fn unpack_id(shards_per_server: u32, object: ObjectId) -> Option<(u32, u32)> {
     let shard = u32::from(object.get_home().0);
-    let index = (object.0 / MAX_SHARD_COUNT as u64).checked_sub(1)?;
+    let index = u64::from(object.get_genesis_index()?);
     let ordinal = index * u64::from(shards_per_server) + u64::from(shard % shards_per_server);
     Some((shard / shards_per_server, ordinal.try_into().ok()?))
 }

@@ -6,7 +6,7 @@ use num_integer::Integer;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 use rand_distr::Zipf;
-use worldcut_core::ids::ObjectId;
+use worldcut::ObjectId;
 
 use super::layout::{pack_id, unpack_id};
 use super::{Kind, Layout, Load};
@@ -47,6 +47,13 @@ impl Popularity {
         let rank = generator.sample(Zipf::new(f64::from(self.count), exponent).ok()?) as u64;
         Some((rank * u64::from(self.stride) % u64::from(self.count)) as u32)
     }
+
+    /// Returns whether `index` is in the most popular tenth.
+    fn is_popular(self, index: u32) -> bool {
+        let count = i128::from(self.count);
+        let inverse = i128::from(self.stride).extended_gcd(&count).x;
+        (i128::from(index) * inverse - 1).rem_euclid(count) < count / 10
+    }
 }
 
 impl Population {
@@ -81,10 +88,22 @@ impl Population {
     }
 
     pub fn contains(&self, object: ObjectId) -> bool {
-        unpack_id(self.shards_per_server, object).is_some_and(|(server, ordinal)| {
-            let segment = self.segments.get(server as usize);
-            segment.is_some_and(|segment| segment.ordinals.contains(&ordinal))
+        self.find_member(object).is_some()
+    }
+
+    /// Returns whether `object` is in the most popular tenth of the world or of its server.
+    pub fn is_popular(&self, object: ObjectId) -> bool {
+        self.find_member(object).is_some_and(|(segment, offset)| {
+            segment.popularity.is_popular(offset)
+                || self.popularity.is_popular(segment.first_index + offset)
         })
+    }
+
+    /// Returns the segment of `object` and its offset in it.
+    fn find_member(&self, object: ObjectId) -> Option<(&Segment, u32)> {
+        let (server, ordinal) = unpack_id(self.shards_per_server, object)?;
+        let segment = self.segments.get(server as usize)?;
+        segment.ordinals.contains(&ordinal).then(|| (segment, ordinal - segment.ordinals.start))
     }
 
     /// Returns any member with equal probability, or `None` if there is none.

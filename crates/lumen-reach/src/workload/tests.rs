@@ -1,7 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use worldcut_core::ids::ObjectId;
-use worldcut_core::topology::WorldMap;
+use worldcut::{ObjectId, WorldMap};
 
 use super::*;
 
@@ -101,6 +100,8 @@ fn popular_targets_are_scattered_over_servers() {
         *counts.entry(population.choose_zipf(1.0, &mut generator).unwrap()).or_default() += 1;
     }
     let popular = counts.iter().filter(|(_, count)| **count > 1_000);
+    assert!(popular.clone().all(|(id, _)| population.is_popular(*id)));
+    assert!(counts.keys().any(|id| !population.is_popular(*id)));
     let servers: BTreeSet<_> = popular.map(|(id, _)| layout.get_initial_server(*id)).collect();
     assert!(servers.len() >= 6, "{servers:?}");
 }

@@ -4,7 +4,7 @@ use rand::{Rng, RngExt};
 
 use super::{Context, Error, Game, Origin, Result, Sender};
 use crate::ids::{NodeId, ObjectId, ShardId, Tick};
-use crate::topology::WorldMap;
+use crate::topology::{Position, WorldMap};
 use crate::world::{Executor, Invocation, Shard};
 
 /// Access to the objects of one zone, for systems and for world creation.
@@ -55,6 +55,11 @@ impl Zone<'_> {
     /// Returns the kind of `object`, if it is in this zone.
     pub fn get_kind(&self, object: ObjectId) -> Option<&str> {
         Some(self.shard.table.get_object(object)?.get_meta()?.kind)
+    }
+
+    /// Returns the position of `object`, if it is in this zone and has one.
+    pub fn get_position(&self, object: ObjectId) -> Option<Position> {
+        self.shard.table.indexes.positions.get(&object).copied()
     }
 
     /// Returns the id and kind of a uniformly chosen object, which may be the zone's own.

@@ -1,0 +1,43 @@
+//! Characters' positions. A character has none until it first moves or logs in.
+
+use worldcut::{Context, Game, Outcome, Position, ZONE_SIZE, Zone};
+
+use super::actions::{Destination, Move};
+use super::error::RuleError;
+use super::{CHARACTER, add_character_action};
+
+pub fn register(game: &mut Game) {
+    add_character_action(game, "move", move_actor);
+    game.add_system(position_new_players);
+}
+
+fn move_actor(context: &mut Context, Move { x, y, is_relative }: Move) -> Outcome<Move> {
+    if !(x.is_finite() && y.is_finite()) {
+        return Err(RuleError::InvalidPosition.into());
+    }
+    let origin = if is_relative { get_or_choose_position(context) } else { Position::default() };
+    let position = context.get_map().wrap_position(Position { x: origin.x + x, y: origin.y + y });
+    context.set_position(position)?;
+    context.reply(Destination { x: position.x, y: position.y })
+}
+
+fn position_new_players(zone: &mut Zone) {
+    let players = zone.list_players().filter(|player| zone.get_position(*player).is_none());
+    let players = players.filter(|player| zone.get_kind(*player) == Some(CHARACTER));
+    for player in players.collect::<Vec<_>>() {
+        // A failure leaves the player without a position until the next tick.
+        _ = zone.run_handler(player, |context| {
+            let position = get_or_choose_position(context);
+            context.set_position(position)
+        });
+    }
+}
+
+/// Returns the character's position, or else a random one in its zone.
+fn get_or_choose_position(context: &mut Context) -> Position {
+    context.get_position(context.get_id()).unwrap_or_else(|| {
+        let origin = context.get_map().get_zone_origin(context.get_shard());
+        let mut choose_offset = || (context.generate_random() % ZONE_SIZE as u64) as f32;
+        Position { x: origin.x + choose_offset(), y: origin.y + choose_offset() }
+    })
+}

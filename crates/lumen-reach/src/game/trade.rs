@@ -1,0 +1,159 @@
+//! Trades between two characters.
+//!
+//! The character that makes an offer keeps its side in escrow. Acceptance, cancellation and expiry
+//! all run on that character and all start by closing the offer, so exactly one of them succeeds.
+//! The accepting side travels with its request, and the escrow with the reply, which cannot be
+//! refused. So no failure leaves one character with both sides.
+
+use serde::{Deserialize, Serialize};
+use worldcut::Pocket::{Attached, Escrow, Main};
+use worldcut::{Asset, Component, Context, Game, Message, ObjectId, Outcome, Result};
+use worldcut::{Sender, TimerId, UniqueId};
+
+use super::actions::{Exchange, Goods, OFFER_LIFETIME_S, OfferReceipt};
+use super::actions::{TradeAccept, TradeCancel, TradeOffer};
+use super::error::{RuleError, check_target};
+use super::{CHARACTER, TICKS_PER_SECOND, add_character_action};
+
+const MAX_OPEN_OFFER_COUNT: u32 = 1024;
+
+/// An open offer, on the character that made it.
+#[derive(Serialize, Deserialize, Component)]
+#[worldcut(tag = 60, key = UniqueId)]
+struct Offer {
+    terms: TradeOffer,
+    escrow_key: u64,
+    expiry: TimerId,
+}
+
+#[derive(Default, Serialize, Deserialize, Component)]
+#[worldcut(tag = 61)]
+struct OfferCounts {
+    open: u32,
+    /// Every offer so far; the next escrow key.
+    total: u64,
+}
+
+/// Succeeds if its target is a character.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 62)]
+struct CheckTrader;
+
+/// Asks what an offer takes from the character that accepts it.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 63, reply = Goods)]
+struct GetPrice(UniqueId);
+
+/// Carries what an offer takes to the deciding step.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 64, reply = Exchange)]
+struct Settle(UniqueId);
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 65, reply = Goods)]
+struct Expire(UniqueId);
+
+pub fn register(game: &mut Game) {
+    game.add_component::<Offer>();
+    game.add_component::<OfferCounts>();
+
+    add_character_action(game, "trade_offer", start_offer);
+    game.add_handler(CHARACTER, |context, CheckTrader| context.reply(()));
+    game.add_continuation(open_offer);
+
+    add_character_action(game, "trade_accept", start_acceptance);
+    game.add_handler(CHARACTER, get_price);
+    game.add_continuation(pay_price);
+    game.add_handler(CHARACTER, settle_offer);
+
+    add_character_action(game, "trade_cancel", |context, TradeCancel { offer }| {
+        refund_offer(context, offer)
+    });
+    game.add_handler(CHARACTER, |context, Expire(offer)| refund_offer(context, offer));
+}
+
+/// Returns what the character's open offers hold.
+pub fn sum_escrow(context: &Context) -> Result<Goods> {
+    let (mut sum, mut after) = (Goods::default(), None);
+    while let Some((id, Offer { terms, .. })) = context.get_next(after)? {
+        sum.gold += terms.give.gold;
+        sum.items.extend(terms.give.items);
+        after = Some(id);
+    }
+    Ok(sum)
+}
+
+fn start_offer(context: &mut Context, terms: TradeOffer) -> Outcome<TradeOffer> {
+    check_target(context, "to", terms.to)?;
+    terms.give.check_items()?;
+    terms.take.check_items()?;
+    if terms.give.is_empty() && terms.take.is_empty() {
+        return Err(RuleError::NoGoods.into());
+    }
+    if let Some(item) = terms.give.items.iter().find(|item| terms.take.items.contains(item)) {
+        return Err(RuleError::DuplicateItem(*item).into());
+    }
+    context.call_then(terms.to, CheckTrader, &[], terms)
+}
+
+fn open_offer(context: &mut Context, terms: TradeOffer, check: Result<()>) -> Outcome<TradeOffer> {
+    check?;
+    let OfferCounts { open, total } = context.find(())?.unwrap_or_default();
+    if open >= MAX_OPEN_OFFER_COUNT {
+        return Err(RuleError::TooManyOffers(open).into());
+    }
+    context.set((), OfferCounts { open: open + 1, total: total + 1 });
+    context.move_assets(Main, Escrow(total), &terms.give.to_assets())?;
+    let offer = context.generate_id()?;
+    let expiry = context.start_timer(OFFER_LIFETIME_S * TICKS_PER_SECOND, Expire(offer));
+    context.set(offer, Offer { terms, escrow_key: total, expiry });
+    context.reply(OfferReceipt { offer })
+}
+
+fn start_acceptance(context: &mut Context, accept: TradeAccept) -> Outcome<TradeAccept> {
+    check_target(context, "from", accept.from)?;
+    context.call_then(accept.from, GetPrice(accept.offer), &[], accept)
+}
+
+fn get_price(context: &mut Context, GetPrice(id): GetPrice) -> Outcome<GetPrice> {
+    let offer = read_offer(context, id)?;
+    check_recipient(context, id, offer.terms.to)?;
+    context.reply(offer.terms.take)
+}
+
+fn pay_price(context: &mut Context, accept: TradeAccept, price: Result<Goods>) -> Outcome<Settle> {
+    context.call(accept.from, Settle(accept.offer), &price?.to_assets())
+}
+
+/// The deciding step of a trade.
+fn settle_offer(context: &mut Context, Settle(id): Settle) -> Outcome<Settle> {
+    let Offer { terms, escrow_key, .. } = close_offer(context, id)?;
+    check_recipient(context, id, terms.to)?;
+    context.move_assets(Attached, Main, &terms.take.to_assets())?;
+    context.move_assets(Escrow(escrow_key), Attached, &[Asset::All])?;
+    context.reply(Exchange { paid: terms.take, received: terms.give })
+}
+
+fn refund_offer(context: &mut Context, id: UniqueId) -> Outcome<TradeCancel> {
+    let Offer { terms, escrow_key, .. } = close_offer(context, id)?;
+    context.move_assets(Escrow(escrow_key), Main, &[Asset::All])?;
+    context.reply(terms.give)
+}
+
+fn read_offer(context: &Context, id: UniqueId) -> Result<Offer> {
+    Ok(context.find(id)?.ok_or(RuleError::OfferNotFound(id))?)
+}
+
+fn close_offer(context: &mut Context, id: UniqueId) -> Result<Offer> {
+    let offer = read_offer(context, id)?;
+    context.remove::<Offer>(id)?;
+    context.cancel_timer(offer.expiry);
+    let counts: OfferCounts = context.get(())?;
+    context.set((), OfferCounts { open: counts.open - 1, ..counts });
+    Ok(offer)
+}
+
+fn check_recipient(context: &Context, id: UniqueId, recipient: ObjectId) -> Result<(), RuleError> {
+    let is_recipient = context.get_sender() == Sender::Object(recipient);
+    if is_recipient { Ok(()) } else { Err(RuleError::WrongRecipient(id)) }
+}
