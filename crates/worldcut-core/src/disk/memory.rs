@@ -33,6 +33,7 @@ struct Inode {
     synced_length: usize,
     /// Bytes whose sync failed. They are readable until the next power loss.
     failed_ranges: Vec<Range<usize>>,
+    corrupted_offsets: Vec<usize>,
 }
 
 /// One atomic change to the directory: a creation, a renaming or a removal.
@@ -148,7 +149,10 @@ impl MemoryDisk {
     /// # Panics
     /// If that byte does not exist.
     pub fn corrupt_byte(&self, name: &str, offset: u64) {
-        self.lock_state().find_inode(name).expect("the file exists").bytes[offset as usize] ^= 1;
+        let mut state = self.lock_state();
+        let inode = state.find_inode(name).expect("the file exists");
+        inode.bytes[offset as usize] ^= 1;
+        inode.corrupted_offsets.push(offset as usize);
     }
 
     /// Corrupts a random byte of a random file, and returns the file's name and the offset.
@@ -161,6 +165,33 @@ impl MemoryDisk {
         let offset = self.lock_state().random.random_range(0..length);
         self.corrupt_byte(&name, offset);
         Some((name, offset))
+    }
+
+    /// Returns the inode number and synced length of each file that a power loss cannot remove.
+    pub fn list_durable_files(&self) -> BTreeMap<u64, usize> {
+        let state = self.lock_state();
+        let is_linked = |number: &&u64| state.directory.values().any(|other| other == *number);
+        let numbers = state.synced_directory.values().filter(is_linked);
+        numbers.map(|number| (*number, state.inodes[number].synced_length)).collect()
+    }
+
+    /// Returns what a power loss must leave of a file from `offset` on.
+    ///
+    /// # Panics
+    /// If [`Self::list_durable_files`] does not list `inode` with a length of at least `offset`.
+    pub fn read_durable_bytes(&self, inode: u64, offset: usize) -> Vec<u8> {
+        let state = self.lock_state();
+        let inode = &state.inodes[&inode];
+        let mut bytes = inode.bytes[offset..inode.synced_length].to_vec();
+        for range in &inode.failed_ranges {
+            bytes[range.start.saturating_sub(offset)..range.end.saturating_sub(offset)].fill(0);
+        }
+        bytes
+    }
+
+    /// Returns the offsets at which [`Self::corrupt_byte`] has changed the file with `inode`.
+    pub fn list_corrupted_offsets(&self, inode: u64) -> Vec<usize> {
+        self.lock_state().inodes[&inode].corrupted_offsets.clone()
     }
 
     /// Returns the number of successful calls to [`Disk::sync_file`].

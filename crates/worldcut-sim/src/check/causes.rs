@@ -1,0 +1,110 @@
+//! P6: no rollback without a cause.
+//!
+//! The causes are a restore, a server that stopped, and pauses or outages of servers that add up
+//! to half the failure timeout. A cause lasts until the cluster has proved that it recovered, by
+//! completing a snapshot that it cut a whole timeout after the last repair.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use worldcut_core::ids::{Epoch, Generation, NodeId, Role};
+use worldcut_core::node::Time;
+use worldcut_core::placement::Placement;
+use worldcut_core::protocol::admin::{AdminRequest, RollbackInfo};
+use worldcut_core::protocol::control::Directive;
+use worldcut_core::settings::FailureSettings;
+
+use super::{Violation, ensure};
+use crate::faults::Fault;
+use crate::plan::Plan;
+
+pub(crate) struct Causes {
+    timeout: Duration,
+    /// Only the default timeout is long enough to ride out random loss and delay.
+    is_network_a_cause: bool,
+    /// For how long servers have been out of reach since the cluster last recovered.
+    outage_duration: Duration,
+    repair_time: Time,
+    /// The snapshot whose completion proves the recovery.
+    proving_epoch: Option<Epoch>,
+    unused_restore_count: u32,
+    unexplained: BTreeSet<Generation>,
+}
+
+impl Causes {
+    pub(super) fn new(plan: &Plan) -> Self {
+        let is_noisy =
+            plan.network.loss_probability > 0.0 || plan.network.latency.outlier_probability > 0.0;
+        let has_short_timeout =
+            plan.settings.failure.timeout_ms < FailureSettings::default().timeout_ms;
+        Self {
+            timeout: plan.get_failure_timeout(),
+            is_network_a_cause: is_noisy && has_short_timeout,
+            outage_duration: Duration::ZERO,
+            repair_time: Time::ZERO,
+            proving_epoch: None,
+            unused_restore_count: 0,
+            unexplained: BTreeSet::new(),
+        }
+    }
+
+    pub fn record_fault(&mut self, fault: &Fault, duration: Duration, end_time: Time) {
+        let has_server = |nodes: &[NodeId]| nodes.iter().any(|node| node.role == Role::Server);
+        self.outage_duration += match fault {
+            Fault::Stop(nodes, _) if has_server(nodes) => self.timeout,
+            Fault::Pause(nodes) | Fault::Isolate { nodes, .. } if has_server(nodes) => duration,
+            Fault::Outage(outage) if has_server(&outage.senders) => duration,
+            Fault::Outage(outage) if has_server(&outage.receivers) => duration,
+            _ => Duration::ZERO,
+        };
+        (self.repair_time, self.proving_epoch) = (self.repair_time.max(end_time), None);
+    }
+
+    pub fn record_request(&mut self, request: &AdminRequest) {
+        self.unused_restore_count +=
+            u32::from(matches!(request, AdminRequest::RestoreSnapshot { .. }));
+    }
+
+    pub(super) fn observe_directive(&mut self, directive: &Directive, now: Time) {
+        if now > self.repair_time + self.timeout
+            && directive.cut > 0
+            && directive.complete >= *self.proving_epoch.get_or_insert(directive.cut + 1)
+        {
+            self.outage_duration = Duration::ZERO;
+        }
+    }
+
+    pub(super) fn record_generation(&mut self, placement: &Placement) -> Result<(), Violation> {
+        let generation = placement.generation;
+        if placement.restore.is_some_and(|restore| restore.generation == generation) {
+            let has_request = self.unused_restore_count > 0;
+            ensure!(has_request, RollbackCause, "generation {generation} repeats a restore");
+            self.unused_restore_count -= 1;
+        } else if generation > 1
+            && self.outage_duration < self.timeout / 2
+            && !self.is_network_a_cause
+        {
+            self.unexplained.insert(generation);
+        }
+        Ok(())
+    }
+
+    /// The verdict waits for a status, so that it can quote the reason that the manager gave.
+    pub(super) fn check_rollbacks(&self, rollbacks: &[RollbackInfo]) -> Result<(), Violation> {
+        for RollbackInfo { generation, cause, .. } in rollbacks {
+            // The manager's audit, which includes the message counts, names the snapshot first.
+            ensure!(
+                !cause.starts_with("snapshot "),
+                CommitAudit,
+                "generation {generation}: {cause}"
+            );
+            let is_explained = !self.unexplained.contains(generation);
+            ensure!(
+                is_explained,
+                RollbackCause,
+                "no fault explains generation {generation}: {cause}"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,270 @@
+//! P5: what clients were told, compared with what the snapshots hold.
+
+use std::collections::BTreeMap;
+
+use worldcut_client::{ActionResult, ErrorCode, Event, Outcome};
+use worldcut_core::ids::{Epoch, Generation, ItemId, NodeId, ObjectId};
+
+use super::catalog::Catalog;
+use super::{Check, Snapshot, Violation, ensure};
+use crate::game::{self, ActionIndex, Change, Effect};
+use crate::plan::Plan;
+
+/// The position of an event in the order in which the clients saw all events.
+type Order = u64;
+
+/// The connection on which an action was sent.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub gateway: NodeId,
+    open_order: Order,
+}
+
+#[derive(Default)]
+struct Action {
+    player: usize,
+    sent: Option<(Origin, Generation, Order)>,
+    /// A snapshot that holds an effect of the action.
+    saved_epoch: Option<Epoch>,
+    /// The client was told that the action has no effect, now or later.
+    is_void: bool,
+}
+
+/// A client received a successful result.
+struct Observation {
+    action: ActionIndex,
+    gateway: NodeId,
+    generation: Generation,
+    order: Order,
+}
+
+pub(crate) struct History {
+    order: Order,
+    actions: Vec<Action>,
+    /// The generation of each player's last `sync`.
+    generations: Vec<Generation>,
+    observations: Vec<Observation>,
+    /// The actions that were revoked by the `sync` that is being processed.
+    revoked: Vec<ActionIndex>,
+    /// The action whose result first showed each id.
+    issued_ids: BTreeMap<game::NewId, ActionIndex>,
+    /// The outcome of each action that has one.
+    pub outcomes: BTreeMap<ActionIndex, Outcome>,
+    /// Objects that results named, which may never have become durable.
+    pub chests: Vec<ObjectId>,
+}
+
+impl History {
+    pub(super) fn new(player_count: usize) -> Self {
+        Self {
+            order: 0,
+            actions: Vec::new(),
+            generations: vec![0; player_count],
+            observations: Vec::new(),
+            revoked: Vec::new(),
+            issued_ids: BTreeMap::new(),
+            outcomes: BTreeMap::new(),
+            chests: Vec::new(),
+        }
+    }
+
+    pub fn open_connection(&self, gateway: NodeId) -> Origin {
+        Origin { gateway, open_order: self.order }
+    }
+
+    pub fn add_action(&mut self, player: usize) -> ActionIndex {
+        self.actions.push(Action { player, ..Action::default() });
+        self.actions.len() - 1
+    }
+
+    pub fn has_result(&self, action: ActionIndex) -> bool {
+        self.observations.iter().any(|observation| observation.action == action)
+    }
+
+    pub fn record_send(&mut self, index: ActionIndex, origin: Origin) {
+        let action = &mut self.actions[index];
+        action.sent = Some((origin, self.generations[action.player], self.order));
+    }
+
+    /// `actions` maps the session's action ids to indices.
+    pub(super) fn check_event(
+        &mut self,
+        player: usize,
+        gateway: NodeId,
+        actions: &[ActionIndex],
+        event: Event,
+        catalog: &Catalog,
+    ) -> Result<(), Violation> {
+        match event {
+            Event::Synced { generation, restored } => {
+                self.generations[player] = generation;
+                let snapshot = restored.and_then(|epoch| catalog.get_snapshot(epoch));
+                for action in self.revoked.drain(..) {
+                    let is_absent = snapshot.is_some_and(|snapshot| !snapshot.has_started(action));
+                    ensure!(is_absent, LostAction, "revoked action {action} is in {restored:?}");
+                }
+            }
+            Event::Provisional { id, result } => {
+                let (action, generation) = (actions[id as usize], self.generations[player]);
+                if let Some(effect) = parse_effect(&result)? {
+                    self.order += 1;
+                    let order = self.order;
+                    self.observations.push(Observation { action, gateway, generation, order });
+                    self.check_new_id(action, &effect)?;
+                }
+            }
+            Event::Finished { id, outcome } => {
+                self.check_outcome(actions[id as usize], &outcome, catalog)?;
+                self.outcomes.insert(actions[id as usize], outcome);
+            }
+            // Each player has one session, and this is its newest connection.
+            Event::Error(error) => {
+                ensure!(
+                    error.code == ErrorCode::Overloaded,
+                    ClientProtocol,
+                    "player {player}: {error}"
+                )
+            }
+            Event::Voided { .. } | Event::Resubmitted { .. } | Event::Update(_) => {}
+        }
+        Ok(())
+    }
+
+    fn check_new_id(&mut self, action: ActionIndex, effect: &Effect) -> Result<(), Violation> {
+        let Some(id) = effect.new_id else { return Ok(()) };
+        let first = *self.issued_ids.entry(id).or_insert(action);
+        ensure!(first == action, IdReuse, "actions {first} and {action} both got {id:?}");
+        if let game::NewId::Object(chest) = id {
+            self.chests.push(chest);
+        }
+        Ok(())
+    }
+
+    fn check_outcome(
+        &mut self,
+        index: ActionIndex,
+        outcome: &Outcome,
+        catalog: &Catalog,
+    ) -> Result<(), Violation> {
+        match outcome {
+            Outcome::Durable(result) => {
+                let (epoch, effect) = (result.epoch, parse_effect(result)?);
+                let snapshot = catalog.list_snapshots(epoch).next().ok_or_else(|| {
+                    let detail = format!("action {index} is durable before snapshot {epoch}");
+                    Check::DurableResult.fail(detail)
+                })?;
+                let saved = snapshot.get_effect(index);
+                ensure!(
+                    saved == effect.as_ref(),
+                    DurableResult,
+                    "action {index} is durable with {result:?}, but snapshot {} has {saved:?}",
+                    snapshot.epoch
+                );
+                self.actions[index].is_void = effect.is_none();
+            }
+            Outcome::Lost => self.actions[index].is_void = true,
+            Outcome::Revoked => self.revoked.push(index),
+            Outcome::Unknown => ensure!(
+                catalog.get_placement().is_some_and(|placement| placement.restore.is_some()),
+                ClientProtocol,
+                "the outcome of action {index} is unknown, although nothing was restored"
+            ),
+        }
+        self.check_void_action(index)
+    }
+
+    fn check_void_action(&self, index: ActionIndex) -> Result<(), Violation> {
+        let Action { is_void, saved_epoch, .. } = self.actions[index];
+        let Some(epoch) = saved_epoch else { return Ok(()) };
+        ensure!(
+            !is_void,
+            LostAction,
+            "action {index} was lost or failed, but is in snapshot {epoch}"
+        );
+        Ok(())
+    }
+
+    pub(super) fn check_snapshot(
+        &mut self,
+        snapshot: &Snapshot,
+        parent: Option<&Snapshot>,
+    ) -> Result<(), Violation> {
+        let epoch = snapshot.epoch;
+        for &index in snapshot.actions.keys() {
+            self.actions[index].saved_epoch.get_or_insert(epoch);
+            self.check_void_action(index)?;
+        }
+        for (index, earlier) in parent.into_iter().flat_map(|parent| &parent.actions) {
+            let later = snapshot.actions.get(index);
+            ensure!(
+                later.is_some_and(|later| later.extends(earlier)),
+                DurableResult,
+                "action {index} was saved as {earlier:?}, but snapshot {epoch} has {later:?}"
+            );
+        }
+        self.check_causality(snapshot)
+    }
+
+    /// An action depends on every result that its gateway had delivered when it was sent, and on
+    /// every result that any gateway had delivered when its connection opened.
+    fn check_causality(&self, snapshot: &Snapshot) -> Result<(), Violation> {
+        let Snapshot { epoch, generation, .. } = *snapshot;
+        let unsaved = self.observations.iter().filter(|observation| {
+            observation.generation == generation
+                && snapshot.get_effect(observation.action).is_none()
+        });
+        for &Observation { action: cause, gateway, order, .. } in unsaved {
+            for &index in snapshot.actions.keys() {
+                let Some((origin, send_generation, send_order)) = self.actions[index].sent else {
+                    return Err(Check::LostAction.fail(format!("action {index} was never sent")));
+                };
+                let seen_order =
+                    if origin.gateway == gateway { send_order } else { origin.open_order };
+                ensure!(
+                    send_generation != generation || seen_order < order,
+                    ClientCausality,
+                    "snapshot {epoch} has action {index}, but not the result of action {cause}, \
+                     which a client saw first"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Every durable result has been compared with its saved copy, so summing the saved ones also
+    /// covers the actions whose outcome a restore left unknown.
+    pub(super) fn check_balances(&self, plan: &Plan, snapshot: &Snapshot) -> Result<(), Violation> {
+        let mut gold: BTreeMap<_, _> =
+            plan.list_players().map(|id| (id, game::INITIAL_GOLD)).collect();
+        let mut item_counts = BTreeMap::<(ItemId, ObjectId), i64>::new();
+        for (index, trace) in &snapshot.actions {
+            let effect = trace.effect.as_ref().ok_or_else(|| {
+                Check::Liveness.fail(format!("action {index} started, but has no result"))
+            })?;
+            for change in &effect.changes {
+                match *change {
+                    Change::Gold(player, amount) => *gold.entry(player).or_default() += amount,
+                    Change::Item(player, item, count) => {
+                        *item_counts.entry((item, player)).or_default() += count;
+                    }
+                }
+            }
+        }
+        item_counts.retain(|_, count| *count != 0);
+        let saved_items = snapshot.item_owners.iter().map(|(item, owner)| ((*item, *owner), 1));
+        let saved_items: BTreeMap<_, _> = saved_items.collect();
+        ensure!(gold == snapshot.gold, Balances, "expected {gold:?}, found {:?}", snapshot.gold);
+        ensure!(
+            item_counts == saved_items,
+            Balances,
+            "expected {item_counts:?}, found {saved_items:?}"
+        );
+        Ok(())
+    }
+}
+
+/// Returns `None` if the action failed.
+fn parse_effect(result: &ActionResult) -> Result<Option<Effect>, Violation> {
+    let effect = result.value.as_ref().ok().map(|json| json.parse()).transpose();
+    effect.map_err(|error| Check::ClientProtocol.fail(format!("{result:?} is invalid: {error}")))
+}

@@ -1,0 +1,213 @@
+//! One checker for each promise. They see only what an outside observer could: the messages
+//! between nodes, the bytes on disks and the frames that clients receive.
+
+mod catalog;
+mod causes;
+mod disk_index;
+mod history;
+mod recount;
+mod replicas;
+mod ticks;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub(crate) use history::Origin;
+pub use recount::{Location, Snapshot};
+use worldcut_client::Event as SessionEvent;
+use worldcut_core::archive::ShardImage;
+use worldcut_core::ids::{Epoch, NodeId, ShardId};
+use worldcut_core::placement::Placement;
+use worldcut_core::protocol::Message;
+use worldcut_core::protocol::admin::AdminReply;
+
+use crate::cluster::Cluster;
+use crate::game::ActionIndex;
+use crate::plan::Plan;
+
+/// What a run can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Check {
+    /// P1: two machines hold each shard's whole chain durably when a snapshot completes.
+    Replication,
+    /// P1, P6: the managers agree on one history, and restart from its newest snapshot.
+    Catalog,
+    /// P1: every replica of a snapshot yields the rows that the snapshot had when it completed.
+    ReplicaContents,
+    /// P2: currencies, items and messages are conserved.
+    Conservation,
+    /// P2: a snapshot holds each step of an action at most once, and only with its causes.
+    ConsistentCut,
+    /// P2: a snapshot holds no action that a client sent after it saw a later state.
+    ClientCausality,
+    /// P3: each object appears exactly once.
+    ObjectCount,
+    /// P4: no tick gap exceeds 100 ms.
+    TickGap,
+    /// P5: a durable result is in a complete snapshot, and in every snapshot that follows it.
+    DurableResult,
+    /// P5: a lost, failed or revoked action has no effect.
+    LostAction,
+    /// P5: each player's assets equal the sum of the results.
+    Balances,
+    /// P5: no id that a client saw is used again.
+    IdReuse,
+    /// P5: the frames of a session do not contradict each other.
+    ClientProtocol,
+    /// P6: every rollback follows the loss of a server, or a restore.
+    RollbackCause,
+    /// P6: once the faults are repaired, everything finishes.
+    Liveness,
+    /// The engine's own audit refused to complete a snapshot.
+    CommitAudit,
+    /// A node panicked, or reported that its state is inconsistent.
+    NodeInvariant,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{check:?}: {detail}")]
+pub struct Violation {
+    pub check: Check,
+    pub detail: String,
+}
+
+impl Check {
+    pub(crate) fn fail(self, detail: impl ToString) -> Violation {
+        Violation { check: self, detail: detail.to_string() }
+    }
+}
+
+/// Returns a [`Violation`] of a [`Check`] unless a condition holds.
+macro_rules! ensure {
+    ($condition:expr, $check:ident, $($detail:tt)*) => {
+        if !$condition {
+            return Err($crate::check::Check::$check.fail(format!($($detail)*)));
+        }
+    };
+}
+pub(crate) use ensure;
+
+pub(crate) struct Checker {
+    plan: Arc<Plan>,
+    pub catalog: catalog::Catalog,
+    pub causes: causes::Causes,
+    pub history: history::History,
+    pub replicas: replicas::Replicas,
+    pub ticks: ticks::Ticks,
+    pub server_epochs: BTreeMap<NodeId, Epoch>,
+    /// Each shard as of the snapshot that was read last, so that the next costs only its delta.
+    images: Vec<(Epoch, ShardImage)>,
+}
+
+impl Checker {
+    pub fn new(plan: Arc<Plan>) -> Self {
+        Self {
+            catalog: Default::default(),
+            causes: causes::Causes::new(&plan),
+            history: history::History::new(plan.player_count),
+            replicas: Default::default(),
+            ticks: Default::default(),
+            server_epochs: BTreeMap::new(),
+            images: vec![Default::default(); plan.get_map().get_shard_count()],
+            plan,
+        }
+    }
+
+    /// Checks a message at the moment that a node sends it.
+    pub fn check_send(
+        &mut self,
+        from: NodeId,
+        message: &Message,
+        cluster: &Cluster,
+    ) -> Result<(), Violation> {
+        match message {
+            Message::Directive(directive) => {
+                self.catalog.record_cut(directive.cut);
+                self.causes.observe_directive(directive, cluster.get_time());
+                if directive.complete > self.catalog.get_newest_epoch() {
+                    self.check_snapshot(directive.complete, cluster)?;
+                }
+            }
+            Message::Placement(placement) => self.check_placement(placement, cluster)?,
+            Message::AdminReply { reply, .. } => match reply {
+                AdminReply::Snapshot(snapshot) => self.check_snapshot(snapshot.id, cluster)?,
+                AdminReply::Status(status) => self.causes.check_rollbacks(&status.rollbacks)?,
+                _ => {}
+            },
+            Message::ServerStatus(status) => {
+                self.server_epochs.insert(from, status.epoch);
+                if let Some(fault) = &status.fault {
+                    return Err(Check::NodeInvariant.fail(format!("{from} reported: {fault}")));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_placement(
+        &mut self,
+        placement: &Arc<Placement>,
+        cluster: &Cluster,
+    ) -> Result<(), Violation> {
+        if !self.catalog.check_version(placement)? {
+            return Ok(());
+        }
+        tracing::info!(?placement, "new placement");
+        for &epoch in placement.pinned.iter().chain([&placement.base]) {
+            if epoch <= placement.base {
+                self.check_snapshot(epoch, cluster)?;
+            }
+        }
+        if self.catalog.add_placement(placement)? {
+            self.causes.record_generation(placement)?;
+        }
+        placement.pinned.iter().try_for_each(|epoch| self.check_snapshot(*epoch, cluster))
+    }
+
+    /// Checks a snapshot that a manager has declared complete, unless that was done before.
+    fn check_snapshot(&mut self, epoch: Epoch, cluster: &Cluster) -> Result<(), Violation> {
+        if epoch == 0 || self.catalog.get_snapshot(epoch).is_some() {
+            return Ok(());
+        }
+        let (generation, parent) = self.catalog.find_lineage(epoch)?;
+        self.replicas.read_disks(cluster);
+        for (shard, (image_epoch, image)) in (0..).map(ShardId).zip(&mut self.images) {
+            self.replicas.check_quorum(shard, epoch, &cluster.topology)?;
+            self.replicas.advance_image(shard, image, *image_epoch, epoch)?;
+            *image_epoch = epoch;
+        }
+        let images = self.images.iter().map(|(_, image)| image);
+        let snapshot = recount::recount_snapshot(&self.plan, epoch, generation, images)?;
+        tracing::info!(epoch, generation, snapshot.in_flight_count, "a snapshot is complete");
+        self.history.check_snapshot(&snapshot, self.catalog.get_snapshot(parent))?;
+        self.catalog.add_snapshot(snapshot);
+        Ok(())
+    }
+
+    pub fn check_client_event(
+        &mut self,
+        player: usize,
+        gateway: NodeId,
+        actions: &[ActionIndex],
+        event: SessionEvent,
+    ) -> Result<(), Violation> {
+        self.history.check_event(player, gateway, actions, event, &self.catalog)
+    }
+
+    /// Describes a store that lacks an intact copy of the newest snapshot or of a pinned one.
+    pub fn find_missing_replica(&self, cluster: &Cluster) -> Option<String> {
+        let (placement, epochs) = (self.catalog.get_placement()?, self.catalog.list_kept_epochs());
+        replicas::find_missing_replica(placement, &epochs, cluster)
+    }
+
+    /// Checks what holds only when everything has finished.
+    pub fn check_final_state(&self, cluster: &Cluster) -> Result<(), Violation> {
+        let placement = self.catalog.get_placement().expect("the world was created");
+        let epochs = self.catalog.list_kept_epochs();
+        let snapshots: Vec<_> =
+            epochs.iter().filter_map(|e| self.catalog.get_snapshot(*e)).collect();
+        replicas::check_contents(placement, &snapshots, cluster)?;
+        self.history.check_balances(&self.plan, snapshots.last().expect("the world was created"))
+    }
+}

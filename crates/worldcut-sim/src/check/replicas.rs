@@ -1,0 +1,128 @@
+//! P1: which layers each store would still have after a power loss, read from its disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use worldcut_core::archive::ShardImage;
+use worldcut_core::disk::MemoryDisk;
+use worldcut_core::ids::{Epoch, NodeId, Role, ShardId};
+use worldcut_core::placement::Placement;
+use worldcut_core::topology::Topology;
+
+use super::disk_index::{Corruption, DiskIndex};
+use super::recount::compute_digest;
+use super::{Check, Snapshot, Violation, ensure};
+use crate::cluster::Cluster;
+
+#[derive(Default)]
+pub(crate) struct Replicas {
+    /// A store cannot know of a flipped bit until it reads it, so these indices undo each flip.
+    disks: BTreeMap<NodeId, DiskIndex>,
+    /// What stores held on disks that were then taken from them.
+    lost_disks: Vec<(NodeId, DiskIndex)>,
+}
+
+impl Replicas {
+    /// The snapshots that are on `disk` still count toward a quorum, but no later one does.
+    pub fn excuse_disk_loss(&mut self, node: NodeId, disk: &MemoryDisk) {
+        if node.role == Role::Store {
+            let mut index = self.disks.remove(&node).unwrap_or_default();
+            index.read_disk(disk, Corruption::Undone);
+            self.lost_disks.push((node, index));
+        }
+    }
+
+    pub(super) fn read_disks(&mut self, cluster: &Cluster) {
+        for store in cluster.topology.list_nodes(Role::Store) {
+            let index = self.disks.entry(store).or_default();
+            index.read_disk(cluster.get_disk(store), Corruption::Undone);
+        }
+    }
+
+    pub(super) fn check_quorum(
+        &mut self,
+        shard: ShardId,
+        epoch: Epoch,
+        topology: &Topology,
+    ) -> Result<(), Violation> {
+        let lost_disks = self.lost_disks.iter_mut().map(|(store, index)| (&*store, index));
+        let mut machines = BTreeSet::new();
+        for (store, index) in self.disks.iter_mut().chain(lost_disks) {
+            if machines.len() < 2 && index.has_chain((shard, epoch)) {
+                machines.extend(topology.get_machine(*store));
+            }
+        }
+        ensure!(
+            machines.len() >= 2,
+            Replication,
+            "snapshot {epoch} is complete, but shard {shard} is durable only on machines {machines:?}"
+        );
+        Ok(())
+    }
+
+    /// Brings `image` from `image_epoch` to `epoch`, with the stored bytes of any one replica.
+    pub(super) fn advance_image(
+        &self,
+        shard: ShardId,
+        image: &mut ShardImage,
+        image_epoch: Epoch,
+        epoch: Epoch,
+    ) -> Result<(), Violation> {
+        for index in self.disks.values() {
+            if index.advance_image(image, image_epoch, (shard, epoch))? {
+                return Ok(());
+            }
+        }
+        Err(Check::Replication.fail(format!("no store has shard {shard} of snapshot {epoch}")))
+    }
+}
+
+/// Reads every store's disk afresh, and lists it with the shards that it must hold.
+fn list_replicas(
+    placement: &Placement,
+    cluster: &Cluster,
+) -> Vec<(NodeId, DiskIndex, Vec<ShardId>)> {
+    let read_replica = |store| {
+        let shards = placement.topology.map.list_shards();
+        let shards = shards.filter(|shard| placement.get_group(*shard).stores.contains(&store));
+        let mut index = DiskIndex::default();
+        index.read_disk(cluster.get_disk(store), Corruption::Kept);
+        (store, index, shards.collect())
+    };
+    placement.topology.list_nodes(Role::Store).map(read_replica).collect()
+}
+
+pub(super) fn find_missing_replica(
+    placement: &Placement,
+    epochs: &BTreeSet<Epoch>,
+    cluster: &Cluster,
+) -> Option<String> {
+    for (store, mut index, shards) in list_replicas(placement, cluster) {
+        let mut vertices = shards.iter().flat_map(|s| epochs.iter().map(|epoch| (*s, *epoch)));
+        if let Some((shard, epoch)) = vertices.find(|vertex| !index.has_chain(*vertex)) {
+            return Some(format!("{store} lacks shard {shard} of snapshot {epoch}"));
+        }
+    }
+    None
+}
+
+/// Checks that compaction and repair have kept the rows of `snapshots` on every replica.
+pub(super) fn check_contents(
+    placement: &Placement,
+    snapshots: &[&Snapshot],
+    cluster: &Cluster,
+) -> Result<(), Violation> {
+    for (store, index, shards) in list_replicas(placement, cluster) {
+        for shard in shards {
+            for Snapshot { epoch, digests, .. } in snapshots {
+                let mut image = ShardImage::default();
+                ensure!(
+                    index.advance_image(&mut image, 0, (shard, *epoch))?
+                        && compute_digest(&image) == digests[shard.to_index()],
+                    ReplicaContents,
+                    "shard {shard} of snapshot {epoch} has changed on {store}"
+                );
+            }
+        }
+    }
+    Ok(())
+}

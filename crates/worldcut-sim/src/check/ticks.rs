@@ -1,0 +1,46 @@
+//! P4: a server keeps ticking whatever snapshots, stores and managers do.
+//!
+//! Handlers take no simulated time, so this finds a tick that waits for something, not a slow one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use worldcut_core::ids::{Generation, NodeId};
+use worldcut_core::node::Time;
+use worldcut_core::placement::Placement;
+
+use super::{Violation, ensure};
+
+const MAX_TICK_GAP: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+struct ServerTicks {
+    generation: Generation,
+    /// `None` while the server has a reason not to run the game's systems.
+    last_tick_time: Option<Time>,
+}
+
+#[derive(Default)]
+pub(crate) struct Ticks(BTreeMap<NodeId, ServerTicks>);
+
+impl Ticks {
+    /// Excuses the gap until the next tick of `server`.
+    pub fn record_interruption(&mut self, server: NodeId) {
+        self.0.entry(server).or_default().last_tick_time = None;
+    }
+
+    /// A rollback stops every shard, and a handoff may leave a server with none.
+    pub fn record_placement(&mut self, server: NodeId, placement: &Placement) {
+        let ticks = self.0.entry(server).or_default();
+        if placement.generation > ticks.generation || placement.handoff.is_some() {
+            (ticks.generation, ticks.last_tick_time) = (placement.generation, None);
+        }
+    }
+
+    pub fn check_tick(&mut self, server: NodeId, now: Time) -> Result<(), Violation> {
+        let last_time = self.0.entry(server).or_default().last_tick_time.replace(now);
+        let gap = now - last_time.unwrap_or(now);
+        ensure!(gap <= MAX_TICK_GAP, TickGap, "{server} did not tick for {gap:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,285 @@
+//! The players: each drives a real [`Session`] over simulated WebSocket connections.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use worldcut_client::protocol::{ClientFrame, GatewayFrame};
+use worldcut_client::{Session, SessionOptions};
+use worldcut_core::gateway::{Identity, Input, Output, SocketId};
+use worldcut_core::ids::{Incarnation, NodeId, Role};
+use worldcut_core::node::Time;
+use worldcut_core::protocol::session::Principal;
+
+use crate::check::{Check, Checker, Origin, Violation};
+use crate::cluster::{Cluster, HostEvent, ProcessEvent};
+use crate::game::{ActionIndex, Operation};
+use crate::plan::Plan;
+use crate::random::{Random, Stream};
+use crate::simulation::Event;
+
+/// A client pings this often, and reconnects if its last ping has no answer. It never reconnects
+/// because an action is slow: that would hide a session that the cluster has forgotten.
+const PING_PERIOD: Duration = Duration::from_millis(300);
+const RECONNECT_DELAY: Duration = Duration::from_millis(30);
+
+pub(crate) enum ClientEvent {
+    Connect {
+        player: usize,
+    },
+    Ping(SocketId),
+    Output(SocketId, Output),
+    /// The oldest input that waits in the socket reaches the gateway.
+    Input(SocketId),
+}
+
+/// A connection, which delivers in order in each direction.
+struct Socket {
+    player: usize,
+    origin: Origin,
+    /// `None` if the gateway was not running when the socket opened.
+    incarnation: Option<Incarnation>,
+    inputs: std::collections::VecDeque<Input>,
+    /// When the newest input, and the newest output, arrive.
+    input_time: Time,
+    output_time: Time,
+    /// No input arrives before this time.
+    stalled_until: Time,
+    is_accepted: bool,
+    has_answered: bool,
+}
+
+struct Player {
+    session: Session,
+    socket: Option<SocketId>,
+    /// The history's index of each action that the session has numbered.
+    actions: Vec<ActionIndex>,
+    /// How many of `actions` the session has sent.
+    sent_count: usize,
+    preferred_gateway: Option<NodeId>,
+    hello_delay: Option<Duration>,
+}
+
+pub(crate) struct Clients {
+    plan: Arc<Plan>,
+    random: Random,
+    players: Vec<Player>,
+    sockets: Vec<Socket>,
+}
+
+impl Clients {
+    pub fn new(plan: Arc<Plan>, cluster: &mut Cluster) -> Self {
+        let build_player = |player| {
+            cluster
+                .queue
+                .schedule_event(RECONNECT_DELAY, Event::Client(ClientEvent::Connect { player }));
+            let (token, session_id) = (String::new(), format!("s{player}"));
+            Player {
+                session: Session::new(SessionOptions { token, session_id, resubmit_lost: false }),
+                socket: None,
+                actions: Vec::new(),
+                sent_count: 0,
+                preferred_gateway: None,
+                hello_delay: None,
+            }
+        };
+        let players = (0..plan.player_count).map(build_player).collect();
+        Self { random: Random::new(plan.seed, Stream::Clients), plan, players, sockets: Vec::new() }
+    }
+
+    pub fn is_synced(&self, player: usize) -> bool {
+        self.players[player].session.is_synced()
+    }
+
+    /// Returns a player that is not synced or has an action without an outcome.
+    pub fn find_busy_player(&self) -> Option<usize> {
+        let is_idle =
+            |session: &Session| session.is_synced() && session.get_unfinished_count() == 0;
+        self.players.iter().position(|player| !is_idle(&player.session))
+    }
+
+    pub fn set_gateway(&mut self, player: usize, gateway: NodeId, cluster: &mut Cluster) {
+        self.players[player].preferred_gateway = Some(gateway);
+        self.abandon_connection(player, Duration::ZERO, cluster);
+    }
+
+    pub fn submit_action(
+        &mut self,
+        player: usize,
+        operation: Operation,
+        cluster: &mut Cluster,
+        checker: &mut Checker,
+    ) -> ActionIndex {
+        let index = checker.history.add_action(player);
+        tracing::debug!(player, index, ?operation, "submitting an action");
+        self.players[player].actions.push(index);
+        self.players[player].session.submit_action(operation.encode_action(index));
+        self.send_actions(player, cluster, checker);
+        index
+    }
+
+    /// Reconnects, and stalls what is in transit on the old connection for `delay`.
+    pub fn abandon_connection(&mut self, player: usize, delay: Duration, cluster: &mut Cluster) {
+        let Some(id) = self.players[player].socket.take() else { return };
+        self.players[player].session.handle_disconnect();
+        self.sockets[id.0 as usize].stalled_until = cluster.get_time() + delay;
+        self.send_input(id, Input::Closed, cluster);
+        let connect_time = cluster.get_time() + self.random.draw_duration(RECONNECT_DELAY);
+        cluster.queue.schedule_event(connect_time, Event::Client(ClientEvent::Connect { player }));
+    }
+
+    pub fn delay_next_hello(&mut self, player: usize, delay: Duration, cluster: &mut Cluster) {
+        self.players[player].hello_delay = Some(delay);
+        self.abandon_connection(player, Duration::ZERO, cluster);
+    }
+
+    pub fn close_connections(&mut self, gateway: NodeId, cluster: &mut Cluster) {
+        for player in 0..self.players.len() {
+            let socket = self.players[player].socket.map(|id| &self.sockets[id.0 as usize]);
+            if socket.is_some_and(|socket| socket.origin.gateway == gateway) {
+                self.abandon_connection(player, Duration::ZERO, cluster);
+            }
+        }
+    }
+
+    /// Passes a gateway's output to its socket.
+    pub fn send_output(&mut self, id: SocketId, output: Output, cluster: &mut Cluster) {
+        let delay = self.plan.network.latency.draw_delay(&mut self.random);
+        let socket = &mut self.sockets[id.0 as usize];
+        socket.output_time = socket.output_time.max(cluster.get_time() + delay);
+        let event = Event::Client(ClientEvent::Output(id, output));
+        cluster.queue.schedule_event(socket.output_time, event);
+    }
+
+    pub fn handle_event(
+        &mut self,
+        event: ClientEvent,
+        cluster: &mut Cluster,
+        checker: &mut Checker,
+    ) -> Result<(), Violation> {
+        match event {
+            ClientEvent::Connect { player } => self.connect(player, cluster, checker),
+            ClientEvent::Input(id) => self.deliver_input(id, cluster),
+            ClientEvent::Ping(id) if self.is_current(id) => self.send_ping(id, cluster),
+            ClientEvent::Output(id, output) if self.is_current(id) => {
+                return self.handle_output(id, output, cluster, checker);
+            }
+            ClientEvent::Ping(_) | ClientEvent::Output(..) => {}
+        }
+        Ok(())
+    }
+
+    fn is_current(&self, id: SocketId) -> bool {
+        self.players[self.sockets[id.0 as usize].player].socket == Some(id)
+    }
+
+    fn connect(&mut self, player: usize, cluster: &mut Cluster, checker: &Checker) {
+        let index = self.random.draw_index(self.plan.machine_count as usize) as u32;
+        let gateway = self.players[player].preferred_gateway.take();
+        let gateway = gateway.unwrap_or(NodeId::new(Role::Gateway, index));
+        let id = SocketId(self.sockets.len() as u64);
+        self.sockets.push(Socket {
+            player,
+            origin: checker.history.open_connection(gateway),
+            incarnation: cluster.get_incarnation(gateway),
+            inputs: Default::default(),
+            input_time: Time::ZERO,
+            output_time: Time::ZERO,
+            stalled_until: Time::ZERO,
+            is_accepted: false,
+            has_answered: false,
+        });
+        self.players[player].socket = Some(id);
+        self.send_input(id, Input::Opened, cluster);
+        let timeout = if cluster.get_incarnation(gateway).is_some() { 3 } else { 1 } * PING_PERIOD;
+        cluster
+            .queue
+            .schedule_event(cluster.get_time() + timeout, Event::Client(ClientEvent::Ping(id)));
+    }
+
+    fn send_ping(&mut self, id: SocketId, cluster: &mut Cluster) {
+        let socket = &mut self.sockets[id.0 as usize];
+        if !std::mem::take(&mut socket.has_answered) || !socket.is_accepted {
+            let (player, delay) = (socket.player, self.random.draw_duration(PING_PERIOD));
+            return self.abandon_connection(player, delay, cluster);
+        }
+        self.send_input(id, Input::Ping, cluster);
+        let ping_time = cluster.get_time() + PING_PERIOD;
+        cluster.queue.schedule_event(ping_time, Event::Client(ClientEvent::Ping(id)));
+    }
+
+    fn send_input(&mut self, id: SocketId, input: Input, cluster: &mut Cluster) {
+        let delay = self.plan.network.latency.draw_delay(&mut self.random);
+        let socket = &mut self.sockets[id.0 as usize];
+        socket.inputs.push_back(input);
+        socket.input_time = socket.input_time.max(cluster.get_time() + delay);
+        cluster.queue.schedule_event(socket.input_time, Event::Client(ClientEvent::Input(id)));
+    }
+
+    fn deliver_input(&mut self, id: SocketId, cluster: &mut Cluster) {
+        let (socket, now) = (&mut self.sockets[id.0 as usize], cluster.get_time());
+        if now < socket.stalled_until {
+            let retry_time = socket.stalled_until + self.random.draw_duration(PING_PERIOD);
+            return cluster.queue.schedule_event(retry_time, Event::Client(ClientEvent::Input(id)));
+        }
+        let input = socket.inputs.pop_front().expect("each input has one event");
+        if let Some(incarnation) = socket.incarnation {
+            let event = HostEvent::Process(incarnation, ProcessEvent::Local(Box::new((id, input))));
+            cluster.queue.schedule_event(now, Event::Host(socket.origin.gateway, event));
+        }
+    }
+
+    fn send_frame(&mut self, player: usize, frame: ClientFrame, cluster: &mut Cluster) {
+        let id = self.players[player].socket.expect("a session sends only while it is connected");
+        let identity =
+            Identity { actor: self.plan.get_player(player), principal: Principal::Player };
+        let input = match frame {
+            ClientFrame::Hello(hello) => Input::Hello(identity, hello),
+            ClientFrame::Action(action) => Input::Action(action),
+            ClientFrame::Ping => Input::Ping,
+        };
+        self.send_input(id, input, cluster);
+    }
+
+    fn send_actions(&mut self, index: usize, cluster: &mut Cluster, checker: &mut Checker) {
+        while let player = &mut self.players[index]
+            && let Some(id) = player.socket
+            && let Some(frame) = player.session.poll_frame()
+        {
+            let origin = self.sockets[id.0 as usize].origin;
+            checker.history.record_send(player.actions[player.sent_count], origin);
+            player.sent_count += 1;
+            self.send_frame(index, frame, cluster);
+        }
+    }
+
+    fn handle_output(
+        &mut self,
+        id: SocketId,
+        output: Output,
+        cluster: &mut Cluster,
+        checker: &mut Checker,
+    ) -> Result<(), Violation> {
+        let socket = &mut self.sockets[id.0 as usize];
+        (socket.is_accepted, socket.has_answered) = (true, true);
+        let (index, gateway) = (socket.player, socket.origin.gateway);
+        let player = &mut self.players[index];
+        tracing::debug!(player = index, socket = id.0, ?output, "received from {gateway}");
+        let Output::Frame(frame) = output else {
+            let (hello, delay) = (player.session.start_connection(), player.hello_delay.take());
+            self.send_frame(index, hello, cluster);
+            delay.inspect(|delay| self.abandon_connection(index, *delay, cluster));
+            return Ok(());
+        };
+        let is_closed = matches!(frame, GatewayFrame::Error(_));
+        let result = player.session.handle_frame(frame);
+        result.map_err(|error| Check::ClientProtocol.fail(format!("player {index}: {error}")))?;
+        while let Some(event) = player.session.poll_event() {
+            checker.check_client_event(index, gateway, &player.actions, event)?;
+        }
+        match is_closed {
+            true => self.abandon_connection(index, Duration::ZERO, cluster),
+            false => self.send_actions(index, cluster, checker),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,394 @@
+//! Runs the nodes on simulated hosts: their clocks, jobs, disks, pauses and restarts.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use slab::Slab;
+use worldcut_core::disk::MemoryDisk;
+use worldcut_core::gateway::{self, Gateway, SocketId};
+use worldcut_core::ids::{Incarnation, NodeId, Role};
+use worldcut_core::manager::{Manager, ManagerOptions};
+use worldcut_core::node::{JobClass, NodeConfig, Time};
+use worldcut_core::placement::Placement;
+use worldcut_core::protocol::{Lane, Message};
+use worldcut_core::server::Server;
+use worldcut_core::store::Store;
+use worldcut_core::topology::Topology;
+
+use crate::game;
+use crate::network::Network;
+use crate::plan::Plan;
+use crate::process::{AnyEvent, AnyJob, InterruptibleDisk, Program, build_program};
+use crate::queue::EventQueue;
+use crate::random::{Random, Stream};
+use crate::simulation::Event;
+
+/// The simulated cost of a poll that asks to be repeated at once.
+const POLL_DURATION: Duration = Duration::from_micros(50);
+/// How often inputs are batched instead of being followed by a poll at once.
+const BATCH_PROBABILITY: f64 = 0.2;
+/// The time between two attempts to start a node whose disk fails.
+const START_RETRY_PERIOD: Duration = Duration::from_millis(200);
+/// The longest extra time that a job takes on a slow host.
+const SLOW_JOB_LIMIT: Duration = Duration::from_millis(400);
+
+/// Something that happens to a host.
+pub(crate) enum HostEvent {
+    Start,
+    Resume,
+    Message {
+        from: NodeId,
+        send_time: Time,
+        message: Message,
+    },
+    /// Has no effect once the process with this incarnation has stopped.
+    Process(Incarnation, ProcessEvent),
+}
+
+pub(crate) enum ProcessEvent {
+    Poll,
+    RunJob(usize),
+    Local(AnyEvent),
+    Refusal(NodeId),
+}
+
+/// How a process stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StopMode {
+    /// The host refuses connections, and unsynced writes stay in its page cache.
+    Crash,
+    /// The host is silent, and unsynced writes are lost or torn.
+    PowerLoss,
+}
+
+struct Process {
+    program: Box<dyn Program>,
+    incarnation: Incarnation,
+    start_time: Time,
+    /// The node's clock at `start_time`. Clocks of different nodes are unrelated.
+    clock_origin: Time,
+    disk: Arc<InterruptibleDisk>,
+    jobs: Slab<AnyJob>,
+    next_poll: Time,
+    resume_time: Time,
+    paused_events: Vec<HostEvent>,
+    /// How often the game's system has run in this process.
+    system_run_count: Arc<AtomicU64>,
+}
+
+struct Host {
+    process: Option<Process>,
+    disk: Arc<MemoryDisk>,
+    stop_mode: StopMode,
+    start_time: Time,
+    /// Messages that were sent to or from this host before this time are lost.
+    reset_time: Time,
+    slow_until: Time,
+}
+
+/// What one poll of a node produced.
+#[derive(Default)]
+pub(crate) struct Outputs {
+    pub sends: Vec<(NodeId, Message)>,
+    pub sockets: Vec<(SocketId, gateway::Output)>,
+    pub has_ticked: bool,
+    /// The placements that the node received.
+    pub placements: Vec<Arc<Placement>>,
+}
+
+pub(crate) struct Cluster {
+    pub queue: EventQueue<Event>,
+    pub network: Network,
+    pub topology: Arc<Topology>,
+    /// True until a snapshot has completed, like the option that a new cluster directory sets.
+    pub may_create_world: bool,
+    plan: Arc<Plan>,
+    random: Random,
+    hosts: BTreeMap<NodeId, Host>,
+}
+
+impl Cluster {
+    pub fn new(plan: Arc<Plan>) -> Self {
+        let mut cluster = Self {
+            queue: EventQueue::new(),
+            network: Network::new(plan.network),
+            topology: Arc::new(plan.build_topology()),
+            may_create_world: true,
+            random: Random::new(plan.seed, Stream::Cluster),
+            plan,
+            hosts: BTreeMap::new(),
+        };
+        cluster.set_topology(Arc::clone(&cluster.topology));
+        cluster
+    }
+
+    /// Replaces the configured topology, and starts its new nodes.
+    pub fn set_topology(&mut self, topology: Arc<Topology>) {
+        for &node in topology.nodes.keys() {
+            self.hosts.entry(node).or_insert_with(|| {
+                let delay = self.random.draw_duration(Duration::from_millis(20));
+                let start_time = self.queue.get_time() + delay;
+                self.queue.schedule_event(start_time, Event::Host(node, HostEvent::Start));
+                Host {
+                    process: None,
+                    disk: Arc::new(MemoryDisk::new(self.random.draw_u64())),
+                    stop_mode: StopMode::Crash,
+                    start_time,
+                    reset_time: Time::ZERO,
+                    slow_until: Time::ZERO,
+                }
+            });
+        }
+        self.topology = topology;
+    }
+
+    pub fn get_time(&self) -> Time {
+        self.queue.get_time()
+    }
+
+    pub fn get_disk(&self, node: NodeId) -> &Arc<MemoryDisk> {
+        &self.hosts[&node].disk
+    }
+
+    /// Returns `None` if `node` is not running.
+    pub fn get_incarnation(&self, node: NodeId) -> Option<Incarnation> {
+        Some(self.hosts.get(&node)?.process.as_ref()?.incarnation)
+    }
+
+    fn get_host(&mut self, node: NodeId) -> &mut Host {
+        self.hosts.get_mut(&node).expect("the node is in the topology")
+    }
+
+    /// Gives a stopped node another disk.
+    pub fn replace_disk(&mut self, node: NodeId, disk: MemoryDisk) {
+        self.get_host(node).disk = Arc::new(disk);
+    }
+
+    pub fn reset_connections(&mut self, node: NodeId) {
+        self.get_host(node).reset_time = self.get_time();
+    }
+
+    pub fn slow_jobs(&mut self, node: NodeId, end_time: Time) {
+        self.get_host(node).slow_until = end_time;
+    }
+
+    /// Freezes the process and its jobs. Its clock keeps running.
+    pub fn pause_node(&mut self, node: NodeId, resume_time: Time) {
+        if let Some(process) = &mut self.get_host(node).process {
+            process.resume_time = process.resume_time.max(resume_time);
+            self.queue.schedule_event(resume_time, Event::Host(node, HostEvent::Resume));
+        }
+    }
+
+    /// Stops `node` in the middle of its jobs, and starts it again at `start_time`.
+    pub fn stop_node(&mut self, node: NodeId, mode: StopMode, start_time: Time) {
+        let write_count = self.random.draw_between(0, 4);
+        let host = self.get_host(node);
+        if let Some(mut process) = host.process.take() {
+            process.disk.interrupt_after(write_count);
+            process.jobs.drain().for_each(|job| drop(job()));
+        }
+        if mode == StopMode::PowerLoss {
+            host.disk.lose_power();
+        }
+        (host.stop_mode, host.start_time) = (mode, start_time);
+        self.queue.schedule_event(start_time, Event::Host(node, HostEvent::Start));
+    }
+
+    pub fn send_message(&mut self, from: NodeId, to: NodeId, message: Message) {
+        let (send_time, link) = (self.get_time(), (from, to, message.get_lane()));
+        let Some(arrival) = self.network.draw_arrival(send_time, link, &mut self.random) else {
+            return;
+        };
+        let build_event =
+            |message| Event::Host(to, HostEvent::Message { from, send_time, message });
+        if let Some(arrival) = self.network.draw_duplicate(arrival, &mut self.random) {
+            self.queue.schedule_event(arrival, build_event(message.clone()));
+        }
+        self.queue.schedule_event(arrival, build_event(message));
+    }
+
+    /// Applies `event`, and adds to `outputs` if the node was polled.
+    pub fn handle_event(&mut self, node: NodeId, event: HostEvent, outputs: &mut Outputs) {
+        let now = self.get_time();
+        let Some(host) = self.hosts.get(&node) else { return };
+        match (event, &host.process) {
+            (HostEvent::Start, None) if now >= host.start_time => self.start_node(node),
+            (HostEvent::Resume, Some(process)) if now >= process.resume_time => {
+                self.resume_node(node, outputs);
+            }
+            (HostEvent::Message { from, message, .. }, None) => {
+                if host.stop_mode == StopMode::Crash && message.get_lane() != Lane::World {
+                    self.send_refusal(node, from);
+                }
+            }
+            (HostEvent::Message { from, send_time, .. }, _)
+                if send_time < host.reset_time
+                    || self.hosts.get(&from).is_some_and(|host| send_time < host.reset_time) => {}
+            (event, _) => self.run_process(node, event, outputs),
+        }
+    }
+
+    fn run_process(&mut self, node: NodeId, event: HostEvent, outputs: &mut Outputs) {
+        let now = self.get_time();
+        let host = self.hosts.get_mut(&node).expect("the node is in the topology");
+        let Some(process) = &mut host.process else { return };
+        if now < process.resume_time {
+            return process.paused_events.push(event);
+        }
+        let clock = process.clock_origin + (now - process.start_time);
+        let may_batch = match event {
+            HostEvent::Message { from, message, .. } => {
+                if let Message::Placement(placement) = &message {
+                    outputs.placements.push(Arc::clone(placement));
+                }
+                process.program.handle_message(clock, from, message);
+                true
+            }
+            HostEvent::Process(incarnation, event) if incarnation == process.incarnation => {
+                match event {
+                    ProcessEvent::Poll if now < process.next_poll => return,
+                    ProcessEvent::Poll => process.next_poll = Time::MAX,
+                    ProcessEvent::Local(event) => process.program.handle_event(clock, event),
+                    ProcessEvent::Refusal(peer) => process.program.handle_refusal(clock, peer),
+                    ProcessEvent::RunJob(index) => {
+                        let result = ProcessEvent::Local(process.jobs.remove(index)());
+                        let time = now + self.plan.jobs.draw_delay(&mut self.random) / 2;
+                        return process.schedule_event(&mut self.queue, node, time, result);
+                    }
+                }
+                process.next_poll != Time::MAX
+            }
+            _ => return,
+        };
+        if may_batch && self.random.draw_bool(BATCH_PROBABILITY) {
+            return process.schedule_poll(&mut self.queue, node, now + POLL_DURATION);
+        }
+
+        let mut jobs = Vec::new();
+        let deadline = process.program.poll(clock, &mut outputs.sends, &mut jobs);
+        let delay = deadline.saturating_sub(clock).max(POLL_DURATION);
+        process.schedule_poll(&mut self.queue, node, now.saturating_add(delay));
+        outputs.has_ticked |= process.system_run_count.swap(0, Ordering::Relaxed) > 0;
+        if node.role == Role::Gateway {
+            let gateway = process.program.get_node().downcast_mut::<Gateway>();
+            outputs.sockets.extend(gateway.expect("the role matches the type").drain_outputs());
+        }
+        for (class, job) in jobs {
+            let mut delay = match class {
+                JobClass::Inline => Duration::ZERO,
+                JobClass::Urgent => self.plan.jobs.draw_delay(&mut self.random),
+                JobClass::Background => self.plan.jobs.draw_delay(&mut self.random) * 4,
+            };
+            if now < host.slow_until && class != JobClass::Inline {
+                delay += self.random.draw_duration(SLOW_JOB_LIMIT);
+            }
+            let event = ProcessEvent::RunJob(process.jobs.insert(job));
+            process.schedule_event(&mut self.queue, node, now + delay, event);
+        }
+    }
+
+    /// Delivers what arrived during the pause. The node may be polled before it sees any of it.
+    fn resume_node(&mut self, node: NodeId, outputs: &mut Outputs) {
+        let Some(process) = &mut self.get_host(node).process else { return };
+        let mut events = std::mem::take(&mut process.paused_events);
+        if self.random.draw_bool(0.5) {
+            events.sort_by_key(|event| matches!(event, HostEvent::Message { .. }));
+        }
+        events.into_iter().for_each(|event| self.handle_event(node, event, outputs));
+    }
+
+    fn send_refusal(&mut self, refuser: NodeId, caller: NodeId) {
+        let (now, link) = (self.get_time(), (refuser, caller, Lane::Control));
+        let process = self.hosts.get(&caller).and_then(|host| host.process.as_ref());
+        let arrival = self.network.draw_arrival(now, link, &mut self.random);
+        // No connection exists that could buffer a refusal during an outage.
+        let arrival = arrival.filter(|time| *time <= now + self.plan.network.latency.outlier_limit);
+        if let (Some(process), Some(arrival)) = (process, arrival) {
+            process.schedule_event(
+                &mut self.queue,
+                caller,
+                arrival,
+                ProcessEvent::Refusal(refuser),
+            );
+        }
+    }
+
+    fn start_node(&mut self, node: NodeId) {
+        let now = self.get_time();
+        match self.spawn_process(node) {
+            Ok(mut process) => {
+                process.schedule_poll(&mut self.queue, node, now);
+                self.get_host(node).process = Some(process);
+            }
+            Err(error) => {
+                tracing::warn!(%node, %error, "the node failed to start");
+                self.stop_node(node, StopMode::Crash, now + START_RETRY_PERIOD);
+            }
+        }
+    }
+
+    fn spawn_process(&mut self, node: NodeId) -> io::Result<Process> {
+        let (now, incarnation) = (self.get_time(), self.random.draw_u64());
+        let config = NodeConfig {
+            id: node,
+            incarnation,
+            topology: Arc::clone(&self.topology),
+            settings: self.plan.settings.clone(),
+            defects: self.plan.defects,
+        };
+        let disk = Arc::new(InterruptibleDisk::new(Arc::clone(self.get_disk(node))));
+        let system_run_count = Arc::default();
+        let program = match node.role {
+            Role::Manager => {
+                let options = ManagerOptions {
+                    may_create_world: self.may_create_world,
+                    unix_time_ms: self.random.draw_between(0, 10_000) + now.as_millis() as u64,
+                    forced_voters: None,
+                };
+                build_program(Manager::open(config, disk.clone(), options)?)
+            }
+            Role::Server => {
+                let game = game::build_game(&self.plan, Arc::clone(&system_run_count));
+                build_program(Server::new(config, Arc::new(game)))
+            }
+            Role::Store => build_program(Store::open(config, disk.clone())?),
+            Role::Gateway => build_program(Gateway::new(config)),
+            Role::Tool => unreachable!("a topology has no tools"),
+        };
+        Ok(Process {
+            program,
+            incarnation,
+            start_time: now,
+            clock_origin: self.random.choose_one(&[Time::ZERO, Time::from_secs(86_400)]),
+            disk,
+            jobs: Slab::new(),
+            next_poll: Time::MAX,
+            resume_time: Time::ZERO,
+            paused_events: Vec::new(),
+            system_run_count,
+        })
+    }
+}
+
+impl Process {
+    fn schedule_event(
+        &self,
+        queue: &mut EventQueue<Event>,
+        node: NodeId,
+        time: Time,
+        event: ProcessEvent,
+    ) {
+        queue.schedule_event(time, Event::Host(node, HostEvent::Process(self.incarnation, event)));
+    }
+
+    fn schedule_poll(&mut self, queue: &mut EventQueue<Event>, node: NodeId, time: Time) {
+        if time < self.next_poll {
+            self.next_poll = time;
+            self.schedule_event(queue, node, time, ProcessEvent::Poll);
+        }
+    }
+}

@@ -1,0 +1,286 @@
+//! Draws random faults that stay within the fault model.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use worldcut_core::ids::{Epoch, NodeId, Role};
+use worldcut_core::protocol::admin::AdminRequest;
+use worldcut_core::protocol::{Lane, Message};
+use worldcut_core::topology::{NodeAddress, Topology};
+
+use super::Fault;
+use crate::check::Checker;
+use crate::cluster::{Cluster, StopMode};
+use crate::network::Outage;
+use crate::plan::Plan;
+use crate::random::{Random, Stream};
+use crate::simulation::Event;
+
+/// The families of faults among which a [`Plan`] weights its choice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultKind {
+    Partition,
+    PartialPartition,
+    RelayOutage,
+    ConnectionReset,
+    Pause,
+    Crash,
+    PowerLoss,
+    ClusterRestart,
+    DiskLoss,
+    DiskCorruption,
+    DiskErrors,
+    SlowJobs,
+    Reconnect,
+    Snapshot,
+    Restore,
+    Rescale,
+}
+
+impl FaultKind {
+    pub const ALL: [Self; 16] = [
+        Self::Partition,
+        Self::PartialPartition,
+        Self::RelayOutage,
+        Self::ConnectionReset,
+        Self::Pause,
+        Self::Crash,
+        Self::PowerLoss,
+        Self::ClusterRestart,
+        Self::DiskLoss,
+        Self::DiskCorruption,
+        Self::DiskErrors,
+        Self::SlowJobs,
+        Self::Reconnect,
+        Self::Snapshot,
+        Self::Restore,
+        Self::Rescale,
+    ];
+}
+
+/// A fault at a random time seldom meets a protocol step that lasts a millisecond, so some faults
+/// wait for one of these messages and then strike its sender or receiver.
+const TRIGGERS: [fn(&Message) -> bool; 7] = [
+    |message| matches!(message, Message::Placement(_)),
+    |message| matches!(message, Message::Placement(placement) if placement.handoff.is_some()),
+    |message| matches!(message, Message::Write(_)),
+    |message| matches!(message, Message::Written(_)),
+    |message| matches!(message, Message::Fetched(_)),
+    |message| matches!(message, Message::Traffic(_)),
+    |message| matches!(message, Message::ServerStatus(status) if !status.parts.is_empty()),
+];
+
+pub(crate) struct FaultGenerator {
+    plan: Arc<Plan>,
+    random: Random,
+    trigger: Option<fn(&Message) -> bool>,
+    /// Only one manager ever loses its disk, so each committed entry keeps a copy.
+    damaged_manager: Option<NodeId>,
+    /// The store that last lost data, and the newest epoch that it may have acknowledged.
+    damaged_store: Option<(NodeId, Epoch)>,
+    has_backups: bool,
+    drained_servers: BTreeSet<NodeId>,
+    has_added_server: bool,
+}
+
+impl FaultGenerator {
+    pub fn new(plan: Arc<Plan>) -> Self {
+        Self {
+            random: Random::new(plan.seed, Stream::Faults),
+            plan,
+            trigger: None,
+            damaged_manager: None,
+            damaged_store: None,
+            has_backups: false,
+            drained_servers: BTreeSet::new(),
+            has_added_server: false,
+        }
+    }
+
+    /// Schedules the next timer, and either a fault or a trigger for one.
+    pub fn handle_timer(&mut self, cluster: &mut Cluster) {
+        let now = cluster.get_time();
+        let gap = self.random.draw_duration(self.plan.mean_fault_gap * 2);
+        cluster.queue.schedule_event(now + gap, Event::FaultTimer);
+        if self.random.draw_bool(0.3) {
+            self.trigger = Some(self.random.choose_one(&TRIGGERS));
+        } else {
+            let role = self.random.choose_one(&ROLES);
+            let target = self.choose_node(&cluster.topology, role);
+            cluster.queue.schedule_event(now + gap / 2, Event::Fault(target));
+        }
+    }
+
+    pub fn observe_send(&mut self, link: [NodeId; 2], message: &Message, cluster: &mut Cluster) {
+        if self.trigger.take_if(|matches| matches(message)).is_some() {
+            let delay = self.random.draw_duration(self.plan.network.latency.limit * 2);
+            let event = Event::Fault(self.random.choose_one(&link));
+            cluster.queue.schedule_event(cluster.get_time() + delay, event);
+        }
+    }
+
+    /// Returns a fault that involves `target` where it can, and its duration.
+    pub fn draw_fault(
+        &mut self,
+        target: NodeId,
+        cluster: &Cluster,
+        checker: &Checker,
+    ) -> Option<(Fault, Duration)> {
+        let topology = &*cluster.topology;
+        let fault = match self.random.choose_weighted(&self.plan.fault_weights)? {
+            FaultKind::Partition => {
+                let directions = [(true, true), (true, true), (true, false), (false, true)];
+                let (is_deaf, is_mute) = self.random.choose_one(&directions);
+                let (nodes, is_buffered) =
+                    (self.widen(target, topology), self.random.draw_bool(0.4));
+                Fault::Isolate { nodes, is_deaf, is_mute, is_buffered }
+            }
+            FaultKind::PartialPartition => {
+                let role = self.random.choose_one(&ROLES);
+                let peer = self.choose_node(topology, role);
+                let sides = [target, peer].map(|node| self.widen(node, topology));
+                self.draw_outage(sides, None)
+            }
+            FaultKind::RelayOutage => {
+                let sides =
+                    [list_neighbors(target, topology), topology.nodes.keys().copied().collect()];
+                self.draw_outage(sides, Some(Lane::World))
+            }
+            FaultKind::ConnectionReset => Fault::ResetConnections(target),
+            FaultKind::Pause => Fault::Pause(self.widen(target, topology)),
+            FaultKind::Crash => Fault::Stop(self.widen(target, topology), StopMode::Crash),
+            FaultKind::PowerLoss => Fault::Stop(self.widen(target, topology), StopMode::PowerLoss),
+            FaultKind::ClusterRestart => {
+                let mode = self.random.choose_one(&[StopMode::Crash, StopMode::PowerLoss]);
+                Fault::Stop(topology.nodes.keys().copied().collect(), mode)
+            }
+            FaultKind::DiskLoss if !self.has_backups && self.random.draw_bool(0.5) => {
+                self.has_backups = true;
+                Fault::BackUpDisks
+            }
+            FaultKind::DiskLoss => {
+                let node = self.choose_disk_to_damage(target, cluster, checker)?;
+                self.random.choose_one(&[Fault::WipeDisk, Fault::RevertDisk])(node)
+            }
+            FaultKind::DiskCorruption => {
+                Fault::CorruptDisk(self.choose_disk_to_damage(target, cluster, checker)?)
+            }
+            FaultKind::DiskErrors => {
+                let node = self.choose_disk(target, topology);
+                Fault::FailDisk(node, self.random.choose_one(&[0.1, 0.5, 1.0]))
+            }
+            FaultKind::SlowJobs => Fault::SlowJobs(target),
+            FaultKind::Reconnect => match self.random.draw_index(self.plan.player_count) {
+                player if self.random.draw_bool(0.5) => Fault::Reconnect { player },
+                player => Fault::DelayHello { player },
+            },
+            FaultKind::Snapshot => Fault::Admin(self.draw_snapshot_request(checker)),
+            FaultKind::Restore => Fault::Admin(match self.choose_pinned_snapshot(checker) {
+                Some(id) => AdminRequest::RestoreSnapshot { id },
+                None => {
+                    AdminRequest::CreateSnapshot { is_full: false, is_retained: true, name: None }
+                }
+            }),
+            FaultKind::Rescale => Fault::Admin(self.draw_rescale_request(&cluster.topology)?),
+        };
+        let timeout = self.plan.get_failure_timeout();
+        let limit = self.random.choose_one(&[timeout / 20, timeout / 4, timeout / 2, timeout * 2]);
+        Some((fault, self.random.draw_duration(limit)))
+    }
+
+    fn choose_node(&mut self, topology: &Topology, role: Role) -> NodeId {
+        self.random.choose_one(&topology.list_nodes(role).collect::<Vec<_>>())
+    }
+
+    /// Returns `node` alone, with its machine, or with one other node.
+    fn widen(&mut self, node: NodeId, topology: &Topology) -> Vec<NodeId> {
+        match self.random.draw_index(6) {
+            0 | 1 => list_neighbors(node, topology),
+            2 => {
+                BTreeSet::from([node, self.choose_node(topology, node.role)]).into_iter().collect()
+            }
+            _ => vec![node],
+        }
+    }
+
+    fn draw_outage(&mut self, mut sides: [Vec<NodeId>; 2], lane: Option<Lane>) -> Fault {
+        sides.rotate_left(self.random.draw_index(2));
+        let [senders, receivers] = sides;
+        let (is_two_way, is_buffered) = (self.random.draw_bool(0.5), self.random.draw_bool(0.4));
+        Fault::Outage(Outage { senders, receivers, is_two_way, lane, is_buffered })
+    }
+
+    fn choose_disk(&mut self, target: NodeId, topology: &Topology) -> NodeId {
+        match target.role {
+            Role::Manager | Role::Store => target,
+            _ => self.choose_node(topology, Role::Store),
+        }
+    }
+
+    /// A snapshot has two certain copies, so a second store may lose data only after the loss of
+    /// the first has been repaired.
+    fn choose_disk_to_damage(
+        &mut self,
+        target: NodeId,
+        cluster: &Cluster,
+        checker: &Checker,
+    ) -> Option<NodeId> {
+        let mut node = self.choose_disk(target, &cluster.topology);
+        if node.role == Role::Manager {
+            return Some(*self.damaged_manager.get_or_insert(node));
+        }
+        if let Some((store, epoch)) = self.damaged_store
+            && (checker.catalog.get_newest_epoch() <= epoch
+                || checker.find_missing_replica(cluster).is_some())
+        {
+            node = store;
+        }
+        self.damaged_store = Some((node, checker.catalog.get_newest_cut()));
+        Some(node)
+    }
+
+    fn choose_pinned_snapshot(&mut self, checker: &Checker) -> Option<Epoch> {
+        let pinned: Vec<_> = checker.catalog.get_placement()?.pinned.iter().copied().collect();
+        (!pinned.is_empty()).then(|| self.random.choose_one(&pinned))
+    }
+
+    fn draw_snapshot_request(&mut self, checker: &Checker) -> AdminRequest {
+        match (self.random.draw_index(5), self.choose_pinned_snapshot(checker)) {
+            (0, Some(id)) => AdminRequest::DeleteSnapshot { id },
+            (1, _) => AdminRequest::PinSnapshot { id: None },
+            _ => AdminRequest::CreateSnapshot {
+                is_full: self.random.draw_bool(0.6),
+                is_retained: self.random.draw_bool(0.5),
+                name: None,
+            },
+        }
+    }
+
+    /// Drains a server, but never the last one, or adds a server.
+    fn draw_rescale_request(&mut self, topology: &Arc<Topology>) -> Option<AdminRequest> {
+        if !self.has_added_server && self.random.draw_bool(0.3) {
+            self.has_added_server = true;
+            let machine = self.random.draw_index(topology.machines.len()) as u32;
+            let mut extended = Topology::clone(topology);
+            let server = NodeId::new(Role::Server, self.plan.server_count);
+            extended.nodes.insert(server, NodeAddress { machine, port: 0, public_port: None });
+            let expected = Arc::clone(topology);
+            return Some(AdminRequest::SetTopology { expected, topology: Arc::new(extended) });
+        }
+        let server = self.choose_node(topology, Role::Server);
+        let has_spare = self.drained_servers.len() + 1 < self.plan.server_count as usize;
+        (has_spare && self.drained_servers.insert(server))
+            .then_some(AdminRequest::DrainServer { server })
+    }
+}
+
+/// Servers and managers are listed twice, because their faults start the longest protocols.
+const ROLES: [Role; 6] =
+    [Role::Server, Role::Server, Role::Manager, Role::Manager, Role::Store, Role::Gateway];
+
+/// Returns the nodes on the machine of `node`.
+fn list_neighbors(node: NodeId, topology: &Topology) -> Vec<NodeId> {
+    let machine = topology.get_machine(node);
+    topology.nodes.keys().copied().filter(|other| topology.get_machine(*other) == machine).collect()
+}

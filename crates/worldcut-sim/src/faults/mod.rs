@@ -1,0 +1,129 @@
+//! Faults, and their effect on a simulation.
+
+mod generator;
+
+use std::time::Duration;
+
+pub(crate) use generator::FaultGenerator;
+pub use generator::FaultKind;
+use worldcut_core::disk::MemoryDisk;
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::admin::AdminRequest;
+
+use crate::cluster::StopMode;
+use crate::network::Outage;
+use crate::simulation::{Event, Simulation};
+
+/// Something that goes wrong, or that an operator does at a bad time.
+#[derive(Clone, Debug)]
+pub enum Fault {
+    Outage(Outage),
+    /// Cuts the nodes off from all others. With `is_deaf` alone they still send, and with
+    /// `is_mute` alone they still receive.
+    Isolate {
+        nodes: Vec<NodeId>,
+        is_deaf: bool,
+        is_mute: bool,
+        is_buffered: bool,
+    },
+    /// Loses every message in transit to or from the node.
+    ResetConnections(NodeId),
+    Pause(Vec<NodeId>),
+    Stop(Vec<NodeId>, StopMode),
+    /// The node loses power, and comes back with an empty disk.
+    WipeDisk(NodeId),
+    /// The node loses power, and comes back with the disk of its last [`Fault::BackUpDisks`].
+    RevertDisk(NodeId),
+    BackUpDisks,
+    /// Flips one bit while the node runs.
+    CorruptDisk(NodeId),
+    /// Each write and sync fails with this probability.
+    FailDisk(NodeId, f64),
+    SlowJobs(NodeId),
+    /// The client opens a new connection. What it had sent on the old one, such as its `hello`,
+    /// arrives after the fault's duration.
+    Reconnect {
+        player: usize,
+    },
+    /// The client opens a connection, sends `hello`, and reconnects as above.
+    DelayHello {
+        player: usize,
+    },
+    Admin(AdminRequest),
+}
+
+impl Simulation {
+    /// Applies `fault` now, and repairs it after `duration`.
+    pub fn inject_fault(&mut self, fault: Fault, duration: Duration) {
+        tracing::info!(?fault, ?duration, "injecting a fault");
+        let end_time = self.get_time() + duration;
+        self.repair_time = self.repair_time.max(end_time);
+        self.statistics.fault_count += 1;
+        self.checker.causes.record_fault(&fault, duration, end_time);
+        match fault {
+            Fault::Outage(outage) => self.cluster.network.start_outage(outage, end_time),
+            Fault::Isolate { nodes, is_deaf, is_mute, is_buffered } => {
+                let others = self.cluster.topology.nodes.keys().copied();
+                let others = others.filter(|node| !nodes.contains(node)).collect();
+                let (senders, receivers) = if is_mute { (nodes, others) } else { (others, nodes) };
+                let is_two_way = is_deaf && is_mute;
+                let outage = Outage { senders, receivers, is_two_way, lane: None, is_buffered };
+                self.cluster.network.start_outage(outage, end_time);
+            }
+            Fault::ResetConnections(node) => self.cluster.reset_connections(node),
+            Fault::Pause(nodes) => {
+                for node in nodes {
+                    self.cluster.pause_node(node, end_time);
+                    self.checker.ticks.record_interruption(node);
+                }
+            }
+            Fault::Stop(nodes, mode) => {
+                nodes.into_iter().for_each(|node| self.stop_node(node, mode, duration));
+            }
+            Fault::WipeDisk(node) => self.replace_disk(node, None, duration),
+            Fault::RevertDisk(node) => {
+                self.replace_disk(node, self.backups.get(&node).cloned(), duration);
+            }
+            Fault::BackUpDisks => {
+                for &node in self.cluster.topology.nodes.keys() {
+                    let backup = MemoryDisk::clone(self.cluster.get_disk(node));
+                    backup.set_error_probability(0.0);
+                    backup.lose_power();
+                    self.backups.insert(node, backup);
+                }
+            }
+            Fault::CorruptDisk(node) => {
+                let byte = self.cluster.get_disk(node).corrupt_random_byte();
+                tracing::info!(?byte, "flipped a bit");
+            }
+            Fault::FailDisk(node, probability) => {
+                self.cluster.get_disk(node).set_error_probability(probability);
+                self.cluster.queue.schedule_event(end_time, Event::RepairDisk(node));
+            }
+            Fault::SlowJobs(node) => self.cluster.slow_jobs(node, end_time),
+            Fault::Reconnect { player } => {
+                self.clients.abandon_connection(player, duration, &mut self.cluster);
+            }
+            Fault::DelayHello { player } => {
+                self.clients.delay_next_hello(player, duration, &mut self.cluster);
+            }
+            Fault::Admin(request) => drop(self.send_admin_request(request)),
+        }
+    }
+
+    fn stop_node(&mut self, node: NodeId, mode: StopMode, duration: Duration) {
+        let start_time = self.get_time() + duration;
+        self.cluster.stop_node(node, mode, start_time);
+        self.checker.ticks.record_interruption(node);
+        if node.role == Role::Gateway && mode == StopMode::Crash {
+            self.clients.close_connections(node, &mut self.cluster);
+        }
+    }
+
+    fn replace_disk(&mut self, node: NodeId, backup: Option<MemoryDisk>, duration: Duration) {
+        self.checker.replicas.excuse_disk_loss(node, self.cluster.get_disk(node));
+        self.stop_node(node, StopMode::PowerLoss, duration);
+        let disk = backup.unwrap_or_else(|| MemoryDisk::new(self.plan.seed));
+        self.cluster.replace_disk(node, disk);
+    }
+}

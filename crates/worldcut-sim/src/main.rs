@@ -1,0 +1,96 @@
+//! Runs a range of seeds in parallel, or replays one with logs.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use clap::Parser;
+use indicatif::{ProgressBar, ProgressStyle};
+use tracing::Level;
+use worldcut_sim::{Check, Plan, Statistics, run_plan};
+
+/// Runs simulated worldcut clusters under faults, and checks every promise.
+#[derive(Parser)]
+enum Command {
+    /// Runs consecutive seeds, and prints those that fail.
+    Run {
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        #[arg(long, default_value_t = 1_000)]
+        count: u64,
+        /// Default: one for each core.
+        #[arg(long)]
+        threads: Option<NonZeroUsize>,
+    },
+    /// Runs one seed, and prints its plan and logs.
+    Replay {
+        seed: u64,
+        /// `info` shows faults, placements and snapshots, `debug` adds the clients' frames, and
+        /// `trace` adds every message.
+        #[arg(long, default_value_t = Level::INFO)]
+        level: Level,
+    },
+}
+
+#[derive(Default)]
+struct Totals {
+    statistics: Statistics,
+    failure_counts: BTreeMap<Check, u64>,
+}
+
+fn run_seeds(first: u64, count: u64, thread_count: usize) -> bool {
+    let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left");
+    let progress = ProgressBar::new(count).with_style(style.expect("the template is valid"));
+    let (next_index, totals) = (AtomicU64::new(0), Mutex::new(Totals::default()));
+    let run_worker = || {
+        let indices = std::iter::repeat_with(|| next_index.fetch_add(1, Ordering::Relaxed));
+        for seed in indices.take_while(|index| *index < count).map(|i| first.wrapping_add(i)) {
+            let result = run_plan(Plan::from_seed(seed));
+            let mut totals = totals.lock().expect("no worker panics");
+            match result {
+                Ok(statistics) => totals.statistics.add_run(&statistics),
+                Err(violation) => {
+                    progress.suspend(|| println!("seed {seed}: {violation}"));
+                    *totals.failure_counts.entry(violation.check).or_default() += 1;
+                }
+            }
+            progress.inc(1);
+        }
+    };
+    let start_time = Instant::now();
+    std::thread::scope(|scope| (0..thread_count).for_each(|_| drop(scope.spawn(run_worker))));
+    progress.finish_and_clear();
+
+    let Totals { statistics, failure_counts } = totals.into_inner().expect("no worker panics");
+    let failure_count: u64 = failure_counts.values().sum();
+    println!("{statistics:#?}");
+    println!(
+        "{count} seeds in {:.1?}, {failure_count} failed {failure_counts:?}",
+        start_time.elapsed()
+    );
+    failure_count == 0
+}
+
+fn replay_seed(seed: u64, level: Level) -> bool {
+    let logger = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
+    logger.with_max_level(level).init();
+    let plan = Plan::from_seed(seed);
+    println!("{plan:?}");
+    let result = run_plan(plan);
+    println!("{result:?}");
+    result.is_ok()
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    let has_passed = match Command::parse() {
+        Command::Run { first, count, threads } => {
+            let thread_count = threads.map_or_else(std::thread::available_parallelism, Ok)?;
+            run_seeds(first, count, thread_count.get())
+        }
+        Command::Replay { seed, level } => replay_seed(seed, level),
+    };
+    Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,100 @@
+//! Decides whether and when each message arrives.
+
+use std::time::Duration;
+
+use worldcut_core::ids::NodeId;
+use worldcut_core::node::Time;
+use worldcut_core::protocol::Lane;
+
+use crate::random::{Latency, Random};
+
+/// The smallest delay, so that an exchange of messages always advances the clock.
+const MIN_DELAY: Duration = Duration::from_micros(20);
+
+/// What the network does to every message, outages aside.
+#[derive(Clone, Copy, Debug)]
+pub struct NetworkProfile {
+    /// Each message has its own delay, so messages are reordered.
+    pub latency: Latency,
+    pub loss_probability: f64,
+    pub duplicate_probability: f64,
+    /// A duplicate arrives up to this long after the original, which may span a rollback.
+    pub duplicate_delay_limit: Duration,
+}
+
+impl NetworkProfile {
+    pub const RELIABLE: Self = Self {
+        latency: Latency::without_outliers(Duration::from_micros(500)),
+        loss_probability: 0.0,
+        duplicate_probability: 0.0,
+        duplicate_delay_limit: Duration::ZERO,
+    };
+}
+
+/// Interrupts the messages from `senders` to `receivers`.
+#[derive(Clone, Debug)]
+pub struct Outage {
+    pub senders: Vec<NodeId>,
+    pub receivers: Vec<NodeId>,
+    pub is_two_way: bool,
+    /// The only affected lane, or `None` for all lanes.
+    pub lane: Option<Lane>,
+    /// Messages arrive when the outage ends, as on a TCP connection that survives it.
+    pub is_buffered: bool,
+}
+
+impl Outage {
+    /// Returns an outage that drops every message between two sets of nodes.
+    pub fn between(senders: Vec<NodeId>, receivers: Vec<NodeId>) -> Self {
+        Self { senders, receivers, is_two_way: true, lane: None, is_buffered: false }
+    }
+
+    fn interrupts(&self, from: NodeId, to: NodeId, lane: Lane) -> bool {
+        let connects = |from, to| self.senders.contains(&from) && self.receivers.contains(&to);
+        self.lane.is_none_or(|affected| affected == lane)
+            && (connects(from, to) || self.is_two_way && connects(to, from))
+    }
+}
+
+pub(crate) struct Network {
+    pub profile: NetworkProfile,
+    /// Each outage with its end time.
+    outages: Vec<(Outage, Time)>,
+}
+
+impl Network {
+    pub fn new(profile: NetworkProfile) -> Self {
+        Self { profile, outages: Vec::new() }
+    }
+
+    pub fn start_outage(&mut self, outage: Outage, end_time: Time) {
+        self.outages.push((outage, end_time));
+    }
+
+    /// Returns when a message that is sent `now` arrives, or `None` if it is lost.
+    pub fn draw_arrival(
+        &mut self,
+        now: Time,
+        (from, to, lane): (NodeId, NodeId, Lane),
+        random: &mut Random,
+    ) -> Option<Time> {
+        if from == to {
+            return Some(now + MIN_DELAY);
+        }
+        self.outages.retain(|(_, end_time)| *end_time > now);
+        let mut departure = now;
+        for (outage, end_time) in &self.outages {
+            if outage.interrupts(from, to, lane) {
+                departure = outage.is_buffered.then_some(departure.max(*end_time))?;
+            }
+        }
+        let is_lost = random.draw_bool(self.profile.loss_probability);
+        (!is_lost).then(|| departure + MIN_DELAY + self.profile.latency.draw_delay(random))
+    }
+
+    /// Returns when a second copy of a message arrives, if there is one.
+    pub fn draw_duplicate(&self, arrival: Time, random: &mut Random) -> Option<Time> {
+        let is_duplicated = random.draw_bool(self.profile.duplicate_probability);
+        is_duplicated.then(|| arrival + random.draw_duration(self.profile.duplicate_delay_limit))
+    }
+}

@@ -1,0 +1,170 @@
+//! Everything that a seed chooses before the run starts.
+
+use std::time::Duration;
+
+use worldcut_core::defect::{Defect, Defects};
+use worldcut_core::ids::{ObjectId, ShardId};
+use worldcut_core::settings::Settings;
+use worldcut_core::topology::{Machine, Topology, WorldMap};
+
+use crate::faults::FaultKind;
+use crate::network::NetworkProfile;
+use crate::random::{Latency, Random, Stream};
+use crate::simulation::LIVENESS_TIMEOUT;
+use crate::workload::OperationKind;
+
+/// The cluster, workload and fault mix of one run.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    pub machine_count: u32,
+    pub server_count: u32,
+    pub shards_per_server: u32,
+    pub player_count: usize,
+    /// The size of the row that `scribble` actions patch in each player.
+    pub canvas_bytes: usize,
+    pub settings: Settings,
+    pub defects: Defects,
+    pub network: NetworkProfile,
+    pub jobs: Latency,
+    /// How long actions and faults go on after the first snapshot.
+    pub load_duration: Duration,
+    pub mean_action_gap: Duration,
+    pub operation_weights: Vec<(OperationKind, u32)>,
+    pub mean_fault_gap: Duration,
+    pub fault_weights: Vec<(FaultKind, u32)>,
+    /// Whether faults also strike while the world is being created.
+    pub has_early_faults: bool,
+    /// Whether the trace hash covers the contents of messages, which doubles the cost of a run.
+    pub hashes_messages: bool,
+}
+
+const fn milliseconds(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+impl Plan {
+    /// Returns three machines and three servers under a mixed load, with default settings and no
+    /// faults. Directed scenarios start from it.
+    pub fn without_faults(seed: u64) -> Self {
+        Self {
+            seed,
+            machine_count: 3,
+            server_count: 3,
+            shards_per_server: 1,
+            player_count: 4,
+            canvas_bytes: 600,
+            settings: Settings::default(),
+            defects: Defects::default(),
+            network: NetworkProfile::RELIABLE,
+            jobs: Latency::without_outliers(milliseconds(1)),
+            load_duration: milliseconds(1_000),
+            mean_action_gap: milliseconds(10),
+            operation_weights: OperationKind::ALL.map(|kind| (kind, 1)).into(),
+            mean_fault_gap: milliseconds(200),
+            fault_weights: Vec::new(),
+            has_early_faults: false,
+            hashes_messages: false,
+        }
+    }
+
+    /// Returns the plan that `seed` stands for. Most runs are small and short: they cost less,
+    /// and their few nodes and objects collide more often.
+    pub fn from_seed(seed: u64) -> Self {
+        let random = &mut Random::new(seed, Stream::Plan);
+        let load_limit_ms = random.choose_weighted(&[(500, 70), (1_500, 26), (6_000, 4)]);
+        let load_limit = milliseconds(load_limit_ms.expect("the weights are positive"));
+        let load_duration = load_limit / 4 + random.draw_duration(load_limit * 3 / 4);
+        Self {
+            seed,
+            machine_count: random.choose_one(&[2, 3, 3, 3, 4, 4, 5]),
+            server_count: random.choose_one(&[2, 2, 2, 3, 3, 3, 4, 5, 6]),
+            shards_per_server: random.choose_one(&[1, 1, 1, 2, 2, 3]),
+            player_count: random.choose_one(&[2, 3, 4, 6]),
+            canvas_bytes: random.choose_one(&[64, 600, 600, 5_000]),
+            settings: draw_settings(random),
+            defects: Defects::default(),
+            network: draw_network(random),
+            jobs: draw_latency(random),
+            load_duration,
+            mean_action_gap: load_duration / random.choose_one(&[10, 20, 40, 100]),
+            operation_weights: draw_weights(&OperationKind::ALL, 0.7, random),
+            mean_fault_gap: load_duration / random.choose_one(&[2, 4, 8, 16]),
+            fault_weights: draw_weights(&FaultKind::ALL, 0.4, random),
+            has_early_faults: random.draw_bool(0.1),
+            hashes_messages: false,
+        }
+    }
+
+    pub fn with_defect(self, defect: Defect) -> Self {
+        Self { defects: Defects(Some(defect)), ..self }
+    }
+
+    pub fn get_map(&self) -> WorldMap {
+        WorldMap::new(self.server_count, self.shards_per_server)
+    }
+
+    pub fn get_failure_timeout(&self) -> Duration {
+        milliseconds(self.settings.failure.timeout_ms)
+    }
+
+    /// Returns whether the snapshot interval is longer than a run, so the operator must ask.
+    pub fn has_manual_snapshots(&self) -> bool {
+        milliseconds(self.settings.snapshot.interval_ms) > LIVENESS_TIMEOUT
+    }
+
+    /// Returns the object of the player at `index`. Players are dealt to the shards in turn.
+    pub fn get_player(&self, index: usize) -> ObjectId {
+        let shard_count = self.get_map().get_shard_count();
+        ObjectId::from_genesis(ShardId((index % shard_count) as u16), (index / shard_count) as u32)
+    }
+
+    pub fn list_players(&self) -> impl Iterator<Item = ObjectId> + '_ {
+        (0..self.player_count).map(|index| self.get_player(index))
+    }
+
+    pub(crate) fn build_topology(&self) -> Topology {
+        let build_machine = |rack| Machine { host: "simulated".into(), rack };
+        Topology::new((0..self.machine_count).map(build_machine).collect(), self.get_map(), |_| 0)
+    }
+}
+
+/// Each run leaves some kinds out, so that the others meet each other more often.
+fn draw_weights<K: Copy>(kinds: &[K], probability: f64, random: &mut Random) -> Vec<(K, u32)> {
+    let mut draw_weight =
+        || u32::from(random.draw_bool(probability)) * random.choose_one(&[1, 2, 5]);
+    kinds.iter().map(|kind| (*kind, draw_weight())).collect()
+}
+
+fn draw_latency(random: &mut Random) -> Latency {
+    Latency {
+        limit: Duration::from_micros(random.choose_one(&[500, 2_000, 5_000, 20_000])),
+        outlier_probability: random.choose_one(&[0.0, 0.01, 0.05]),
+        outlier_limit: milliseconds(random.choose_one(&[30, 120])),
+    }
+}
+
+fn draw_network(random: &mut Random) -> NetworkProfile {
+    NetworkProfile {
+        latency: draw_latency(random),
+        loss_probability: random.choose_one(&[0.0, 0.0, 0.0, 0.01, 0.1]),
+        duplicate_probability: random.choose_one(&[0.0, 0.0, 0.02, 0.1]),
+        duplicate_delay_limit: milliseconds(random.choose_one(&[5, 200, 2_000])),
+    }
+}
+
+fn draw_settings(random: &mut Random) -> Settings {
+    let mut settings = Settings::default();
+    settings.snapshot.interval_ms = random.choose_one(&[10, 30, 30, 100, 100, 100, 300, 300_000]);
+    settings.failure.timeout_ms = random.choose_one(&[500, 500, 500, 1_000, 2_000]);
+    settings.server.max_queue_bytes = random.choose_one(&[64 << 20, 64 << 20, 1_000]);
+    settings.server.max_journal_bytes = random.choose_one(&[1 << 30, 1 << 30, 20_000]);
+    settings.manager.balance = random.draw_bool(0.5);
+    settings.manager.max_log_bytes = random.choose_one(&[500, 128 << 10]);
+    settings.retention.period_s = random.choose_one(&[1, 300]);
+    settings.store.segment_bytes = random.choose_one(&[2_000, 20_000, 64 << 20]);
+    settings.store.segment_age_ms = random.choose_one(&[200, 1_000, 20_000]);
+    settings.store.merge_delay_ms = random.choose_one(&[0, 300, 3_000]);
+    settings.store.scrub_period_ms = random.choose_one(&[200, 1_000]);
+    settings
+}

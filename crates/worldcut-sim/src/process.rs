@@ -1,0 +1,126 @@
+//! One running node, with the type of its state machine erased.
+
+use std::any::Any;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+
+use worldcut_core::disk::{Disk, MemoryDisk};
+use worldcut_core::ids::NodeId;
+use worldcut_core::node::{Effects, JobClass, Node, Time};
+use worldcut_core::protocol::Message;
+
+/// A value of some node's [`Node::Event`] type.
+pub(crate) type AnyEvent = Box<dyn Any>;
+pub(crate) type AnyJob = Box<dyn FnOnce() -> AnyEvent>;
+
+/// The object-safe form of [`Node`].
+pub(crate) trait Program {
+    fn handle_message(&mut self, now: Time, from: NodeId, message: Message);
+    fn handle_event(&mut self, now: Time, event: AnyEvent);
+    fn handle_refusal(&mut self, now: Time, peer: NodeId);
+    /// Moves the effects of this call and of all earlier inputs to `sends` and `jobs`.
+    fn poll(
+        &mut self,
+        now: Time,
+        sends: &mut Vec<(NodeId, Message)>,
+        jobs: &mut Vec<(JobClass, AnyJob)>,
+    ) -> Time;
+    fn get_node(&mut self) -> &mut dyn Any;
+}
+
+struct Driver<N: Node> {
+    node: N,
+    effects: Effects<N::Event>,
+}
+
+pub(crate) fn build_program<N: Node + 'static>(node: N) -> Box<dyn Program> {
+    Box::new(Driver { node, effects: Effects::default() })
+}
+
+impl<N: Node + 'static> Program for Driver<N> {
+    fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
+        self.node.handle_message(now, from, message, &mut self.effects);
+    }
+
+    fn handle_event(&mut self, now: Time, event: AnyEvent) {
+        let event = event.downcast().expect("the event has the node's event type");
+        self.node.handle_event(now, *event, &mut self.effects);
+    }
+
+    fn handle_refusal(&mut self, now: Time, peer: NodeId) {
+        self.node.handle_refusal(now, peer);
+    }
+
+    fn poll(
+        &mut self,
+        now: Time,
+        sends: &mut Vec<(NodeId, Message)>,
+        jobs: &mut Vec<(JobClass, AnyJob)>,
+    ) -> Time {
+        let deadline = self.node.poll(now, &mut self.effects);
+        sends.append(&mut self.effects.sends);
+        for job in self.effects.jobs.drain(..) {
+            jobs.push((job.class, Box::new(move || Box::new((job.work)()))));
+        }
+        deadline
+    }
+
+    fn get_node(&mut self) -> &mut dyn Any {
+        &mut self.node
+    }
+}
+
+/// A process's handle to its disk. A job runs in one step, so a crash in the middle of a job is
+/// modelled by running it while every write after the first few fails with no effect.
+pub(crate) struct InterruptibleDisk {
+    disk: Arc<MemoryDisk>,
+    remaining_write_count: AtomicI64,
+}
+
+impl InterruptibleDisk {
+    pub fn new(disk: Arc<MemoryDisk>) -> Self {
+        Self { disk, remaining_write_count: AtomicI64::new(i64::MAX) }
+    }
+
+    pub fn interrupt_after(&self, write_count: u64) {
+        self.remaining_write_count.store(write_count as i64, Ordering::Relaxed);
+    }
+
+    fn start_write(&self) -> io::Result<&MemoryDisk> {
+        match self.remaining_write_count.fetch_sub(1, Ordering::Relaxed) > 0 {
+            true => Ok(&self.disk),
+            false => Err(io::Error::other("the process has stopped")),
+        }
+    }
+}
+
+impl Disk for InterruptibleDisk {
+    fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
+        self.disk.list_files()
+    }
+
+    fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
+        self.start_write()?.append(name, slices)
+    }
+
+    fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.disk.read_at(name, offset, length)
+    }
+
+    fn sync_file(&self, name: &str) -> io::Result<()> {
+        self.start_write()?.sync_file(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.start_write()?.sync_directory()
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.start_write()?.rename_file(old_name, new_name)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.start_write()?.remove_file(name)
+    }
+}

@@ -1,0 +1,395 @@
+//! The event loop, and the phases of a run: creation, load under faults, and convergence.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::fast::{FixedState, FoldHasher};
+use worldcut_client::Outcome;
+use worldcut_core::codec;
+use worldcut_core::disk::MemoryDisk;
+use worldcut_core::ids::{Epoch, NodeId, Role};
+use worldcut_core::node::Time;
+use worldcut_core::placement::Placement;
+use worldcut_core::protocol::Message;
+use worldcut_core::protocol::admin::{AdminReply, AdminRequest, ClusterState, ClusterStatus};
+
+use crate::check::{Check, Checker, Snapshot, Violation, ensure};
+use crate::clients::{ClientEvent, Clients};
+use crate::cluster::{Cluster, HostEvent, Outputs};
+use crate::faults::FaultGenerator;
+use crate::game::{ActionIndex, Operation};
+use crate::operator::{Operator, RequestId};
+use crate::plan::Plan;
+use crate::statistics::Statistics;
+use crate::workload::Workload;
+
+/// The simulated time in which a cluster without faults must do whatever it is waited for.
+pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
+/// How often the convergence phase tests its conditions, some of which read whole disks.
+const CONVERGENCE_PERIOD: Duration = Duration::from_millis(100);
+
+pub(crate) enum Event {
+    Host(NodeId, HostEvent),
+    Client(ClientEvent),
+    AdminRetry(RequestId),
+    ActionTimer,
+    FaultTimer,
+    /// A random fault that involves this node.
+    Fault(NodeId),
+    RepairDisk(NodeId),
+}
+
+/// Selects messages by sender, receiver and contents.
+type Filter = Box<dyn FnMut(NodeId, NodeId, &Message) -> bool>;
+
+/// A cluster with its clients, operator and checkers.
+///
+/// Every method that advances time returns the first [`Violation`] that a checker finds.
+pub struct Simulation {
+    pub(crate) plan: Arc<Plan>,
+    pub(crate) cluster: Cluster,
+    pub(crate) clients: Clients,
+    pub(crate) checker: Checker,
+    pub(crate) backups: BTreeMap<NodeId, MemoryDisk>,
+    /// When the last fault so far is repaired.
+    pub(crate) repair_time: Time,
+    pub(crate) statistics: Statistics,
+    operator: Operator,
+    workload: Workload,
+    faults: FaultGenerator,
+    has_load: bool,
+    has_faults: bool,
+    outputs: Outputs,
+    filter: Option<Filter>,
+    held_messages: Vec<(NodeId, NodeId, Message)>,
+    trace: FoldHasher<'static>,
+}
+
+impl Simulation {
+    pub fn new(plan: Plan) -> Self {
+        let plan = Arc::new(plan);
+        let mut cluster = Cluster::new(Arc::clone(&plan));
+        Self {
+            clients: Clients::new(Arc::clone(&plan), &mut cluster),
+            cluster,
+            checker: Checker::new(Arc::clone(&plan)),
+            backups: BTreeMap::new(),
+            repair_time: Time::ZERO,
+            statistics: Statistics::default(),
+            operator: Operator::default(),
+            workload: Workload::new(Arc::clone(&plan)),
+            faults: FaultGenerator::new(Arc::clone(&plan)),
+            has_load: false,
+            has_faults: false,
+            outputs: Outputs::default(),
+            filter: None,
+            held_messages: Vec::new(),
+            trace: FixedState::default().build_hasher(),
+            plan,
+        }
+    }
+
+    /// Runs the whole plan.
+    pub fn run(&mut self) -> Result<Statistics, Violation> {
+        if self.plan.has_early_faults {
+            self.start_faults();
+            self.run_for(self.plan.load_duration / 2)?;
+        } else {
+            self.create_world()?;
+            self.start_faults();
+        }
+        self.start_load();
+        self.run_for(self.plan.load_duration)?;
+        self.finish()
+    }
+
+    /// Runs until the first snapshot is complete and every player is connected.
+    pub fn create_world(&mut self) -> Result<(), Violation> {
+        self.run_until("the world is created", |simulation| {
+            simulation.checker.catalog.get_newest_epoch() > 0
+                && simulation.clients.find_busy_player().is_none()
+        })
+    }
+
+    /// Starts the plan's random actions.
+    pub fn start_load(&mut self) {
+        self.has_load = true;
+        self.cluster.queue.schedule_event(self.get_time(), Event::ActionTimer);
+    }
+
+    fn start_faults(&mut self) {
+        self.has_faults = true;
+        self.faults.handle_timer(&mut self.cluster);
+    }
+
+    /// Stops the load and the faults, waits for everything to finish, and checks the final state.
+    pub fn finish(&mut self) -> Result<Statistics, Violation> {
+        (self.has_load, self.has_faults) = (false, false);
+        self.release_messages();
+        self.run_for(self.repair_time.saturating_sub(self.get_time()))?;
+        tracing::info!("every fault is repaired");
+        self.cluster.network.profile.loss_probability = 0.0;
+        for player in 0..self.plan.player_count {
+            self.submit_action(player, Operation::Loot { amount: 1 });
+        }
+        let deadline = self.get_time() + LIVENESS_TIMEOUT;
+        while let Some(work) = self.find_unfinished_work() {
+            if self.get_time() >= deadline {
+                let status = self.get_status().map(|status| (status.state, status.warnings));
+                return Err(Check::Liveness.fail(format!("{work}; the status is {status:?}")));
+            }
+            if self.plan.has_manual_snapshots() && self.operator.pending.is_empty() {
+                self.request_snapshot();
+            }
+            self.run_for(CONVERGENCE_PERIOD)?;
+        }
+        self.checker.check_final_state(&self.cluster)?;
+        let mut state = self.get_status()?.state;
+        while state != ClusterState::Running {
+            ensure!(self.get_time() < deadline, Liveness, "the state is {state:?}");
+            self.run_for(CONVERGENCE_PERIOD)?;
+            state = self.get_status()?.state;
+        }
+        Ok(self.get_statistics())
+    }
+
+    fn find_unfinished_work(&self) -> Option<String> {
+        if let Some(player) = self.clients.find_busy_player() {
+            return Some(format!("player {player} is not synced, or has an unfinished action"));
+        }
+        if let Some(request) = self.operator.pending.values().next() {
+            return Some(format!("{request:?} has no reply"));
+        }
+        let (placement, snapshot) = (self.get_placement(), self.get_newest_snapshot());
+        if snapshot.generation < placement.generation || snapshot.unfinished_count > 0 {
+            return Some(format!("the world has not come to rest: {snapshot:?}"));
+        }
+        self.checker.find_missing_replica(&self.cluster)
+    }
+
+    pub fn get_time(&self) -> Time {
+        self.cluster.get_time()
+    }
+
+    pub fn get_plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// # Panics
+    /// Before [`Self::create_world`].
+    pub fn get_placement(&self) -> &Placement {
+        self.checker.catalog.get_placement().expect("the world was created")
+    }
+
+    /// # Panics
+    /// Before [`Self::create_world`].
+    pub fn get_newest_snapshot(&self) -> &Snapshot {
+        self.list_snapshots(0).next_back().expect("the world was created")
+    }
+
+    /// Returns the complete snapshots from `epoch` on, oldest first.
+    pub fn list_snapshots(&self, epoch: Epoch) -> impl DoubleEndedIterator<Item = &Snapshot> {
+        self.checker.catalog.list_snapshots(epoch)
+    }
+
+    /// Returns the epoch in the last status that `server` sent.
+    pub fn get_server_epoch(&self, server: NodeId) -> Epoch {
+        self.checker.server_epochs.get(&server).copied().unwrap_or(0)
+    }
+
+    /// Returns whether a client has received a successful result of `action`, durable or not.
+    pub fn has_result(&self, action: ActionIndex) -> bool {
+        self.checker.history.has_result(action)
+    }
+
+    pub fn get_outcome(&self, action: ActionIndex) -> Option<&Outcome> {
+        self.checker.history.outcomes.get(&action)
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        let sum_snapshots = |count: fn(&Snapshot) -> u64| self.list_snapshots(0).map(count).sum();
+        let outcomes = self.checker.history.outcomes.values();
+        let count_outcomes =
+            |matches: fn(&&Outcome) -> bool| outcomes.clone().filter(matches).count();
+        Statistics {
+            simulated_time: self.get_time(),
+            rollback_count: self.checker.catalog.get_generation().saturating_sub(1).into(),
+            handoff_count: self.checker.catalog.count_handoffs(),
+            snapshot_count: sum_snapshots(|_| 1),
+            in_flight_count: sum_snapshots(|snapshot| snapshot.in_flight_count),
+            migrating_object_count: sum_snapshots(Snapshot::count_migrating_objects),
+            parked_message_count: sum_snapshots(|snapshot| snapshot.parked_count),
+            durable_action_count: count_outcomes(|o| matches!(o, Outcome::Durable(_))) as u64,
+            lost_action_count: count_outcomes(|o| matches!(o, Outcome::Lost)) as u64,
+            trace_hash: self.trace.finish(),
+            ..self.statistics.clone()
+        }
+    }
+
+    pub fn submit_action(&mut self, player: usize, operation: Operation) -> ActionIndex {
+        self.clients.submit_action(player, operation, &mut self.cluster, &mut self.checker)
+    }
+
+    /// Starts to reconnect `player` through `gateway`.
+    pub fn move_player(&mut self, player: usize, gateway: NodeId) {
+        self.clients.set_gateway(player, gateway, &mut self.cluster);
+    }
+
+    /// Reconnects `player` through `gateway`, and waits for its `sync`.
+    pub fn connect_player(&mut self, player: usize, gateway: NodeId) -> Result<(), Violation> {
+        self.move_player(player, gateway);
+        self.run_until("the player is synced", |simulation| simulation.clients.is_synced(player))
+    }
+
+    pub fn send_admin_request(&mut self, request: AdminRequest) -> RequestId {
+        self.checker.causes.record_request(&request);
+        if let AdminRequest::SetTopology { topology, .. } = &request {
+            self.cluster.set_topology(Arc::clone(topology));
+        }
+        self.operator.start_request(request, &mut self.cluster)
+    }
+
+    /// Asks for a snapshot that is not retained.
+    pub fn request_snapshot(&mut self) -> RequestId {
+        let (is_full, is_retained) = (false, false);
+        self.send_admin_request(AdminRequest::CreateSnapshot { is_full, is_retained, name: None })
+    }
+
+    pub fn wait_for_reply(&mut self, request: RequestId) -> Result<AdminReply, Violation> {
+        self.run_until("a manager replies", |simulation| {
+            simulation.operator.replies.contains_key(&request)
+        })?;
+        Ok(self.operator.replies[&request].clone())
+    }
+
+    pub fn get_status(&mut self) -> Result<ClusterStatus, Violation> {
+        let request = self.send_admin_request(AdminRequest::GetStatus);
+        match self.wait_for_reply(request)? {
+            AdminReply::Status(status) => Ok(*status),
+            reply => Err(Check::Liveness.fail(format!("GetStatus was answered by {reply:?}"))),
+        }
+    }
+
+    /// Holds back every message that `filter` selects, until [`Self::release_messages`].
+    pub fn hold_messages(
+        &mut self,
+        filter: impl FnMut(NodeId, NodeId, &Message) -> bool + 'static,
+    ) {
+        self.filter = Some(Box::new(filter));
+    }
+
+    /// Returns the sender, receiver and contents of each held message.
+    pub fn get_held_messages(&self) -> &[(NodeId, NodeId, Message)] {
+        &self.held_messages
+    }
+
+    /// Removes the filter, and sends the held messages.
+    pub fn release_messages(&mut self) {
+        self.filter = None;
+        for (from, to, message) in self.held_messages.drain(..) {
+            self.cluster.send_message(from, to, message);
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        let deadline = self.get_time() + duration;
+        while self.run_event(deadline)? {}
+        Ok(())
+    }
+
+    /// Fails with `description` if `condition` does not hold within [`LIVENESS_TIMEOUT`].
+    pub fn run_until(
+        &mut self,
+        description: &str,
+        mut condition: impl FnMut(&Self) -> bool,
+    ) -> Result<(), Violation> {
+        let deadline = self.get_time() + LIVENESS_TIMEOUT;
+        while !condition(self) {
+            ensure!(self.run_event(deadline)?, Liveness, "timed out waiting until {description}");
+        }
+        Ok(())
+    }
+
+    /// Returns false if no event is due by `deadline`.
+    fn run_event(&mut self, deadline: Time) -> Result<bool, Violation> {
+        let Some(event) = self.cluster.queue.pop_event(deadline) else { return Ok(false) };
+        let _span = tracing::error_span!("at", time = ?self.get_time()).entered();
+        self.statistics.event_count += 1;
+        match event {
+            Event::Host(node, event) => self.handle_host_event(node, event)?,
+            Event::Client(event) => {
+                self.clients.handle_event(event, &mut self.cluster, &mut self.checker)?;
+            }
+            Event::AdminRetry(request) => self.operator.repeat_request(request, &mut self.cluster),
+            Event::ActionTimer if self.has_load => {
+                let (player, operation, gap) =
+                    self.workload.draw_action(&self.checker.history.chests);
+                self.submit_action(player, operation);
+                self.cluster.queue.schedule_event(self.get_time() + gap, Event::ActionTimer);
+            }
+            Event::FaultTimer if self.has_faults => self.faults.handle_timer(&mut self.cluster),
+            Event::Fault(target) if self.has_faults && target.role != Role::Tool => {
+                let fault = self.faults.draw_fault(target, &self.cluster, &self.checker);
+                fault.into_iter().for_each(|(fault, duration)| self.inject_fault(fault, duration));
+            }
+            Event::RepairDisk(node) => self.cluster.get_disk(node).set_error_probability(0.0),
+            Event::ActionTimer | Event::FaultTimer | Event::Fault(_) => {}
+        }
+        Ok(true)
+    }
+
+    fn handle_host_event(&mut self, node: NodeId, event: HostEvent) -> Result<(), Violation> {
+        let _span = tracing::error_span!("on", %node).entered();
+        if let HostEvent::Message { from, message, .. } = &event {
+            tracing::trace!(?message, "received from {from}");
+        }
+        match event {
+            HostEvent::Message { message, .. } if node.role == Role::Tool => {
+                self.operator.handle_message(message);
+                return Ok(());
+            }
+            event => self.cluster.handle_event(node, event, &mut self.outputs),
+        }
+        for (socket, output) in self.outputs.sockets.drain(..) {
+            self.clients.send_output(socket, output, &mut self.cluster);
+        }
+        for placement in self.outputs.placements.drain(..) {
+            self.checker.ticks.record_placement(node, &placement);
+        }
+        if std::mem::take(&mut self.outputs.has_ticked) {
+            self.checker.ticks.check_tick(node, self.cluster.get_time())?;
+        }
+        let mut sends = std::mem::take(&mut self.outputs.sends);
+        // A placement starts the generation to which the other messages of its poll refer.
+        sends.sort_by_key(|(_, message)| !matches!(message, Message::Placement(_)));
+        sends.drain(..).try_for_each(|(to, message)| self.send_message(node, to, message))?;
+        self.outputs.sends = sends;
+        Ok(())
+    }
+
+    fn send_message(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        message: Message,
+    ) -> Result<(), Violation> {
+        (self.get_time(), from, to).hash(&mut self.trace);
+        if self.plan.hashes_messages {
+            self.trace.write(&codec::encode(&message));
+        }
+        let generation = self.checker.catalog.get_generation();
+        self.checker.check_send(from, &message, &self.cluster)?;
+        if self.checker.catalog.get_generation() > generation.max(1) {
+            self.send_admin_request(AdminRequest::GetStatus);
+        }
+        self.cluster.may_create_world = self.checker.catalog.get_newest_epoch() == 0;
+        self.faults.observe_send([from, to], &message, &mut self.cluster);
+        match self.filter.as_mut().is_some_and(|filter| filter(from, to, &message)) {
+            true => self.held_messages.push((from, to, message)),
+            false => self.cluster.send_message(from, to, message),
+        }
+        Ok(())
+    }
+}
