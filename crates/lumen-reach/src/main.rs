@@ -10,5 +10,5 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 fn main() -> ExitCode {
     worldcut::Cli::new(lumen_reach::game::register)
         .with_validator(|parameters| Workload::parse(parameters).map(drop))
-        .run()
+        .run_with(lumen_reach::bench::run)
 }

@@ -22,11 +22,14 @@ pub(super) struct Arguments<C: Subcommand> {
     pub invocation: Invocation<C>,
 }
 
+/// The value of `--dir` if it is not given.
+pub const DEFAULT_DIRECTORY: &str = "./worldcut-data";
+
 // The options of every command. A doc comment here would replace the program's description.
 #[derive(Args, Clone, Debug)]
 pub struct Options {
     /// The cluster directory: configuration, credentials, logs and local nodes' data
-    #[arg(long = "dir", value_name = "DIR", global = true, default_value = "./worldcut-data")]
+    #[arg(long = "dir", value_name = "DIR", global = true, default_value = DEFAULT_DIRECTORY)]
     pub directory: PathBuf,
     /// Print JSON
     #[arg(long = "json", global = true)]

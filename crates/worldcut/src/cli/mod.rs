@@ -10,7 +10,7 @@ use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use anyhow::Result;
-pub use arguments::Options;
+pub use arguments::{DEFAULT_DIRECTORY, Options};
 use arguments::{Arguments, Command, Invocation, NodeCommand};
 use clap::{Parser, Subcommand};
 pub use output::{print_json, print_line, start_progress};

@@ -1,0 +1,198 @@
+//! Checks that the servers kept ticking, and that the load reached the workload's rates.
+
+use std::collections::BTreeMap;
+
+use worldcut_core::ids::NodeId;
+
+use super::Violations;
+use crate::bench::latency::Latencies;
+use crate::bench::recording::{Attainment, Interval, Rate, RateLog, ServerSample};
+
+const MAX_TICK_GAP_MS: u32 = 100;
+const MIN_TICKS_PER_S: f64 = 19.8;
+const MIN_RATE_FRACTION: f64 = 0.98;
+
+/// A tick that is 50 ms late, which is allowed, lowers the rate by 1% over this time.
+const MIN_TICK_RATE_SPAN_S: f64 = 5.0;
+
+/// The part of a run in which no fault excuses a lower rate.
+pub struct QuietTime {
+    pub duration_s: f64,
+    pub disturbances: Vec<Interval>,
+}
+
+impl QuietTime {
+    pub fn contains(&self, interval: Interval) -> bool {
+        interval.start_s >= 0.0
+            && interval.end_s <= self.duration_s
+            && !self.disturbances.iter().any(|disturbance| disturbance.overlaps(interval))
+    }
+}
+
+/// Returns the tick gaps of `samples`.
+pub fn check_tick_gaps<'a>(
+    samples: impl Iterator<Item = &'a ServerSample>,
+    violations: &mut Violations,
+) -> Latencies {
+    let mut gaps = Latencies::default();
+    for ServerSample { server, interval, tick_gaps_ms, .. } in samples {
+        for (gap_ms, count) in tick_gaps_ms {
+            gaps.record_count(u64::from(*gap_ms) * 1000, *count);
+            if *gap_ms > MAX_TICK_GAP_MS {
+                let Interval { start_s, end_s } = interval;
+                let example = format_args!(
+                    "{server} took {gap_ms} ms between {start_s:.1} s and {end_s:.1} s"
+                );
+                violations.add_violation("tick_gap", example);
+            }
+        }
+    }
+    gaps
+}
+
+/// The servers' rates outside faults.
+#[derive(Debug, Default)]
+pub struct ServerRates {
+    pub min_ticks_per_s: Option<f64>,
+    pub cross_server_messages_per_s: f64,
+    pub migrations_per_s: f64,
+    pub changed_bytes_per_s: f64,
+}
+
+pub fn check_server_rates(
+    samples: &[ServerSample],
+    quiet_time: &QuietTime,
+    violations: &mut Violations,
+) -> ServerRates {
+    let samples: Vec<_> = samples.iter().filter(|it| quiet_time.contains(it.interval)).collect();
+    let mut ticks_by_server = BTreeMap::<NodeId, (u64, f64)>::new();
+    for sample in &samples {
+        let (tick_count, time_s) = ticks_by_server.entry(sample.server).or_default();
+        *tick_count += sample.tick_count;
+        *time_s += sample.interval.get_length_s();
+    }
+    let mut min_ticks_per_s = None::<f64>;
+    for (server, (tick_count, time_s)) in ticks_by_server {
+        let ticks_per_s = tick_count as f64 / time_s;
+        if time_s >= MIN_TICK_RATE_SPAN_S {
+            min_ticks_per_s = Some(ticks_per_s.min(min_ticks_per_s.unwrap_or(ticks_per_s)));
+            if ticks_per_s < MIN_TICKS_PER_S {
+                let example = format_args!("{server} ran {ticks_per_s:.2} ticks/s outside faults");
+                violations.add_violation("tick_rate", example);
+            }
+        }
+    }
+    ServerRates {
+        min_ticks_per_s,
+        cross_server_messages_per_s: sum_rates(&samples, |it| it.cross_server_message_count),
+        migrations_per_s: sum_rates(&samples, |sample| sample.migration_count),
+        changed_bytes_per_s: sum_rates(&samples, |sample| sample.changed_bytes),
+    }
+}
+
+/// Returns the world's mean rate of a counter. Servers come and go, so it adds up their rates at
+/// each whole second that `samples` cover, and averages those sums.
+fn sum_rates(samples: &[&ServerSample], get_count: fn(&ServerSample) -> u64) -> f64 {
+    let mut seconds = BTreeMap::<i64, f64>::new();
+    for sample in samples {
+        let Interval { start_s, end_s } = sample.interval;
+        for second in start_s.ceil() as i64..end_s.ceil() as i64 {
+            let rate = get_count(sample) as f64 / sample.interval.get_length_s();
+            *seconds.entry(second).or_default() += rate;
+        }
+    }
+    // At the edge of a quiet time, only some servers have a sample that is wholly inside it.
+    let is_interior =
+        |second: i64| seconds.contains_key(&(second - 1)) && seconds.contains_key(&(second + 1));
+    let rates: Vec<_> = seconds.iter().filter(|(second, _)| is_interior(**second)).collect();
+    rates.iter().map(|(_, rate)| **rate).sum::<f64>() / rates.len().max(1) as f64
+}
+
+/// Returns the fraction of each of the workload's nonzero rates that was reached outside faults.
+pub fn check_rates<'a>(
+    logs: impl Iterator<Item = &'a RateLog>,
+    quiet_time: &QuietTime,
+    violations: &mut Violations,
+) -> BTreeMap<Rate, f64> {
+    let mut totals = BTreeMap::<Rate, Attainment>::new();
+    for ((rate, start_s, end_s), attainment) in logs.flat_map(|log| &log.0) {
+        if quiet_time.contains(Interval::new(f64::from(*start_s), f64::from(*end_s))) {
+            let total = totals.entry(*rate).or_default();
+            total.expected += attainment.expected;
+            total.actual += attainment.actual;
+        }
+    }
+    totals.retain(|_, total| total.expected > 0.0);
+    for (rate, Attainment { expected, actual }) in &totals {
+        if *actual < (expected * MIN_RATE_FRACTION).floor() {
+            let example = format_args!("{rate:?} reached {actual:.0} of {expected:.0}");
+            violations.add_violation("rate", example);
+        }
+    }
+    totals.into_iter().map(|(rate, total)| (rate, total.actual / total.expected)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use worldcut_core::ids::Role;
+
+    use super::*;
+
+    /// Returns 20 s whose second half is disturbed.
+    fn create_quiet_time() -> QuietTime {
+        QuietTime { duration_s: 20.0, disturbances: vec![Interval::new(10.0, 20.0)] }
+    }
+
+    fn create_sample(server_index: u32, start_s: f64, tick_count: u64) -> ServerSample {
+        ServerSample {
+            server: NodeId::new(Role::Server, server_index),
+            interval: Interval::new(start_s, start_s + 1.0),
+            tick_count,
+            tick_gaps_ms: vec![(50, tick_count)],
+            cross_server_message_count: 100,
+            migration_count: 0,
+            changed_bytes: 0,
+        }
+    }
+
+    #[test]
+    fn a_tick_gap_may_reach_100_ms() {
+        for (gap_ms, expected_rules) in [(100, vec![]), (101, vec!["tick_gap"])] {
+            let sample =
+                ServerSample { tick_gaps_ms: vec![(gap_ms, 1)], ..create_sample(0, 0.0, 1) };
+            let mut violations = Violations::default();
+            check_tick_gaps([&sample].into_iter(), &mut violations);
+            assert_eq!(violations.list_rules(), expected_rules);
+        }
+    }
+
+    #[test]
+    fn slow_ticks_are_a_violation_only_outside_faults() {
+        for (slow_second, expected_rules) in [(12, vec![]), (4, vec!["tick_rate"])] {
+            let samples = (0..20).flat_map(|second| {
+                let tick_count = if second == slow_second { 15 } else { 20 };
+                let start_s = f64::from(second);
+                [create_sample(0, start_s, tick_count), create_sample(1, start_s + 0.5, 20)]
+            });
+            let mut violations = Violations::default();
+            let samples: Vec<_> = samples.collect();
+            let rates = check_server_rates(&samples, &create_quiet_time(), &mut violations);
+            assert_eq!(violations.list_rules(), expected_rules);
+            assert_eq!(rates.cross_server_messages_per_s, 200.0);
+        }
+    }
+
+    #[test]
+    fn a_low_rate_is_a_violation_only_outside_faults() {
+        for (slow_second, expected_rules) in [(12, vec![]), (4, vec!["rate"])] {
+            let mut log = RateLog::default();
+            for second in 0..20 {
+                let actual = if second == slow_second { 70.0 } else { 100.0 };
+                log.add_counts(Rate::Actions, f64::from(second), 100.0, actual);
+            }
+            let mut violations = Violations::default();
+            check_rates([&log].into_iter(), &create_quiet_time(), &mut violations);
+            assert_eq!(violations.list_rules(), expected_rules);
+        }
+    }
+}

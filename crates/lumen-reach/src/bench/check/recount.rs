@@ -1,0 +1,186 @@
+//! Recounts a snapshot's export. It shares no code with the engine's audit.
+
+use roaring::RoaringTreemap;
+use serde::Serialize;
+use worldcut::admin::{self, LedgerRecord, Record};
+use worldcut_core::ids::{Epoch, MAX_SHARD_COUNT};
+
+use super::Violations;
+use super::assets::{Assets, AssetsByObject};
+use crate::workload::Kind;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct SnapshotReport {
+    pub id: Epoch,
+    pub objects: u64,
+    pub migrating_objects: u64,
+    pub in_flight_messages: u64,
+    /// Those whose assets were compared with the history.
+    pub checked_characters: u64,
+}
+
+/// A set of ids, in well under a byte each: the ids of one shard are nearly consecutive once the
+/// shard's bits have moved to the top.
+#[derive(Default)]
+struct IdSet(RoaringTreemap);
+
+impl IdSet {
+    fn insert_id(&mut self, id: u64) -> bool {
+        self.0.insert(id.rotate_right(MAX_SHARD_COUNT.ilog2()))
+    }
+}
+
+#[derive(Default)]
+pub struct Recount {
+    report: SnapshotReport,
+    gold: u128,
+    objects: IdSet,
+    items: IdSet,
+    ledgers: Vec<LedgerRecord>,
+    characters: AssetsByObject,
+    /// What messages carry to each object.
+    deliveries: AssetsByObject,
+    violations: Violations,
+}
+
+impl Recount {
+    pub fn new(id: Epoch) -> Self {
+        Self { report: SnapshotReport { id, ..SnapshotReport::default() }, ..Self::default() }
+    }
+
+    pub fn add_record(&mut self, record: Record) {
+        match record {
+            Record::Object(object) => {
+                self.report.objects += 1;
+                self.report.migrating_objects += u64::from(object.migrating);
+                if !self.objects.insert_id(object.id.0) {
+                    let example = format_args!("{} in snapshot {}", object.id, self.report.id);
+                    self.violations.add_violation("duplicate_object", example);
+                }
+                let assets = self.add_assets(&object.assets);
+                if object.kind == Kind::Character.get_name() {
+                    self.characters.insert(object.id, assets);
+                }
+            }
+            Record::Message(message) => {
+                self.report.in_flight_messages += 1;
+                let assets = self.add_assets(&message.assets);
+                *self.deliveries.entry(message.to).or_default() += assets;
+            }
+            Record::Ledger(ledger) => self.ledgers.push(ledger),
+        }
+    }
+
+    fn add_assets(&mut self, assets: &admin::Assets) -> Assets {
+        self.gold += assets.gold;
+        for item in &assets.items {
+            if !self.items.insert_id(item.0) {
+                let example = format_args!("{item} in snapshot {}", self.report.id);
+                self.violations.add_violation("duplicate_item", example);
+            }
+        }
+        Assets::new(assets.gold as i64, &assets.items)
+    }
+
+    /// Compares the totals with the ledger. Returns each character's assets, with those that are
+    /// on their way to it.
+    pub fn finish(mut self, violations: &mut Violations) -> (SnapshotReport, AssetsByObject) {
+        violations.add_violations(&self.violations);
+        let id = self.report.id;
+        if let [ledger] = &self.ledgers[..] {
+            let (item_count, object_count) = (self.items.0.len(), self.objects.0.len());
+            for (name, found, added, removed) in [
+                ("gold", self.gold, ledger.gold_minted, ledger.gold_destroyed),
+                ("items", item_count.into(), ledger.items_minted, ledger.items_destroyed),
+                ("objects", object_count.into(), ledger.objects_created, ledger.objects_destroyed),
+            ] {
+                if found + removed != added {
+                    let example = format_args!(
+                        "snapshot {id} holds {found} {name}, but its ledger has {added} - {removed}"
+                    );
+                    violations.add_violation("conservation", example);
+                }
+            }
+        } else {
+            let example = format_args!("snapshot {id} has {} ledgers", self.ledgers.len());
+            violations.add_violation("conservation", example);
+        }
+        for (target, delivery) in self.deliveries {
+            self.characters.entry(target).and_modify(|assets| *assets += delivery);
+        }
+        (self.report, self.characters)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use worldcut::admin::{MessageRecord, ObjectRecord};
+    use worldcut_core::ids::{ItemId, NodeId, ObjectId, Role, ShardId};
+
+    use super::*;
+
+    fn create_assets(gold: u128, items: &[u64]) -> admin::Assets {
+        admin::Assets {
+            gold,
+            items: items.iter().copied().map(ItemId).collect(),
+            ..Default::default()
+        }
+    }
+
+    fn create_object(id: u64, gold: u128, items: &[u64]) -> Record {
+        Record::Object(ObjectRecord {
+            id: ObjectId(id),
+            kind: "character".into(),
+            server: NodeId::new(Role::Server, 0),
+            shard: ShardId(0),
+            migrating: false,
+            assets: create_assets(gold, items),
+            payload: None,
+        })
+    }
+
+    fn create_export() -> Vec<Record> {
+        let message = MessageRecord { to: ObjectId(2), assets: create_assets(10, &[8]) };
+        let ledger = LedgerRecord {
+            gold_minted: 105,
+            gold_destroyed: 5,
+            items_minted: 2,
+            objects_created: 3,
+            ..LedgerRecord::default()
+        };
+        let objects =
+            [create_object(1, 90, &[7]), create_object(2, 0, &[]), create_object(3, 0, &[])];
+        objects.into_iter().chain([Record::Message(message), Record::Ledger(ledger)]).collect()
+    }
+
+    fn recount_export(records: Vec<Record>) -> (Violations, AssetsByObject) {
+        let (mut recount, mut violations) = (Recount::new(1), Violations::default());
+        records.into_iter().for_each(|record| recount.add_record(record));
+        let (_, characters) = recount.finish(&mut violations);
+        (violations, characters)
+    }
+
+    #[test]
+    fn assets_in_flight_count_for_the_total_and_for_their_target() {
+        let (violations, characters) = recount_export(create_export());
+        assert!(violations.list_rules().is_empty());
+        assert_eq!(characters[&ObjectId(2)], Assets::new(10, &[ItemId(8)]));
+    }
+
+    #[test]
+    fn no_record_may_be_missing_or_repeated() {
+        for index in 0..create_export().len() {
+            let (mut shorter, mut longer) = (create_export(), create_export());
+            longer.push(shorter.remove(index));
+            assert_eq!(recount_export(shorter).0.list_rules(), ["conservation"]);
+            assert!(!recount_export(longer).0.list_rules().is_empty());
+        }
+    }
+
+    #[test]
+    fn an_item_has_one_holder() {
+        let mut records = create_export();
+        records[2] = create_object(3, 0, &[7]);
+        assert_eq!(recount_export(records).0.list_rules(), ["duplicate_item"]);
+    }
+}

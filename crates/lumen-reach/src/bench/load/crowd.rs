@@ -1,0 +1,315 @@
+//! The players of one worker, and their connections.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rand::{RngExt, SeedableRng};
+use rand_distr::Zipf;
+use rand_pcg::Pcg64Mcg;
+use worldcut_client::protocol::ClientFrame;
+use worldcut_core::ids::{NodeId, ObjectId, Role};
+
+use super::Share;
+use super::bot::{self, Chooser};
+use super::link::{Delivery, Gateways, Link, Verdict};
+use super::player::{FollowUp, Player, Purpose, Request};
+use super::recorder::Recorder;
+use super::schedule::{Arrival, ArrivalKind};
+use crate::bench::recording::{Disruption, Rate};
+use crate::game::actions::{Action, Loot};
+use crate::workload::{Layout, Load, MixedAction};
+
+/// The longest delays before a refused action or a failed connection is tried again.
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_RESEND_DELAY: Duration = Duration::from_secs(1);
+/// A connection that has no `sync` after this time is replaced.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+/// How many of the world's players probe after an event. Every player probes after a rollback,
+/// but an event without one must not add a burst of actions to the windows that count.
+const MAX_EVENT_PROBES: u32 = 1_000;
+
+struct Seat {
+    player: Player,
+    link: Option<Link>,
+    /// Without a link: the earliest time of the next connection.
+    connect_at: Instant,
+}
+
+enum Timer {
+    Retry(Box<Request>),
+    Resend { frame: String, sync_count: u64 },
+}
+
+pub struct Crowd {
+    pub recorder: Recorder,
+    share: Share,
+    layout: Layout,
+    chooser: Chooser,
+    gateways: Gateways,
+    /// In order of rank.
+    seats: Vec<Seat>,
+    indices: HashMap<ObjectId, usize>,
+    /// Keyed by due time and player index.
+    timers: BTreeMap<(Instant, usize), Timer>,
+    generator: Pcg64Mcg,
+    maintained_at: Instant,
+}
+
+impl Crowd {
+    pub fn new(
+        players: Vec<Player>,
+        share: Share,
+        layout: Layout,
+        load: &Load,
+        gateways: Gateways,
+        recorder: Recorder,
+    ) -> Self {
+        let now = Instant::now();
+        let create_seat = |player| Seat { player, link: None, connect_at: now };
+        Self {
+            recorder,
+            share,
+            chooser: Chooser::new(&layout, load),
+            gateways,
+            indices: players.iter().map(|player| player.character.id).zip(0..).collect(),
+            seats: players.into_iter().map(create_seat).collect(),
+            timers: BTreeMap::new(),
+            generator: Pcg64Mcg::from_rng(
+                &mut layout.create_generator(ObjectId(share.index.into())),
+            ),
+            layout,
+            maintained_at: now,
+        }
+    }
+
+    pub fn set_load(&mut self, load: &Load) {
+        if *load != self.chooser.load {
+            self.chooser = Chooser::new(&self.layout, load);
+        }
+    }
+
+    /// Returns how many of this worker's players the load has online. They are the first seats.
+    fn get_online_count(&self) -> usize {
+        self.share.count_ranks(self.chooser.load.players)
+    }
+
+    pub fn is_logged_in(&self) -> bool {
+        self.seats[..self.get_online_count()].iter().all(|seat| seat.player.is_answered())
+    }
+
+    /// Returns the number of requests that are not yet durable.
+    pub fn get_unfinished_count(&self) -> usize {
+        let retries = self.timers.values().filter(|timer| matches!(timer, Timer::Retry(_)));
+        let players = self.seats.iter().map(|seat| seat.player.get_unfinished_count());
+        retries.count() + players.sum::<usize>()
+    }
+
+    pub fn handle_arrival(&mut self, Arrival { time_s, rank, kind }: Arrival) {
+        let Some(index) = self.share.find_index(rank) else { return };
+        match kind {
+            ArrivalKind::Action => {
+                self.recorder.record_expectation(Rate::Actions, time_s, 1.0);
+                let action = self.choose_action(index);
+                self.schedule_request(index, Request::new(action, time_s, Purpose::Arrival));
+            }
+            ArrivalKind::Reconnect => {
+                self.recorder.record_expectation(Rate::Reconnects, time_s, 1.0);
+                self.seats[index].player.pending_reconnects_s.push(time_s);
+                self.connect(index);
+            }
+        }
+    }
+
+    /// A bot that cannot do what it drew loots instead, which also gives it an item.
+    fn choose_action(&mut self, index: usize) -> Action {
+        let kind = self.chooser.choose_kind(&mut self.generator);
+        let action = if kind == MixedAction::Trade {
+            self.choose_offer(index)
+        } else {
+            let actor = &mut self.seats[index].player.character;
+            self.chooser.choose_action(kind, actor, &self.layout, &mut self.generator)
+        };
+        action.unwrap_or(Action::Loot(Loot {}))
+    }
+
+    /// The partner must accept, so it is one of this worker's online players.
+    fn choose_offer(&mut self, index: usize) -> Option<Action> {
+        let online_count = self.get_online_count();
+        let actor = &self.seats[index].player.character;
+        let target = self.chooser.choose_character(actor, &self.layout, &mut self.generator);
+        let target = target.and_then(|target| self.indices.get(&target).copied());
+        let partner_index = target.filter(|index| *index < online_count).or_else(|| {
+            let others = Zipf::new(online_count as f64 - 1.0, self.chooser.load.zipf_exponent);
+            let other = self.generator.sample(others.ok()?) as usize - 1;
+            Some(other + usize::from(other >= index))
+        })?;
+        let seats = self.seats.get_disjoint_mut([index, partner_index]).ok()?;
+        let [actor, partner] = seats.map(|seat| &mut seat.player.character);
+        Some(bot::create_offer(actor, partner, &mut self.generator))
+    }
+
+    fn schedule_request(&mut self, index: usize, request: Request) {
+        self.recorder.update_counts(&request, |counts| counts.scheduled += 1);
+        self.seats[index].player.queue_request(request);
+        self.send_frames(index);
+    }
+
+    fn send_frames(&mut self, index: usize) {
+        while let Seat { player, link: Some(link), .. } = &mut self.seats[index]
+            && let Some(frame) = player.poll_frame(&self.recorder)
+        {
+            let resend = self.generator.random_bool(self.chooser.load.resend_fraction);
+            let resend = resend.then(|| frame.clone());
+            let sync_count = player.sync_count;
+            link.send_frame(frame);
+            if let Some(frame) = resend {
+                self.start_timer(index, MAX_RESEND_DELAY, Timer::Resend { frame, sync_count });
+            }
+        }
+    }
+
+    fn draw_deadline(&mut self, max_delay: Duration) -> Instant {
+        Instant::now() + max_delay.mul_f64(self.generator.random())
+    }
+
+    fn start_timer(&mut self, index: usize, max_delay: Duration, timer: Timer) {
+        let mut due = self.draw_deadline(max_delay);
+        while self.timers.contains_key(&(due, index)) {
+            due += Duration::from_nanos(1);
+        }
+        self.timers.insert((due, index), timer);
+    }
+
+    pub fn fire_timers(&mut self, now: Instant) {
+        while let Some(entry) = self.timers.first_entry().filter(|entry| entry.key().0 <= now) {
+            let ((_, index), timer) = entry.remove_entry();
+            let Seat { player, link, .. } = &mut self.seats[index];
+            match (timer, link) {
+                (Timer::Retry(request), _) => {
+                    player.queue_request(*request);
+                    self.send_frames(index);
+                }
+                (Timer::Resend { frame, sync_count }, Some(link))
+                    if player.is_synced() && player.sync_count == sync_count =>
+                {
+                    link.send_frame(frame);
+                }
+                (Timer::Resend { .. }, _) => {}
+            }
+        }
+    }
+
+    pub fn handle_delivery(&mut self, delivery: Delivery, now: Instant) -> Result<()> {
+        let index = delivery.player_index;
+        let Seat { player, link, .. } = &mut self.seats[index];
+        let Some(link) = link.as_ref().filter(|link| link.id == delivery.link_id) else {
+            return Ok(());
+        };
+        let Some(frame) = delivery.frame else {
+            self.handle_failure(index, now);
+            return Ok(());
+        };
+        self.gateways.record_frame(link, now);
+        let mut follow_ups = Vec::new();
+        player.handle_frame(frame.clone(), &mut self.recorder, &mut follow_ups).with_context(
+            || format!("cannot handle the frame {}", String::from_utf8_lossy(&frame)),
+        )?;
+        for follow_up in follow_ups {
+            match follow_up {
+                FollowUp::Retry(request) => {
+                    self.start_timer(index, MAX_RETRY_DELAY, Timer::Retry(request));
+                }
+                FollowUp::Accept(partner, accept) => {
+                    let (action, time_s) = (Action::TradeAccept(accept), self.recorder.time_s);
+                    let request = Request::new(action, time_s, Purpose::Acceptance);
+                    self.schedule_request(self.indices[&partner], request);
+                }
+                FollowUp::Reconnect => self.handle_failure(index, now),
+            }
+        }
+        self.send_frames(index);
+        Ok(())
+    }
+
+    /// Replaces a connection that worked at once, and one that did not after a delay.
+    fn handle_failure(&mut self, index: usize, now: Instant) {
+        let Seat { player, link: Some(link), .. } = &self.seats[index] else { return };
+        self.gateways.record_close(link, now);
+        match player.is_synced() {
+            true => self.connect(index),
+            false => self.disconnect(index, MAX_RETRY_DELAY),
+        }
+    }
+
+    fn connect(&mut self, index: usize) {
+        let link = self.gateways.open_link(index, &mut self.generator);
+        link.send_frame(self.seats[index].player.start_connection());
+        self.seats[index].link = Some(link);
+    }
+
+    fn disconnect(&mut self, index: usize, max_delay: Duration) {
+        let connect_at = self.draw_deadline(max_delay);
+        let seat = &mut self.seats[index];
+        seat.player.handle_disconnect();
+        (seat.link, seat.connect_at) = (None, connect_at);
+    }
+
+    /// Logs players in and out, and moves them off silent gateways.
+    pub fn maintain_connections(&mut self, now: Instant) {
+        let links = self.seats.iter().filter_map(|seat| seat.link.as_ref());
+        let mut verdicts = self.gateways.assess_gateways(links, now);
+        let (online_count, mut synced_count) = (self.get_online_count(), 0);
+        for index in 0..self.seats.len() {
+            let Seat { player, link, connect_at } = &mut self.seats[index];
+            synced_count += u32::from(player.is_synced());
+            let is_idle = player.get_unfinished_count() == 0;
+            match link {
+                _ if index >= online_count && is_idle && player.pending_reconnects_s.is_empty() => {
+                    player.log_out();
+                    *link = None;
+                }
+                None if *connect_at <= now => self.connect(index),
+                None => {}
+                Some(link) => match &mut verdicts[link.gateway_index] {
+                    Verdict::Leave => self.connect(index),
+                    _ if !player.is_synced() && now - link.opened_at > SYNC_TIMEOUT => {
+                        self.handle_failure(index, now);
+                    }
+                    verdict @ Verdict::Ping if player.is_synced() => {
+                        link.send_frame(ClientFrame::Ping.encode());
+                        *verdict = Verdict::Stay;
+                    }
+                    _ => {}
+                },
+            }
+        }
+        let elapsed_s = (now - std::mem::replace(&mut self.maintained_at, now)).as_secs_f64();
+        let count = f64::from(synced_count) * self.chooser.load.view_updates_per_s * elapsed_s;
+        self.recorder.record_expectation(Rate::ViewUpdates, self.recorder.time_s, count);
+    }
+
+    /// Drops `fraction` of the clients that use one of the gateways in `nodes`, or if it has none,
+    /// of those that play on one of its servers.
+    pub fn drop_clients(&mut self, nodes: &[NodeId], fraction: f64, over_s: f64) {
+        let has_gateway = nodes.iter().any(|node| node.role == Role::Gateway);
+        for index in 0..self.seats.len() {
+            let Seat { player, link: Some(link), .. } = &self.seats[index] else { continue };
+            let node = match has_gateway {
+                true => self.gateways.get_node(link),
+                false => NodeId::new(Role::Server, player.character.server),
+            };
+            if nodes.contains(&node) && self.generator.random_bool(fraction) {
+                self.disconnect(index, Duration::from_secs_f64(over_s));
+            }
+        }
+    }
+
+    pub fn send_event_probes(&mut self, event_index: usize) {
+        let (disruption, time_s) = (Disruption::Event(event_index), self.recorder.time_s);
+        self.recorder.start_recovery(disruption, time_s);
+        for index in 0..self.get_online_count().min(self.share.count_ranks(MAX_EVENT_PROBES)) {
+            self.schedule_request(index, Request::create_probe(time_s, vec![disruption]));
+        }
+    }
+}

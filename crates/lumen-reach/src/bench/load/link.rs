@@ -1,0 +1,183 @@
+//! WebSocket connections, and the choice of a gateway that answers.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures_util::{SinkExt, StreamExt};
+use rand::seq::IteratorRandom;
+use rand::{Rng, RngExt};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinHandle;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use worldcut_core::ids::NodeId;
+
+/// The library's default of 128 KiB would be cleared before every read of every connection.
+const READ_BUFFER_BYTES: usize = 2048;
+/// More than a session's window of actions, with a resend of each.
+const MAX_QUEUED_FRAMES: usize = 1 << 15;
+/// For each gateway, so that a mass login does not overflow its listen queue.
+const MAX_HANDSHAKES: usize = 64;
+const PING_AFTER: Duration = Duration::from_millis(200);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+const AVOID_AFTER_SILENCE: Duration = Duration::from_secs(10);
+const AVOID_AFTER_CLOSE: Duration = Duration::from_secs(1);
+
+/// A frame from a connection, or `None` when it has closed.
+pub struct Delivery {
+    pub player_index: usize,
+    pub link_id: u64,
+    pub frame: Option<Bytes>,
+}
+
+/// One connection. Dropping it closes the socket.
+pub struct Link {
+    pub id: u64,
+    pub gateway_index: usize,
+    pub opened_at: Instant,
+    outbox: mpsc::Sender<String>,
+    task: JoinHandle<()>,
+}
+
+impl Link {
+    pub fn send_frame(&self, frame: String) {
+        // A full queue means that the gateway stopped reading, and a closed one that the socket
+        // failed. Either ends the connection, and the next `sync` tells which actions were lost.
+        _ = self.outbox.try_send(frame);
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+struct Gateway {
+    node: NodeId,
+    url: String,
+    handshakes: Arc<Semaphore>,
+    /// The last frame, or the last time that it had no connection to send one on.
+    heard_at: Instant,
+    avoided_until: Instant,
+}
+
+/// What to do about a gateway that has connections.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    Stay,
+    Ping,
+    Leave,
+}
+
+/// Opens connections. Their players share what they learn about each gateway, so that detecting a
+/// silent one takes a ping for each gateway and not one for each player.
+pub struct Gateways {
+    gateways: Vec<Gateway>,
+    inbox: mpsc::Sender<Delivery>,
+    link_count: u64,
+}
+
+impl Gateways {
+    pub fn new(
+        urls: impl Iterator<Item = (NodeId, String)>,
+        inbox: mpsc::Sender<Delivery>,
+    ) -> Self {
+        let now = Instant::now();
+        let create_gateway = |(node, url)| {
+            let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+            Gateway { node, url, handshakes, heard_at: now, avoided_until: now }
+        };
+        Self { gateways: urls.map(create_gateway).collect(), inbox, link_count: 0 }
+    }
+
+    /// Connects to a random gateway that has not failed recently, or else to any.
+    pub fn open_link(&mut self, player_index: usize, generator: &mut impl Rng) -> Link {
+        let (now, indices) = (Instant::now(), 0..self.gateways.len());
+        let usable = indices.clone().filter(|index| self.gateways[*index].avoided_until <= now);
+        let usable = usable.choose(generator);
+        let gateway_index = usable.unwrap_or_else(|| generator.random_range(indices));
+        let Gateway { url, handshakes, .. } = &self.gateways[gateway_index];
+        let (url, handshakes, inbox) = (url.clone(), handshakes.clone(), self.inbox.clone());
+        self.link_count += 1;
+        let link_id = self.link_count;
+        let (outbox, frames) = mpsc::channel(MAX_QUEUED_FRAMES);
+        let task = tokio::spawn(async move {
+            let deliver = |frame| inbox.send(Delivery { player_index, link_id, frame });
+            // Every failure has the same remedy: another connection.
+            _ = exchange_frames(&url, &handshakes, frames, |frame| deliver(Some(frame))).await;
+            _ = deliver(None).await;
+        });
+        Link { id: link_id, gateway_index, opened_at: now, outbox, task }
+    }
+
+    pub fn get_node(&self, link: &Link) -> NodeId {
+        self.gateways[link.gateway_index].node
+    }
+
+    pub fn record_frame(&mut self, link: &Link, now: Instant) {
+        self.gateways[link.gateway_index].heard_at = now;
+    }
+
+    pub fn record_close(&mut self, link: &Link, now: Instant) {
+        let avoided_until = &mut self.gateways[link.gateway_index].avoided_until;
+        *avoided_until = (now + AVOID_AFTER_CLOSE).max(*avoided_until);
+    }
+
+    /// Returns a verdict for each gateway, given every open link. When all gateways are silent,
+    /// the fault is behind them, and moving every player would only delay the recovery.
+    pub fn assess_gateways<'a>(
+        &mut self,
+        links: impl Iterator<Item = &'a Link>,
+        now: Instant,
+    ) -> Vec<Verdict> {
+        let mut is_used = vec![false; self.gateways.len()];
+        links.for_each(|link| is_used[link.gateway_index] = true);
+        let mut gateways = self.gateways.iter().zip(&is_used);
+        let is_any_promising = gateways.any(|(gateway, is_used)| match is_used {
+            true => now - gateway.heard_at < SILENCE_TIMEOUT / 2,
+            false => gateway.avoided_until <= now,
+        });
+        let assess_gateway = |(gateway, is_used): (&mut Gateway, bool)| {
+            let silence = now - gateway.heard_at;
+            if !is_used {
+                gateway.heard_at = now;
+            } else if silence >= SILENCE_TIMEOUT && is_any_promising {
+                gateway.avoided_until = now + AVOID_AFTER_SILENCE;
+                return Verdict::Leave;
+            }
+            if silence >= PING_AFTER { Verdict::Ping } else { Verdict::Stay }
+        };
+        self.gateways.iter_mut().zip(is_used).map(assess_gateway).collect()
+    }
+}
+
+async fn exchange_frames<F: Future>(
+    url: &str,
+    handshakes: &Semaphore,
+    mut frames: mpsc::Receiver<String>,
+    deliver: impl Fn(Bytes) -> F,
+) -> Result<()> {
+    let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
+    let permit = handshakes.acquire().await?;
+    let (mut socket, _) =
+        tokio_tungstenite::connect_async_with_config(url, Some(config), true).await?;
+    drop(permit);
+    loop {
+        tokio::select! {
+            message = socket.next() => match message.transpose()? {
+                Some(Message::Text(text)) => drop(deliver(text.into()).await),
+                Some(_) => {}
+                None => return Ok(()),
+            },
+            Some(frame) = frames.recv() => {
+                socket.feed(Message::text(frame)).await?;
+                if frames.is_empty() {
+                    socket.flush().await?;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Collects what the players of one worker see.
+
+use std::fmt::Display;
+
+use anyhow::Result;
+use worldcut_client::{ActionResult, GatewayError};
+use worldcut_core::ids::{Epoch, Generation, ObjectId};
+
+use super::player::{Purpose, Request};
+use super::{Share, bot};
+use crate::bench::latency::WINDOW_S;
+use crate::bench::recording::{
+    ActionCounts, ActionRecord, ClientSummary, Disruption, Entry, Interval, Rate, RecordingWriter,
+    Recovery,
+};
+
+pub struct Recorder {
+    /// The time of the input that is being handled.
+    pub time_s: f64,
+    /// The generation of the `sync` that is being handled.
+    pub synced_generation: Generation,
+    /// Explains a login that does not finish.
+    pub last_error: Option<GatewayError>,
+    duration_s: f64,
+    summary: ClientSummary,
+    writer: RecordingWriter,
+}
+
+impl Recorder {
+    pub fn new(writer: RecordingWriter, duration_s: f64) -> Self {
+        let (time_s, summary) = (f64::NEG_INFINITY, ClientSummary::default());
+        Self { time_s, synced_generation: 0, last_error: None, duration_s, summary, writer }
+    }
+
+    pub fn finish(mut self, share: Share) -> Result<()> {
+        self.writer.append_entry(&Entry::Clients(share, Box::new(self.summary)))?;
+        self.writer.finish()
+    }
+
+    pub fn add_violation(&mut self, rule: &str, actor: ObjectId, problem: impl Display) {
+        let example = format_args!("character {actor} at {:.3} s: {problem}", self.time_s);
+        self.summary.violations.add_violation(rule, example);
+    }
+
+    pub fn record_unfinished(&mut self, action_count: usize, overtime_s: f64) {
+        let example = format_args!(
+            "{action_count} actions were not durable {overtime_s:.0} s after the load ended"
+        );
+        self.summary.violations.add_violation("unfinished_actions", example);
+    }
+
+    /// Returns the newest snapshot that any player has had a `durable` notice of.
+    pub fn get_newest_durable(&self) -> Epoch {
+        self.summary.newest_durable.values().copied().max().unwrap_or(0)
+    }
+
+    pub fn record_durable_snapshot(&mut self, generation: Generation, snapshot: Epoch) {
+        let newest = self.summary.newest_durable.entry(generation).or_default();
+        *newest = snapshot.max(*newest);
+    }
+
+    pub fn record_action(&mut self, record: ActionRecord) -> Result<()> {
+        self.writer.append_entry(&Entry::Action(record))
+    }
+
+    /// Calls `update` if the report counts `request`.
+    pub fn update_counts(&mut self, request: &Request, update: impl FnOnce(&mut ActionCounts)) {
+        if is_counted(request) {
+            update(&mut self.summary.actions);
+        }
+    }
+
+    pub fn record_expectation(&mut self, rate: Rate, time_s: f64, count: f64) {
+        self.summary.rates.add_counts(rate, time_s, count, 0.0);
+    }
+
+    pub fn record_view_update(&mut self) {
+        self.summary.rates.add_counts(Rate::ViewUpdates, self.time_s, 0.0, 1.0);
+    }
+
+    pub fn record_reconnect(&mut self, scheduled_s: f64) {
+        self.summary.rates.add_counts(Rate::Reconnects, scheduled_s, 0.0, 1.0);
+    }
+
+    pub fn record_first_result(&mut self, request: &Request) {
+        let time_s = self.time_s;
+        if request.purpose == Purpose::Arrival {
+            self.summary.rates.add_counts(Rate::Actions, time_s, 0.0, 1.0);
+        }
+        self.update_recoveries(request, |recovery| recovery.result_times_s.push(time_s));
+    }
+
+    /// `result_s` is when `result` arrived as a provisional one.
+    pub fn record_durable(&mut self, request: &Request, result: ActionResult, result_s: f64) {
+        let time_s = self.time_s;
+        self.update_recoveries(request, |recovery| recovery.durable_times_s.push(time_s));
+        if !is_counted(request) {
+            return;
+        }
+        self.summary.actions.durable += 1;
+        match result.value {
+            Ok(_) => self.summary.actions.succeeded += 1,
+            Err(error) => *self.summary.failures.entry(error.code).or_default() += 1,
+        }
+        if bot::is_economic(&request.action) {
+            let index = request.window_s.min(self.duration_s.next_down()) / WINDOW_S;
+            let window = self.summary.windows.entry(index as u32).or_default();
+            window.result.record(result_s - request.scheduled_s);
+            window.durable.record(time_s - request.scheduled_s);
+        }
+    }
+
+    pub fn start_recovery(&mut self, disruption: Disruption, start_s: f64) {
+        let recovery = self.summary.recoveries.entry(disruption);
+        let recovery = recovery.or_insert_with(|| Recovery { start_s, ..Recovery::default() });
+        recovery.start_s = recovery.start_s.min(start_s);
+    }
+
+    /// Records that the rollback to `generation` undid a result that had arrived at `result_s`.
+    pub fn record_undone(&mut self, generation: Generation, result_s: f64) {
+        if let Some(recovery) = self.summary.recoveries.get_mut(&Disruption::Rollback(generation)) {
+            let instant = Interval::new(result_s, result_s);
+            recovery.undone = Some(recovery.undone.map_or(instant, |undone| undone.cover(instant)));
+        }
+    }
+
+    fn update_recoveries(&mut self, request: &Request, update: impl Fn(&mut Recovery)) {
+        if let Purpose::Probe(disruptions) = &request.purpose {
+            for disruption in disruptions {
+                update(self.summary.recoveries.entry(*disruption).or_default());
+            }
+        }
+    }
+}
+
+fn is_counted(request: &Request) -> bool {
+    request.scheduled_s >= 0.0 && matches!(request.purpose, Purpose::Arrival | Purpose::Acceptance)
+}

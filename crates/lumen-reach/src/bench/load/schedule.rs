@@ -1,0 +1,126 @@
+//! The open-loop schedule: when each player acts or reconnects, whatever the cluster does.
+//!
+//! Every worker computes the whole schedule from the seed and keeps its own players' arrivals, so
+//! the load does not depend on the number of workers.
+
+use std::collections::VecDeque;
+
+use rand::{RngExt, SeedableRng};
+use rand_distr::Zipf;
+use rand_pcg::Pcg64Mcg;
+
+use crate::workload::{Load, Workload};
+
+/// The load is constant within a slice, and its arrivals fall at random times in it.
+const SLICE_S: f64 = 0.01;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Arrival {
+    pub time_s: f64,
+    /// The player's index in the order of login, which is also its rank for `actor_zipf`.
+    pub rank: u32,
+    pub kind: ArrivalKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ArrivalKind {
+    Action,
+    Reconnect,
+}
+
+pub struct Schedule {
+    workload: Workload,
+    load: Load,
+    generator: Pcg64Mcg,
+    slice_count: u64,
+    /// The fraction of an arrival that earlier slices left over, by [`ArrivalKind`].
+    remainders: [f64; 2],
+    arrivals: VecDeque<Arrival>,
+}
+
+impl Schedule {
+    pub fn new(workload: &Workload) -> Self {
+        Self {
+            workload: workload.clone(),
+            load: workload.load.clone(),
+            generator: Pcg64Mcg::seed_from_u64(workload.seed),
+            slice_count: 0,
+            remainders: [0.0; 2],
+            arrivals: VecDeque::new(),
+        }
+    }
+
+    /// Returns the load of the slice that the last [`Self::pop_arrival`] reached.
+    pub fn get_load(&self) -> &Load {
+        &self.load
+    }
+
+    /// Returns the next arrival if it is due at `time_s`.
+    pub fn pop_arrival(&mut self, time_s: f64) -> Option<Arrival> {
+        let time_s = time_s.min(self.workload.duration_s);
+        while self.arrivals.is_empty() && self.get_slice_start_s() < time_s {
+            self.generate_slice();
+        }
+        self.arrivals.pop_front_if(|arrival| arrival.time_s < time_s)
+    }
+
+    fn get_slice_start_s(&self) -> f64 {
+        self.slice_count as f64 * SLICE_S - self.workload.warmup_s
+    }
+
+    fn generate_slice(&mut self) {
+        let start_s = self.get_slice_start_s();
+        self.slice_count += 1;
+        self.load = self.workload.get_load(start_s + SLICE_S / 2.0);
+        let Load { players, actions_per_s, reconnects_per_s, actor_zipf, burst, .. } = self.load;
+        let burst_s = burst.integrate_factor(start_s + SLICE_S) - burst.integrate_factor(start_s);
+        for (kind, expected_count, exponent) in [
+            (ArrivalKind::Action, actions_per_s * burst_s, actor_zipf),
+            (ArrivalKind::Reconnect, reconnects_per_s * SLICE_S, 0.0),
+        ] {
+            let Ok(ranks) = Zipf::new(players.into(), exponent) else { return };
+            let count = self.remainders[kind as usize] + expected_count;
+            self.remainders[kind as usize] = count.fract();
+            for _ in 0..count as u64 {
+                let time_s = start_s + self.generator.random_range(0.0..SLICE_S);
+                let rank = self.generator.sample(ranks) as u32 - 1;
+                self.arrivals.push_back(Arrival { time_s, rank, kind });
+            }
+        }
+        self.arrivals
+            .make_contiguous()
+            .sort_by(|first, second| first.time_s.total_cmp(&second.time_s));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    #[test]
+    fn arrivals_follow_the_phases_ramps_and_bursts() {
+        let workload = Workload::from_toml(include_str!("../../../../../workloads/format.toml"));
+        let mut schedule = Schedule::new(&workload.unwrap());
+        let arrivals: Vec<_> = std::iter::from_fn(|| schedule.pop_arrival(1e9)).collect();
+        assert!(arrivals.is_sorted_by_key(|arrival| arrival.time_s));
+        let count_arrivals = |kind, times_s: Range<f64>| {
+            arrivals.iter().filter(|it| it.kind == kind && times_s.contains(&it.time_s)).count()
+        };
+        for (kind, times_s, expected_count) in [
+            (ArrivalKind::Action, -5.0..10.0, 30_000),
+            (ArrivalKind::Action, 12.0..13.0, 3_000),
+            (ArrivalKind::Action, 20.0..20.2, 3_200),
+            (ArrivalKind::Action, 21.0..25.0, 16_000),
+            (ArrivalKind::Action, 60.0..1e9, 0),
+            (ArrivalKind::Reconnect, -5.0..60.0, 130),
+        ] {
+            let count = count_arrivals(kind, times_s.clone());
+            assert!(count.abs_diff(expected_count) <= 1, "{count} in {times_s:?}");
+        }
+        let count_rank = |rank| arrivals.iter().filter(|arrival| arrival.rank == rank).count();
+        assert!(count_rank(0) > 10 * count_rank(999));
+        assert_eq!(count_rank(1000), 0);
+    }
+}

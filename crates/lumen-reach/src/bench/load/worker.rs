@@ -1,0 +1,182 @@
+//! One worker's event loop, and the orders that it takes from its parent.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::time::MissedTickBehavior;
+use worldcut::cluster::Cluster;
+use worldcut_client::{Session, SessionOptions};
+use worldcut_core::ids::{NodeId, ObjectId, Role};
+use worldcut_core::protocol::session::Principal;
+
+use super::Share;
+use super::bot::Character;
+use super::crowd::Crowd;
+use super::link::{Delivery, Gateways};
+use super::player::Player;
+use super::recorder::Recorder;
+use super::schedule::Schedule;
+use crate::bench::TOKEN_LIFETIME;
+use crate::bench::clock::RunClock;
+use crate::bench::recording::RecordingWriter;
+use crate::workload::{EventKind, Layout, Workload};
+
+const STEP_PERIOD: Duration = Duration::from_millis(1);
+const MAINTENANCE_PERIOD: Duration = Duration::from_millis(50);
+const INBOX_CAPACITY: usize = 4096;
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long after the end of the load every action must be durable.
+const DRAIN_TIMEOUT_S: f64 = 90.0;
+
+/// The first line of a worker's standard input.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub cluster_directory: PathBuf,
+    /// The workload, as [`Workload::parse`] takes it.
+    pub parameters: serde_json::Value,
+    pub share: Share,
+    pub output_path: PathBuf,
+}
+
+/// Each further line.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// The warm-up starts now.
+    Start,
+    /// The workload's event with this index has just begun on `nodes`.
+    Event { index: usize, nodes: Vec<NodeId> },
+}
+
+/// Runs a worker process: prints a line when its players are logged in, and ends when their
+/// actions are durable. The end of standard input means that the parent is gone.
+pub async fn serve_standard_input() -> Result<()> {
+    let first_line = std::io::stdin().lines().next().context("no assignment")??;
+    let (sender, orders) = mpsc::channel(16);
+    std::thread::spawn(move || {
+        let lines = std::io::stdin().lines().map_while(Result::ok);
+        let mut orders = lines.map_while(|line| serde_json::from_str(&line).ok());
+        orders.try_for_each(|order| sender.blocking_send(order).ok())
+    });
+    run_worker(serde_json::from_str(&first_line)?, orders, || println!("ready")).await
+}
+
+/// Logs the players in, calls `report_login`, and plays from [`Order::Start`] on.
+pub async fn run_worker(
+    assignment: Assignment,
+    mut orders: mpsc::Receiver<Order>,
+    report_login: impl FnOnce(),
+) -> Result<()> {
+    let (mut worker, mut inbox) = Worker::new(&assignment)?;
+    let mut report_login = Some(report_login);
+    let mut deliveries = Vec::new();
+    let mut steps = tokio::time::interval(STEP_PERIOD);
+    let mut maintenance = tokio::time::interval(MAINTENANCE_PERIOD);
+    steps.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    maintenance.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let login_deadline = Instant::now() + LOGIN_TIMEOUT;
+    loop {
+        tokio::select! {
+            _ = inbox.recv_many(&mut deliveries, INBOX_CAPACITY) => {
+                let now = worker.update_time();
+                deliveries.drain(..).try_for_each(|it| worker.crowd.handle_delivery(it, now))?;
+            }
+            _ = steps.tick() => worker.run_step(),
+            order = orders.recv() => match order {
+                Some(order) => worker.handle_order(order),
+                None => return Ok(()),
+            },
+            _ = maintenance.tick() => {
+                worker.run_step();
+                worker.crowd.maintain_connections(Instant::now());
+                if let Some(report_login) = report_login.take_if(|_| worker.crowd.is_logged_in()) {
+                    report_login();
+                } else if report_login.is_some() && Instant::now() > login_deadline {
+                    let error = worker.crowd.recorder.last_error.map(|error| error.to_string());
+                    let cause = error.unwrap_or("no gateway answered".to_owned());
+                    bail!("the players could not log in within {LOGIN_TIMEOUT:?}: {cause}");
+                } else if worker.check_end() {
+                    return worker.crowd.recorder.finish(assignment.share);
+                }
+            }
+        }
+    }
+}
+
+struct Worker {
+    workload: Workload,
+    schedule: Schedule,
+    crowd: Crowd,
+    clock: Option<RunClock>,
+}
+
+impl Worker {
+    fn new(assignment: &Assignment) -> Result<(Self, mpsc::Receiver<Delivery>)> {
+        let Assignment { cluster_directory, parameters, share, output_path } = assignment;
+        let workload = Workload::parse(parameters)?;
+        let cluster = Cluster::open(cluster_directory)?;
+        let topology = cluster.get_topology();
+        let layout = Layout::new(&workload, topology.map);
+        let session_id = format!("bot-{:016x}", rand::random::<u64>());
+        let create_player = |actor: ObjectId| {
+            let token =
+                cluster.issue_token_with_lifetime(actor, Principal::Player, TOKEN_LIFETIME)?;
+            let options =
+                SessionOptions { token, session_id: session_id.clone(), resubmit_lost: false };
+            Ok(Player::new(Character::new(actor, &layout), Session::new(options), topology.map))
+        };
+        let actors = layout.list_players().take(workload.get_max_player_count() as usize);
+        let actors = actors.skip(share.index as usize).step_by(share.count as usize);
+        let players = actors.map(create_player).collect::<Result<_>>()?;
+        let (sender, inbox) = mpsc::channel(INBOX_CAPACITY);
+        let urls = topology.list_nodes(Role::Gateway).zip(cluster.list_gateway_urls());
+        let gateways = Gateways::new(urls, sender);
+        let recorder = Recorder::new(RecordingWriter::create(output_path)?, workload.duration_s);
+        let crowd = Crowd::new(players, *share, layout, &workload.load, gateways, recorder);
+        Ok((Self { schedule: Schedule::new(&workload), workload, crowd, clock: None }, inbox))
+    }
+
+    fn update_time(&mut self) -> Instant {
+        self.crowd.recorder.time_s = self.clock.map_or(f64::NEG_INFINITY, RunClock::get_time_s);
+        Instant::now()
+    }
+
+    fn run_step(&mut self) {
+        let now = self.update_time();
+        while let Some(arrival) = self.schedule.pop_arrival(self.crowd.recorder.time_s) {
+            self.crowd.set_load(self.schedule.get_load());
+            self.crowd.handle_arrival(arrival);
+        }
+        self.crowd.set_load(self.schedule.get_load());
+        self.crowd.fire_timers(now);
+    }
+
+    fn handle_order(&mut self, order: Order) {
+        self.update_time();
+        match order {
+            Order::Start => self.clock = Some(RunClock::start(self.workload.warmup_s)),
+            Order::Event { index, nodes } => {
+                if let EventKind::Disconnect { fraction, over_s } = self.workload.events[index].kind
+                {
+                    self.crowd.drop_clients(&nodes, fraction, over_s);
+                }
+                self.crowd.send_event_probes(index);
+            }
+        }
+    }
+
+    /// Returns whether the run is over, and records a violation if it left actions unfinished.
+    fn check_end(&mut self) -> bool {
+        let overtime_s = self.crowd.recorder.time_s - self.workload.duration_s;
+        if overtime_s < 0.0 {
+            return false;
+        }
+        let unfinished_count = self.crowd.get_unfinished_count();
+        if unfinished_count > 0 && overtime_s > DRAIN_TIMEOUT_S {
+            self.crowd.recorder.record_unfinished(unfinished_count, overtime_s);
+        }
+        unfinished_count == 0 || overtime_s > DRAIN_TIMEOUT_S
+    }
+}

@@ -1,0 +1,221 @@
+//! The `bench` and `demo` commands. `docs/benchmark.md` describes the method and the report.
+//!
+//! A benchmark has two steps. `run` plays the workload, with the bots of `load` and the faults of
+//! `events`, and writes a `recording`. `evaluate` gives that and the stored snapshots to the
+//! checkers in `check`, and builds the `report`.
+
+mod check;
+mod clock;
+mod demo;
+mod evaluate;
+mod events;
+mod latency;
+mod load;
+mod monitor;
+mod operator;
+mod recording;
+mod report;
+mod run;
+mod scratch;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use tokio::signal::unix::{SignalKind, signal};
+use worldcut::admin::AdminClient;
+use worldcut::cli::{DEFAULT_DIRECTORY, Options, print_json, print_line, start_progress};
+use worldcut::cluster::{Cluster, Config};
+
+use self::load::Share;
+use self::recording::{RecordingWriter, SnapshotId};
+use self::report::Report;
+use self::scratch::ScratchDirectory;
+use crate::workload::Workload;
+
+/// Longer than any `clock_step`, which must not lock the bots out.
+const TOKEN_LIFETIME: Duration = Duration::from_secs(50 * 365 * 24 * 60 * 60);
+/// How long an operation waits for managers that a fault has left without a leader.
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long an operation may take once the load has ended.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(180);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run a small world with bots playing, until interrupted
+    Demo,
+    /// Start a cluster for a workload, run it, check it and remove it
+    Bench(BenchArguments),
+    #[command(hide = true)]
+    BenchWorker,
+    #[command(hide = true)]
+    BenchCleaner {
+        #[arg(long)]
+        keep: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct BenchArguments {
+    /// The workload file
+    file: PathBuf,
+    /// Override a key of the workload or the configuration
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<String>,
+    /// Keep the cluster directory, with its logs, after the run
+    #[arg(long, conflicts_with = "attach")]
+    keep: bool,
+    /// Drive the running cluster of --dir; faults are then injected from outside
+    #[arg(long)]
+    attach: bool,
+    /// Generate share I of N of the load; the run starts when all N are ready
+    #[arg(long, value_name = "I/N", requires = "output")]
+    worker: Option<Share>,
+    /// Write the recording to FILE, for --merge, instead of checking it
+    #[arg(long, value_name = "FILE", requires = "attach")]
+    output: Option<PathBuf>,
+    /// Check the recordings of all workers of a run, and print its report
+    #[arg(long, value_name = "FILE", num_args = 1.., requires = "attach", conflicts_with = "output")]
+    merge: Vec<PathBuf>,
+    /// The prefix of the names of the snapshots that the run retains until it is checked
+    #[arg(long, value_name = "NAME", default_value = "bench")]
+    run_name: String,
+}
+
+pub fn run(options: &Options, command: Command) -> Result<ExitCode> {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
+    match command {
+        Command::Bench(arguments) => {
+            let runtime =
+                tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
+            return runtime?.block_on(run_bench(options, &arguments));
+        }
+        Command::Demo => runtime()?.block_on(demo::run_demo(options))?,
+        Command::BenchWorker => runtime()?.block_on(load::serve_standard_input())?,
+        Command::BenchCleaner { keep } => scratch::clean_at_end_of_input(&options.directory, keep)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A workload, and the cluster that it runs on.
+struct Plan {
+    config: Config,
+    workload: Workload,
+    cluster: Cluster,
+    admin: AdminClient,
+    is_attached: bool,
+    run_name: String,
+}
+
+impl Plan {
+    fn format_snapshot_name(&self, suffix: &str) -> String {
+        format!("{}-{suffix}", self.run_name)
+    }
+
+    async fn retain_snapshot(&self, name_suffix: &str, is_full: bool) -> Result<SnapshotId> {
+        let name = self.format_snapshot_name(name_suffix);
+        Ok((&self.admin.create_snapshot(is_full, true, Some(name)).await?).into())
+    }
+
+    async fn delete_snapshots(&self) -> Result<()> {
+        let prefixes =
+            ["start-", "load-", "event-", "final"].map(|it| self.format_snapshot_name(it));
+        for snapshot in self.admin.list_snapshots().await? {
+            if snapshot.name.is_some_and(|name| prefixes.iter().any(|it| name.starts_with(it))) {
+                self.admin.delete_snapshot(snapshot.id).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn limit_wait<T>(future: impl Future<Output = T>) -> Result<T> {
+    let result = tokio::time::timeout(OPERATION_TIMEOUT, future).await;
+    result.ok().with_context(|| format!("the cluster did not finish within {OPERATION_TIMEOUT:?}"))
+}
+
+async fn run_bench(options: &Options, arguments: &BenchArguments) -> Result<ExitCode> {
+    let mut config = Config::load(&arguments.file)?;
+    config.apply_overrides(&arguments.overrides)?;
+    let workload = Workload::parse(config.get_parameters())?;
+    ensure!(workload.duration_s > 0.0, "`duration_s` must be above 0");
+    for (index, _) in events::list_events(&workload) {
+        events::find_restored_event(&workload, index)?;
+    }
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let uses_directory = !arguments.attach && options.directory != Path::new(DEFAULT_DIRECTORY);
+    let scratch =
+        ScratchDirectory::create(uses_directory.then_some(&options.directory), arguments.keep)?;
+    if arguments.keep {
+        eprintln!("note: the cluster directory is {}", scratch.get_path().display());
+    }
+    let run_workload = async {
+        let cluster = match arguments.attach {
+            true => open_cluster(&options.directory, &config, &workload)?,
+            false => start_cluster(scratch.get_path(), &config)?,
+        };
+        let admin = cluster.connect_admin().await?.with_timeout(ADMIN_TIMEOUT);
+        cluster.wait_until_running(&admin.with_progress(start_progress("loading shards"))).await?;
+        let (is_attached, run_name) = (arguments.attach, arguments.run_name.clone());
+        let plan = Plan { config, workload, cluster, admin, is_attached, run_name };
+        execute_plan(&plan, arguments, scratch.get_path()).await
+    };
+    let report = tokio::select! {
+        report = run_workload => report?,
+        _ = interrupt.recv() => bail!("interrupted"),
+        _ = terminate.recv() => bail!("terminated"),
+    };
+    drop(scratch);
+    let Some(report) = report else { return Ok(ExitCode::SUCCESS) };
+    if options.is_json { print_json(&report) } else { print_line(&report) }?;
+    Ok(if report.valid { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn start_cluster(directory: &Path, config: &Config) -> Result<Cluster> {
+    let _progress = start_progress("starting nodes");
+    let cluster = Cluster::create(directory, config)?;
+    cluster.enable_fault_hooks()?;
+    cluster.tie_nodes_to_process()?;
+    cluster.start_all()?;
+    Ok(cluster)
+}
+
+/// The bots compute the world's objects from `workload`, so it must describe the cluster's world.
+fn open_cluster(directory: &Path, config: &Config, workload: &Workload) -> Result<Cluster> {
+    let cluster = Cluster::open(directory)?;
+    let own = Workload::parse(cluster.get_config().get_parameters())?;
+    let has_same_map = config.get_shape().get_map() == cluster.get_topology().map;
+    ensure!(
+        has_same_map && (own.seed, &own.world) == (workload.seed, &workload.world),
+        "the workload's `seed`, `cluster.servers` and [world] must be those of the cluster in {}",
+        directory.display()
+    );
+    Ok(cluster)
+}
+
+/// Returns no report if `--output` leaves the check to a later `--merge`.
+async fn execute_plan(
+    plan: &Plan,
+    arguments: &BenchArguments,
+    scratch_directory: &Path,
+) -> Result<Option<Report>> {
+    let mut paths = arguments.merge.clone();
+    if paths.is_empty() {
+        let output = arguments.output.as_deref().map(RecordingWriter::create).transpose()?;
+        let share = arguments.worker.unwrap_or(Share::WHOLE);
+        paths = run::record_run(plan, share, scratch_directory).await?;
+        if let Some(mut output) = output {
+            paths.iter().try_for_each(|path| output.append_recording(path))?;
+            return output.finish().map(|()| None);
+        }
+    }
+    let report = evaluate::evaluate_run(plan, &paths).await?;
+    // The snapshots of an invalid run are the evidence.
+    if plan.is_attached && report.valid {
+        plan.delete_snapshots().await?;
+    }
+    Ok(Some(report))
+}

@@ -1,0 +1,239 @@
+//! Polls the cluster's status, and the processes of the nodes, during a run.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use anyhow::Result;
+use sysinfo::{Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System};
+use tokio::sync::watch;
+use worldcut::admin::AdminClient;
+use worldcut::cluster::Cluster;
+use worldcut_core::ids::{Generation, Incarnation, NodeId};
+use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, RollbackInfo};
+use worldcut_core::protocol::control::{ServerLoad, StoreStatus};
+
+use super::clock::RunClock;
+use super::recording::{Interval, Observations, ServerSample, Usage};
+
+const STATUS_PERIOD: Duration = Duration::from_millis(200);
+const PROCESS_PERIOD_S: f64 = 0.5;
+
+/// Turns a series of statuses into [`Observations`].
+pub struct StatusMonitor {
+    pub observations: Observations,
+    /// The part of the run that counts.
+    measured: Interval,
+    /// The newest generation seen.
+    generation: watch::Sender<Generation>,
+    /// Rollbacks up to this generation precede the run.
+    first_generation: Generation,
+    servers: HashMap<NodeId, ServerState>,
+    stores: HashMap<NodeId, StoreStatus>,
+    completed_count: u64,
+}
+
+struct ServerState {
+    incarnation: Option<Incarnation>,
+    load: ServerLoad,
+    /// The run's time minus the process's: the lowest difference seen, which has the least delay.
+    clock_offset_s: f64,
+}
+
+impl StatusMonitor {
+    /// `first_generation` is that of the run's initial snapshot.
+    pub fn new(first_generation: Generation, duration_s: f64) -> Self {
+        Self {
+            observations: Observations::default(),
+            measured: Interval::new(0.0, duration_s),
+            generation: watch::Sender::new(first_generation),
+            first_generation,
+            servers: HashMap::new(),
+            stores: HashMap::new(),
+            completed_count: u64::MAX,
+        }
+    }
+
+    pub fn watch_generation(&self) -> watch::Receiver<Generation> {
+        self.generation.subscribe()
+    }
+
+    pub async fn poll_status(&mut self, admin: &AdminClient, clock: RunClock) -> Result<()> {
+        loop {
+            // Faults leave the managers without a leader at times.
+            if let Ok(status) = admin.get_status().await {
+                self.add_status(&status, clock.get_time_s());
+            }
+            tokio::time::sleep(STATUS_PERIOD).await;
+        }
+    }
+
+    pub fn add_status(&mut self, status: &ClusterStatus, time_s: f64) {
+        for rollback in &status.rollbacks {
+            if rollback.generation > self.first_generation
+                && !self.observations.rollbacks.contains_key(&rollback.generation)
+            {
+                self.add_rollback(rollback, status, time_s);
+            }
+        }
+        for (node, node_status) in &status.nodes {
+            if let Some(load) = &node_status.server {
+                let member = status.placement.as_ref().and_then(|it| it.members.get(node));
+                self.add_load(*node, member.map(|member| member.incarnation), load, time_s);
+            }
+        }
+        if time_s <= self.measured.end_s {
+            self.add_usage(status, time_s >= self.measured.start_s);
+        }
+    }
+
+    fn add_rollback(&mut self, rollback: &RollbackInfo, status: &ClusterStatus, time_s: f64) {
+        let RollbackInfo { generation, base, .. } = *rollback;
+        self.observations.rollbacks.insert(generation, (rollback.clone(), time_s));
+        self.generation.send_modify(|newest| *newest = generation.max(*newest));
+        let mut completed = status.recent_snapshots.iter().map(|snapshot| snapshot.id);
+        let is_in_range = completed.clone().next().is_some_and(|oldest| oldest <= base);
+        if base > status.newest_complete_snapshot || is_in_range && !completed.any(|id| id == base)
+        {
+            let example =
+                format_args!("generation {generation} has base {base}, which never completed");
+            self.observations.violations.add_violation("incomplete_base", example);
+        }
+    }
+
+    fn add_load(
+        &mut self,
+        server: NodeId,
+        incarnation: Option<Incarnation>,
+        load: &ServerLoad,
+        time_s: f64,
+    ) {
+        let get_tick_time_s = |load: &ServerLoad| load.tick_time_us as f64 / 1e6;
+        let mut clock_offset_s = time_s - get_tick_time_s(load);
+        if let Some(state) = self.servers.get(&server).filter(|it| it.incarnation == incarnation) {
+            if load.tick_count == state.load.tick_count {
+                return;
+            }
+            let offset_s = clock_offset_s.min(state.clock_offset_s);
+            let [start_s, end_s] = [&state.load, load].map(|it| get_tick_time_s(it) + offset_s);
+            let interval = Interval::new(start_s, end_s);
+            if let Some(sample) = subtract_loads(server, interval, &state.load, load) {
+                clock_offset_s = offset_s;
+                if interval.overlaps(self.measured) {
+                    self.observations.server_samples.push(sample);
+                }
+            }
+        }
+        let state = ServerState { incarnation, load: load.clone(), clock_offset_s };
+        self.servers.insert(server, state);
+    }
+
+    fn add_usage(&mut self, status: &ClusterStatus, is_measured: bool) {
+        let usage = &mut self.observations.usage;
+        let previous_count = std::mem::replace(&mut self.completed_count, status.completed_count);
+        if is_measured {
+            usage.snapshots_completed += status.completed_count.saturating_sub(previous_count);
+        }
+        let (mut live_bytes, mut archive_bytes) = (0, 0);
+        for (node, node_status) in status.nodes.iter().filter(|(_, node)| node.is_up) {
+            let shards = node_status.server.iter().flat_map(|load| &load.shards);
+            live_bytes += shards.map(|shard| shard.live_bytes).sum::<u64>();
+            let Some(store) = &node_status.store else { continue };
+            archive_bytes += store.disk_bytes;
+            if let Some(previous) = self.stores.insert(*node, store.clone()).filter(|_| is_measured)
+            {
+                let is_same = previous.incarnation == store.incarnation;
+                let earlier_bytes = if is_same { previous.written_bytes } else { 0 };
+                let new_bytes = store.written_bytes.saturating_sub(earlier_bytes);
+                usage.archive_write_bytes_per_s += new_bytes as f64 / self.measured.get_length_s();
+            }
+        }
+        // A status from the middle of a recovery lacks nodes and shards.
+        if status.state == ClusterState::Running && live_bytes > 0 {
+            (usage.live_bytes, usage.archive_bytes) = (live_bytes, archive_bytes);
+        }
+    }
+}
+
+/// Returns `None` if a counter decreased, which means that the loads are of different processes.
+fn subtract_loads(
+    server: NodeId,
+    interval: Interval,
+    earlier: &ServerLoad,
+    later: &ServerLoad,
+) -> Option<ServerSample> {
+    let subtract =
+        |get_count: fn(&ServerLoad) -> u64| get_count(later).checked_sub(get_count(earlier));
+    subtract(|load| load.tick_time_us)?;
+    let mut gaps: BTreeMap<u32, u64> = later.tick_gaps_ms.iter().copied().collect();
+    for (gap_ms, earlier_count) in &earlier.tick_gaps_ms {
+        let count = gaps.get_mut(gap_ms)?;
+        *count = count.checked_sub(*earlier_count)?;
+    }
+    Some(ServerSample {
+        server,
+        interval,
+        tick_count: subtract(|load| load.tick_count)?,
+        tick_gaps_ms: gaps.into_iter().filter(|(_, count)| *count > 0).collect(),
+        cross_server_message_count: subtract(|load| load.cross_server_message_count)?,
+        migration_count: subtract(|load| load.migration_count)?,
+        changed_bytes: subtract(|load| load.changed_bytes)?,
+    })
+}
+
+/// Measures the nodes that run on this machine, from the end of the warm-up to `duration_s`.
+#[derive(Default)]
+pub struct ProcessMeter {
+    cpu_ms_by_pid: HashMap<Pid, u64>,
+    cpu_ms_by_role: BTreeMap<&'static str, u64>,
+    elapsed_s: f64,
+    peak_rss_bytes: u64,
+}
+
+impl ProcessMeter {
+    pub async fn measure_nodes(
+        cluster: &Cluster,
+        clock: RunClock,
+        duration_s: f64,
+    ) -> Result<Self> {
+        let (mut meter, mut system) = (Self::default(), System::new()?);
+        clock.sleep_until(0.0).await;
+        let start_s = clock.get_time_s();
+        meter.add_sample(cluster, &mut system)?;
+        meter.cpu_ms_by_role.clear();
+        while clock.get_time_s() < duration_s {
+            clock.sleep_until(duration_s.min(clock.get_time_s() + PROCESS_PERIOD_S)).await;
+            meter.elapsed_s = clock.get_time_s() - start_s;
+            meter.add_sample(cluster, &mut system)?;
+        }
+        Ok(meter)
+    }
+
+    fn add_sample(&mut self, cluster: &Cluster, system: &mut System) -> Result<()> {
+        let mut rss_bytes = 0;
+        for node in cluster.list_nodes(None)? {
+            let Some(pid) = cluster.get_pid(node)?.map(Pid::from_u32) else { continue };
+            let fields = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
+            system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, fields);
+            let Some(process) = system.process(pid) else { continue };
+            let cpu_ms = process.accumulated_cpu_time();
+            let earlier_ms = self.cpu_ms_by_pid.insert(pid, cpu_ms).unwrap_or(0);
+            let role_ms = self.cpu_ms_by_role.entry(node.role.get_name()).or_default();
+            *role_ms += cpu_ms.saturating_sub(earlier_ms);
+            // A stopped process stands for a machine without power.
+            if process.status() != ProcessStatus::Stop {
+                rss_bytes += process.memory();
+            }
+        }
+        self.peak_rss_bytes = self.peak_rss_bytes.max(rss_bytes);
+        Ok(())
+    }
+
+    pub fn write_usage(&self, usage: &mut Usage) {
+        let roles = self.cpu_ms_by_role.iter();
+        let roles =
+            roles.map(|(role, cpu_ms)| (role.to_string(), *cpu_ms as f64 / 1e3 / self.elapsed_s));
+        usage.cpu_cores_by_role = roles.collect();
+        usage.cpu_cores = usage.cpu_cores_by_role.values().sum();
+        usage.rss_bytes = self.peak_rss_bytes;
+    }
+}

@@ -1,0 +1,187 @@
+//! Drives a running cluster through a workload, and records what happens.
+
+use std::cell::RefCell;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use worldcut::cli::start_progress;
+
+use super::clock::RunClock;
+use super::events::{self, EventRunner};
+use super::load::{Fleet, Order, Share};
+use super::monitor::{ProcessMeter, StatusMonitor};
+use super::operator::Operator;
+use super::recording::{ClusterSummary, Entry, RateLog, RecordingWriter, SnapshotId};
+use super::{Plan, limit_wait};
+
+const BARRIER_POLL_PERIOD: Duration = Duration::from_millis(20);
+/// After the load has ended, snapshots are requested at this period, whatever the interval.
+const DRAIN_SNAPSHOT_PERIOD: Duration = Duration::from_millis(200);
+const PROGRESS_PERIOD: Duration = Duration::from_millis(200);
+/// A server reports its load about once a second.
+const LAST_LOAD_DELAY_S: f64 = 1.3;
+/// How long before the end of the load the last snapshot under load is requested.
+const LAST_SAMPLE_LEAD_S: f64 = 0.5;
+/// With a longer interval, a snapshot in the middle of the run would change the latencies.
+const MAX_CONTINUOUS_INTERVAL_MS: u64 = 1_000;
+
+/// Plays `share` of the players, and returns the paths of the recordings, in `output_directory`.
+/// The machine with the first share is the coordinator: it also runs the events and the monitors.
+pub async fn record_run(
+    plan: &Plan,
+    share: Share,
+    output_directory: &Path,
+) -> Result<Vec<PathBuf>> {
+    let progress = start_progress("logging in");
+    let fleet = Fleet::start(plan, share, output_directory).await?;
+    let operator = match share.index {
+        0 => Some(limit_wait(Operator::connect(&plan.cluster)).await??),
+        _ => None,
+    };
+    progress.set_message("waiting for the other workers");
+    let initial = wait_at_barrier(plan, share).await?;
+    let clock = RunClock::start(plan.workload.warmup_s);
+    fleet.send_order(&Order::Start).await;
+    drop(progress);
+
+    let mut paths = fleet.output_paths.clone();
+    let run = async {
+        let Some(operator) = operator else { return follow_run(plan, clock, &fleet).await };
+        let summary = coordinate_run(plan, clock, &fleet, &operator, initial).await?;
+        let path = output_directory.join("cluster.recording");
+        let mut writer = RecordingWriter::create(&path)?;
+        writer.append_entry(&Entry::Cluster(Box::new(summary)))?;
+        paths.push(path);
+        writer.finish()
+    };
+    tokio::select! {
+        result = run => result?,
+        () = show_progress(plan, clock) => {}
+    }
+    Ok(paths)
+}
+
+/// Starts the machines of a run together, through the cluster itself: each retains a snapshot with
+/// its own name, and waits for all the names. Returns its own, which precedes every action.
+async fn wait_at_barrier(plan: &Plan, share: Share) -> Result<SnapshotId> {
+    let prefix = plan.format_snapshot_name("start-");
+    let list_arrivals = async || {
+        let names = plan.admin.list_snapshots().await?.into_iter().filter_map(|it| it.name);
+        let indices = names.filter_map(|name| name.strip_prefix(&prefix)?.parse().ok());
+        anyhow::Ok(indices.collect::<Vec<u32>>())
+    };
+    ensure!(
+        !list_arrivals().await?.contains(&share.index),
+        "snapshot {prefix}{} is left from an earlier run; choose another --run-name",
+        share.index
+    );
+    let snapshot = plan.retain_snapshot(&format!("start-{}", share.index), false).await?;
+    while list_arrivals().await?.len() < share.count as usize {
+        tokio::time::sleep(BARRIER_POLL_PERIOD).await;
+    }
+    Ok(snapshot)
+}
+
+async fn show_progress(plan: &Plan, clock: RunClock) {
+    let progress = start_progress("playing");
+    let warmup_s = plan.workload.warmup_s;
+    progress.set_length((warmup_s + plan.workload.duration_s) as u64);
+    loop {
+        progress.set_position((warmup_s + clock.get_time_s()) as u64);
+        tokio::time::sleep(PROGRESS_PERIOD).await;
+    }
+}
+
+/// The part of a machine that only generates load.
+async fn follow_run(plan: &Plan, clock: RunClock, fleet: &Fleet) -> Result<()> {
+    let announce_events = async {
+        for (index, event) in events::list_events(&plan.workload) {
+            clock.sleep_until(event.at_s).await;
+            let nodes = events::resolve_target(plan, event.target).await.unwrap_or_default();
+            fleet.send_order(&Order::Event { index, nodes }).await;
+        }
+        Ok(())
+    };
+    tokio::try_join!(announce_events, drain_workers(plan, clock, fleet)).map(drop)
+}
+
+async fn drain_workers(plan: &Plan, clock: RunClock, fleet: &Fleet) -> Result<()> {
+    let request_snapshots = async {
+        clock.sleep_until(plan.workload.duration_s).await;
+        loop {
+            // If no snapshot completes, the workers report their unfinished actions.
+            _ = plan.admin.create_snapshot(false, false, None).await;
+            tokio::time::sleep(DRAIN_SNAPSHOT_PERIOD).await;
+        }
+    };
+    tokio::select! {
+        result = fleet.wait_for_exit() => result,
+        never = request_snapshots => never,
+    }
+}
+
+async fn coordinate_run(
+    plan: &Plan,
+    clock: RunClock,
+    fleet: &Fleet,
+    operator: &Operator,
+    initial: SnapshotId,
+) -> Result<ClusterSummary> {
+    let workload = &plan.workload;
+    let summary = RefCell::new(ClusterSummary::default());
+    summary.borrow_mut().snapshots.initial = initial;
+    let runner = EventRunner::new(plan, clock, fleet, operator, &summary);
+    let mut monitor = StatusMonitor::new(initial.generation, workload.duration_s);
+    let generation = monitor.watch_generation();
+    let mut rates = RateLog::default();
+    let finish_operations = async {
+        let operations =
+            async { tokio::join!(runner.run_events(), sample_snapshots(plan, clock, &summary)) };
+        let deadline = async {
+            clock.sleep_until(workload.duration_s).await;
+            limit_wait(std::future::pending::<()>()).await
+        };
+        tokio::select! {
+            _ = operations => clock.sleep_until(workload.duration_s + LAST_LOAD_DELAY_S).await,
+            Err(error) = deadline => {
+                summary.borrow_mut().violations.add_violation("unfinished_operation", error);
+            }
+        }
+        Ok(())
+    };
+    let measure_nodes = ProcessMeter::measure_nodes(&plan.cluster, clock, workload.duration_s);
+    let foreground = async {
+        tokio::try_join!(measure_nodes, finish_operations, drain_workers(plan, clock, fleet))
+    };
+    let background = async {
+        tokio::try_join!(
+            monitor.poll_status(&plan.admin, clock),
+            operator.follow_phases(workload, clock, generation),
+            operator.measure_rates(workload, clock, &mut rates),
+        )
+    };
+    let (meter, (), ()) = tokio::select! {
+        result = foreground => result?,
+        Err(error) = background => return Err(error.context("the operator's session failed")),
+    };
+    drop(runner);
+    let mut observations = monitor.observations;
+    meter.write_usage(&mut observations.usage);
+    Ok(ClusterSummary { observations, rates, ..summary.into_inner() })
+}
+
+/// Retains snapshots under load. They are read after the run, when that disturbs nothing.
+async fn sample_snapshots(plan: &Plan, clock: RunClock, summary: &RefCell<ClusterSummary>) {
+    let duration_s = plan.workload.duration_s;
+    let interval_ms = plan.cluster.get_config().get_settings().snapshot.interval_ms;
+    let middle_s = (interval_ms <= MAX_CONTINUOUS_INTERVAL_MS).then_some(duration_s / 2.0);
+    for (index, time_s) in middle_s.into_iter().chain([duration_s - LAST_SAMPLE_LEAD_S]).enumerate()
+    {
+        clock.sleep_until(time_s).await;
+        // A fault may keep a snapshot from completing; the final one must.
+        if let Ok(snapshot) = plan.retain_snapshot(&format!("load-{index}"), false).await {
+            summary.borrow_mut().snapshots.under_load.push(snapshot);
+        }
+    }
+}
