@@ -16,6 +16,9 @@ const TRIGGER_RATIO: f64 = 1.5;
 const TARGET_RATIO: f64 = 1.15;
 const REQUIRED_SAMPLES: u32 = 3;
 
+/// A server is refilled if its shard count and its load are below this fraction of the usual ones.
+const UNDERFILL_RATIO: f64 = 0.7;
+
 /// A measure of load, as an index into [`Weights`]. A busy tick thread delays players, so the
 /// balancer evens that out first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +58,7 @@ impl Balancer {
         }
         let mut layout = Layout::new(view);
         layout.empty_leaving_servers();
-        layout.fill_empty_servers();
+        layout.fill_servers();
         if is_sample_due {
             self.next_sample_time = health.clock + SAMPLE_PERIOD;
             if layout.moves.is_empty() && view.settings.manager.balance {
@@ -184,11 +187,25 @@ impl Layout {
         }
     }
 
-    /// Gives each empty server an equal share of the shards. A restarted server gets its initial
+    /// Returns whether `server` is empty, or has few shards and little load. One that has few
+    /// because they are heavy stays as it is.
+    fn is_underfilled(&self, server: &Server, mean_count: f64) -> bool {
+        let is_light =
+            |index: usize| server.weights[index] <= self.medians[index] * UNDERFILL_RATIO;
+        server.shard_count == 0
+            || self.is_measured
+                && (server.shard_count as f64) < mean_count * UNDERFILL_RATIO
+                && is_light(0)
+                && is_light(1)
+    }
+
+    /// Gives each underfilled server an equal share of the shards. A restarted server gets its initial
     /// shards back, whose zones are adjacent and whose first replica is on its machine.
-    fn fill_empty_servers(&mut self) {
-        let empty = self.list_targets().filter(|(_, server)| server.shard_count == 0);
-        let mut unfilled: Vec<_> = empty.map(|(id, _)| id).collect();
+    fn fill_servers(&mut self) {
+        let mean_count = self.weights.len() as f64 / self.list_targets().count() as f64;
+        let underfilled =
+            self.list_targets().filter(|(_, server)| self.is_underfilled(server, mean_count));
+        let mut unfilled: Vec<_> = underfilled.map(|(id, _)| id).collect();
         while !unfilled.is_empty() {
             unfilled.retain(|target| {
                 let choice = self.choose_shard_for(*target);

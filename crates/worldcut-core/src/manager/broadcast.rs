@@ -19,6 +19,10 @@ const NODES_PER_HEARTBEAT_PERIOD: usize = 800;
 /// The shortest time between two copies of a placement to one node.
 const PLACEMENT_RESEND_DELAY: Duration = Duration::from_millis(200);
 
+/// This many stores hear of each completion at once, so that `manager recover` finds the newest one
+/// even if no manager's log is left. The rest hear with the next heartbeat.
+const WITNESS_COUNT: usize = 3;
+
 #[derive(Default)]
 pub struct Broadcaster {
     /// The directive of the last call of `poll`.
@@ -69,9 +73,15 @@ impl Broadcaster {
         let is_handoff = placement.is_some_and(|placement| placement.handoff.is_some());
         // Gateways come first, since players wait for their notices.
         let roles = [Role::Gateway, Role::Server, Role::Store].into_iter();
-        let roles =
-            roles.filter(|role| is_heartbeat || is_news(*role, last, directive, is_handoff));
-        for node in roles.flat_map(|role| topology.list_nodes(role)) {
+        let recipients = roles.flat_map(|role| {
+            let count = if is_heartbeat {
+                usize::MAX
+            } else {
+                count_recipients(role, last, directive, is_handoff)
+            };
+            topology.list_nodes(role).take(count)
+        });
+        for node in recipients {
             if let Some(placement) = new_placement.filter(|_| observed.health.is_up(node)) {
                 self.placement_send_times.insert(node, now);
                 effects.send(node, Message::Placement(placement.clone()));
@@ -82,15 +92,14 @@ impl Broadcaster {
     }
 }
 
-/// Returns whether nodes with `role` wait for the difference between two directives.
-fn is_news(role: Role, old: Directive, new: Directive, is_handoff: bool) -> bool {
+/// Returns how many nodes with `role` need the difference between two directives at once.
+fn count_recipients(role: Role, old: Directive, new: Directive, is_handoff: bool) -> usize {
     let is_completion = old.complete != new.complete;
+    let is_instruction = new != Directive { complete: new.complete, tick: new.tick, ..old };
     match role {
-        Role::Gateway => is_completion || old.is_running != new.is_running,
-        Role::Server => {
-            is_handoff && is_completion
-                || new != Directive { complete: new.complete, tick: new.tick, ..old }
-        }
-        _ => false,
+        Role::Gateway if is_completion || old.is_running != new.is_running => usize::MAX,
+        Role::Server if is_instruction || is_handoff && is_completion => usize::MAX,
+        Role::Store if is_completion => WITNESS_COUNT,
+        _ => 0,
     }
 }

@@ -27,6 +27,8 @@ mod recovery;
 mod retention;
 mod rounds;
 mod status;
+#[cfg(test)]
+mod tests;
 mod tickets;
 
 use std::collections::BTreeSet;

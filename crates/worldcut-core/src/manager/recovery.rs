@@ -353,7 +353,9 @@ fn assign_lost_shards(placement: &mut Placement, roster: &Roster, catalog: &Cata
         let candidates = counts.iter_mut();
         let best = candidates.min_by_key(|(server, (assigned_count, kept_count))| {
             let is_remote = !machines.contains(&topology.get_machine(**server));
-            (!catalog.is_assignable(**server), *assigned_count, is_remote, *kept_count)
+            // A server that has just restarted may crash again, so it gets shards by handoff.
+            let is_new = !keeps_owners && !roster.survivors.contains_key(server);
+            (!catalog.is_assignable(**server), is_new, *assigned_count, is_remote, *kept_count)
         });
         let (server, (assigned_count, _)) = best.expect("a generation has a member");
         *assigned_count += 1;

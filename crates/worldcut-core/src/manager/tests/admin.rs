@@ -1,0 +1,216 @@
+//! Operators' requests.
+
+use std::sync::Arc;
+
+use super::{Cluster, SECOND, to_manager, to_server, to_store};
+use crate::ids::{Epoch, NodeId, Role};
+use crate::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
+use crate::topology::{Machine, NodeAddress, Topology};
+
+fn build_create_request(is_full: bool, name: &str) -> AdminRequest {
+    AdminRequest::CreateSnapshot { is_full, is_retained: true, name: Some(name.into()) }
+}
+
+#[track_caller]
+fn expect_snapshot(reply: AdminReply) -> SnapshotInfo {
+    match reply {
+        AdminReply::Snapshot(info) => info,
+        reply => panic!("unexpected {reply:?}"),
+    }
+}
+
+#[track_caller]
+fn expect_failure(reply: AdminReply, text: &str) {
+    assert!(matches!(&reply, AdminReply::Failed(message) if message.contains(text)), "{reply:?}");
+}
+
+fn list_retained(cluster: &mut Cluster) -> Vec<SnapshotInfo> {
+    let AdminReply::Snapshots(list) = cluster.run_request(AdminRequest::ListSnapshots) else {
+        panic!()
+    };
+    list.into_iter().filter(|info| info.is_retained).collect()
+}
+
+fn list_named(cluster: &mut Cluster) -> Vec<(Epoch, String)> {
+    list_retained(cluster).into_iter().filter_map(|info| Some((info.id, info.name?))).collect()
+}
+
+#[test]
+fn a_repeat_at_a_new_leader_creates_no_second_snapshot() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.settings.snapshot.interval_ms = 300_000;
+    cluster.start_all();
+    cluster.run_for(2 * SECOND);
+    let cut = cluster.newest.cut;
+    let first = expect_snapshot(cluster.finish_request(7, build_create_request(false, "a")));
+    assert!(first.id > cut);
+    cluster.kill_node(cluster.get_leader());
+    assert_eq!(expect_snapshot(cluster.finish_request(7, build_create_request(false, "a"))), first);
+    assert_eq!(list_named(&mut cluster), [(first.id, "a".into())]);
+}
+
+#[test]
+fn concurrent_named_requests_get_one_snapshot_each() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.edit_server_status(to_server(0), |status| status.parts.clear());
+    cluster.run_for(SECOND);
+    cluster.ask_managers(1, &build_create_request(false, "a"));
+    cluster.ask_managers(2, &build_create_request(false, "b"));
+    cluster.status_edits.clear();
+    let first = expect_snapshot(cluster.finish_request(1, build_create_request(false, "a")));
+    let second = expect_snapshot(cluster.finish_request(2, build_create_request(false, "b")));
+    assert_eq!(list_named(&mut cluster), [(first.id, "a".into()), (second.id, "b".into())]);
+}
+
+#[test]
+fn a_full_snapshot_waits_for_every_rewrite_and_fails_on_a_rollback() {
+    let mut cluster = Cluster::launch(3, 3);
+    for (request_id, is_rolled_back) in [(1, false), (2, true)] {
+        cluster.edit_server_status(to_server(1), |status| status.finished_rewrite_id = 0);
+        let request = build_create_request(true, "full");
+        cluster.ask_managers(request_id, &request);
+        cluster.run_for(SECOND);
+        let replies = cluster.ask_managers(request_id, &request);
+        let is_partial = |reply: &AdminReply| {
+            matches!(reply, AdminReply::Pending { finished_steps: 2, total_steps: 4 })
+        };
+        assert!(replies.iter().any(is_partial), "{replies:?}");
+        let cut = cluster.newest.cut;
+        if is_rolled_back {
+            cluster.kill_node(to_server(1));
+            expect_failure(cluster.finish_request(request_id, request), "abandoned by a rollback");
+        } else {
+            cluster.status_edits.clear();
+            assert!(expect_snapshot(cluster.finish_request(request_id, request)).id > cut);
+        }
+    }
+    assert_eq!(list_named(&mut cluster).len(), 1);
+}
+
+#[test]
+fn a_deleted_snapshot_stays_readable_with_its_owners_while_it_is_pinned() {
+    let mut cluster = Cluster::launch(3, 3);
+    let owners: Vec<_> = cluster.get_placement().shards.iter().map(|shard| shard.server).collect();
+    let id = expect_snapshot(cluster.run_request(build_create_request(false, "a"))).id;
+    cluster.kill_node(to_server(0));
+    cluster.run_for(70 * SECOND);
+    let reply = cluster.run_request(AdminRequest::PinSnapshot { id: Some(id) });
+    assert!(matches!(reply, AdminReply::Pinned { owners: pinned, .. } if pinned == owners));
+    for _ in 0..2 {
+        assert!(matches!(
+            cluster.finish_request(9, AdminRequest::DeleteSnapshot { id }),
+            AdminReply::Done
+        ));
+    }
+    assert_eq!(list_named(&mut cluster), []);
+    cluster.run_for(50 * SECOND);
+    assert!(cluster.get_placement().pinned.contains(&id));
+    cluster.run_for(15 * SECOND);
+    assert!(!cluster.get_placement().pinned.contains(&id));
+    expect_failure(
+        cluster.run_request(AdminRequest::PinSnapshot { id: Some(id) }),
+        "neither retained",
+    );
+}
+
+#[test]
+fn a_restore_outlasts_a_crash_and_keeps_later_snapshots() {
+    let mut cluster = Cluster::launch(3, 3);
+    let old = expect_snapshot(cluster.run_request(build_create_request(false, "old"))).id;
+    let later = expect_snapshot(cluster.run_request(build_create_request(false, "later"))).id;
+    cluster.edit_server_status(to_server(0), |status| status.is_loaded &= status.generation == 1);
+    let request = AdminRequest::RestoreSnapshot { id: old };
+    cluster.ask_managers(5, &request);
+    cluster.run_for(SECOND);
+    cluster.kill_node(to_server(0));
+    cluster.kill_node(cluster.get_leader());
+    assert!(expect_snapshot(cluster.finish_request(5, request)).id > later);
+    let placement = cluster.get_placement();
+    assert_eq!(
+        (placement.generation, placement.base, placement.restore.unwrap().generation),
+        (3, old, 2)
+    );
+    assert_eq!(list_named(&mut cluster), [(old, "old".into()), (later, "later".into())]);
+}
+
+#[test]
+fn the_disk_budget_removes_only_automatically_retained_snapshots() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.settings.retention.period_s = 40;
+    let mut cluster = cluster.create_world();
+    cluster.run_request(build_create_request(false, "a"));
+    cluster.run_for(85 * SECOND);
+    assert_eq!(list_retained(&mut cluster).len(), 4);
+    cluster.edit_store_status(to_store(0), |status| status.disk_bytes = u64::MAX);
+    cluster.run_for(65 * SECOND);
+    let names: Vec<_> = list_retained(&mut cluster).into_iter().map(|info| info.name).collect();
+    assert_eq!(names, [Some("a".into()), None]);
+}
+
+#[test]
+fn invalid_requests_fail_and_change_nothing() {
+    let mut cluster = Cluster::launch(3, 1);
+    let (current, version) = (cluster.topology.clone(), cluster.get_placement().version);
+    let edit_topology = |edit: fn(&mut Topology)| {
+        let mut topology = Topology::clone(&current);
+        edit(&mut topology);
+        Arc::new(topology)
+    };
+    let set_topology = |topology| AdminRequest::SetTopology { expected: current.clone(), topology };
+    let without_store = edit_topology(|topology| topology.nodes.retain(|id, _| *id != to_store(2)));
+    for (request, text) in [
+        (AdminRequest::DrainServer { server: to_server(0) }, "no other server"),
+        (AdminRequest::DrainServer { server: to_store(0) }, "not a server"),
+        (AdminRequest::RestoreSnapshot { id: 0 }, "neither retained"),
+        (AdminRequest::DeleteSnapshot { id: 2 }, "not retained"),
+        (build_create_request(false, ""), "name must have"),
+        (
+            set_topology(edit_topology(|topology| drop(topology.machines.remove(&2)))),
+            "not in the topology",
+        ),
+        (
+            set_topology(edit_topology(|topology| {
+                topology.nodes.retain(|id, _| *id != to_manager(0))
+            })),
+            "2 manager nodes",
+        ),
+        (
+            AdminRequest::SetTopology { expected: without_store.clone(), topology: without_store },
+            "has changed",
+        ),
+    ] {
+        expect_failure(cluster.run_request(request), text);
+    }
+    assert_eq!(cluster.get_placement().version, version);
+}
+
+#[test]
+fn a_live_or_dead_machine_is_replaced_and_only_a_dead_server_costs_a_rollback() {
+    for (old_machine, is_dead) in [(0, false), (1, false), (0, true)] {
+        let mut cluster = Cluster::launch(3, 3);
+        let expected = cluster.topology.clone();
+        let mut topology = Topology::clone(&expected);
+        topology.machines.remove(&old_machine);
+        topology.machines.insert(3, Machine { host: String::new(), rack: 9 });
+        let old_nodes: Vec<_> =
+            topology.nodes.extract_if(.., |_, address| address.machine == old_machine).collect();
+        for role in [Role::Manager, Role::Server, Role::Store, Role::Gateway] {
+            topology.nodes.insert(
+                NodeId::new(role, 3),
+                NodeAddress { machine: 3, port: 0, public_port: None },
+            );
+        }
+        old_nodes.iter().filter(|_| is_dead).for_each(|(node, _)| cluster.kill_node(*node));
+        cluster.topology = Arc::new(topology);
+        cluster.start_all();
+        let request = AdminRequest::SetTopology { expected, topology: cluster.topology.clone() };
+        assert!(matches!(cluster.run_request(request), AdminReply::Done));
+        old_nodes.iter().for_each(|(node, _)| cluster.kill_node(*node));
+        cluster.run_for(3 * SECOND);
+        cluster.expect_progress(SECOND);
+        let status = cluster.get_status();
+        assert_eq!((status.rollbacks.len(), status.warnings), (usize::from(is_dead), vec![]));
+        assert_eq!(status.placement.unwrap().topology, cluster.topology);
+        assert_eq!(cluster.count_shards(to_server(3)), 4);
+    }
+}

@@ -1,0 +1,29 @@
+//! Real managers among nodes that speak only the control protocol, so that a test can make a node
+//! report anything. `worldcut-sim` runs the managers with the real nodes.
+
+mod admin;
+mod cluster;
+mod consensus;
+mod nodes;
+mod placement;
+mod recovery;
+mod rounds;
+
+use std::time::Duration;
+
+use self::cluster::Cluster;
+use crate::ids::{NodeId, Role};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+const fn to_manager(index: u32) -> NodeId {
+    NodeId::new(Role::Manager, index)
+}
+
+const fn to_server(index: u32) -> NodeId {
+    NodeId::new(Role::Server, index)
+}
+
+const fn to_store(index: u32) -> NodeId {
+    NodeId::new(Role::Store, index)
+}

@@ -1,0 +1,142 @@
+//! Servers and stores without a world: each follows directives and reports instant success.
+
+use std::sync::Arc;
+
+use crate::audit::{Audit, Tally};
+use crate::ids::{Epoch, Generation, Incarnation, NodeId, Role, ShardId};
+use crate::placement::Placement;
+use crate::protocol::Message;
+use crate::protocol::control::{
+    Directive, GatewayStatus, PartReport, ServerLoad, ServerStatus, ShardLoad, StoreStatus,
+};
+
+pub struct FakeNode {
+    id: NodeId,
+    incarnation: Incarnation,
+    sequence: u64,
+    pub leader: Option<NodeId>,
+    term: u64,
+    pub placement: Option<Arc<Placement>>,
+    /// The highest values of the current generation's directives.
+    pub directive: Directive,
+    /// A store keeps this across restarts.
+    pub newest_known: (Generation, Epoch),
+}
+
+impl FakeNode {
+    pub fn new(id: NodeId, incarnation: Incarnation, newest_known: (Generation, Epoch)) -> Self {
+        let directive = Directive::default();
+        Self {
+            id,
+            incarnation,
+            sequence: 0,
+            leader: None,
+            term: 0,
+            placement: None,
+            directive,
+            newest_known,
+        }
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, message: Message) {
+        let current =
+            self.placement.as_ref().map_or((0, 0), |current| (current.generation, current.version));
+        match message {
+            Message::Placement(placement) if placement.version > current.1 => {
+                if placement.generation != current.0 {
+                    self.directive = Directive::default();
+                }
+                self.placement = Some(placement);
+            }
+            Message::Directive(new) if new.term >= self.term => {
+                (self.term, self.leader) = (new.term, Some(from));
+                self.newest_known = self.newest_known.max((new.generation, new.complete));
+                if new.generation == current.0 && new.placement_version <= current.1 {
+                    let old = self.directive;
+                    self.directive = Directive {
+                        is_running: old.is_running || new.is_running,
+                        cut: old.cut.max(new.cut),
+                        sealed: old.sealed.max(new.sealed),
+                        complete: old.complete.max(new.complete),
+                        ..new
+                    };
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// `busy_fractions` is indexed by shard.
+    pub fn build_status(&mut self, busy_fractions: &[f32]) -> Message {
+        let incarnation = self.incarnation;
+        let placement_version = self.placement.as_ref().map_or(0, |placement| placement.version);
+        match self.id.role {
+            Role::Server => {
+                Message::ServerStatus(Box::new(self.build_server_status(busy_fractions)))
+            }
+            Role::Store => {
+                let groups =
+                    self.placement.iter().flat_map(|placement| (0..).zip(&placement.groups));
+                let held =
+                    groups.filter(|(_, group)| group.list_holders().any(|store| store == self.id));
+                Message::StoreStatus(Box::new(StoreStatus {
+                    incarnation,
+                    placement_version,
+                    newest_known: self.newest_known,
+                    whole_groups: held.map(|(index, _)| index).collect(),
+                    ..StoreStatus::default()
+                }))
+            }
+            _ => Message::GatewayStatus(GatewayStatus {
+                incarnation,
+                placement_version,
+                ..Default::default()
+            }),
+        }
+    }
+
+    fn build_server_status(&mut self, busy_fractions: &[f32]) -> ServerStatus {
+        self.sequence += 1;
+        let Self { incarnation, sequence, term, directive, .. } = *self;
+        let status = ServerStatus { incarnation, sequence, term, ..ServerStatus::default() };
+        let Some(placement) = &self.placement else { return status };
+        let status = ServerStatus {
+            generation: placement.generation,
+            placement_version: placement.version,
+            ..status
+        };
+        if placement.members.get(&self.id).is_none_or(|member| member.incarnation != incarnation) {
+            return status;
+        }
+        let list_shards = |epoch| -> Vec<ShardId> {
+            let shards = placement.topology.map.list_shards();
+            shards.filter(|shard| placement.get_owner(*shard, epoch) == self.id).collect()
+        };
+        let build_part = |epoch| {
+            let audit = Audit { shard_count: list_shards(epoch).len(), ..Audit::default() };
+            PartReport { epoch, audit, change_count: 1, byte_count: 1 }
+        };
+        let epoch = placement.first_epoch.max(directive.cut + 1);
+        let loads = list_shards(epoch).into_iter().map(|shard| ShardLoad {
+            shard,
+            busy_fraction: busy_fractions[shard.to_index()],
+            ..ShardLoad::default()
+        });
+        let last_epoch = placement.handoff.as_ref().and_then(|handoff| handoff.last_epoch);
+        let awaits_layers =
+            last_epoch.is_some_and(|last| epoch > last && directive.complete < last);
+        ServerStatus {
+            epoch,
+            is_loaded: !awaits_layers,
+            is_preloaded: placement.handoff.is_some(),
+            has_changes: true,
+            balance: (directive.cut > 0).then(Tally::default),
+            parts: (placement.first_epoch.max(directive.complete + 1)..=directive.sealed)
+                .map(build_part)
+                .collect(),
+            finished_rewrite_id: directive.rewrite_id,
+            load: Some(ServerLoad { shards: loads.collect(), ..ServerLoad::default() }),
+            ..status
+        }
+    }
+}

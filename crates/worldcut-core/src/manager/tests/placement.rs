@@ -1,0 +1,179 @@
+//! Replica groups, handoffs and the balancer.
+
+use std::collections::BTreeSet;
+
+use super::{Cluster, SECOND, to_server, to_store};
+use crate::ids::{NodeId, Role};
+use crate::placement::ReplicaGroup;
+use crate::protocol::admin::{AdminReply, AdminRequest};
+
+fn count_groups(cluster: &Cluster, store: NodeId) -> usize {
+    cluster.get_placement().groups.iter().filter(|group| group.stores.contains(&store)).count()
+}
+
+fn has_even_groups(cluster: &Cluster) -> bool {
+    let is_settled = |group: &ReplicaGroup| group.retiring.is_empty() && group.stores.len() == 3;
+    cluster.get_placement().groups.iter().all(is_settled)
+        && cluster.topology.list_nodes(Role::Store).all(|store| count_groups(cluster, store) == 3)
+}
+
+#[test]
+fn initial_groups_are_even_local_and_span_racks() {
+    let cluster = Cluster::launch(6, 6);
+    let placement = cluster.get_placement();
+    assert!(has_even_groups(&cluster));
+    for shard in &placement.shards {
+        let stores = &placement.groups[shard.group as usize].stores;
+        assert_eq!(stores[0].index, shard.server.index);
+        assert_eq!(stores.iter().map(|store| store.index / 2).collect::<BTreeSet<_>>().len(), 3);
+    }
+}
+
+#[test]
+fn a_dead_store_retires_until_its_successors_are_whole_and_is_used_again_when_it_returns() {
+    let mut cluster = Cluster::launch(6, 6);
+    let before = cluster.get_placement();
+    for store in (1..6).map(to_store) {
+        let groups = (0..).zip(&before.groups).filter(|(_, group)| group.stores.contains(&store));
+        let held: Vec<u32> = groups.map(|(index, _)| index).collect();
+        cluster.edit_store_status(store, move |status| status.whole_groups = held.clone());
+    }
+    cluster.kill_node(to_store(0));
+    cluster.run_for(8 * SECOND);
+    assert_eq!(count_groups(&cluster, to_store(0)), 3);
+    cluster.run_for(20 * SECOND);
+    let count_retiring = |cluster: &Cluster| -> usize {
+        cluster.get_placement().groups.iter().map(|group| group.retiring.len()).sum()
+    };
+    assert_eq!((count_groups(&cluster, to_store(0)), count_retiring(&cluster)), (0, 3));
+    cluster.status_edits.clear();
+    cluster.run_until(SECOND, |cluster| count_retiring(cluster) == 0);
+    cluster.start_node(to_store(0));
+    cluster.run_until(60 * SECOND, has_even_groups);
+    let version = cluster.get_placement().version;
+    cluster.run_for(20 * SECOND);
+    assert_eq!((cluster.get_placement().version, cluster.newest.generation), (version, 1));
+}
+
+#[test]
+fn a_group_without_a_quorum_gets_new_stores_sooner() {
+    let mut cluster = Cluster::launch(6, 6);
+    let stores = cluster.get_placement().groups[0].stores.clone();
+    stores[..2].iter().for_each(|store| cluster.kill_node(*store));
+    cluster
+        .run_until(3 * SECOND, |cluster| cluster.get_placement().groups[0].retiring == stores[..2]);
+}
+
+#[test]
+fn a_drained_server_can_restart_without_a_rollback_and_take_shards_again() {
+    let mut cluster = Cluster::launch(3, 4);
+    let (server, before) = (to_server(2), cluster.get_placement());
+    assert!(matches!(cluster.run_request(AdminRequest::DrainServer { server }), AdminReply::Done));
+    assert_eq!(cluster.count_shards(server), 0);
+    cluster.start_node(server);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.count_shards(server), 0);
+    assert!(matches!(
+        cluster.run_request(AdminRequest::UndrainServer { server }),
+        AdminReply::Done
+    ));
+    cluster.run_for(SECOND);
+    assert_eq!((cluster.newest.generation, &cluster.get_placement().shards), (1, &before.shards));
+}
+
+/// Starts to drain server 0, and runs until the handoff has or has not a last epoch.
+fn start_handoff(cluster: &mut Cluster, has_last_epoch: bool) {
+    cluster.ask_managers(1, &AdminRequest::DrainServer { server: to_server(0) });
+    cluster.run_until(SECOND, |cluster| {
+        let handoff = cluster.get_placement().handoff.clone();
+        handoff.is_some_and(|handoff| handoff.last_epoch.is_some() == has_last_epoch)
+    });
+}
+
+#[test]
+fn a_handoff_survives_the_loss_of_the_leader_at_any_step() {
+    for delay_ms in (0..200).step_by(10) {
+        let mut cluster = Cluster::launch(3, 3);
+        start_handoff(&mut cluster, false);
+        cluster.run_for(SECOND * delay_ms / 1000);
+        cluster.kill_node(cluster.get_leader());
+        cluster.run_until(3 * SECOND, |cluster| cluster.count_shards(to_server(0)) == 0);
+        cluster.expect_progress(SECOND);
+        assert_eq!(cluster.newest.generation, 1);
+    }
+}
+
+#[test]
+fn the_last_epoch_is_cut_only_when_every_member_knows_it() {
+    let mut cluster = Cluster::launch(3, 3);
+    start_handoff(&mut cluster, true);
+    let placement = cluster.get_placement();
+    let (version, last_epoch) = (placement.version, placement.handoff.as_ref().unwrap().last_epoch);
+    cluster.edit_server_status(to_server(1), move |status| status.placement_version = version - 1);
+    cluster.run_for(SECOND);
+    assert_eq!(Some(cluster.newest.cut + 1), last_epoch);
+    cluster.status_edits.clear();
+    cluster.run_until(SECOND, |cluster| cluster.count_shards(to_server(0)) == 0);
+}
+
+#[test]
+fn losing_an_empty_target_cancels_its_handoff_without_a_rollback() {
+    let mut cluster = Cluster::launch(3, 3);
+    let server = to_server(0);
+    cluster.run_request(AdminRequest::DrainServer { server });
+    cluster.edit_server_status(server, |status| status.is_preloaded = false);
+    cluster.run_request(AdminRequest::UndrainServer { server });
+    cluster.run_for(SECOND);
+    let placement = cluster.get_placement();
+    assert!(placement.pinned.contains(&placement.handoff.as_ref().unwrap().preload));
+    cluster.kill_node(server);
+    cluster.run_until(SECOND, |cluster| cluster.get_placement().handoff.is_none());
+    assert_eq!(cluster.newest.generation, 1);
+}
+
+fn get_busy_fraction(cluster: &Cluster, server: NodeId) -> f32 {
+    let placement = cluster.get_placement();
+    let shards = placement.shards.iter().zip(&cluster.busy_fractions);
+    shards.filter(|(shard, _)| shard.server == server).map(|(_, fraction)| fraction).sum()
+}
+
+#[test]
+fn the_balancer_relieves_a_hot_server_and_then_leaves_the_world_alone() {
+    let mut cluster = Cluster::launch(3, 6);
+    let version = cluster.get_placement().version;
+    cluster.busy_fractions[..4].fill(0.027);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_placement().version, version);
+    cluster.busy_fractions[..4].fill(0.09);
+    cluster.run_for(10 * SECOND);
+    let mut loads: Vec<_> =
+        (0..6).map(|index| get_busy_fraction(&cluster, to_server(index))).collect();
+    loads.sort_by(f32::total_cmp);
+    assert!(loads[5] < 2.0 * loads[2], "{loads:?}");
+    let version = cluster.get_placement().version;
+    cluster.run_for(20 * SECOND);
+    assert_eq!((cluster.get_placement().version, cluster.newest.generation), (version, 1));
+}
+
+#[test]
+fn a_shard_that_is_hot_by_itself_is_isolated_instead_of_passed_around() {
+    let mut cluster = Cluster::launch(3, 6);
+    cluster.busy_fractions[0] = 0.6;
+    cluster.run_for(20 * SECOND);
+    let placement = cluster.get_placement();
+    assert_eq!((placement.shards[0].server, cluster.count_shards(to_server(0))), (to_server(0), 1));
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.get_placement().version, placement.version);
+}
+
+#[test]
+fn without_balancing_an_empty_server_is_still_refilled() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.settings.manager.balance = false;
+    let mut cluster = cluster.create_world();
+    let before = cluster.get_placement();
+    cluster.busy_fractions[..4].fill(0.2);
+    cluster.start_node(to_server(1));
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.get_placement().shards, before.shards);
+}

@@ -1,0 +1,173 @@
+//! Which failures cause a rollback, and who owns the shards afterwards.
+
+use std::time::Duration;
+
+use super::{Cluster, SECOND, to_server, to_store};
+use crate::ids::{Role, ShardId};
+use crate::protocol::admin::ClusterState;
+
+#[test]
+fn a_pause_below_a_second_of_any_node_causes_no_rollback() {
+    let mut cluster = Cluster::launch(3, 3);
+    for id in cluster.list_all() {
+        cluster.paused.insert(id);
+        cluster.run_for(Duration::from_millis(990));
+        cluster.paused.clear();
+        cluster.expect_progress(2 * SECOND);
+    }
+    assert_eq!(cluster.newest.generation, 1);
+}
+
+#[test]
+fn managers_that_were_all_paused_blame_no_one() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.paused.extend(cluster.list_all());
+    cluster.run_for(10 * SECOND);
+    cluster.paused.retain(|id| id.role != Role::Manager);
+    cluster.run_for(SECOND / 2);
+    cluster.paused.clear();
+    cluster.expect_progress(SECOND);
+    assert_eq!(cluster.newest.generation, 1);
+}
+
+#[test]
+fn a_leader_that_reaches_only_the_managers_resigns() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.disconnect(cluster.get_leader(), |peer| peer.role != Role::Manager);
+    cluster.run_for(SECOND);
+    cluster.expect_progress(2 * SECOND);
+    assert_eq!(cluster.newest.generation, 1);
+}
+
+#[test]
+fn the_servers_of_one_machine_are_lost_in_one_rollback() {
+    for is_silent in [false, true] {
+        let mut cluster = Cluster::launch(4, 12);
+        let (lost, before) = ([3, 7, 11].map(to_server), cluster.get_placement());
+        match is_silent {
+            true => cluster.paused.extend(lost),
+            false => lost.into_iter().for_each(|server| cluster.kill_node(server)),
+        }
+        let timeout = Duration::from_millis(if is_silent { 2_100 } else { 200 });
+        cluster.run_until(timeout, |cluster| cluster.newest.generation > 1);
+        cluster.expect_progress(SECOND);
+        let rollbacks = cluster.get_status().rollbacks;
+        assert_eq!(rollbacks.iter().map(|info| &info.lost_servers).collect::<Vec<_>>(), [&lost]);
+        let after = cluster.get_placement();
+        for (old, new) in before.shards.iter().zip(&after.shards) {
+            assert_eq!(old.server != new.server, lost.contains(&old.server));
+        }
+        assert!(
+            after.members.keys().all(|server| (5..=6).contains(&cluster.count_shards(*server)))
+        );
+    }
+}
+
+#[test]
+fn a_refusal_from_before_a_servers_start_is_ignored() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.kill_node(to_server(0));
+    cluster.run_for(SECOND);
+    cluster.start_node(to_server(0));
+    cluster.run_until(SECOND, |cluster| cluster.get_placement().members.len() == 3);
+    let version = cluster.get_placement().members[&to_server(0)].joined_version;
+    cluster.report_refusal(cluster.get_leader(), to_server(0));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_placement().members[&to_server(0)].joined_version, version);
+}
+
+#[test]
+fn a_delayed_status_of_an_old_incarnation_is_ignored() {
+    let mut cluster = Cluster::launch(3, 3);
+    let old_status = cluster.nodes.get_mut(&to_server(0)).unwrap().build_status(&[0.0; 12]);
+    cluster.start_node(to_server(0));
+    cluster.run_until(5 * SECOND, |cluster| {
+        cluster.newest.generation == 2 && cluster.count_shards(to_server(0)) == 4
+    });
+    cluster.send_message(to_server(0), cluster.get_leader(), old_status);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.newest.generation, 2);
+}
+
+#[test]
+fn a_server_that_was_declared_lost_rejoins_empty_and_gets_its_shards_back() {
+    let mut cluster = Cluster::launch(3, 3);
+    let before = cluster.get_placement();
+    cluster.paused.insert(to_server(1));
+    cluster.run_for(3 * SECOND);
+    cluster.paused.clear();
+    cluster.run_for(3 * SECOND);
+    let after = cluster.get_placement();
+    assert_eq!((after.generation, &after.shards), (2, &before.shards));
+    assert!(after.members[&to_server(1)].joined_version > before.version);
+}
+
+#[test]
+fn a_partial_partition_removes_one_server_with_growing_bans() {
+    let mut cluster = Cluster::launch(3, 4);
+    for index in 0..4 {
+        let peers = if index == 1 { vec![0, 2, 3] } else { vec![1] };
+        cluster.edit_server_status(to_server(index), move |status| {
+            status.unreachable = peers.iter().copied().map(to_server).collect();
+        });
+    }
+    cluster.run_for(120 * SECOND);
+    cluster.expect_progress(SECOND);
+    let rollbacks = cluster.get_status().rollbacks;
+    assert!((1..=4).contains(&rollbacks.len()), "{rollbacks:?}");
+    assert!(rollbacks.iter().all(|info| info.lost_servers == [to_server(1)]));
+}
+
+#[test]
+fn a_server_that_does_not_hear_the_leader_is_removed() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.broken_links.insert((cluster.get_leader(), to_server(2)));
+    cluster.run_for(SECOND);
+    cluster.expect_progress(15 * SECOND);
+    cluster.run_for(60 * SECOND);
+    assert_eq!((cluster.newest.generation, cluster.count_shards(to_server(2))), (2, 0));
+}
+
+#[test]
+fn a_server_is_blamed_for_a_missing_part_only_if_its_stores_work() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.edit_server_status(to_server(0), |status| status.parts.clear());
+    for store in [0, 1].map(to_store) {
+        cluster.edit_store_status(store, |status| status.disk_error = Some("no space".into()));
+    }
+    cluster.expect_no_progress(60 * SECOND);
+    let status = cluster.get_status();
+    assert!(status.warnings.contains(&"the disk of store-1 is failing: no space".to_string()));
+    assert_eq!(status.rollbacks, []);
+    cluster.status_edits.retain(|id, _| id.role == Role::Server);
+    cluster.expect_progress(15 * SECOND);
+    assert_eq!(cluster.get_status().rollbacks[0].lost_servers, [to_server(0)]);
+}
+
+#[test]
+fn missing_shards_block_without_an_older_base() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.edit_server_status(to_server(1), |status| {
+        if status.generation > 1 {
+            (status.is_loaded, status.missing_shards) = (false, vec![ShardId(2)]);
+        }
+    });
+    [to_server(0), to_store(0), to_store(1)].into_iter().for_each(|id| cluster.kill_node(id));
+    cluster.expect_no_progress(60 * SECOND);
+    cluster.expect_blockage("no store can supply shards 2");
+    assert!(!cluster.nodes[&to_server(2)].directive.is_running);
+    cluster.status_edits.clear();
+    cluster.expect_progress(SECOND);
+    assert_eq!((cluster.newest.generation, cluster.get_status().state), (2, ClusterState::Running));
+}
+
+#[test]
+fn a_cold_start_goes_on_without_a_server_that_stays_down() {
+    let mut cluster = Cluster::launch(3, 4);
+    cluster.kill_all();
+    cluster.start_all();
+    cluster.kill_node(to_server(3));
+    cluster.expect_no_progress(SECOND);
+    cluster.expect_progress(3 * SECOND);
+    assert_eq!(cluster.newest.generation, 2);
+}

@@ -1,0 +1,120 @@
+//! The conditions for cutting, sealing and completing a snapshot.
+
+use super::{Cluster, SECOND, to_server};
+use crate::audit::Tally;
+use crate::protocol::admin::ClusterState;
+use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
+
+#[test]
+fn a_new_world_waits_for_every_server_and_runs_only_once_it_is_saved() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.start_all();
+    cluster.kill_node(to_server(2));
+    cluster.run_for(5 * SECOND);
+    let status = cluster.get_status();
+    assert_eq!((status.state, status.placement), (ClusterState::Starting, None));
+    assert!(status.warnings.contains(&"waiting for server-2".to_string()));
+    cluster.edit_server_status(to_server(2), |status| status.parts.clear());
+    cluster.start_node(to_server(2));
+    cluster.run_for(60 * SECOND);
+    assert_eq!((cluster.newest.generation, cluster.newest.sealed), (1, 1));
+    assert!(!cluster.nodes[&to_server(0)].directive.is_running);
+    cluster.status_edits.clear();
+    cluster.expect_progress(SECOND);
+    assert!(cluster.nodes[&to_server(0)].directive.is_running);
+}
+
+#[test]
+fn a_snapshot_is_sealed_only_when_the_balances_cancel() {
+    let mut cluster = Cluster::launch(3, 3);
+    let message = Tally::from_id(7);
+    cluster.edit_server_status(to_server(0), move |status| status.balance = Some(message));
+    cluster.run_for(SECOND);
+    cluster.expect_no_progress(SECOND);
+    assert_eq!(cluster.newest.sealed + 1, cluster.newest.cut);
+    cluster.edit_server_status(to_server(1), move |status| status.balance = Some(-message));
+    cluster.expect_progress(SECOND);
+    assert_eq!(cluster.newest.generation, 1);
+}
+
+#[test]
+fn messages_that_never_arrive_end_in_a_rollback() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.edit_server_status(to_server(0), |status| {
+        status.balance = status
+            .balance
+            .map(|zero| if status.generation == 1 { Tally::from_id(7) } else { zero });
+    });
+    cluster.run_for(SECOND);
+    cluster.expect_progress(70 * SECOND);
+    assert!(cluster.get_status().rollbacks[0].cause.contains("messages are still missing"));
+}
+
+#[test]
+fn a_duplicated_or_substituted_message_causes_a_rollback() {
+    for balance in [-Tally::from_id(7), Tally { count: 0, digest: 1 }] {
+        let mut cluster = Cluster::launch(3, 3);
+        let cut = cluster.newest.cut;
+        cluster.edit_server_status(to_server(0), move |status| {
+            if status.generation == 1 && status.epoch > cut + 1 {
+                status.balance = Some(balance);
+            }
+        });
+        cluster.expect_progress(SECOND);
+        assert_eq!((cluster.newest.generation, cluster.get_placement().base), (2, cut));
+    }
+}
+
+#[test]
+fn a_failed_audit_rolls_back_and_halts_the_world_if_it_recurs() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.edit_server_status(to_server(1), |status| {
+        status.parts.iter_mut().for_each(|part| part.audit.actual.items = Tally::from_id(7));
+    });
+    cluster.expect_no_progress(5 * SECOND);
+    assert_eq!(cluster.newest.generation, 3);
+    assert!(!cluster.nodes[&to_server(0)].directive.is_running);
+    cluster.kill_node(cluster.get_leader());
+    cluster.status_edits.clear();
+    cluster.expect_no_progress(2 * SECOND);
+    cluster.expect_blockage("audit of items failed");
+    (0..3).for_each(|index| cluster.start_node(to_server(index)));
+    cluster.expect_progress(SECOND);
+}
+
+#[test]
+fn open_snapshots_are_bounded_and_their_epochs_are_never_reused() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.edit_server_status(to_server(0), |status| status.parts.clear());
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.newest.cut, cluster.newest.complete + 3);
+    cluster.edit_server_status(to_server(0), |status| {
+        status.parts.clear();
+        status.needs_cut = true;
+    });
+    cluster.run_for(2 * SECOND);
+    let cut = cluster.newest.cut;
+    assert_eq!(cut, cluster.newest.complete + MAX_OPEN_SNAPSHOTS);
+    cluster.kill_node(cluster.get_leader());
+    cluster.kill_node(to_server(0));
+    cluster.expect_progress(SECOND);
+    assert!(cluster.get_placement().first_epoch > cut);
+}
+
+#[test]
+fn an_idle_world_is_cut_only_when_it_changes() {
+    let mut cluster = Cluster::launch(3, 3);
+    for server in (0..3).map(to_server) {
+        cluster.edit_server_status(server, |status| {
+            status.has_changes = false;
+            status.parts.iter_mut().for_each(|part| part.change_count = 0);
+        });
+    }
+    cluster.run_for(SECOND);
+    let sync_count = cluster.disks[&cluster.get_leader()].get_sync_count();
+    cluster.expect_no_progress(10 * SECOND);
+    assert_eq!(cluster.disks[&cluster.get_leader()].get_sync_count(), sync_count);
+    assert!(cluster.nodes[&to_server(0)].directive.is_idle);
+    cluster.status_edits.remove(&to_server(2));
+    cluster.expect_progress(SECOND / 4);
+}
