@@ -108,6 +108,11 @@ impl StoredBlock {
         Arc::new(Self { file: file.clone(), offset, entry })
     }
 
+    /// Returns whether the block is known to be durable. See `Recovery::unconfirmed`.
+    pub fn is_confirmed(&self) -> bool {
+        self.offset < self.file.synced_length.load(Relaxed)
+    }
+
     /// Reads the block and verifies its checksum.
     pub fn read(self: &Arc<Self>) -> Result<Block, ReadError> {
         let build_error = |cause: String| ReadError { block: self.clone(), cause };

@@ -214,8 +214,12 @@ impl Graph {
 
     /// Finds the paths from epoch 0 that the store keeps: those with the fewest layers, then the
     /// fewest bytes. A merged layer thus always displaces its inputs, even if it is larger.
+    /// A layer that may not be durable displaces none.
     pub fn find_kept_paths(&self) -> Paths<'_> {
-        self.find_paths(&[0], |layer| 1 << u64::BITS | u128::from(layer.byte_count))
+        self.find_paths(&[0], |layer| {
+            let is_unconfirmed = layer.blocks.iter().any(|block| !block.is_confirmed());
+            u128::from(is_unconfirmed) << 96 | 1 << 64 | u128::from(layer.byte_count)
+        })
     }
 }
 

@@ -318,8 +318,7 @@ impl Store {
     /// that the store has seen: it may then omit snapshots that are needed.
     fn reclaim_space(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
         let is_current = |view: &&View| view.get_watermark() >= self.watermark;
-        let view = self.view.as_ref().filter(is_current).filter(|_| self.unconfirmed.is_empty());
-        let Some(view) = view else { return };
+        let Some(view) = self.view.as_ref().filter(is_current) else { return };
         let phase = self.heartbeat_count % SWEEP_HEARTBEATS;
         let mut phases = (0..SWEEP_HEARTBEATS).cycle();
         self.index.graphs.retain(|shard, graph| {

@@ -22,6 +22,8 @@ const MAX_CONCURRENT_REPAIRS: usize = 8;
 const ORIGIN_COUNT: usize = 32;
 /// The delay after no store could supply a snapshot.
 const RETRY_DELAY: Duration = Duration::from_millis(300);
+/// How long such a failure lowers the snapshot's priority.
+const FAILURE_EXPIRY: Duration = Duration::from_secs(30);
 /// The unused rate that may accumulate, as time.
 const MAX_BURST: Duration = Duration::from_millis(50);
 
@@ -29,6 +31,8 @@ const MAX_BURST: Duration = Duration::from_millis(50);
 enum Target {
     /// The newest complete snapshot. Live deltas accumulate meanwhile and then extend it.
     Head,
+    /// An open epoch that the server no longer has, such as the base of a new world.
+    Open(Epoch),
     Pin(Epoch),
 }
 
@@ -65,11 +69,12 @@ impl Repairer {
 
     /// Ends the repairs that are obsolete or stuck, and starts others, heads first.
     pub fn schedule_repairs(&mut self, now: Time, index: &Index, view: &View, log: &Appender) {
-        self.retry_times.retain(|_, retry_time| now < *retry_time + RETRY_DELAY * 100);
+        self.retry_times.retain(|_, retry_time| now < *retry_time + FAILURE_EXPIRY);
         self.repairs.retain(|_, Repair { shard, target, fetch, .. }| {
             let graph = index.get_graph(*shard);
             let is_missing = match *target {
                 Target::Head => view.find_head(graph).is_none(),
+                Target::Open(epoch) => view.find_open_gap(graph) == Some(epoch),
                 Target::Pin(pin) => view.list_missing_pins(graph).any(|missing| missing == pin),
             };
             if fetch.is_unavailable() {
@@ -85,10 +90,15 @@ impl Repairer {
                 let mut layers = log.list_pending_layers(shard);
                 layers.any(|layer| graph.is_reachable(layer.from) && layer.to <= view.complete)
             };
+            let open_gap = view.find_open_gap(graph).map(Target::Open);
+            if let Some(target) = open_gap {
+                // A reordered or retransmitted write usually fills the gap first.
+                self.retry_times.entry((target, shard)).or_insert(now + RETRY_DELAY);
+            }
             let targets: Vec<_> = match view.find_head(graph) {
                 None if is_lagging() => continue,
                 None => vec![Target::Head],
-                Some(_) => view.list_missing_pins(graph).map(Target::Pin).collect(),
+                Some(_) => view.list_missing_pins(graph).map(Target::Pin).chain(open_gap).collect(),
             };
             for target in targets {
                 let retry_time = self.retry_times.get(&(target, shard)).copied();
@@ -108,7 +118,10 @@ impl Repairer {
     }
 
     fn start_repair(&mut self, shard: ShardId, target: Target, graph: &Graph, view: &View) {
-        let to = if let Target::Pin(pin) = target { pin } else { view.complete };
+        let to = match target {
+            Target::Head => view.complete,
+            Target::Open(epoch) | Target::Pin(epoch) => epoch,
+        };
         let mut origins = vec![0];
         origins.extend(graph.list_reachable(to).take(ORIGIN_COUNT));
         origins.extend(Some(view.placement.base).filter(|base| graph.is_reachable(*base)));

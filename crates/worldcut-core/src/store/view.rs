@@ -56,9 +56,10 @@ impl View {
         Watermark { generation, complete: self.complete, placement_version: version }
     }
 
+    /// Records an announcement. A new leader's may be behind that of the previous one.
     pub fn record_complete(&mut self, now: Time, complete: Epoch) {
-        self.complete = complete;
-        self.history.push_back((now, complete));
+        self.complete = self.complete.max(complete);
+        self.history.push_back((now, self.complete));
     }
 
     /// Advances the epochs that trail `complete` in time.
@@ -85,6 +86,14 @@ impl View {
 
     pub fn list_missing_pins(&self, graph: &Graph) -> impl Iterator<Item = Epoch> {
         self.placement.pinned.iter().copied().filter(|pin| !graph.is_reachable(*pin))
+    }
+
+    /// Returns the first open epoch that `graph` lacks although it has a delta that follows it.
+    pub fn find_open_gap(&self, graph: &Graph) -> Option<Epoch> {
+        let layers = graph.list_layers().rev().map(|layer| layer.key.id);
+        let open_layers = layers.take_while(|id| self.is_after(id.to, self.complete));
+        let gaps = open_layers.filter(|id| !graph.is_reachable(id.to)).map(|id| id.from);
+        gaps.filter(|from| self.is_after(*from, self.complete)).last()
     }
 
     pub fn is_whole(&self, graph: &Graph) -> bool {

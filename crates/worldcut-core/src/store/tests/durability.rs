@@ -60,6 +60,20 @@ fn a_base_counts_only_once_every_block_has_arrived() {
 }
 
 #[test]
+fn a_base_that_no_complete_snapshot_has_yet_is_repaired_for_the_next_delta() {
+    let mut cluster = Cluster::new(1);
+    let base = cluster.build_snapshot(true);
+    cluster.send_write(&[0, 1], &base);
+    cluster.kill_store(1);
+    cluster.complete = 1;
+    let delta = cluster.build_snapshot(false);
+    cluster.complete = 0;
+    assert_ne!(cluster.send_write(&[2], &delta)[&2].incomplete, []);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.send_write(&[2], &delta)[&2].incomplete, []);
+}
+
+#[test]
 fn a_write_of_an_old_generation_or_with_a_corrupt_block_is_ignored() {
     let mut cluster = build_cluster(1, 2);
     let mut blocks = cluster.build_snapshot(false);

@@ -95,6 +95,23 @@ fn a_catalog_that_is_older_than_the_disk_deletes_nothing() {
 }
 
 #[test]
+fn a_store_that_restarts_on_a_full_disk_frees_released_snapshots() {
+    let mut cluster = build_cluster(1, 0);
+    for _ in 0..20 {
+        cluster.pin_snapshot();
+        cluster.complete_snapshot(true);
+    }
+    cluster.complete_snapshots(1);
+    cluster.disks[0].set_error_probability(1.0);
+    cluster.start_store(0);
+    let full_bytes = cluster.get_status(0).disk_bytes;
+    cluster.change_placement(|placement| placement.pinned.clear());
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.get_status(0).disk_bytes < full_bytes / 2);
+    assert!(cluster.can_restore(&[0], cluster.complete));
+}
+
+#[test]
 fn an_idle_store_writes_nothing() {
     let mut cluster = build_cluster(1, 100);
     cluster.run_for(5 * SECOND);
