@@ -67,7 +67,10 @@ impl Cluster {
     pub(super) fn start_nodes_with(&self, nodes: &[NodeId], arguments: &[String]) -> Result<()> {
         self.reap_children();
         let mut started = Vec::new();
-        for &node in nodes {
+        // Servers that find no relay connect to each other directly, so gateways start first.
+        let mut nodes = nodes.to_vec();
+        nodes.sort_by_key(|node| node.role != Role::Gateway);
+        for node in nodes {
             self.check_node_exists(node)?;
             remove_if_present(&self.get_stop_marker(node))?;
             if self.get_pid(node)?.is_none() {

@@ -193,18 +193,18 @@ impl Relay {
 
     /// If the receiver's relay is unknown or unreachable, the first relay tries a third one.
     fn find_next_hop(&self, to: NodeId, hop_count: u8) -> Option<Endpoint> {
-        let is_reachable = |relay| self.neighbors.get(relay).is_some_and(|peer| peer.is_receiving);
-        match self.routes.get(&to) {
-            Some(Route::Attached { .. }) => Some(Endpoint::Node(to)),
-            Some(Route::Relay(relay)) if hop_count < 2 && is_reachable(relay) => {
-                Some(Endpoint::Relay(*relay))
-            }
-            _ if hop_count == 0 => {
-                let relays = self.neighbors.keys().filter(|relay| is_reachable(relay));
-                relays.choose(&mut rand::rng()).copied().map(Endpoint::Relay)
-            }
+        let relay = match self.routes.get(&to) {
+            Some(Route::Attached { .. }) => return Some(Endpoint::Node(to)),
+            Some(Route::Relay(relay)) if hop_count < 2 => Some(relay),
             _ => None,
+        };
+        let is_reachable = |relay| self.neighbors.get(relay).is_some_and(|peer| peer.is_receiving);
+        let mut third_relay = None;
+        if hop_count == 0 && !relay.is_some_and(is_reachable) {
+            let candidates = self.neighbors.keys().filter(|relay| is_reachable(relay));
+            third_relay = candidates.choose(&mut rand::rng());
         }
+        third_relay.or(relay).copied().map(Endpoint::Relay)
     }
 
     fn send_advertisements(&mut self) {

@@ -12,13 +12,20 @@ use super::relay::MAX_SILENT_PERIOD_COUNT;
 /// A node returns to its home relay once that has answered for this many periods in a row.
 const FAILBACK_PERIOD_COUNT: u32 = 5;
 
+/// A node connects directly to its peers after this many periods without a frame from any relay.
+/// It is long because overload also silences relays, and a full mesh would make that worse.
+const MAX_OUTAGE_PERIOD_COUNT: u32 = 100;
+
 pub struct Uplink {
     /// Every relay, in this node's order of preference. The first is its home.
     relays: Vec<NodeId>,
     current_index: usize,
+    /// The periods since the current relay was chosen or last sent a frame.
     silent_period_count: u32,
-    /// The number of relays that have failed since one last answered.
-    failure_count: usize,
+    /// Like `silent_period_count`, but a failover does not reset it.
+    outage_period_count: u32,
+    /// The number of relays in a row that refused a connection.
+    refusal_count: usize,
     has_home_answered: bool,
     home_answer_count: u32,
     pub next_heartbeat: Instant,
@@ -45,7 +52,8 @@ impl Uplink {
             relays,
             current_index: 0,
             silent_period_count: 0,
-            failure_count: 0,
+            outage_period_count: 0,
+            refusal_count: 0,
             has_home_answered: false,
             home_answer_count: 0,
             next_heartbeat: Instant::now(),
@@ -56,25 +64,35 @@ impl Uplink {
         &self.relays
     }
 
-    /// Returns the link to the current relay, or `None` if every relay has failed.
+    /// Returns the link to the current relay, or `None` if no relay is left.
     pub fn get_link(&self) -> Option<LinkId> {
-        let relay = self.relays[self.current_index];
-        (self.failure_count < self.relays.len()).then(|| LinkId::from_relay(relay))
+        let has_relay = self.refusal_count < self.relays.len()
+            && self.outage_period_count < MAX_OUTAGE_PERIOD_COUNT;
+        has_relay.then(|| LinkId::from_relay(self.relays[self.current_index]))
     }
 
     /// Records that frames arrived from `relay`.
     pub fn handle_frames(&mut self, relay: NodeId) {
+        // A relay that answers late is better than one that has yet to answer.
+        if self.outage_period_count > MAX_SILENT_PERIOD_COUNT
+            && let Some(index) = self.relays.iter().position(|candidate| *candidate == relay)
+        {
+            self.current_index = index;
+        }
         if relay == self.relays[self.current_index] {
-            (self.silent_period_count, self.failure_count) = (0, 0);
+            (self.silent_period_count, self.outage_period_count, self.refusal_count) = (0, 0, 0);
         }
         self.has_home_answered |= relay == self.relays[0];
     }
 
     pub fn handle_refusal(&mut self, relay: NodeId, links: &mut Links) {
-        // Once all relays have failed, heartbeats pace the search.
-        if self.get_link() == Some(LinkId::from_relay(relay)) {
+        if relay == self.relays[self.current_index] {
+            self.refusal_count += 1;
             self.fail_over();
-            self.send_frame(self.current_index, &RelayFrame::Attach, links);
+            // Once all relays have refused, heartbeats pace the search.
+            if self.refusal_count < self.relays.len() {
+                self.send_frame(self.current_index, &RelayFrame::Attach, links);
+            }
         }
     }
 
@@ -85,11 +103,13 @@ impl Uplink {
             false => 0,
         };
         if self.silent_period_count >= MAX_SILENT_PERIOD_COUNT {
+            self.refusal_count = 0;
             self.fail_over();
         } else if self.home_answer_count >= FAILBACK_PERIOD_COUNT {
             self.current_index = 0;
         }
         self.silent_period_count += 1;
+        self.outage_period_count = self.outage_period_count.saturating_add(1);
         self.send_frame(self.current_index, &RelayFrame::Attach, links);
         if self.current_index != 0 {
             self.send_frame(0, &RelayFrame::Probe, links);
@@ -99,7 +119,6 @@ impl Uplink {
     fn fail_over(&mut self) {
         tracing::debug!("the relay of {} does not answer", self.relays[self.current_index]);
         self.current_index = (self.current_index + 1) % self.relays.len();
-        self.failure_count += 1;
         (self.silent_period_count, self.home_answer_count) = (0, 0);
     }
 
