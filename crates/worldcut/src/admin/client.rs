@@ -103,6 +103,11 @@ impl AdminClient {
         self.wait_until_done(AdminRequest::DrainServer { server }).await
     }
 
+    /// Lets a drained server take shards again.
+    pub async fn undrain_server(&self, server: NodeId) -> Result<()> {
+        self.wait_until_done(AdminRequest::UndrainServer { server }).await
+    }
+
     /// Replaces the topology if it still equals `expected`, and waits until the removed nodes hold
     /// no shard, replica or vote.
     pub async fn set_topology(&self, expected: Arc<Topology>, new: Arc<Topology>) -> Result<()> {

@@ -202,8 +202,10 @@ pub(super) enum ServerCommand {
         #[arg(long, value_name = "NAME", value_parser = parse_machine)]
         machine: Option<MachineIndex>,
     },
-    /// Move every shard off a server
+    /// Move every shard off a server, and give it no more
     Drain { name: NodeId },
+    /// Let a drained server take shards again
+    Undrain { name: NodeId },
 }
 
 #[derive(Subcommand)]

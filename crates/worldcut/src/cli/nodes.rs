@@ -141,6 +141,10 @@ async fn run_server_command(
             admin.with_progress(start_progress("moving shards")).drain_server(name).await?;
             print_result(options, json!({"name": name.to_string()}), format!("Drained {name}."))
         }
+        ServerCommand::Undrain { name } => {
+            admin.undrain_server(name).await?;
+            print_result(options, json!({"name": name.to_string()}), format!("Undrained {name}."))
+        }
     }
 }
 
@@ -254,7 +258,10 @@ fn format_node(node: &NodeReport) -> [String; 5] {
         NodeDetails::Manager { leader: true, .. } => "leader".into(),
         NodeDetails::Manager { voter: true, .. } => "voter".into(),
         NodeDetails::Manager { .. } => "not voting".into(),
-        NodeDetails::Server { object_count, shard_count, busy_fraction, max_tick_gap_ms } => {
+        NodeDetails::Server { drained: true, shard_count: 0, .. } => "drained".into(),
+        NodeDetails::Server {
+            object_count, shard_count, busy_fraction, max_tick_gap_ms, ..
+        } => {
             format!(
                 "{object_count} objects in {shard_count} shards, {:.0}% busy, max tick gap {max_tick_gap_ms:.0} ms",
                 busy_fraction * 100.0

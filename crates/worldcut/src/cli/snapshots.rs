@@ -7,11 +7,15 @@ use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
 use serde_json::json;
 use worldcut_core::ids::Epoch;
+use worldcut_core::protocol::admin::SnapshotInfo;
 
 use super::Options;
 use super::arguments::SnapshotCommand;
 use super::output::{format_table, print_result, start_progress};
 use crate::admin::{AdminClient, SnapshotReport, Verification};
+
+/// A blocked cluster may be unable to pin a snapshot, and must still list them.
+const PIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) async fn run_command(
     admin: &AdminClient,
@@ -26,7 +30,8 @@ pub(super) async fn run_command(
             print_result(options, SnapshotReport::from(snapshot), text)
         }
         SnapshotCommand::List => {
-            let snapshots = admin.list_snapshots().await?.into_iter().map(SnapshotReport::from);
+            let snapshots =
+                list_readable_snapshots(admin).await?.into_iter().map(SnapshotReport::from);
             let snapshots: Vec<_> = snapshots.collect();
             let header =
                 ["ID", "TIME", "RETAINED", "OBJECTS", "IN FLIGHT", "GOLD", "DELTA", "NAME"];
@@ -61,6 +66,21 @@ pub(super) async fn run_command(
             print_result(options, json!({"id": id}), format!("Deleted snapshot {id}."))
         }
     }
+}
+
+/// Lists the snapshots and pins the newest one, which would otherwise be superseded before the
+/// operator could name it in another command.
+async fn list_readable_snapshots(admin: &AdminClient) -> Result<Vec<SnapshotInfo>> {
+    let pinned = tokio::time::timeout(PIN_TIMEOUT, admin.open_snapshot(None)).await;
+    let mut snapshots = admin.list_snapshots().await?;
+    if let Ok(Ok(reader)) = pinned {
+        let newest = reader.get_snapshot();
+        snapshots.retain(|snapshot| snapshot.is_retained);
+        if snapshots.last().is_none_or(|last| last.id < newest.id) {
+            snapshots.push(newest.clone());
+        }
+    }
+    Ok(snapshots)
 }
 
 fn confirm_restore(id: Epoch) -> Result<()> {

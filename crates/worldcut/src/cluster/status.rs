@@ -61,10 +61,25 @@ pub struct NodeReport {
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[serde(untagged)]
 pub enum NodeDetails {
-    Manager { leader: bool, voter: bool },
-    Server { object_count: u64, shard_count: usize, busy_fraction: f32, max_tick_gap_ms: f32 },
-    Store { disk_bytes: u64, disk_error: Option<String> },
-    Gateway { url: String, connection_count: u32 },
+    Manager {
+        leader: bool,
+        voter: bool,
+    },
+    Server {
+        object_count: u64,
+        shard_count: usize,
+        busy_fraction: f32,
+        max_tick_gap_ms: f32,
+        drained: bool,
+    },
+    Store {
+        disk_bytes: u64,
+        disk_error: Option<String>,
+    },
+    Gateway {
+        url: String,
+        connection_count: u32,
+    },
 }
 
 impl Cluster {
@@ -167,6 +182,7 @@ impl Cluster {
                     shard_count: load.shards.len(),
                     busy_fraction: load.busy_fraction,
                     max_tick_gap_ms: load.max_tick_gap_ms,
+                    drained: reported.is_some_and(|node| node.is_drained),
                 }
             }
         };

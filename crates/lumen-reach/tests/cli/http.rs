@@ -1,0 +1,70 @@
+//! The managers' HTTP listener.
+
+use serde_json::Value;
+use ureq::Agent;
+use ureq::http::Request;
+
+use crate::support::{TestCluster, wait_until};
+
+/// Returns the status code and the body.
+fn send_request(method: &str, url: &str, token: &str, body: &str) -> (u16, String) {
+    let agent: Agent =
+        Agent::config_builder().http_status_as_error(false).proxy(None).build().into();
+    let request = Request::builder().method(method).uri(url);
+    let request = request.header("Authorization", format!("Bearer {token}"));
+    let request = request.header("Content-Type", "application/json");
+    let response = agent.run(request.body(body).unwrap()).unwrap();
+    (response.status().as_u16(), response.into_body().read_to_string().unwrap())
+}
+
+fn find_endpoint(cluster: &TestCluster) -> (String, String) {
+    let url = cluster.run_json("status")["dashboard"].as_str().unwrap().to_owned();
+    (url, std::fs::read_to_string(cluster.get_directory().join("credentials/admin-token")).unwrap())
+}
+
+#[test]
+fn every_operation_but_the_health_checks_needs_the_token() {
+    let cluster = TestCluster::start("");
+    let (url, token) = find_endpoint(&cluster);
+    let (_, document) = send_request("GET", &format!("{url}/openapi.json"), "", "");
+    let document: Value = serde_json::from_str(&document).unwrap();
+    let paths = document["paths"].as_object().unwrap();
+    assert!(paths.contains_key("/api/snapshots/{id}/restore"));
+    for (path, operations) in paths {
+        let expected = if ["/healthz", "/readyz"].contains(&path.as_str()) { 200 } else { 401 };
+        let url = format!("{url}{}", path.replace("{id}", "1").replace("{name}", "server-0"));
+        for method in operations.as_object().unwrap().keys() {
+            for token in ["", &token[1..]] {
+                assert_eq!(
+                    send_request(&method.to_uppercase(), &url, token, "").0,
+                    expected,
+                    "{path}"
+                );
+            }
+        }
+    }
+    assert_eq!(
+        send_request("POST", &format!("{url}/api/servers/server-0/kill"), &token, "").0,
+        403
+    );
+}
+
+#[test]
+fn snapshots_are_created_and_deleted_and_readiness_follows_the_quorum() {
+    let cluster = TestCluster::start("--no-restart");
+    let (url, token) = find_endpoint(&cluster);
+    let call =
+        |method, path: &str, body| send_request(method, &format!("{url}{path}"), &token, body);
+    let (_, snapshot) = call("POST", "/api/snapshots", r#"{"name": "from-http"}"#);
+    let id = serde_json::from_str::<Value>(&snapshot).unwrap()["id"].take();
+    assert!(call("GET", "/api/snapshots", "").1.contains("from-http"));
+    assert_eq!(call("DELETE", &format!("/api/snapshots/{id}"), "").0, 204);
+    assert!(!cluster.run_command("snapshot list").contains("from-http"));
+    assert_eq!(call("POST", "/api/snapshots/999999/restore", "").0, 409);
+    assert!(call("GET", "/metrics", "").1.contains("worldcut_manager_has_leader 1"));
+
+    cluster.kill_nodes(|node| node["role"] == "manager" && node["name"] != "manager-0");
+    wait_until(|| call("GET", "/readyz", "").0 == 503);
+    assert_eq!(call("GET", "/healthz", "").0, 200);
+    assert!(call("GET", "/metrics", "").1.contains("worldcut_manager_has_leader 0"));
+}

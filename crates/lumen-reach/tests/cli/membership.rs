@@ -1,0 +1,75 @@
+//! `init`, `server`, `machine` and `manager`.
+
+use std::process::Stdio;
+
+use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success, wait_until};
+
+#[test]
+fn servers_are_added_and_drained_without_a_rollback() {
+    let cluster = TestCluster::start("");
+    assert_eq!(cluster.run_json("server add")["name"], "server-4");
+    for index in 0..4 {
+        cluster.run_command(&format!("server drain server-{index}"));
+    }
+    let records = cluster.export_world();
+    assert!(
+        records.iter().filter_map(|record| record.get("server")).all(|name| name == "server-4")
+    );
+    assert_eq!(cluster.run_json("status")["generation"], 1);
+    cluster.expect_error("server drain server-4", "server");
+}
+
+#[test]
+fn machines_are_added_replaced_and_removed_without_a_rollback() {
+    let cluster = TestCluster::start("");
+    let [payer, payee] = cluster.find_characters();
+    cluster.connect_player(&payer).pay_durably(&payee, 3);
+    assert_eq!(cluster.run_json("machine add")["name"], "machine-4");
+    assert_eq!(cluster.run_json("machine replace machine-0")["name"], "machine-5");
+    cluster.run_command("machine remove machine-1");
+    assert_eq!(cluster.run_json("status")["generation"], 1);
+
+    cluster.run_command("down");
+    cluster.run_command("up --detach");
+    let is_removed = |machine| ["machine-0", "machine-1"].iter().any(|name| machine == name);
+    assert!(cluster.list_nodes().iter().all(|node| !is_removed(&node["machine"])));
+    assert_eq!(cluster.get_gold_gain(&payee), 3);
+}
+
+#[test]
+fn one_manager_recovers_a_lost_quorum() {
+    let cluster = TestCluster::start("--no-restart --set cluster.machines=3");
+    let [payer, payee] = cluster.find_characters();
+    cluster.expect_error("manager recover", "have a quorum");
+    cluster.connect_player(&payer).pay_durably(&payee, 4);
+    cluster.kill_nodes(|node| node["leader"] == false);
+    wait_until(|| cluster.run_json("status")["state"] == "blocked");
+    assert_eq!(cluster.run_json("manager recover")["state"], "running");
+    assert_eq!(cluster.get_gold_gain(&payee), 4);
+}
+
+#[test]
+fn machines_run_from_their_own_copies_and_one_down_stops_all() {
+    let copies = [(); 3].map(|()| TestCluster::new());
+    let mut init = copies[0].build_command("init --hosts 127.0.0.1,127.0.0.1,127.0.0.1");
+    expect_success(init.args(["--workload", WORKLOAD]).output().unwrap());
+    for copy in &copies[1..] {
+        copy_directory(&copies[0].get_directory(), &copy.get_directory());
+    }
+    let commands = Vec::from_iter(copies.iter().enumerate().map(|(index, copy)| {
+        let mut command = copy.build_command(&format!("up --machine machine-{index}"));
+        command.stdout(Stdio::null()).spawn().unwrap()
+    }));
+    wait_until(|| copies[0].list_nodes().iter().all(|node| node["up"] == true));
+    wait_until(|| copies[0].run_json("status")["state"] == "running");
+    assert!(copies[0].get_node("store-1")["pid"].is_null());
+    assert!(copies[1].get_node("store-1")["pid"].is_u64());
+
+    copies[2].run_command("down");
+    for command in commands {
+        expect_success(command.wait_with_output().unwrap());
+    }
+    for copy in &copies {
+        wait_until(|| copy.list_nodes().iter().all(|node| node["pid"].is_null()));
+    }
+}

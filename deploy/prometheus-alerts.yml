@@ -1,0 +1,58 @@
+# Alert rules for a Prometheus job named `worldcut` that scrapes every manager.
+# Only the leader exports the cluster's series, so rules aggregate away `instance`.
+groups:
+  - name: worldcut
+    rules:
+      - alert: WorldcutNoLeader
+        expr: absent(worldcut_manager_is_leader{job="worldcut"} == 1)
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "The managers have no leader, so no snapshot can complete." }
+      - alert: WorldcutNotRunning
+        expr: max by (job) (worldcut_state{state="running"}) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "The world takes no actions. `worldcut status` gives the reason." }
+      # An idle world takes no snapshots. Raise the age if snapshot.interval_ms is above 10 s.
+      - alert: WorldcutSnapshotsStalled
+        expr: >-
+          max by (job) (worldcut_snapshot_age_seconds) > 30
+          and sum by (job) (rate(worldcut_server_changed_bytes_total[30s])) > 0
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "The world changes, but no snapshot has completed for {{ $value | humanizeDuration }}." }
+      - alert: WorldcutRepeatedRollbacks
+        expr: >-
+          max by (job) (max_over_time(worldcut_generation[10m]))
+          - min by (job) (min_over_time(worldcut_generation[10m])) >= 3
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} rollbacks in 10 minutes. The dashboard lists their causes." }
+      - alert: WorldcutDiskFailing
+        expr: max by (job, node) (worldcut_store_disk_failing) == 1
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.node }} cannot write; its disk is full or failing." }
+      - alert: WorldcutNodeDown
+        expr: max by (job, node) (worldcut_node_up) == 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} is down." }
+      - alert: WorldcutReplicaMissing
+        expr: max by (job) (worldcut_replica_groups_degraded) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} replica groups lack a replica." }
+      - alert: WorldcutCorruptBlocks
+        expr: max by (job, node) (worldcut_store_corrupt_blocks_total) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} has found corrupt blocks since it started. Check its disk." }
+      - alert: WorldcutSlowTicks
+        expr: >-
+          sum by (job, node) (increase(worldcut_server_tick_gap_seconds_count[5m]))
+          - sum by (job, node) (increase(worldcut_server_tick_gap_seconds_bucket{le="0.1"}[5m])) > 3
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} has had several tick gaps above 100 ms." }
+      - alert: WorldcutOverloaded
+        expr: sum by (job, node) (rate(worldcut_server_overloaded_total[1m])) > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} refuses actions as overloaded." }
