@@ -10,8 +10,8 @@ use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use anyhow::Result;
-pub use arguments::{DEFAULT_DIRECTORY, Options};
 use arguments::{Arguments, Command, Invocation, NodeCommand};
+pub use arguments::{DEFAULT_DIRECTORY, Options};
 use clap::{Parser, Subcommand};
 pub use output::{print_json, print_line, start_progress};
 use rustix::process::{Resource, Rlimit};

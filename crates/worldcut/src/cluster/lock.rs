@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -26,7 +27,9 @@ pub(super) struct ProcessLock(pub PathBuf);
 impl ProcessLock {
     /// Takes the lock until this process exits. Returns false if a live process has it.
     pub fn acquire(&self) -> Result<bool> {
-        let file = File::create(&self.0).with_context(|| self.describe_failure())?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(&self.0);
+        let file = file.with_context(|| self.describe_failure())?;
         loop {
             match rustix::fs::fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
                 Ok(()) => break,
@@ -35,6 +38,12 @@ impl ProcessLock {
                 Err(error) => return Err(error).with_context(|| self.describe_failure()),
             }
         }
+        // The kernel frees a killed holder's ports and data directory just after this lock.
+        if let Ok(previous_pid) = io::read_to_string(&file)?.trim().parse() {
+            wait_until_released(previous_pid)?;
+        }
+        // The pid is only that hint, so a full disk does not keep the process from starting.
+        let _ = file.write_all_at(format!("{:<10}\n", std::process::id()).as_bytes(), 0);
         ensure!(HELD_LOCK.set((self.0.clone(), file)).is_ok(), "this process already has a role");
         Ok(true)
     }
@@ -42,7 +51,11 @@ impl ProcessLock {
     /// Returns the pid of the holder, unless it has been killed and is still exiting.
     pub fn get_pid(&self) -> Result<Option<u32>> {
         let pid = self.get_holder()?.map(|pid| pid.as_raw_pid() as u32);
-        Ok(pid.filter(|pid| !has_pending_kill(*pid)))
+        match pid {
+            // If it has finished dying since the first query, the second finds no holder.
+            Some(pid) if is_dying(pid) || self.get_holder()?.is_none() => Ok(None),
+            pid => Ok(pid),
+        }
     }
 
     /// Signals the holder, if there is one.
@@ -83,6 +96,7 @@ pub(super) fn terminate_holders(locks: &[ProcessLock], signal: Signal) -> Result
             send_signal(pid, Signal::CONT)?;
             std::thread::sleep(POLL_PERIOD);
         }
+        wait_until_released(pid.as_raw_pid() as u32)?;
     }
     Ok(())
 }
@@ -103,10 +117,23 @@ fn query_lock(path: &Path) -> io::Result<Option<Pid>> {
     Ok(lock.and_then(|lock| lock.pid))
 }
 
-/// A killed process keeps its locks until its memory is freed, which takes a second for 2 GB.
-fn has_pending_kill(pid: u32) -> bool {
+/// If process `pid` has been killed, waits until it holds no resources.
+fn wait_until_released(pid: u32) -> Result<()> {
+    let deadline = Instant::now() + EXIT_TIMEOUT;
+    while is_dying(pid) {
+        ensure!(Instant::now() < deadline, "killed process {pid} did not exit in {EXIT_TIMEOUT:?}");
+        std::thread::sleep(POLL_PERIOD);
+    }
+    Ok(())
+}
+
+/// Returns whether process `pid` has been sent SIGKILL and is not yet a zombie without threads.
+/// It keeps its locks and sockets until the kernel has freed all its memory.
+fn is_dying(pid: u32) -> bool {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    let mask = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
-    let mask = mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
-    mask.is_some_and(|mask| mask >> (Signal::KILL.as_raw() - 1) & 1 == 1)
+    let get_field =
+        |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or("").trim();
+    let pending_signals = u64::from_str_radix(get_field("ShdPnd:"), 16).unwrap_or(0);
+    let has_exited = get_field("State:").starts_with('Z') && get_field("Threads:") == "1";
+    pending_signals & 1 << (Signal::KILL.as_raw() - 1) != 0 && !has_exited
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use worldcut_core::api::Game;
 use worldcut_core::defect::Defects;
 use worldcut_core::disk::Disk;
@@ -53,7 +53,11 @@ impl Cluster {
     ) -> Result<()> {
         let id = options.name;
         self.check_node_exists(id)?;
-        ensure!(self.get_lock(id).acquire()?, "{id} is already running");
+        if !self.get_lock(id).acquire()? {
+            // A supervisor and an operator's command may start the same node at once.
+            tracing::info!(node = %id, "already running");
+            return Ok(());
+        }
         create_directory(&self.get_data_directory(id))?;
         let hooks = match self.directory.join(FAULT_HOOKS_MARKER_FILE).exists() {
             true => FaultHooks::watch_file(self.get_faults_path(id))?,
@@ -97,9 +101,7 @@ impl Cluster {
     }
 
     fn open_disk(&self, id: NodeId, hooks: &FaultHooks) -> Result<Arc<dyn Disk>> {
-        let directory = self.get_data_directory(id);
-        let disk = FileDisk::open(&directory, hooks);
-        Ok(Arc::new(disk.with_context(|| format!("cannot open {}", directory.display()))?))
+        Ok(Arc::new(FileDisk::open(&self.get_data_directory(id), hooks)?))
     }
 
     fn open_manager(

@@ -1,5 +1,6 @@
 //! Starts and stops the processes of this machine's nodes.
 
+use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{PipeReader, PipeWriter};
 use std::os::unix::process::CommandExt;
@@ -113,7 +114,7 @@ impl Cluster {
     /// Fails if a process that this value started has exited with an error of its own.
     pub(crate) fn check_children(&self) -> Result<()> {
         let mut exited = self.reap_children().into_iter();
-        match exited.find(|(_, status)| status.code().is_some_and(|code| code != 0)) {
+        match exited.find(|(_, status)| is_failure(*status)) {
             Some((name, status)) => bail!(self.describe_exit(&name, status)),
             None => Ok(()),
         }
@@ -158,7 +159,7 @@ impl Cluster {
         let result = started.iter_mut().try_for_each(|(name, child)| {
             while self.get_lock(&name).get_pid()?.is_none() {
                 if let Some(status) = child.try_wait()? {
-                    ensure!(status.code().is_none(), self.describe_exit(name, status));
+                    ensure!(!is_failure(status), self.describe_exit(name, status));
                     break;
                 }
                 ensure!(Instant::now() < deadline, "{name} did not start in {START_TIMEOUT:?}");
@@ -177,7 +178,7 @@ impl Cluster {
         format!("{name} failed ({status}): {}; see {}", cause.unwrap_or("crash"), path.display())
     }
 
-    pub(super) fn get_lock(&self, name: impl std::fmt::Display) -> ProcessLock {
+    pub(super) fn get_lock(&self, name: impl Display) -> ProcessLock {
         ProcessLock(self.directory.join(format!("run/{name}.lock")))
     }
 
@@ -187,11 +188,16 @@ impl Cluster {
     }
 
     /// Returns the file whose presence means that an operator stopped `node`.
-    pub(super) fn get_stop_marker(&self, node: NodeId) -> PathBuf {
+    pub(super) fn get_stop_marker(&self, node: impl Display) -> PathBuf {
         self.directory.join(format!("run/{node}.stopped"))
     }
 
     pub(super) fn list_role(&self, role: Role) -> Vec<NodeId> {
         self.get_topology().list_nodes(role).collect()
     }
+}
+
+/// Returns whether a process gave up by itself, as opposed to being stopped or killed.
+fn is_failure(status: ExitStatus) -> bool {
+    status.code().is_some_and(|code| code != 0)
 }

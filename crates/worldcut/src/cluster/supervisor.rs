@@ -44,7 +44,9 @@ impl Supervisor {
     /// Restarts the nodes that have crashed. Returns false once an operator has stopped all nodes.
     pub fn check_nodes(&mut self) -> Result<bool> {
         for (name, status) in self.cluster.reap_children() {
-            tracing::warn!(node = name, %status, "node exited");
+            if !self.cluster.get_stop_marker(&name).exists() {
+                tracing::warn!(node = %name, "exited ({status})");
+            }
         }
         self.cluster.reload_topology()?;
         let mut nodes = self.cluster.list_nodes(self.machine)?;
