@@ -218,7 +218,7 @@ impl Cluster {
         match (event, &host.process) {
             (HostEvent::Start, None) if now >= host.start_time => self.start_node(node),
             (HostEvent::Resume, Some(process)) if now >= process.resume_time => {
-                self.resume_node(node, outputs);
+                self.resume_node(node);
             }
             (HostEvent::Message { from, message, .. }, None) => {
                 if host.stop_mode == StopMode::Crash && message.get_lane() != Lane::World {
@@ -292,13 +292,16 @@ impl Cluster {
     }
 
     /// Delivers what arrived during the pause. The node may be polled before it sees any of it.
-    fn resume_node(&mut self, node: NodeId, outputs: &mut Outputs) {
+    fn resume_node(&mut self, node: NodeId) {
         let Some(process) = &mut self.get_host(node).process else { return };
         let mut events = std::mem::take(&mut process.paused_events);
         if self.random.draw_bool(0.5) {
             events.sort_by_key(|event| matches!(event, HostEvent::Message { .. }));
         }
-        events.into_iter().for_each(|event| self.handle_event(node, event, outputs));
+        let now = self.get_time();
+        events
+            .into_iter()
+            .for_each(|event| self.queue.schedule_event(now, Event::Host(node, event)));
     }
 
     fn send_refusal(&mut self, refuser: NodeId, caller: NodeId) {

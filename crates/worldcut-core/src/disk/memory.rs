@@ -189,6 +189,10 @@ impl MemoryDisk {
         bytes
     }
 
+    pub fn has_corruption(&self) -> bool {
+        self.lock_state().inodes.values().any(|inode| !inode.corrupted_offsets.is_empty())
+    }
+
     /// Returns the offsets at which [`Self::corrupt_byte`] has changed the file with `inode`.
     pub fn list_corrupted_offsets(&self, inode: u64) -> Vec<usize> {
         self.lock_state().inodes[&inode].corrupted_offsets.clone()

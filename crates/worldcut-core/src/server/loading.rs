@@ -42,6 +42,9 @@ impl Image {
 
     fn apply_blocks(&mut self, blocks: &[Block]) -> Result<(), String> {
         for block in blocks {
+            if (block.layer.from, block.index) == (0, 0) {
+                self.shard = Shard::new(self.shard.id);
+            }
             if let Some(tail) = self.shard.apply_block(block).map_err(|error| error.to_string())? {
                 self.tail = tail;
             }
@@ -208,8 +211,10 @@ impl Server {
         loader.id = self.generate_id();
         if goal != 0 {
             let stores = rank_stores(self.config.id, shard, loader.failure_count, placement);
-            let from = loader.get_epoch().unwrap_or(0);
-            loader.fetch = Some((Fetch::new(loader.id, shard, from, goal, stores), goal));
+            // Compaction or repair may have left a store with only a base that is past the preload.
+            let origins = [0].into_iter().chain(loader.get_epoch()).collect();
+            loader.fetch =
+                Some((Fetch::from_origins(loader.id, shard, origins, goal, stores), goal));
             return;
         }
         let (game, owners) = (self.game.clone(), self.executor.owners.clone());

@@ -68,12 +68,17 @@ pub(super) struct DiskIndex {
 
 impl DiskIndex {
     /// Reads the new frames of each file, or all frames if a file is gone.
-    pub fn read_disk(&mut self, disk: &MemoryDisk, corruption: Corruption) {
+    pub fn read_disk(&mut self, disk: &MemoryDisk) {
         let files = disk.list_durable_files();
         if self.offsets.keys().any(|inode| !files.contains_key(inode)) {
             *self = Self::default();
         }
-        for (inode, length) in files {
+        self.add_frames(disk, Corruption::Kept);
+    }
+
+    /// Reads the new frames of each file, and keeps those of the files that are gone.
+    pub fn add_frames(&mut self, disk: &MemoryDisk, corruption: Corruption) {
+        for (inode, length) in disk.list_durable_files() {
             let start = *self.offsets.entry(inode).or_default();
             if start == length {
                 continue;

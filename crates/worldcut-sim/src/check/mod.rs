@@ -134,6 +134,7 @@ impl Checker {
                 AdminReply::Status(status) => self.causes.check_rollbacks(&status.rollbacks)?,
                 _ => {}
             },
+            Message::Written(_) => self.replicas.excuse_corruption(from, cluster.get_disk(from)),
             Message::ServerStatus(status) => {
                 self.server_epochs.insert(from, status.epoch);
                 if let Some(fault) = &status.fault {

@@ -15,8 +15,10 @@ use crate::cluster::Cluster;
 
 #[derive(Default)]
 pub(crate) struct Replicas {
-    /// A store cannot know of a flipped bit until it reads it, so these indices undo each flip.
     disks: BTreeMap<NodeId, DiskIndex>,
+    /// Everything that a store with a flipped bit has written. It may acknowledge a layer before it
+    /// finds the damage, and discard that layer before the snapshot completes.
+    corrupted_disks: BTreeMap<NodeId, DiskIndex>,
     /// What stores held on disks that were then taken from them.
     lost_disks: Vec<(NodeId, DiskIndex)>,
 }
@@ -25,16 +27,27 @@ impl Replicas {
     /// The snapshots that are on `disk` still count toward a quorum, but no later one does.
     pub fn excuse_disk_loss(&mut self, node: NodeId, disk: &MemoryDisk) {
         if node.role == Role::Store {
-            let mut index = self.disks.remove(&node).unwrap_or_default();
-            index.read_disk(disk, Corruption::Undone);
+            self.disks.remove(&node);
+            let mut index = self.corrupted_disks.remove(&node).unwrap_or_default();
+            index.add_frames(disk, Corruption::Undone);
             self.lost_disks.push((node, index));
+        }
+    }
+
+    /// Must precede each acknowledgement of `store`, and follow each corruption of its disk.
+    pub fn excuse_corruption(&mut self, store: NodeId, disk: &MemoryDisk) {
+        if store.role == Role::Store && disk.has_corruption() {
+            self.corrupted_disks.entry(store).or_default();
+        }
+        if let Some(index) = self.corrupted_disks.get_mut(&store) {
+            index.add_frames(disk, Corruption::Undone);
         }
     }
 
     pub(super) fn read_disks(&mut self, cluster: &Cluster) {
         for store in cluster.topology.list_nodes(Role::Store) {
             let index = self.disks.entry(store).or_default();
-            index.read_disk(cluster.get_disk(store), Corruption::Undone);
+            index.read_disk(cluster.get_disk(store));
         }
     }
 
@@ -46,7 +59,9 @@ impl Replicas {
     ) -> Result<(), Violation> {
         let lost_disks = self.lost_disks.iter_mut().map(|(store, index)| (&*store, index));
         let mut machines = BTreeSet::new();
-        for (store, index) in self.disks.iter_mut().chain(lost_disks) {
+        for (store, index) in
+            self.disks.iter_mut().chain(&mut self.corrupted_disks).chain(lost_disks)
+        {
             if machines.len() < 2 && index.has_chain((shard, epoch)) {
                 machines.extend(topology.get_machine(*store));
             }
@@ -85,7 +100,7 @@ fn list_replicas(
         let shards = placement.topology.map.list_shards();
         let shards = shards.filter(|shard| placement.get_group(*shard).stores.contains(&store));
         let mut index = DiskIndex::default();
-        index.read_disk(cluster.get_disk(store), Corruption::Kept);
+        index.read_disk(cluster.get_disk(store));
         (store, index, shards.collect())
     };
     placement.topology.list_nodes(Role::Store).map(read_replica).collect()

@@ -95,6 +95,7 @@ impl Simulation {
             Fault::CorruptDisk(node) => {
                 let byte = self.cluster.get_disk(node).corrupt_random_byte();
                 tracing::info!(?byte, "flipped a bit");
+                self.checker.replicas.excuse_corruption(node, self.cluster.get_disk(node));
             }
             Fault::FailDisk(node, probability) => {
                 self.cluster.get_disk(node).set_error_probability(probability);
