@@ -173,9 +173,9 @@ impl Clients {
     }
 
     fn connect(&mut self, player: usize, cluster: &mut Cluster, checker: &Checker) {
-        let index = self.random.draw_index(self.plan.machine_count as usize) as u32;
+        let gateways: Vec<_> = cluster.topology.list_nodes(Role::Gateway).collect();
         let gateway = self.players[player].preferred_gateway.take();
-        let gateway = gateway.unwrap_or(NodeId::new(Role::Gateway, index));
+        let gateway = gateway.unwrap_or_else(|| self.random.choose_one(&gateways));
         let id = SocketId(self.sockets.len() as u64);
         self.sockets.push(Socket {
             player,

@@ -125,8 +125,12 @@ impl Cluster {
         cluster
     }
 
-    /// Replaces the configured topology, and starts its new nodes.
+    /// Replaces the configured topology. Its new nodes start, and the others stop for good.
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
+        let old_topology = std::mem::replace(&mut self.topology, Arc::clone(&topology));
+        for &node in old_topology.nodes.keys().filter(|node| !topology.nodes.contains_key(node)) {
+            self.stop_node(node, StopMode::Crash, Time::MAX);
+        }
         for &node in topology.nodes.keys() {
             self.hosts.entry(node).or_insert_with(|| {
                 let delay = self.random.draw_duration(Duration::from_millis(20));
@@ -142,7 +146,11 @@ impl Cluster {
                 }
             });
         }
-        self.topology = topology;
+    }
+
+    /// Returns whether `node` will never start again.
+    pub fn is_lost(&self, node: NodeId) -> bool {
+        self.hosts[&node].start_time == Time::MAX
     }
 
     pub fn get_time(&self) -> Time {
@@ -185,6 +193,9 @@ impl Cluster {
 
     /// Stops `node` in the middle of its jobs, and starts it again at `start_time`.
     pub fn stop_node(&mut self, node: NodeId, mode: StopMode, start_time: Time) {
+        if self.is_lost(node) {
+            return;
+        }
         let write_count = self.random.draw_between(0, 4);
         let host = self.get_host(node);
         if let Some(mut process) = host.process.take() {

@@ -12,6 +12,9 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tracing::Level;
 use worldcut_sim::{Check, Plan, Statistics, run_plan};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs simulated worldcut clusters under faults, and checks every promise.
 #[derive(Parser)]
 enum Command {

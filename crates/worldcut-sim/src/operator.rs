@@ -1,11 +1,13 @@
 //! The operator's tool: repeats each admin request until it has a final reply.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_core::topology::Topology;
 
 use crate::cluster::Cluster;
 use crate::simulation::Event;
@@ -23,6 +25,12 @@ pub(crate) struct Operator {
 
 impl Operator {
     pub fn start_request(&mut self, request: AdminRequest, cluster: &mut Cluster) -> RequestId {
+        if let AdminRequest::SetTopology { topology, .. } = &request {
+            let mut union = Topology::clone(&cluster.topology);
+            union.machines.extend(topology.machines.clone());
+            union.nodes.extend(topology.nodes.clone());
+            cluster.set_topology(Arc::new(union));
+        }
         let request_id = (self.pending.len() + self.replies.len()) as u64 + 1;
         self.pending.insert(request_id, request);
         self.repeat_request(request_id, cluster);
@@ -39,13 +47,19 @@ impl Operator {
         cluster.queue.schedule_event(retry_time, Event::AdminRetry(request_id));
     }
 
-    pub fn handle_message(&mut self, message: Message) {
-        if let Message::AdminReply { request_id, reply } = message
-            && !matches!(reply, AdminReply::NotLeader { .. } | AdminReply::Pending { .. })
-            && self.pending.remove(&request_id).is_some()
-        {
-            tracing::info!(request_id, ?reply, "an admin request has finished");
-            self.replies.insert(request_id, reply);
+    /// An operator does not give up on a topology change, because it has started the new nodes.
+    pub fn handle_message(&mut self, message: Message, cluster: &mut Cluster) {
+        let Message::AdminReply { request_id, reply } = message else { return };
+        match (self.pending.get(&request_id), &reply) {
+            (None, _) | (_, AdminReply::NotLeader { .. } | AdminReply::Pending { .. }) => return,
+            (Some(AdminRequest::SetTopology { topology, .. }), AdminReply::Done) => {
+                cluster.set_topology(Arc::clone(topology));
+            }
+            (Some(AdminRequest::SetTopology { .. }), _) => return,
+            _ => {}
         }
+        tracing::info!(request_id, ?reply, "an admin request has finished");
+        self.pending.remove(&request_id);
+        self.replies.insert(request_id, reply);
     }
 }

@@ -35,6 +35,8 @@ pub struct Plan {
     pub fault_weights: Vec<(FaultKind, u32)>,
     /// Whether faults also strike while the world is being created.
     pub has_early_faults: bool,
+    /// Whether a machine is lost for good, once the cluster has recovered from the other faults.
+    pub loses_a_machine: bool,
     /// Whether the trace hash covers the contents of messages, which doubles the cost of a run.
     pub hashes_messages: bool,
 }
@@ -64,6 +66,7 @@ impl Plan {
             mean_fault_gap: milliseconds(200),
             fault_weights: Vec::new(),
             has_early_faults: false,
+            loses_a_machine: false,
             hashes_messages: false,
         }
     }
@@ -75,13 +78,16 @@ impl Plan {
         let load_limit_ms = random.choose_weighted(&[(500, 70), (1_500, 26), (6_000, 4)]);
         let load_limit = milliseconds(load_limit_ms.expect("the weights are positive"));
         let load_duration = load_limit / 4 + random.draw_duration(load_limit * 3 / 4);
+        // Two of the largest rows make a layer of several blocks, and a fetch of several chunks.
+        let canvas_bytes =
+            random.choose_weighted(&[(64, 400), (600, 500), (5_000, 99), (600_000, 1)]);
         Self {
             seed,
             machine_count: random.choose_one(&[2, 3, 3, 3, 4, 4, 5]),
             server_count: random.choose_one(&[2, 2, 2, 3, 3, 3, 4, 5, 6]),
             shards_per_server: random.choose_one(&[1, 1, 1, 2, 2, 3]),
             player_count: random.choose_one(&[2, 3, 4, 6]),
-            canvas_bytes: random.choose_one(&[64, 600, 600, 5_000]),
+            canvas_bytes: canvas_bytes.expect("the weights are positive"),
             settings: draw_settings(random),
             defects: Defects::default(),
             network: draw_network(random),
@@ -92,6 +98,7 @@ impl Plan {
             mean_fault_gap: load_duration / random.choose_one(&[2, 4, 8, 16]),
             fault_weights: draw_weights(&FaultKind::ALL, 0.4, random),
             has_early_faults: random.draw_bool(0.1),
+            loses_a_machine: random.draw_bool(0.05),
             hashes_messages: false,
         }
     }

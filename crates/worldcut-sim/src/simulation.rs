@@ -18,7 +18,7 @@ use worldcut_core::protocol::admin::{AdminReply, AdminRequest, ClusterState, Clu
 use crate::check::{Check, Checker, Snapshot, Violation, ensure};
 use crate::clients::{ClientEvent, Clients};
 use crate::cluster::{Cluster, HostEvent, Outputs};
-use crate::faults::FaultGenerator;
+use crate::faults::{Fault, FaultGenerator};
 use crate::game::{ActionIndex, Operation};
 use crate::operator::{Operator, RequestId};
 use crate::plan::Plan;
@@ -29,6 +29,9 @@ use crate::workload::Workload;
 pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often the convergence phase tests its conditions, some of which read whole disks.
 const CONVERGENCE_PERIOD: Duration = Duration::from_millis(100);
+
+/// Longer than a manager needs to join the quorum again after a restart or a disk error.
+const MANAGER_JOIN_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) enum Event {
     Host(NodeId, HostEvent),
@@ -102,6 +105,22 @@ impl Simulation {
         }
         self.start_load();
         self.run_for(self.plan.load_duration)?;
+        let statistics = self.finish()?;
+        let machine = self.faults.choose_expendable_machine(&self.cluster.topology);
+        match machine.filter(|_| self.plan.loses_a_machine) {
+            Some(nodes) => self.lose_machine(nodes),
+            None => Ok(statistics),
+        }
+    }
+
+    /// Destroys `nodes` under load, and checks that the cluster recovers without them.
+    fn lose_machine(&mut self, nodes: Vec<NodeId>) -> Result<Statistics, Violation> {
+        // A manager that has just restarted does not count yet, so two would be missing.
+        self.run_for(MANAGER_JOIN_DELAY)?;
+        self.start_load();
+        self.run_for(self.plan.mean_fault_gap)?;
+        self.inject_fault(Fault::Destroy(nodes), Duration::ZERO);
+        self.run_for(self.plan.mean_fault_gap)?;
         self.finish()
     }
 
@@ -155,7 +174,7 @@ impl Simulation {
         Ok(self.get_statistics())
     }
 
-    fn find_unfinished_work(&self) -> Option<String> {
+    fn find_unfinished_work(&mut self) -> Option<String> {
         if let Some(player) = self.clients.find_busy_player() {
             return Some(format!("player {player} is not synced, or has an unfinished action"));
         }
@@ -245,9 +264,6 @@ impl Simulation {
 
     pub fn send_admin_request(&mut self, request: AdminRequest) -> RequestId {
         self.checker.causes.record_request(&request);
-        if let AdminRequest::SetTopology { topology, .. } = &request {
-            self.cluster.set_topology(Arc::clone(topology));
-        }
         self.operator.start_request(request, &mut self.cluster)
     }
 
@@ -331,7 +347,7 @@ impl Simulation {
             }
             Event::FaultTimer if self.has_faults => self.faults.handle_timer(&mut self.cluster),
             Event::Fault(target) if self.has_faults && target.role != Role::Tool => {
-                let fault = self.faults.draw_fault(target, &self.cluster, &self.checker);
+                let fault = self.faults.draw_fault(target, &self.cluster, &mut self.checker);
                 fault.into_iter().for_each(|(fault, duration)| self.inject_fault(fault, duration));
             }
             Event::RepairDisk(node) => self.cluster.get_disk(node).set_error_probability(0.0),
@@ -347,7 +363,7 @@ impl Simulation {
         }
         match event {
             HostEvent::Message { message, .. } if node.role == Role::Tool => {
-                self.operator.handle_message(message);
+                self.operator.handle_message(message, &mut self.cluster);
                 return Ok(());
             }
             event => self.cluster.handle_event(node, event, &mut self.outputs),

@@ -51,7 +51,7 @@ impl Causes {
     pub fn record_fault(&mut self, fault: &Fault, duration: Duration, end_time: Time) {
         let has_server = |nodes: &[NodeId]| nodes.iter().any(|node| node.role == Role::Server);
         self.outage_duration += match fault {
-            Fault::Stop(nodes, _) if has_server(nodes) => self.timeout,
+            Fault::Stop(nodes, _) | Fault::Destroy(nodes) if has_server(nodes) => self.timeout,
             Fault::Pause(nodes) | Fault::Isolate { nodes, .. } if has_server(nodes) => duration,
             Fault::Outage(outage) if has_server(&outage.senders) => duration,
             Fault::Outage(outage) if has_server(&outage.receivers) => duration,

@@ -41,37 +41,39 @@ struct FrameEntry {
     covers: Vec<RangeInclusive<Epoch>>,
 }
 
-#[derive(Default)]
-struct Layer {
-    blocks: BTreeMap<u32, Block>,
+/// Orders the copies of a layer's blocks together, by index.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct BlockKey {
+    vertex: Vertex,
+    from: Epoch,
+    variant: u64,
+    index: u32,
+    inode: u64,
+}
+
+struct StoredBlock {
+    block: Block,
     /// The epochs, beside its `from`, to which a merged layer applies.
     covers: Vec<RangeInclusive<Epoch>>,
 }
 
-impl Layer {
-    fn is_whole(&self) -> bool {
-        let last = self.blocks.values().next_back();
-        last.is_some_and(|last| last.is_last && last.index as usize + 1 == self.blocks.len())
-    }
-}
-
-/// The durable and intact layers of one disk.
+/// The durable and intact blocks of one disk.
 #[derive(Default)]
 pub(super) struct DiskIndex {
     /// The end of the last frame that was read from each inode.
     offsets: BTreeMap<u64, usize>,
-    /// By the vertex to which a layer leads, its `from` epoch and its variant.
-    layers: BTreeMap<(Vertex, Epoch, u64), Layer>,
+    blocks: BTreeMap<BlockKey, StoredBlock>,
     /// Vertices that are known to have a path from epoch 0.
     reachable: BTreeSet<Vertex>,
 }
 
 impl DiskIndex {
-    /// Reads the new frames of each file, or all frames if a file is gone.
+    /// Reads the new frames of each file, and forgets the files that are gone.
     pub fn read_disk(&mut self, disk: &MemoryDisk) {
         let files = disk.list_durable_files();
-        if self.offsets.keys().any(|inode| !files.contains_key(inode)) {
-            *self = Self::default();
+        if self.offsets.extract_if(.., |inode, _| !files.contains_key(inode)).count() > 0 {
+            self.blocks.retain(|key, _| files.contains_key(&key.inode));
+            self.reachable.clear();
         }
         self.add_frames(disk, Corruption::Kept);
     }
@@ -91,7 +93,7 @@ impl DiskIndex {
                 }
             }
             let mut rest = Bytes::from(bytes);
-            while let Some(frame_length) = self.read_frame(&rest) {
+            while let Some(frame_length) = self.read_frame(inode, &rest) {
                 rest = rest.slice(frame_length..);
             }
             self.offsets.insert(inode, length - rest.len());
@@ -99,7 +101,7 @@ impl DiskIndex {
     }
 
     /// Adds the intact blocks of the frame that starts `bytes`, and returns its length.
-    fn read_frame(&mut self, bytes: &Bytes) -> Option<usize> {
+    fn read_frame(&mut self, inode: u64, bytes: &Bytes) -> Option<usize> {
         let (words, _) = bytes.get(..FRAME_HEADER_BYTES)?.as_chunks();
         let mut end = FRAME_HEADER_BYTES + u32::from_le_bytes(words[2]) as usize;
         if u32::from_le_bytes(words[0]) != crc32c::crc32c(bytes.get(4..end)?) {
@@ -112,37 +114,46 @@ impl DiskIndex {
             end += bytes.len();
             let block = Block { layer, index, is_last, bytes };
             if block.verify().is_ok() {
-                let key = ((layer.shard, layer.to), layer.from, variant);
-                let layer = self.layers.entry(key).or_default();
-                layer.blocks.insert(index, block);
-                layer.covers.extend(covers);
+                let (vertex, from) = ((layer.shard, layer.to), layer.from);
+                let key = BlockKey { vertex, from, variant, index, inode };
+                self.blocks.insert(key, StoredBlock { block, covers });
             }
         }
         Some(end)
     }
 
-    /// Returns the first epoch and the layers of a path to `vertex` from 0, or from an epoch that
+    /// Returns the first epoch and the blocks of a path to `vertex` from 0, or from an epoch that
     /// `is_origin` accepts. `visited` collects the epochs that were tried.
     fn find_path(
         &self,
         vertex @ (shard, epoch): Vertex,
         is_origin: &impl Fn(Epoch) -> bool,
         visited: &mut BTreeSet<Epoch>,
-    ) -> Option<(Epoch, Vec<&Layer>)> {
+    ) -> Option<(Epoch, Vec<&Block>)> {
         if epoch == 0 || is_origin(epoch) {
             return Some((epoch, Vec::new()));
         }
         if !visited.insert(epoch) {
             return None;
         }
-        let layers = self.layers.range((vertex, 0, 0)..(vertex, epoch, 0));
-        layers.filter(|(_, layer)| layer.is_whole()).find_map(|((_, from, _), layer)| {
-            let mut origins = [*from].into_iter().chain(layer.covers.iter().cloned().flatten());
+        let candidates = self.blocks.range(BlockKey { vertex, ..BlockKey::default() }..);
+        let mut candidates = candidates.take_while(|(key, _)| key.vertex == vertex);
+        candidates.find_map(|(key, StoredBlock { block, covers })| {
+            let indices = block.is_last.then_some(0..key.index)?;
+            let blocks = indices.map(|index| self.find_block(BlockKey { index, ..*key }));
+            let blocks: Vec<_> = blocks.collect::<Option<_>>()?;
+            let mut origins = [key.from].into_iter().chain(covers.iter().cloned().flatten());
             let (origin, mut path) =
                 origins.find_map(|from| self.find_path((shard, from), is_origin, visited))?;
-            path.push(layer);
+            path.extend(blocks.into_iter().chain([block]));
             Some((origin, path))
         })
+    }
+
+    /// Returns a copy of the block with `key`, from any file.
+    fn find_block(&self, key: BlockKey) -> Option<&Block> {
+        let copies = BlockKey { inode: 0, ..key }..=BlockKey { inode: u64::MAX, ..key };
+        self.blocks.range(copies).next().map(|(_, stored)| &stored.block)
     }
 
     pub fn has_chain(&mut self, vertex: Vertex) -> bool {
@@ -160,11 +171,11 @@ impl DiskIndex {
         vertex: Vertex,
     ) -> Result<bool, Violation> {
         let path = self.find_path(vertex, &|epoch| epoch == image_epoch, &mut BTreeSet::new());
-        let Some((origin, layers)) = path else { return Ok(false) };
+        let Some((origin, blocks)) = path else { return Ok(false) };
         if origin == 0 {
             *image = ShardImage::default();
         }
-        for block in layers.iter().flat_map(|layer| layer.blocks.values()) {
+        for block in blocks {
             image.apply_block(block).map_err(|error| {
                 Check::ReplicaContents.fail(format!("{:?} does not apply: {error}", block.layer))
             })?;

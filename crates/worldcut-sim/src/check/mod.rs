@@ -197,9 +197,9 @@ impl Checker {
     }
 
     /// Describes a store that lacks an intact copy of the newest snapshot or of a pinned one.
-    pub fn find_missing_replica(&self, cluster: &Cluster) -> Option<String> {
+    pub fn find_missing_replica(&mut self, cluster: &Cluster) -> Option<String> {
         let (placement, epochs) = (self.catalog.get_placement()?, self.catalog.list_kept_epochs());
-        replicas::find_missing_replica(placement, &epochs, cluster)
+        self.replicas.find_missing_replica(placement, &epochs, cluster)
     }
 
     /// Checks what holds only when everything has finished.
@@ -208,7 +208,9 @@ impl Checker {
         let epochs = self.catalog.list_kept_epochs();
         let snapshots: Vec<_> =
             epochs.iter().filter_map(|e| self.catalog.get_snapshot(*e)).collect();
-        replicas::check_contents(placement, &snapshots, cluster)?;
+        for snapshot in &snapshots {
+            self.replicas.check_contents(placement, snapshot, cluster)?;
+        }
         self.history.check_balances(&self.plan, snapshots.last().expect("the world was created"))
     }
 }

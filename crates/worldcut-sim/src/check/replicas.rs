@@ -34,8 +34,13 @@ impl Replicas {
         }
     }
 
-    /// Must precede each acknowledgement of `store`, and follow each corruption of its disk.
-    pub fn excuse_corruption(&mut self, store: NodeId, disk: &MemoryDisk) {
+    pub fn record_corruption(&mut self, node: NodeId, disk: &MemoryDisk) {
+        self.disks.remove(&node);
+        self.excuse_corruption(node, disk);
+    }
+
+    /// Must precede each acknowledgement of `store`.
+    pub(super) fn excuse_corruption(&mut self, store: NodeId, disk: &MemoryDisk) {
         if store.role == Role::Store && disk.has_corruption() {
             self.corrupted_disks.entry(store).or_default();
         }
@@ -82,62 +87,60 @@ impl Replicas {
         image_epoch: Epoch,
         epoch: Epoch,
     ) -> Result<(), Violation> {
-        for index in self.disks.values() {
+        for index in self.disks.values().chain(self.corrupted_disks.values()) {
             if index.advance_image(image, image_epoch, (shard, epoch))? {
                 return Ok(());
             }
         }
         Err(Check::Replication.fail(format!("no store has shard {shard} of snapshot {epoch}")))
     }
-}
 
-/// Reads every store's disk afresh, and lists it with the shards that it must hold.
-fn list_replicas(
-    placement: &Placement,
-    cluster: &Cluster,
-) -> Vec<(NodeId, DiskIndex, Vec<ShardId>)> {
-    let read_replica = |store| {
-        let shards = placement.topology.map.list_shards();
-        let shards = shards.filter(|shard| placement.get_group(*shard).stores.contains(&store));
-        let mut index = DiskIndex::default();
-        index.read_disk(cluster.get_disk(store));
-        (store, index, shards.collect())
-    };
-    placement.topology.list_nodes(Role::Store).map(read_replica).collect()
-}
-
-pub(super) fn find_missing_replica(
-    placement: &Placement,
-    epochs: &BTreeSet<Epoch>,
-    cluster: &Cluster,
-) -> Option<String> {
-    for (store, mut index, shards) in list_replicas(placement, cluster) {
-        let mut vertices = shards.iter().flat_map(|s| epochs.iter().map(|epoch| (*s, *epoch)));
-        if let Some((shard, epoch)) = vertices.find(|vertex| !index.has_chain(*vertex)) {
-            return Some(format!("{store} lacks shard {shard} of snapshot {epoch}"));
-        }
-    }
-    None
-}
-
-/// Checks that compaction and repair have kept the rows of `snapshots` on every replica.
-pub(super) fn check_contents(
-    placement: &Placement,
-    snapshots: &[&Snapshot],
-    cluster: &Cluster,
-) -> Result<(), Violation> {
-    for (store, index, shards) in list_replicas(placement, cluster) {
-        for shard in shards {
-            for Snapshot { epoch, digests, .. } in snapshots {
-                let mut image = ShardImage::default();
-                ensure!(
-                    index.advance_image(&mut image, 0, (shard, *epoch))?
-                        && compute_digest(&image) == digests[shard.to_index()],
-                    ReplicaContents,
-                    "shard {shard} of snapshot {epoch} has changed on {store}"
-                );
+    /// Describes a store that lacks an intact copy of one of `epochs`.
+    pub(super) fn find_missing_replica(
+        &mut self,
+        placement: &Placement,
+        epochs: &BTreeSet<Epoch>,
+        cluster: &Cluster,
+    ) -> Option<String> {
+        self.read_disks(cluster);
+        for (shard, store) in list_replicas(placement, cluster) {
+            let index = self.disks.entry(store).or_default();
+            if let Some(epoch) = epochs.iter().find(|epoch| !index.has_chain((shard, **epoch))) {
+                return Some(format!("{store} lacks shard {shard} of snapshot {epoch}"));
             }
         }
+        None
     }
-    Ok(())
+
+    /// Checks that compaction and repair have kept the rows of `snapshot` on every replica.
+    pub(super) fn check_contents(
+        &self,
+        placement: &Placement,
+        Snapshot { epoch, digests, .. }: &Snapshot,
+        cluster: &Cluster,
+    ) -> Result<(), Violation> {
+        for (shard, store) in list_replicas(placement, cluster) {
+            let mut image = ShardImage::default();
+            ensure!(
+                self.disks[&store].advance_image(&mut image, 0, (shard, *epoch))?
+                    && compute_digest(&image) == digests[shard.to_index()],
+                ReplicaContents,
+                "shard {shard} of snapshot {epoch} has changed on {store}"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Lists each shard with each store of its group. A store that is lost for good is left out if
+/// its group has every store, so that no other can take over.
+fn list_replicas(placement: &Placement, cluster: &Cluster) -> Vec<(ShardId, NodeId)> {
+    let store_count = placement.topology.list_nodes(Role::Store).count();
+    let mut replicas = Vec::new();
+    for shard in placement.topology.map.list_shards() {
+        let stores = &placement.get_group(shard).stores;
+        let is_needed = |store: &&NodeId| stores.len() < store_count || !cluster.is_lost(**store);
+        replicas.extend(stores.iter().filter(is_needed).map(|store| (shard, *store)));
+    }
+    replicas
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use worldcut_core::ids::{Epoch, NodeId, Role};
 use worldcut_core::protocol::admin::AdminRequest;
 use worldcut_core::protocol::{Lane, Message};
-use worldcut_core::topology::{NodeAddress, Topology};
+use worldcut_core::topology::{Machine, NodeAddress, Topology};
 
 use super::Fault;
 use crate::check::Checker;
@@ -35,11 +35,12 @@ pub enum FaultKind {
     Reconnect,
     Snapshot,
     Restore,
-    Rescale,
+    Drain,
+    TopologyChange,
 }
 
 impl FaultKind {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Partition,
         Self::PartialPartition,
         Self::RelayOutage,
@@ -55,7 +56,8 @@ impl FaultKind {
         Self::Reconnect,
         Self::Snapshot,
         Self::Restore,
-        Self::Rescale,
+        Self::Drain,
+        Self::TopologyChange,
     ];
 }
 
@@ -81,7 +83,7 @@ pub(crate) struct FaultGenerator {
     damaged_store: Option<(NodeId, Epoch)>,
     has_backups: bool,
     drained_servers: BTreeSet<NodeId>,
-    has_added_server: bool,
+    has_changed_topology: bool,
 }
 
 impl FaultGenerator {
@@ -94,7 +96,7 @@ impl FaultGenerator {
             damaged_store: None,
             has_backups: false,
             drained_servers: BTreeSet::new(),
-            has_added_server: false,
+            has_changed_topology: false,
         }
     }
 
@@ -125,7 +127,7 @@ impl FaultGenerator {
         &mut self,
         target: NodeId,
         cluster: &Cluster,
-        checker: &Checker,
+        checker: &mut Checker,
     ) -> Option<(Fault, Duration)> {
         let topology = &*cluster.topology;
         let fault = match self.random.choose_weighted(&self.plan.fault_weights)? {
@@ -182,7 +184,10 @@ impl FaultGenerator {
                     AdminRequest::CreateSnapshot { is_full: false, is_retained: true, name: None }
                 }
             }),
-            FaultKind::Rescale => Fault::Admin(self.draw_rescale_request(&cluster.topology)?),
+            FaultKind::Drain => Fault::Admin(self.draw_drain_request(topology)?),
+            FaultKind::TopologyChange => {
+                Fault::Admin(self.draw_topology_change(&cluster.topology)?)
+            }
         };
         let timeout = self.plan.get_failure_timeout();
         let limit = self.random.choose_one(&[timeout / 20, timeout / 4, timeout / 2, timeout * 2]);
@@ -224,7 +229,7 @@ impl FaultGenerator {
         &mut self,
         target: NodeId,
         cluster: &Cluster,
-        checker: &Checker,
+        checker: &mut Checker,
     ) -> Option<NodeId> {
         let mut node = self.choose_disk(target, &cluster.topology);
         if node.role == Role::Manager {
@@ -257,21 +262,54 @@ impl FaultGenerator {
         }
     }
 
-    /// Drains a server, but never the last one, or adds a server.
-    fn draw_rescale_request(&mut self, topology: &Arc<Topology>) -> Option<AdminRequest> {
-        if !self.has_added_server && self.random.draw_bool(0.3) {
-            self.has_added_server = true;
-            let machine = self.random.draw_index(topology.machines.len()) as u32;
-            let mut extended = Topology::clone(topology);
-            let server = NodeId::new(Role::Server, self.plan.server_count);
-            extended.nodes.insert(server, NodeAddress { machine, port: 0, public_port: None });
-            let expected = Arc::clone(topology);
-            return Some(AdminRequest::SetTopology { expected, topology: Arc::new(extended) });
-        }
+    /// Drains a server, but never the last one.
+    fn draw_drain_request(&mut self, topology: &Topology) -> Option<AdminRequest> {
         let server = self.choose_node(topology, Role::Server);
         let has_spare = self.drained_servers.len() + 1 < self.plan.server_count as usize;
         (has_spare && self.drained_servers.insert(server))
             .then_some(AdminRequest::DrainServer { server })
+    }
+
+    /// Adds a server or a machine, or replaces a machine.
+    fn draw_topology_change(&mut self, current: &Arc<Topology>) -> Option<AdminRequest> {
+        if std::mem::replace(&mut self.has_changed_topology, true) {
+            return None;
+        }
+        let mut topology = Topology::clone(current);
+        let old_machine = self.random.draw_index(current.machines.len()) as u32;
+        let (mut machine, mut roles) = (old_machine, vec![Role::Server]);
+        if self.random.draw_bool(0.7) {
+            machine = self.plan.machine_count;
+            topology.machines.insert(machine, Machine { host: "simulated".into(), rack: machine });
+            roles.extend([Role::Store, Role::Gateway]);
+            if self.random.draw_bool(0.6) {
+                topology.machines.remove(&old_machine);
+                let removed = topology.nodes.extract_if(.., |_, node| node.machine == old_machine);
+                roles.extend(
+                    removed.map(|(node, _)| node.role).filter(|role| *role == Role::Manager),
+                );
+            }
+        }
+        for role in roles {
+            let nodes = current.list_nodes(role).chain(topology.list_nodes(role));
+            let index = nodes.map(|node| node.index + 1).max().unwrap_or(0);
+            let address = NodeAddress { machine, port: 0, public_port: None };
+            topology.nodes.insert(NodeId::new(role, index), address);
+        }
+        Some(AdminRequest::SetTopology {
+            expected: Arc::clone(current),
+            topology: Arc::new(topology),
+        })
+    }
+
+    /// Returns the nodes of a machine that the cluster can lose for good, if it has one.
+    pub fn choose_expendable_machine(&mut self, topology: &Topology) -> Option<Vec<NodeId>> {
+        let store = self.choose_node(topology, Role::Store);
+        let nodes = list_neighbors(store, topology);
+        let has_other_server =
+            topology.list_nodes(Role::Server).any(|server| !nodes.contains(&server));
+        let manager_count = nodes.iter().filter(|node| node.role == Role::Manager).count();
+        (topology.machines.len() >= 3 && has_other_server && manager_count <= 1).then_some(nodes)
     }
 }
 

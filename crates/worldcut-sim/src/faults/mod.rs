@@ -30,6 +30,8 @@ pub enum Fault {
     ResetConnections(NodeId),
     Pause(Vec<NodeId>),
     Stop(Vec<NodeId>, StopMode),
+    /// The nodes lose power and their disks, and never come back.
+    Destroy(Vec<NodeId>),
     /// The node loses power, and comes back with an empty disk.
     WipeDisk(NodeId),
     /// The node loses power, and comes back with the disk of its last [`Fault::BackUpDisks`].
@@ -80,6 +82,12 @@ impl Simulation {
             Fault::Stop(nodes, mode) => {
                 nodes.into_iter().for_each(|node| self.stop_node(node, mode, duration));
             }
+            Fault::Destroy(nodes) => {
+                for node in nodes {
+                    self.replace_disk(node, None, Duration::ZERO);
+                    self.cluster.stop_node(node, StopMode::PowerLoss, Duration::MAX);
+                }
+            }
             Fault::WipeDisk(node) => self.replace_disk(node, None, duration),
             Fault::RevertDisk(node) => {
                 self.replace_disk(node, self.backups.get(&node).cloned(), duration);
@@ -95,7 +103,7 @@ impl Simulation {
             Fault::CorruptDisk(node) => {
                 let byte = self.cluster.get_disk(node).corrupt_random_byte();
                 tracing::info!(?byte, "flipped a bit");
-                self.checker.replicas.excuse_corruption(node, self.cluster.get_disk(node));
+                self.checker.replicas.record_corruption(node, self.cluster.get_disk(node));
             }
             Fault::FailDisk(node, probability) => {
                 self.cluster.get_disk(node).set_error_probability(probability);

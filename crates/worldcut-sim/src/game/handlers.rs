@@ -106,7 +106,9 @@ fn create_players(zone: &mut Zone, plan: &Plan) {
     let shard = zone.get_shard();
     for player in plan.list_players().filter(|player| player.get_home() == shard) {
         let id = zone.create_object(PLAYER_KIND, |cx| {
-            let canvas = vec![0; plan.canvas_bytes];
+            // Random bytes do not compress.
+            let words = std::iter::repeat_with(|| cx.generate_random().to_le_bytes());
+            let canvas: Vec<_> = words.flatten().take(plan.canvas_bytes).collect();
             cx.set_blob::<Canvas>(0, &canvas);
             cx.set((), CanvasDigest(hash_canvas(&canvas)));
             cx.mint_currency(Currency::GOLD, INITIAL_GOLD as u64, REASON)
