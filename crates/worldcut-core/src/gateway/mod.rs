@@ -15,6 +15,8 @@ mod connection;
 mod outbox;
 mod resume;
 mod retry;
+#[cfg(test)]
+mod tests;
 mod tickets;
 mod view;
 mod window;

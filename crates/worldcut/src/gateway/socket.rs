@@ -188,7 +188,7 @@ impl Connection<'_> {
             sleep(PING_PERIOD).await;
             match self.silent_period_count.get() {
                 0 => {}
-                ..=MAX_UNANSWERED_PINGS => {
+                1..=MAX_UNANSWERED_PINGS => {
                     self.mailbox.push_message(Message::Ping(Default::default()))
                 }
                 _ => return Closure::Disconnected,

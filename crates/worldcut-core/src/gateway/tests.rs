@@ -1,0 +1,347 @@
+//! One gateway, with the test playing the leader, the servers and the clients.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde_json::json;
+
+use super::resume::encode_resume;
+use super::*;
+use crate::ids::{Epoch, Generation, Role, ShardId};
+use crate::placement::{Placement, ShardPlacement};
+use crate::protocol::control::Directive;
+use crate::protocol::session::{
+    EventKind, MAX_UNACKNOWLEDGED_ACTIONS, RequestKind, Resume, SessionEvent,
+};
+use crate::topology::{Machine, Topology, WorldMap};
+
+const LEADER: NodeId = NodeId::new(Role::Manager, 0);
+const SOCKET: SocketId = SocketId(0);
+const CONNECTION: ConnectionId = ConnectionId { term: 1, counter: 10 };
+const NOTHING: [&str; 0] = [];
+
+/// A world of two servers with one shard each. The actor's home is shard 0.
+struct Fixture {
+    gateway: Gateway,
+    topology: Arc<Topology>,
+    now: Time,
+    effects: Effects<(SocketId, Input)>,
+    /// The directive that each heartbeat repeats, or `None` while the leader is silent.
+    directive: Option<Directive>,
+    ticket_request_id: u64,
+}
+
+impl Fixture {
+    /// Starts in epoch 5 of generation 1.
+    fn new() -> Self {
+        let machines = vec![Machine { host: "localhost".into(), rack: 0 }];
+        let topology = Arc::new(Topology::new(machines, WorldMap::new(2, 1), |_| 0));
+        let gateway = Gateway::new(NodeConfig {
+            id: NodeId::new(Role::Gateway, 0),
+            incarnation: u64::MAX,
+            topology: Arc::clone(&topology),
+            settings: Default::default(),
+            defects: Default::default(),
+        });
+        let (now, effects) = (Time::ZERO, Effects::default());
+        let mut fixture =
+            Self { gateway, topology, now, effects, directive: None, ticket_request_id: 0 };
+        fixture.start_generation(1, 4, 5);
+        fixture
+    }
+
+    /// Also connects [`SOCKET`] and submits `action_count` actions.
+    fn with_actions(action_count: u64) -> Self {
+        let mut fixture = Self::new();
+        fixture.open_socket(None);
+        fixture.grant_ticket(CONNECTION, 5);
+        fixture.answer_attach(1, 1);
+        (1..=action_count).for_each(|seq| fixture.submit_action(1, seq, 0));
+        fixture.take_requests();
+        fixture.take_outputs();
+        fixture
+    }
+
+    fn deliver_message(&mut self, message: Message) {
+        self.gateway.handle_message(self.now, LEADER, message, &mut self.effects);
+    }
+
+    fn deliver_input(&mut self, input: Input) {
+        self.gateway.handle_event(self.now, (SOCKET, input), &mut self.effects);
+    }
+
+    fn announce_completion(&mut self, generation: Generation, complete: Epoch) {
+        let directive =
+            Directive { term: 1, generation, is_running: true, complete, ..Default::default() };
+        self.directive = Some(directive);
+        self.deliver_message(Message::Directive(directive));
+    }
+
+    fn start_generation(&mut self, generation: Generation, base: Epoch, first_epoch: Epoch) {
+        let shards = (0..2).map(|index| NodeId::new(Role::Server, index));
+        self.deliver_message(Message::Placement(Arc::new(Placement {
+            version: generation.into(),
+            generation,
+            base,
+            first_epoch,
+            restore: None,
+            topology: Arc::clone(&self.topology),
+            members: Default::default(),
+            shards: shards.map(|server| ShardPlacement { server, group: 0 }).collect(),
+            groups: Vec::new(),
+            handoff: None,
+            pinned: Default::default(),
+            quarantined: Default::default(),
+        })));
+        self.announce_completion(generation, base);
+    }
+
+    /// Opens [`SOCKET`], and sends `hello` without waiting for the ticket.
+    fn open_socket(&mut self, resume: Option<Resume>) {
+        let actor = ObjectId::from_genesis(ShardId(0), 0);
+        let resume = resume.map(encode_resume);
+        let hello = Hello { token: String::new(), session: "s".into(), ack_seq: 0, resume };
+        self.deliver_input(Input::Opened);
+        self.deliver_input(Input::Hello(Identity { actor, principal: Principal::Player }, hello));
+        assert_eq!(self.take_requests(), ["1 tickets"]);
+    }
+
+    fn grant_ticket(&mut self, connection: ConnectionId, epoch: Epoch) {
+        let first = Ticket { connection, generation: 1, epoch };
+        self.deliver_message(Message::Tickets { request_id: self.ticket_request_id, first });
+    }
+
+    fn submit_action(&mut self, generation: Generation, seq: u64, ack_seq: u64) {
+        let action = json!({"kind": "inspect"}).into();
+        self.deliver_input(Input::Action(Action { generation, seq, ack_seq, action }));
+    }
+
+    fn deliver_event(&mut self, generation: Generation, color: Epoch, shard: u16, kind: EventKind) {
+        let events = vec![SessionEvent { connection: CONNECTION, shard: ShardId(shard), kind }];
+        self.deliver_message(Message::SessionEvents(SessionEvents { generation, color, events }));
+    }
+
+    fn answer_attach(&mut self, generation: Generation, next_seq: u64) {
+        let resume = Resume { created: CONNECTION, connection: CONNECTION, generation };
+        let attached = EventKind::Attached { next_seq, ack_seq: 0, resume, restored: None };
+        self.deliver_event(generation, 0, 0, attached);
+    }
+
+    fn answer_action(&mut self, generation: Generation, seq: u64, epoch: Epoch) {
+        let result = EventKind::Result { seq, epoch, is_ok: true, json: "null".into() };
+        self.deliver_event(generation, epoch, 0, result);
+    }
+
+    fn advance_time(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.now += Duration::from_millis(1);
+            if let Some(directive) = self.directive {
+                self.deliver_message(Message::Directive(directive));
+            }
+            self.gateway.poll(self.now, &mut self.effects);
+        }
+    }
+
+    /// Polls, and describes each request as `server@color kind`.
+    fn take_requests(&mut self) -> Vec<String> {
+        self.gateway.poll(self.now, &mut self.effects);
+        let mut descriptions = Vec::new();
+        for (to, message) in self.effects.sends.drain(..) {
+            match message {
+                Message::TicketRequest { request_id, count } => {
+                    self.ticket_request_id = request_id;
+                    descriptions.push(format!("{count} tickets"));
+                }
+                Message::SessionRequests(batch) => {
+                    let kinds = batch.requests.iter().map(|request| describe_kind(&request.kind));
+                    let prefix = format!("{}@{}", to.index, batch.color);
+                    descriptions.extend(kinds.map(|kind| format!("{prefix} {kind}")));
+                }
+                _ => {}
+            }
+        }
+        descriptions
+    }
+
+    /// Polls, and describes each output.
+    fn take_outputs(&mut self) -> Vec<String> {
+        self.gateway.poll(self.now, &mut self.effects);
+        self.gateway.drain_outputs().map(|(_, output)| describe_output(output)).collect()
+    }
+}
+
+fn describe_kind(kind: &RequestKind) -> String {
+    match kind {
+        RequestKind::Attach { ack_seq, .. } => format!("attach ack {ack_seq}"),
+        RequestKind::Action { seq, ack_seq, .. } => format!("action {seq} ack {ack_seq}"),
+        RequestKind::Query { first_seq, count } => format!("query {first_seq} count {count}"),
+        RequestKind::Detach => "detach".into(),
+    }
+}
+
+fn describe_output(output: Output) -> String {
+    let Output::Frame(frame) = output else { return "accept".into() };
+    match frame {
+        GatewayFrame::Sync(sync) => format!("sync {} next {}", sync.generation, sync.next_seq),
+        GatewayFrame::Result(frame) => format!("result {} in {}", frame.seq, frame.result.epoch),
+        GatewayFrame::Durable(frame) => format!("durable {:?} in {}", frame.seqs, frame.snapshot),
+        GatewayFrame::Error(error) => format!("{:?}", error.code),
+        other => format!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_connection_is_served_only_after_a_ticket_whose_epoch_colors_its_requests() {
+    let mut fixture = Fixture::new();
+    fixture.open_socket(None);
+    fixture.advance_time(100);
+    assert_eq!(fixture.take_requests(), ["1 tickets"]);
+    fixture.grant_ticket(ConnectionId { term: 0, ..CONNECTION }, 5);
+    assert_eq!(fixture.take_outputs(), NOTHING, "the ticket is from a deposed leader");
+
+    fixture.grant_ticket(CONNECTION, 9);
+    assert_eq!(fixture.take_outputs(), ["accept"]);
+    assert_eq!(fixture.take_requests(), ["0@9 attach ack 0"]);
+}
+
+#[test]
+fn a_socket_does_not_share_a_ticket_request_that_precedes_it() {
+    let mut fixture = Fixture::new();
+    fixture.open_socket(None);
+    for socket in [SocketId(1), SocketId(2)] {
+        fixture.gateway.handle_event(fixture.now, (socket, Input::Opened), &mut fixture.effects);
+    }
+    fixture.grant_ticket(CONNECTION, 5);
+    assert_eq!(fixture.take_outputs(), ["accept"]);
+    fixture.grant_ticket(CONNECTION, 5);
+    assert_eq!(fixture.take_outputs(), NOTHING, "the reply is a duplicate");
+    assert_eq!(fixture.take_requests(), ["2 tickets", "0@5 attach ack 0"]);
+}
+
+#[test]
+fn a_ticket_that_is_not_above_the_resumed_connection_is_replaced() {
+    let mut fixture = Fixture::new();
+    fixture.open_socket(Some(Resume {
+        created: CONNECTION,
+        connection: CONNECTION,
+        generation: 1,
+    }));
+    fixture.grant_ticket(CONNECTION, 5);
+    assert_eq!(fixture.take_requests(), ["1 tickets"]);
+    fixture.grant_ticket(ConnectionId { counter: 11, ..CONNECTION }, 5);
+    assert_eq!(fixture.take_requests(), ["0@5 attach ack 0"]);
+    assert_eq!(fixture.take_outputs(), ["accept"]);
+}
+
+#[test]
+fn a_result_colors_later_actions_and_is_durable_with_its_epoch() {
+    let mut fixture = Fixture::with_actions(2);
+    fixture.answer_action(1, 1, 7);
+    fixture.answer_action(1, 2, 8);
+    fixture.announce_completion(1, 6);
+    assert_eq!(fixture.take_outputs(), ["result 1 in 7", "result 2 in 8"]);
+    fixture.announce_completion(1, 7);
+    assert_eq!(fixture.take_outputs(), ["durable [1] in 7"]);
+
+    fixture.submit_action(1, 3, 2);
+    assert_eq!(fixture.take_requests(), ["0@8 action 3 ack 1"], "action 2 is not durable");
+}
+
+#[test]
+fn a_rollback_voids_results_and_nothing_precedes_the_new_sync() {
+    let mut fixture = Fixture::with_actions(3);
+    fixture.answer_action(1, 1, 5);
+    fixture.answer_action(1, 2, 6);
+    fixture.take_outputs();
+    fixture.start_generation(2, 5, 30);
+    fixture.announce_completion(2, 30);
+    fixture.submit_action(1, 4, 0);
+    fixture.answer_action(1, 3, 6);
+    fixture.answer_action(2, 2, 30);
+    assert_eq!(fixture.take_requests(), ["0@30 attach ack 0"]);
+    assert_eq!(fixture.take_outputs(), NOTHING);
+
+    fixture.answer_attach(2, 3);
+    fixture.answer_attach(2, 3);
+    fixture.submit_action(1, 3, 0);
+    assert_eq!(fixture.take_requests(), ["0@30 query 1 count 2"]);
+    fixture.answer_action(2, 1, 5);
+    fixture.answer_action(2, 2, 31);
+    let expected = ["sync 2 next 3", "result 1 in 5", "result 2 in 31", "durable [1] in 5"];
+    assert_eq!(fixture.take_outputs(), expected);
+}
+
+#[test]
+fn later_results_do_not_postpone_the_repeat_of_an_unanswered_action() {
+    let mut fixture = Fixture::with_actions(3);
+    fixture.advance_time(100);
+    fixture.answer_action(1, 2, 5);
+    assert_eq!(fixture.take_requests(), NOTHING);
+    fixture.advance_time(50);
+    assert_eq!(fixture.take_requests(), ["0@5 action 1 ack 0", "0@5 action 3 ack 0"]);
+}
+
+#[test]
+fn several_redirects_cause_one_repeat_at_the_new_shard() {
+    let mut fixture = Fixture::with_actions(2);
+    fixture.deliver_event(1, 5, 1, EventKind::Moved);
+    fixture.deliver_event(1, 5, 1, EventKind::Moved);
+    assert_eq!(fixture.take_requests(), ["1@5 action 1 ack 0", "1@5 action 2 ack 0"]);
+    fixture.deliver_event(1, 5, 1, EventKind::Moved);
+    assert_eq!(fixture.take_requests(), NOTHING, "the actor is in transit");
+    fixture.advance_time(5);
+    assert_eq!(fixture.take_requests().len(), 2);
+}
+
+#[test]
+fn a_repeated_seq_only_repeats_its_result_and_a_gap_is_malformed() {
+    let mut fixture = Fixture::with_actions(1);
+    fixture.submit_action(1, 1, 0);
+    fixture.answer_action(1, 1, 5);
+    fixture.announce_completion(1, 5);
+    assert_eq!(fixture.take_outputs(), ["result 1 in 5", "durable [1] in 5"]);
+    fixture.submit_action(1, 1, 0);
+    assert_eq!(fixture.take_outputs(), ["result 1 in 5", "durable [1] in 5"]);
+    fixture.submit_action(1, 3, 0);
+    assert_eq!(fixture.take_outputs(), ["Malformed"]);
+    assert_eq!(fixture.take_requests(), ["0@5 detach"]);
+}
+
+#[test]
+fn too_many_unacknowledged_actions_are_overloaded_and_leave_no_state() {
+    let mut fixture = Fixture::with_actions(MAX_UNACKNOWLEDGED_ACTIONS);
+    fixture.answer_action(1, 1, 5);
+    fixture.submit_action(1, MAX_UNACKNOWLEDGED_ACTIONS + 1, 0);
+    assert_eq!(fixture.take_outputs(), ["result 1 in 5", "Overloaded"]);
+    let Gateway { connections, sockets_by_connection, deadlines, outbox, .. } =
+        &mut fixture.gateway;
+    assert!(connections.is_empty() && sockets_by_connection.is_empty() && deadlines.is_empty());
+    assert_eq!((outbox.action_byte_count, outbox.pop_durable(Epoch::MAX)), (0, None));
+}
+
+#[test]
+fn an_unreachable_server_closes_the_connection_but_a_slow_action_does_not() {
+    let mut fixture = Fixture::with_actions(1);
+    for _ in 0..200 {
+        fixture.advance_time(100);
+        if fixture.take_requests().iter().any(|request| request.contains("attach")) {
+            fixture.answer_attach(1, 2);
+        }
+    }
+    assert_eq!(fixture.take_outputs(), NOTHING);
+    fixture.advance_time(10_000);
+    assert_eq!(fixture.take_outputs(), ["Overloaded"]);
+}
+
+#[test]
+fn a_silent_leader_stops_pongs_and_closes_connections_only_if_epochs_advance() {
+    let mut fixture = Fixture::with_actions(1);
+    fixture.deliver_input(Input::Ping);
+    fixture.directive = None;
+    fixture.advance_time(20_000);
+    fixture.deliver_input(Input::Ping);
+    assert_eq!(fixture.take_outputs(), ["Pong"]);
+    fixture.answer_action(1, 1, 20);
+    fixture.advance_time(100);
+    assert_eq!(fixture.take_outputs(), ["result 1 in 20", "Overloaded"]);
+}
