@@ -17,6 +17,9 @@ const MAX_CLOCK_STEP: Duration = Duration::from_millis(100);
 /// A status this soon after a refusal may have been sent before the exit.
 const REORDERING_WINDOW: Duration = Duration::from_millis(200);
 
+/// A leader that hears from no node at all for longer than this was cut off from them.
+const MAX_CONTACT_GAP: Duration = Duration::from_millis(200);
+
 const MAX_RETIRED_INCARNATIONS: usize = 8;
 
 #[derive(Clone, Copy, Default)]
@@ -48,6 +51,10 @@ pub struct Health {
     /// paused or has no quorum, so that it then blames no one.
     pub clock: Duration,
     last_update_time: Time,
+    /// When any node last reported.
+    last_contact_time: Duration,
+    /// The total of the periods in which no node reported. They count as no node's silence.
+    isolation_duration: Duration,
     pub timeout: Duration,
     contacts: BTreeMap<NodeId, Contact>,
     pub servers: BTreeMap<NodeId, ServerRecord>,
@@ -60,6 +67,8 @@ impl Health {
         Self {
             clock: Duration::ZERO,
             last_update_time: now,
+            last_contact_time: Duration::ZERO,
+            isolation_duration: Duration::ZERO,
             timeout,
             contacts: BTreeMap::new(),
             servers: BTreeMap::new(),
@@ -121,6 +130,11 @@ impl Health {
 
     fn record_contact(&mut self, node: NodeId, incarnation: Incarnation) {
         let (clock, incarnation) = (self.clock, Some(incarnation));
+        let gap = clock - std::mem::replace(&mut self.last_contact_time, clock);
+        if gap > MAX_CONTACT_GAP {
+            self.isolation_duration += gap;
+            self.contacts.values_mut().for_each(|contact| contact.last_heard_time += gap);
+        }
         let contact = self.contacts.entry(node).or_default();
         if contact.incarnation != incarnation {
             *contact = Contact { incarnation, first_heard_time: clock, ..Contact::default() };
@@ -149,7 +163,8 @@ impl Health {
     }
 
     fn get_contact(&self, node: NodeId) -> Contact {
-        self.contacts.get(&node).copied().unwrap_or_default()
+        let unheard = Contact { last_heard_time: self.isolation_duration, ..Contact::default() };
+        self.contacts.get(&node).copied().unwrap_or(unheard)
     }
 
     pub fn get_incarnation(&self, node: NodeId) -> Option<Incarnation> {

@@ -146,7 +146,7 @@ impl PackWriter {
             }
         }
         for stored in plan.moves {
-            match stored.read() {
+            match stored.read_or_mark() {
                 Ok(Block { bytes, .. }) => {
                     self.push_record(Record { entry: stored.entry.clone(), bytes })?
                 }
@@ -159,7 +159,7 @@ impl PackWriter {
     fn write_merge(&mut self, merge: &Merge) -> Result<(), MergeError> {
         let (mut merger, mut output) = (Merger::new(merge.output), Vec::new());
         for stored in merge.blocks.iter().rev() {
-            let block = stored.read().map_err(MergeError::Read)?;
+            let block = stored.read_or_mark().map_err(MergeError::Read)?;
             merger.add_older_block(&block, &mut output).map_err(MergeError::Invalid)?;
             self.push_blocks(merge, &mut output).map_err(MergeError::Write)?;
         }

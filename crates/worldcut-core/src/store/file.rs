@@ -75,10 +75,29 @@ impl File {
         self.live_bytes.load(Relaxed) * 2 < self.block_bytes.load(Relaxed)
     }
 
+    pub fn get_marker_name(&self) -> String {
+        format!("{}.damaged", self.name)
+    }
+
+    /// Makes the next start verify every block of the file. Otherwise it would index a bad block
+    /// again, and garbage collection could keep that one instead of its repaired copy.
+    pub fn write_damage_marker(&self) {
+        let result = self.disk.append(&self.get_marker_name(), &[]);
+        if let Err(error) = result.and_then(|()| self.disk.sync_directory()) {
+            tracing::warn!(file = self.name, %error, "cannot mark an archive file as damaged");
+        }
+    }
+
     /// Removes the file. Every layer is a true statement about the past, so a removal that a power
     /// loss undoes is harmless, and needs no directory sync.
     pub fn remove(&self) {
-        match self.disk.remove_file(&self.name) {
+        let mut result = self.disk.remove_file(&self.name);
+        if self.is_damaged.load(Relaxed) {
+            // A damaged file must not come back without its marker.
+            result = result.and_then(|()| self.disk.sync_directory());
+            result = result.and_then(|()| self.disk.remove_file(&self.get_marker_name()));
+        }
+        match result {
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 tracing::warn!(file = self.name, %error, "cannot remove an archive file");
             }
@@ -122,6 +141,11 @@ impl StoredBlock {
         let block = self.entry.build_block(bytes.into());
         block.verify().map_err(|error| build_error(error.to_string()))?;
         Ok(block)
+    }
+
+    /// Like [`Self::read`], but after an error it also marks the file as damaged.
+    pub fn read_or_mark(self: &Arc<Self>) -> Result<Block, ReadError> {
+        self.read().inspect_err(|_| self.file.write_damage_marker())
     }
 }
 

@@ -125,7 +125,7 @@ impl Store {
             streams: Streams::new(random.random()),
             compactor: Compactor::new(&config.settings.store),
             repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
-            scrubber: Scrubber::new(&config.settings.store, recovery.truncated_files),
+            scrubber: Scrubber::new(&config.settings.store, recovery.suspect_files),
             unconfirmed: recovery.unconfirmed,
             leader: None,
             placement: None,

@@ -21,8 +21,8 @@ pub(super) struct Recovery {
     /// they are indexed. Their sync may also have failed, and a second sync would not report that,
     /// so the store writes them again before it acknowledges anything.
     pub unconfirmed: Vec<Record>,
-    /// The files that could not be read to their end.
-    pub truncated_files: Vec<Arc<File>>,
+    /// The files that have a damage marker, or could not be read to their end.
+    pub suspect_files: Vec<Arc<File>>,
 }
 
 impl Recovery {
@@ -34,13 +34,18 @@ impl Recovery {
             watermark: Watermark::default(),
             watermark_file: None,
             unconfirmed: Vec::new(),
-            truncated_files: Vec::new(),
+            suspect_files: Vec::new(),
         };
         // Names sort by number, so a block that was copied is indexed at its newest location.
-        for (name, length) in listing {
+        for (name, length) in listing.iter().cloned() {
             if let Some((number, kind)) = parse_file_name(&name) {
                 let file = recovery.files.add_file(number, name, kind);
                 file.length.store(length, Relaxed);
+                let marker = file.get_marker_name();
+                if listing.binary_search_by(|(name, _)| name.cmp(&marker)).is_ok() {
+                    file.is_damaged.store(true, Relaxed);
+                    recovery.suspect_files.push(file.clone());
+                }
                 recovery.read_file(&file, length)?;
             }
         }
@@ -58,7 +63,7 @@ impl Recovery {
                 }
                 Err(error) => {
                     tracing::warn!(file = file.name, offset, %error, "ignoring the rest of a file");
-                    self.truncated_files.push(file.clone());
+                    self.suspect_files.push(file.clone());
                     break;
                 }
             };
@@ -67,7 +72,9 @@ impl Recovery {
             }
             file.synced_length.store(offset, Relaxed);
             offset = frame.end;
-            let synced_blocks = std::mem::replace(&mut last_blocks, frame.locate_blocks(file));
+            let mut blocks = frame.locate_blocks(file);
+            blocks.retain(|block| !file.is_damaged.load(Relaxed) || block.read().is_ok());
+            let synced_blocks = std::mem::replace(&mut last_blocks, blocks);
             self.index.insert_blocks(Time::ZERO, synced_blocks);
         }
         last_blocks.retain(|stored| {

@@ -60,6 +60,9 @@ impl ScrubStep {
                 Err(error) => frame_error = Some(error),
             }
         }
+        if !bad_blocks.is_empty() {
+            file.write_damage_marker();
+        }
         let next_offset = (offset < limit && frame_error.is_none()).then_some(offset);
         Self { file, byte_count: offset - start, next_offset, bad_blocks, frame_error }
     }

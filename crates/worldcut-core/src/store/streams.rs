@@ -143,8 +143,9 @@ impl Streams {
             effects.spawn(
                 if is_restore { JobClass::Urgent } else { JobClass::Background },
                 move || {
-                    let blocks =
-                        chunk.iter().map(|(from, stored)| Ok(stored.read()?.with_from(*from)));
+                    let blocks = chunk
+                        .iter()
+                        .map(|(from, stored)| Ok(stored.read_or_mark()?.with_from(*from)));
                     StoreEvent(Event::ChunkRead(ChunkRead { id, result: blocks.collect() }))
                 },
             );

@@ -185,6 +185,7 @@ impl FaultGenerator {
                 }
             }),
             FaultKind::Drain => Fault::Admin(self.draw_drain_request(topology)?),
+            FaultKind::TopologyChange if cluster.may_create_world => return None,
             FaultKind::TopologyChange => {
                 Fault::Admin(self.draw_topology_change(&cluster.topology)?)
             }

@@ -325,6 +325,11 @@ impl Replica {
     /// waits for the voters of the checkpoint.
     fn apply_membership_change(&mut self, change: &ConfChange) {
         self.node.apply_conf_change(change).expect("the leader proposes valid changes");
+        // A voter can be elected before it knows that its demotion is committed. The library would
+        // let it lead on, and panic once it has been removed.
+        if self.is_leader() && !self.node.raft.promotable() {
+            self.node.raft.become_follower(self.get_term(), INVALID_ID);
+        }
         self.take_checkpoint();
     }
 
