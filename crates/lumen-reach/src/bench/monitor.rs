@@ -1,11 +1,11 @@
 //! Polls the cluster's status, and the processes of the nodes, during a run.
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use worldcut::admin::AdminClient;
 use worldcut::cluster::Cluster;
 use worldcut_core::ids::{Generation, Incarnation, NodeId};
@@ -17,6 +17,7 @@ use super::recording::{Interval, Observations, ServerSample, Usage};
 
 const STATUS_PERIOD: Duration = Duration::from_millis(200);
 const PROCESS_PERIOD_S: f64 = 0.5;
+const SLEEP_STEP: Duration = Duration::from_millis(5);
 
 /// Turns a series of statuses into [`Observations`].
 pub struct StatusMonitor {
@@ -236,4 +237,20 @@ impl ProcessMeter {
         usage.cpu_cores = usage.cpu_cores_by_role.values().sum();
         usage.rss_bytes = self.peak_rss_bytes;
     }
+}
+
+/// Sleeps in short steps until `duration_s`, on a thread of its own, and returns the longest delay.
+pub async fn measure_scheduling_delay_ms(clock: RunClock, duration_s: f64) -> Result<f64> {
+    clock.sleep_until(0.0).await;
+    let (sender, receiver) = oneshot::channel();
+    std::thread::spawn(move || {
+        let mut max_delay = Duration::ZERO;
+        while clock.get_time_s() < duration_s {
+            let start = Instant::now();
+            std::thread::sleep(SLEEP_STEP);
+            max_delay = max_delay.max(start.elapsed().saturating_sub(SLEEP_STEP));
+        }
+        sender.send(max_delay.as_secs_f64() * 1e3)
+    });
+    Ok(receiver.await?)
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::future::try_join_all;
 use tokio::sync::watch;
 use worldcut::cluster::Cluster;
 use worldcut_client::{Client, ClientOptions, Json};
@@ -97,35 +98,52 @@ impl Operator {
         clock: RunClock,
         log: &mut RateLog,
     ) -> Result<()> {
-        let mut previous: Option<(f64, Vec<Counters>)> = None;
+        let mut previous: Option<Reading> = None;
         let mut due_s = FIRST_COUNTER_TIME_S;
         loop {
             clock.sleep_until(due_s).await;
-            let time_s = clock.get_time_s();
-            due_s +=
-                ((time_s - due_s).max(0.0) / COUNTER_PERIOD_S + 1.0).floor() * COUNTER_PERIOD_S;
-            let Some(counters) = self.read_counters().await? else { continue };
-            if let Some((start_s, earlier)) = &previous {
-                let span = Interval::new(*start_s, clock.get_time_s());
+            let reading = self.read_counters(clock).await?;
+            while due_s < clock.get_time_s() {
+                due_s += COUNTER_PERIOD_S;
+            }
+            let Some(reading) = reading else { continue };
+            if let Some(earlier) = &previous {
+                let interval = Interval::new(earlier.mean_time_s, reading.mean_time_s);
                 for (rate, get_rate, get_count) in BACKGROUND_RATES {
-                    let sum = |zones: &[Counters]| zones.iter().map(get_count).sum::<u64>() as f64;
-                    let interval = Interval::new(*start_s, time_s);
+                    let sum = |it: &Reading| it.zones.iter().map(get_count).sum::<u64>() as f64;
                     let expected = integrate_rate(workload, interval, rate, get_rate);
-                    log.add_span(rate, span, expected, sum(&counters) - sum(earlier));
+                    let span = earlier.span.cover(reading.span);
+                    log.add_span(rate, span, expected, sum(&reading) - sum(earlier));
                 }
             }
-            previous = Some((time_s, counters));
+            previous = Some(reading);
         }
     }
 
-    async fn read_counters(&self) -> Result<Option<Vec<Counters>>> {
+    /// Returns `None` if the action for some zone was lost or refused.
+    async fn read_counters(&self, clock: RunClock) -> Result<Option<Reading>> {
         let read_zone = async |shard| {
             let value = self.try_action(&Action::GetCounters(GetCounters { shard })).await?;
-            anyhow::Ok(value.map(|value| value.parse()).transpose()?)
+            let counters = value.map(|value| value.parse::<Counters>()).transpose()?;
+            anyhow::Ok(counters.map(|counters| (counters, clock.get_time_s())))
         };
-        let zones = futures_util::future::try_join_all(self.map.list_shards().map(read_zone));
-        Ok(zones.await?.into_iter().collect())
+        let start_s = clock.get_time_s();
+        let results = try_join_all(self.map.list_shards().map(read_zone)).await?;
+        let span = Interval::new(start_s, clock.get_time_s());
+        let results: Option<(Vec<_>, Vec<f64>)> = results.into_iter().collect();
+        Ok(results.map(|(zones, times_s)| Reading {
+            zones,
+            span,
+            mean_time_s: times_s.iter().sum::<f64>() / times_s.len() as f64,
+        }))
     }
+}
+
+/// The counters of every zone, and when their results arrived.
+struct Reading {
+    zones: Vec<Counters>,
+    span: Interval,
+    mean_time_s: f64,
 }
 
 fn integrate_rate(
@@ -141,7 +159,8 @@ fn integrate_rate(
         let load = workload.get_load(start_s + step_s / 2.0);
         let burst_s =
             load.burst.integrate_factor(start_s + step_s) - load.burst.integrate_factor(start_s);
-        get_rate(&load) * if rate == Rate::SimulationMessages { burst_s } else { step_s }
+        let has_bursts = matches!(rate, Rate::SimulationMessages | Rate::PayloadWrites);
+        get_rate(&load) * if has_bursts { burst_s } else { step_s }
     };
     (0..step_count as u32).map(integrate_step).sum()
 }

@@ -265,6 +265,9 @@ pub struct Usage {
     pub live_bytes: u64,
     pub archive_bytes: u64,
     pub archive_write_bytes_per_s: f64,
+    /// The longest that an otherwise idle thread of the coordinator overslept. A tick gap of about
+    /// this much more than 50 ms is the machine's doing.
+    pub max_scheduling_delay_ms: f64,
 }
 
 /// Appends entries to a new recording.

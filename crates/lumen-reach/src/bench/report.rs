@@ -192,7 +192,11 @@ impl fmt::Display for Report {
         write_row("durable latency", self.durable_latency_ms.to_string())?;
         write_row("result latency", self.result_latency_ms.to_string())?;
         let [p99, max] = [tick_gap_ms.p99, tick_gap_ms.max].map(format_ms);
-        write_row("tick gap", format!("p99 {p99}, max {max}"))?;
+        let delay = format_ms(Some(usage.max_scheduling_delay_ms));
+        write_row(
+            "tick gap",
+            format!("p99 {p99}, max {max}; an idle thread overslept by {delay}"),
+        )?;
         let actions = format!(
             "{scheduled} scheduled, {durable} durable, {succeeded} succeeded, {lost} lost, \
              {overloaded} overloaded"

@@ -10,7 +10,7 @@ use worldcut::cli::start_progress;
 use super::clock::RunClock;
 use super::events::{self, EventRunner};
 use super::load::{Fleet, Order, Share};
-use super::monitor::{ProcessMeter, StatusMonitor};
+use super::monitor::{ProcessMeter, StatusMonitor, measure_scheduling_delay_ms};
 use super::operator::Operator;
 use super::recording::{ClusterSummary, Entry, RateLog, RecordingWriter, SnapshotId};
 use super::{Plan, limit_wait};
@@ -152,7 +152,12 @@ async fn coordinate_run(
     };
     let measure_nodes = ProcessMeter::measure_nodes(&plan.cluster, clock, workload.duration_s);
     let foreground = async {
-        tokio::try_join!(measure_nodes, finish_operations, drain_workers(plan, clock, fleet))
+        tokio::try_join!(
+            measure_nodes,
+            measure_scheduling_delay_ms(clock, workload.duration_s),
+            finish_operations,
+            drain_workers(plan, clock, fleet)
+        )
     };
     let background = async {
         tokio::try_join!(
@@ -161,13 +166,14 @@ async fn coordinate_run(
             operator.measure_rates(workload, clock, &mut rates),
         )
     };
-    let (meter, (), ()) = tokio::select! {
+    let (meter, scheduling_delay_ms, (), ()) = tokio::select! {
         result = foreground => result?,
         Err(error) = background => return Err(error.context("the operator's session failed")),
     };
     drop(runner);
     let mut observations = monitor.observations;
     meter.write_usage(&mut observations.usage);
+    observations.usage.max_scheduling_delay_ms = scheduling_delay_ms;
     Ok(ClusterSummary { observations, rates, ..summary.into_inner() })
 }
 

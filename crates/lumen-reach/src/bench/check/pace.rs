@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use worldcut_core::ids::NodeId;
+use worldcut_core::settings::TICK_PERIOD;
 
 use super::Violations;
 use crate::bench::latency::Latencies;
@@ -14,6 +15,10 @@ const MIN_RATE_FRACTION: f64 = 0.98;
 
 /// A tick that is 50 ms late, which is allowed, lowers the rate by 1% over this time.
 const MIN_TICK_RATE_SPAN_S: f64 = 5.0;
+
+/// Counters advance once a tick, so each end of a measurement can be off by a tick's worth. That is
+/// more than 2% of a very short quiet time.
+const COUNTER_RESOLUTION_S: f64 = 2.0 * TICK_PERIOD.as_secs_f64();
 
 /// The part of a run in which no fault excuses a lower rate.
 pub struct QuietTime {
@@ -123,8 +128,11 @@ pub fn check_rates<'a>(
         }
     }
     totals.retain(|_, total| total.expected > 0.0);
+    let seconds = (0..quiet_time.duration_s as u32).map(f64::from);
+    let quiet_s = seconds.filter(|it| quiet_time.contains(Interval::new(*it, it + 1.0))).count();
+    let min_fraction = MIN_RATE_FRACTION.min(1.0 - COUNTER_RESOLUTION_S / quiet_s as f64);
     for (rate, Attainment { expected, actual }) in &totals {
-        if *actual < (expected * MIN_RATE_FRACTION).floor() {
+        if *actual < (expected * min_fraction).floor() {
             let example = format_args!("{rate:?} reached {actual:.0} of {expected:.0}");
             violations.add_violation("rate", example);
         }

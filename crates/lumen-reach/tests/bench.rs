@@ -1,0 +1,229 @@
+//! Runs `worldcut bench` on real clusters. A busy machine can miss any deadline, so these tests
+//! ignore the violations that concern speed.
+
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use tempfile::TempDir;
+use worldcut::cluster::Cluster;
+
+const TIMING_RULES: [&str; 3] = ["tick_gap:", "tick_rate:", "rate:"];
+
+/// Shrinks the base workload to suit two cores. The long failure timeout keeps a starved process
+/// from counting as lost; a killed one is detected at once anyway.
+const OVERRIDES: [&str; 9] = [
+    "cluster={machines=3, servers=3, shards_per_server=2}",
+    "warmup_s=0.5",
+    "duration_s=7",
+    "load.players=30",
+    "load.actions_per_s=100",
+    "load.simulation_messages_per_s=500",
+    "load.migrations_per_min=1200",
+    "world.objects=600",
+    "failure.timeout_ms=5000",
+];
+
+fn get_workload_path() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/faults/base.toml")
+}
+
+fn create_command(directory: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_worldcut"));
+    command.arg("--json").arg("--dir").arg(directory);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+fn add_overrides(command: &mut Command) -> &mut Command {
+    command.args(OVERRIDES.iter().flat_map(|text| ["--set", text]))
+}
+
+fn start_bench(directory: &Path, arguments: &[&str]) -> Child {
+    let mut command = create_command(directory);
+    add_overrides(command.arg("bench").arg(get_workload_path())).args(arguments).spawn().unwrap()
+}
+
+fn run_bench(directory: &Path, arguments: &[&str]) -> Output {
+    start_bench(directory, arguments).wait_with_output().unwrap()
+}
+
+fn get_error(output: &Output) -> String {
+    String::from_utf8_lossy(&output.stderr).into_owned()
+}
+
+fn list_violations(output: &Output) -> (Value, Vec<String>) {
+    let report = serde_json::from_slice::<Value>(&output.stdout);
+    let report = report.unwrap_or_else(|_| panic!("no report: {}", get_error(output)));
+    assert_eq!(report["valid"], output.status.success());
+    let mut violations: Vec<String> = serde_json::from_value(report["violations"].clone()).unwrap();
+    violations.retain(|violation| !TIMING_RULES.iter().any(|rule| violation.starts_with(rule)));
+    (report, violations)
+}
+
+fn assert_correct(output: &Output) -> Value {
+    let (report, violations) = list_violations(output);
+    assert!(violations.is_empty(), "{violations:#?}");
+    let get_count = |name| report["actions"][name].as_u64().unwrap();
+    assert_eq!(get_count("durable"), get_count("scheduled"));
+    assert!(get_count("scheduled") >= 699 && get_count("succeeded") > 350, "{report}");
+    let last = report["checked_snapshots"].as_array().unwrap().last().unwrap();
+    assert!(last["checked_characters"].as_u64().unwrap() > 0, "{report}");
+    report
+}
+
+/// Returns the number of rollbacks.
+fn run_events(events: &str) -> u64 {
+    let root = TempDir::new().unwrap();
+    let directory = root.path().join("cluster");
+    let report = assert_correct(&run_bench(&directory, &["--set", &format!("event=[{events}]")]));
+    assert!(!directory.exists());
+    report["rollbacks"].as_u64().unwrap()
+}
+
+fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition did not hold in time");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn crashes_and_power_losses_keep_every_durable_action() {
+    let rollback_count = run_events(
+        r#"{at_s=1, kind="kill", target="server:1", duration_s=1},
+           {at_s=4, kind="power_loss", target="all", duration_s=0.5}"#,
+    );
+    assert!(rollback_count >= 1);
+}
+
+#[test]
+fn faults_of_the_other_roles_cause_no_rollback() {
+    let rollback_count = run_events(
+        r#"{at_s=0, kind="clock_step", target="all", offset_ms=86400000},
+           {at_s=0.5, kind="kill", target="gateway:0", duration_s=1},
+           {at_s=1, kind="wipe_disk", target="store:1", duration_s=0.5},
+           {at_s=2, kind="pause", target="server:2", duration_s=0.5},
+           {at_s=3, kind="stale_disk", target="manager:leader", duration_s=1},
+           {at_s=4, kind="fill_disk", target="store:0", duration_s=1},
+           {at_s=5, kind="slow_net", target="machine:1", duration_s=1, delay_ms=20, loss_fraction=0.05},
+           {at_s=5, kind="slow_disk", target="machine:2", duration_s=1, delay_ms=100},
+           {at_s=6, kind="corrupt_disk", target="store:2"}"#,
+    );
+    assert_eq!(rollback_count, 0);
+}
+
+#[test]
+fn a_partitioned_machine_is_fenced() {
+    run_events(r#"{at_s=0.5, kind="partition", target="machine:1", duration_s=6.4}"#);
+}
+
+#[test]
+fn operations_keep_the_history_consistent() {
+    let rollback_count = run_events(
+        r#"{at_s=0.5, kind="full_snapshot", label="early"},
+           {at_s=1, kind="add_server", target="machine:0"},
+           {at_s=1, kind="rewrite", fraction=1.0, over_s=1, size_factor=2},
+           {at_s=2, kind="drain", target="server:1"},
+           {at_s=3, kind="disconnect", fraction=0.5, over_s=1},
+           {at_s=5, kind="restore", label="early"}"#,
+    );
+    assert_eq!(rollback_count, 1);
+}
+
+/// A cluster that `up` started, which is stopped when the test ends.
+struct RunningCluster(TempDir);
+
+impl RunningCluster {
+    fn start() -> Self {
+        let cluster = Self(TempDir::new().unwrap());
+        let mut command = create_command(cluster.0.path());
+        command.args(["up", "--detach", "--workload"]).arg(get_workload_path());
+        let output = add_overrides(&mut command).output().unwrap();
+        assert!(output.status.success(), "{}", get_error(&output));
+        cluster
+    }
+}
+
+impl Drop for RunningCluster {
+    fn drop(&mut self) {
+        _ = Cluster::open(self.0.path()).and_then(|cluster| cluster.stop_all());
+    }
+}
+
+#[test]
+fn attached_workers_merge_into_one_checked_history() {
+    let cluster = RunningCluster::start();
+    let directory = cluster.0.path();
+    let paths = [0, 1].map(|index| format!("{}/{index}.recording", directory.display()));
+    let workers = [("0/2", &paths[0]), ("1/2", &paths[1])].map(|(share, path)| {
+        start_bench(directory, &["--attach", "--worker", share, "--output", path])
+    });
+    for output in workers.map(|worker| worker.wait_with_output().unwrap()) {
+        assert!(output.status.success(), "{}", get_error(&output));
+    }
+    let partial = run_bench(directory, &["--attach", "--merge", &paths[0]]);
+    assert!(get_error(&partial).contains("all workers"), "{}", get_error(&partial));
+    assert_correct(&run_bench(directory, &["--attach", "--merge", &paths[0], &paths[1]]));
+}
+
+#[test]
+fn actions_that_the_history_lacks_are_a_violation() {
+    let cluster = RunningCluster::start();
+    let directory = cluster.0.path();
+    let paths = ["first", "second"].map(|name| {
+        let path = format!("{}/{name}.recording", directory.display());
+        let arguments =
+            ["--attach", "--set", "duration_s=1", "--run-name", name, "--output", &path];
+        let output = run_bench(directory, &arguments);
+        assert!(output.status.success(), "{}", get_error(&output));
+        path
+    });
+    let arguments =
+        ["--attach", "--set", "duration_s=1", "--run-name", "first", "--merge", &paths[0]];
+    let (_, violations) = list_violations(&run_bench(directory, &arguments));
+    assert!(matches!(&violations[..], [only] if only.starts_with("history:")), "{violations:?}");
+}
+
+#[test]
+fn a_killed_benchmark_leaves_no_process_and_no_directory() {
+    let root = TempDir::new().unwrap();
+    let directory = root.path().join("cluster");
+    let pause = r#"event=[{at_s=0, kind="pause", target="server:0"}]"#;
+    let mut bench = start_bench(&directory, &["--set", "duration_s=600", "--set", pause]);
+    wait_until(|| directory.join("worker-0.recording").exists());
+    let cluster = Cluster::open(&directory).unwrap();
+    let get_pid = |node| sysinfo::Pid::from_u32(cluster.get_pid(node).unwrap().unwrap());
+    let pids: Vec<_> = cluster.list_nodes(None).unwrap().into_iter().map(get_pid).collect();
+    let mut system = sysinfo::System::new().unwrap();
+    let mut list_states = || {
+        system.refresh_processes(sysinfo::ProcessesToUpdate::Some(&pids), true);
+        Vec::from_iter(pids.iter().filter_map(|pid| Some(system.process(*pid)?.status())))
+    };
+    wait_until(|| list_states().contains(&sysinfo::ProcessStatus::Stop));
+    bench.kill().unwrap();
+    bench.wait().unwrap();
+    wait_until(|| !directory.exists());
+    wait_until(|| list_states().iter().all(|state| *state == sysinfo::ProcessStatus::Zombie));
+}
+
+#[test]
+fn bad_input_names_its_cause_and_removes_nothing() {
+    let directory = TempDir::new().unwrap();
+    let precious = directory.path().join("precious");
+    std::fs::write(&precious, "").unwrap();
+    for (arguments, expected) in [
+        (&["--set", "load.playerz=1"][..], "playerz"),
+        (&["--set", "duration_s=0"], "duration_s"),
+        (&["--set", r#"event=[{at_s=1, kind="restore", label="absent"}]"#], "absent"),
+        (&["--attach", "--worker", "2/2", "--output", "unused"], "I/N"),
+        (&["--attach"], "not a cluster directory"),
+        (&[], "not empty"),
+    ] {
+        let output = run_bench(directory.path(), arguments);
+        assert!(!output.status.success() && get_error(&output).contains(expected), "{output:?}");
+        assert!(precious.exists());
+    }
+}
