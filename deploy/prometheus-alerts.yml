@@ -15,9 +15,7 @@ groups:
         annotations: { summary: "The world takes no actions. `worldcut status` gives the reason." }
       # An idle world takes no snapshots. Raise the age if snapshot.interval_ms is above 10 s.
       - alert: WorldcutSnapshotsStalled
-        expr: >-
-          max by (job) (worldcut_snapshot_age_seconds) > 30
-          and sum by (job) (rate(worldcut_server_changed_bytes_total[30s])) > 0
+        expr: max by (job) (worldcut_snapshot_age_seconds unless worldcut_idle == 1) > 30
         for: 15s
         labels: { severity: page }
         annotations: { summary: "The world changes, but no snapshot has completed for {{ $value | humanizeDuration }}." }

@@ -54,6 +54,7 @@ pub fn build_status(
             0 => 0,
             time_ms => observed.unix_time_ms.saturating_sub(time_ms),
         },
+        is_idle: observed.get_view(catalog).is_some_and(|view| view.rounds.is_idle),
         completed_count: catalog.completed_count,
         recent_snapshots: catalog.recent_snapshots.iter().cloned().collect(),
         rollbacks: catalog.rollbacks.iter().cloned().collect(),

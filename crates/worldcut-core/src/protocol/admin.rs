@@ -78,6 +78,8 @@ pub struct ClusterStatus {
     pub placement: Option<Arc<Placement>>,
     pub newest_complete_snapshot: Epoch,
     pub milliseconds_since_snapshot: u64,
+    /// The last snapshot had no changes and no later one is open, so its age is no concern.
+    pub is_idle: bool,
     /// The number of snapshots that have ever completed.
     pub completed_count: u64,
     /// The most recent snapshots, oldest first.

@@ -3,7 +3,7 @@
 //! It is a client of the leader like any other tool, so every manager gives the same answers.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Path, Request, State};
 use axum::http::{StatusCode, header};
@@ -13,12 +13,13 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
+use tokio::sync::Mutex;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::admin::ClusterState;
+use worldcut_core::protocol::admin::{ClusterState, ClusterStatus};
 
 use super::client::Rejection;
 use super::overview::Overview;
@@ -27,6 +28,7 @@ use crate::cluster::{Cluster, Status};
 
 /// Health checks and scrapes must answer while there is no leader.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_LIFETIME: Duration = Duration::from_millis(250);
 
 /// The path, media type and contents of the dashboard's files. They hold no data of the cluster.
 const DASHBOARD_FILES: [(&str, &str, &str); 3] = [
@@ -47,6 +49,22 @@ struct Service {
     admin: AdminClient,
     manager: NodeId,
     token: String,
+    cached_status: Mutex<Option<(Instant, Result<ClusterStatus, String>)>>,
+}
+
+impl Service {
+    /// Shares one answer among many callers, so that probes cannot keep the leader busy.
+    async fn get_recent_status(&self) -> anyhow::Result<ClusterStatus> {
+        let mut cached = self.cached_status.lock().await;
+        let answer = match cached.as_ref() {
+            Some((time, answer)) if time.elapsed() < STATUS_LIFETIME => answer,
+            _ => {
+                let answer = self.admin.with_timeout(PROBE_TIMEOUT).get_status().await;
+                &cached.insert((Instant::now(), answer.map_err(|error| format!("{error:#}")))).1
+            }
+        };
+        answer.clone().map_err(anyhow::Error::msg)
+    }
 }
 
 type ServiceState = State<Arc<Service>>;
@@ -86,7 +104,13 @@ pub(crate) fn build_router(
     admin: AdminClient,
     manager: NodeId,
 ) -> anyhow::Result<Router> {
-    let service = Arc::new(Service { token: cluster.read_admin_token()?, cluster, admin, manager });
+    let service = Arc::new(Service {
+        token: cluster.read_admin_token()?,
+        cluster,
+        admin,
+        manager,
+        cached_status: Mutex::default(),
+    });
     let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(get_status))
         .routes(routes!(get_overview))
@@ -140,7 +164,7 @@ async fn check_liveness() -> &'static str {
 #[utoipa::path(get, path = "/readyz", security(()),
     responses((status = OK), (status = SERVICE_UNAVAILABLE)))]
 async fn check_readiness(State(service): ServiceState) -> (StatusCode, &'static str) {
-    match service.admin.with_timeout(PROBE_TIMEOUT).get_status().await {
+    match service.get_recent_status().await {
         Ok(status) if status.state == ClusterState::Running => (StatusCode::OK, "ok\n"),
         _ => (StatusCode::SERVICE_UNAVAILABLE, "not running\n"),
     }
@@ -149,7 +173,7 @@ async fn check_readiness(State(service): ServiceState) -> (StatusCode, &'static 
 /// Metrics in the OpenMetrics format. The leader reports those of every node.
 #[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
 async fn get_metrics(State(service): ServiceState) -> ApiResult<impl IntoResponse> {
-    let status = service.admin.with_timeout(PROBE_TIMEOUT).get_status().await.ok();
+    let status = service.get_recent_status().await.ok();
     let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     Ok(([(header::CONTENT_TYPE, media_type)], metrics::encode_metrics(service.manager, status)?))
 }
@@ -163,7 +187,7 @@ async fn get_status(State(service): ServiceState) -> ApiResult<Json<Status>> {
 /// Everything that the dashboard shows.
 #[utoipa::path(get, path = "/api/overview", responses((status = OK, body = Overview)))]
 async fn get_overview(State(service): ServiceState) -> ApiResult<Json<Overview>> {
-    let answer = service.admin.with_timeout(PROBE_TIMEOUT).get_status().await;
+    let answer = service.get_recent_status().await;
     let status = service.cluster.build_status(answer.as_ref())?;
     Ok(Json(Overview::new(status, answer.ok(), service.cluster.is_demo())))
 }

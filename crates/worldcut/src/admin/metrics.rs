@@ -31,6 +31,8 @@ const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
         |status| Some(status.newest_complete_snapshot as f64)),
     Metric("snapshot_age_seconds", Gauge, "The time since a snapshot last completed",
         |status| Some(status.milliseconds_since_snapshot as f64 / 1e3)),
+    Metric("idle", Gauge, "Whether no snapshot is taken because nothing changes",
+        |status| Some(status.is_idle.into())),
     Metric("snapshot_duration_seconds", Gauge, "From the newest snapshot's cut until it was durable",
         |status| Some(f64::from(status.recent_snapshots.last()?.duration_ms) / 1e3)),
     Metric("snapshot_bytes", Gauge, "The size of the newest snapshot's changes",

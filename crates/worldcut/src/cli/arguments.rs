@@ -1,12 +1,12 @@
 //! The grammar of the command line. The doc comments are its help text.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use clap::{Args, Parser, Subcommand};
 use worldcut_core::ids::{Epoch, NodeId, ObjectId};
 use worldcut_core::topology::MachineIndex;
 
+use super::nodes::SHUTDOWN_TIMEOUT;
 use crate::cluster::{DEFAULT_TOKEN_LIFETIME, NodeOptions};
 
 /// A multi-server game world that saves consistent snapshots many times a second
@@ -74,8 +74,8 @@ pub(super) enum AdminCommand {
         #[arg(long, value_name = "NAME", value_parser = parse_machine)]
         machine: Option<MachineIndex>,
         /// Stop the nodes even if the final snapshot is not complete after this long
-        #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
-        timeout: Duration,
+        #[arg(long, default_value_t = SHUTDOWN_TIMEOUT.into())]
+        timeout: humantime::Duration,
     },
     /// Show the state of the cluster and of each node
     Status,

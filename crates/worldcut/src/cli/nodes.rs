@@ -17,7 +17,7 @@ use super::{Options, snapshots};
 use crate::admin::AdminClient;
 use crate::cluster::{Cluster, NodeDetails, NodeReport, Status, format_machine};
 
-pub(super) const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(45);
 /// How long `node start` waits for the leader to hear from the node. There may be no leader.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -35,7 +35,7 @@ pub(super) async fn run_admin_command(
     }
     match command {
         AdminCommand::Down { machine, timeout } => {
-            run_down(cluster, admin, options, machine, timeout).await
+            run_down(cluster, admin, options, machine, *timeout).await
         }
         AdminCommand::Status => {
             let status = cluster.get_status(admin).await?;

@@ -140,7 +140,7 @@ impl Cluster {
     async fn record_world_creation(&self, admin: &AdminClient) {
         while !self.is_world_created().unwrap_or(false) {
             tokio::time::sleep(CREATION_POLL_PERIOD).await;
-            if admin.get_status().await.is_ok_and(|status| status.newest_complete_snapshot > 0)
+            if admin.list_snapshots().await.is_ok_and(|snapshots| !snapshots.is_empty())
                 && let Err(error) = self.mark_world_created()
             {
                 tracing::error!("{error:#}");

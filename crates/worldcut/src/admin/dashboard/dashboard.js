@@ -10,7 +10,8 @@ const MAX_LARGE_CELL_COUNT = 100;
 const getElement = (id) => document.getElementById(id);
 const sum = (values) => values.reduce((total, value) => total + value, 0);
 const formatCount = (value) => Math.round(value).toLocaleString("en");
-const formatCompact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 4 }).format;
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 5 });
+const formatCompact = (value) => (value < 1e6 ? formatCount(value) : compactFormat.format(value));
 const formatMilliseconds = (value) => (value < 1000 ? `${Math.round(value)} ms` : `${(value / 1000).toFixed(1)} s`);
 const formatBytes = (value) => (value < 1e6 ? `${(value / 1e3).toFixed(1)} kB` : `${(value / 1e6).toFixed(1)} MB`);
 const formatPercent = (fraction) => `${(fraction * 100).toFixed(1)}%`;
@@ -23,7 +24,7 @@ const FIGURES = [
   ["Tick gap p99", formatMilliseconds, (view) => view.tickGapP99],
   ["Players connected", formatCount, (view) => sum(view.status.nodes.map((node) => node.connection_count ?? 0))],
   ["Messages per second", formatCompact, (view) => view.messageRate],
-  ["Migrations per minute", formatCount, (view) => sum([...view.migrationRates.values()]) * 60],
+  ["Migrations per minute", formatCount, (view) => view.migrationsPerMinute],
   ["Objects", formatCompact, (view) => view.recent_snapshots.at(-1)?.object_count],
   ["Gold supply", formatCompact, (view) => view.recent_snapshots.at(-1)?.gold_supply],
 ].map(([label, format, getValue]) => ({ label, format, getValue, history: [] }));
@@ -63,9 +64,10 @@ function addRates(overview, previous) {
   return {
     ...overview,
     servers,
-    messageRate: sum(servers.map((server) => server.messageRate)),
+    messageRate: previous && sum(servers.map((server) => server.messageRate)),
+    migrationsPerMinute: previous && sum(servers.map((server) => server.migrationRate)) * 60,
     migrationRates: new Map(servers.map((server) => [server.index, server.migrationRate])),
-    tickGapP99: findTickGapP99(overview.tick_gap_counts, previous?.tick_gap_counts ?? {}) ?? previous?.tickGapP99,
+    tickGapP99: previous && (findTickGapP99(overview.tick_gap_counts, previous.tick_gap_counts) ?? previous.tickGapP99),
   };
 }
 
