@@ -79,10 +79,13 @@ define_section!(RetentionSettings {
 });
 
 define_section!(StoreSettings {
-    /// The size at which a store starts a new log file.
-    segment_bytes: u64 = 64 << 20,
-    /// The age at which a store starts a new log file. Each closed log file is compacted.
-    segment_age_ms: u64 = 20_000,
+    /// The largest size of a log file. Each file closes at 50 to 100% of it, and is then compacted.
+    segment_bytes: u64 = 128 << 20,
+    /// The same for the age of a log file.
+    segment_age_ms: u64 = 30_000,
+    /// The size of a shard's merged deltas, relative to its base, at which they become a new base.
+    /// A lower value shortens restores and writes more.
+    fold_percent: u64 = 100,
     /// How long complete snapshots stay unmerged, so that a lagging store can fetch them.
     merge_delay_ms: u64 = 3_000,
     /// The rate at which a store copies missing data from its peers.

@@ -18,8 +18,8 @@ pub const FORMAT_VERSION: u8 = 1;
 
 /// A block ends with the change that takes its body past this size.
 const TARGET_BODY_BYTES: usize = 1 << 20;
-/// Smaller bodies are mostly varints, which LZ4 does not shrink.
-const MIN_COMPRESSED_BODY_BYTES: usize = 16 << 10;
+/// Smaller bodies are mostly a tail's digests, which LZ4 does not shrink.
+const MIN_COMPRESSED_BODY_BYTES: usize = 512;
 /// One byte of LZ4 extends a match by at most this many bytes.
 const MAX_LZ4_RATIO: usize = 255;
 const HEADER_BYTES: usize = 6;

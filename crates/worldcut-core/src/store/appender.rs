@@ -6,6 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use rand::RngExt;
+use rand_pcg::Pcg64Mcg;
+
 use super::file::{File, FileKind, FileTable, StoredBlock};
 use super::frame::{self, BULK_FRAME_BYTES, LayerKey, Record, Watermark};
 use super::index::Index;
@@ -20,8 +23,6 @@ const MAX_QUEUE_BYTES: usize = 128 << 20;
 /// What a queued write counts for, besides its blocks.
 const WRITE_OVERHEAD_BYTES: usize = 256;
 const MAX_LOG_FRAME_BYTES: usize = 16 << 20;
-/// Bulk files are this many times larger than log files.
-const BULK_SEGMENT_FACTOR: u64 = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Who is told once everything queued before it is durable.
@@ -34,6 +35,13 @@ struct QueuedWrite {
     records: Vec<Record>,
     byte_count: usize,
     waiter: Option<Waiter>,
+}
+
+/// The file that frames go to, until it reaches `deadline` or `max_length`.
+struct CurrentFile {
+    file: Arc<File>,
+    deadline: Time,
+    max_length: u64,
 }
 
 /// The outcome of one frame.
@@ -51,8 +59,8 @@ pub(super) struct Appender {
     max_file_bytes: u64,
     max_file_age: Duration,
     defects: Defects,
-    /// The current file, and the time at which it closes.
-    file: Option<(Arc<File>, Time)>,
+    random: Pcg64Mcg,
+    current: Option<CurrentFile>,
     queue: VecDeque<QueuedWrite>,
     queue_bytes: usize,
     /// The blocks that are queued or being written.
@@ -62,20 +70,21 @@ pub(super) struct Appender {
 }
 
 impl Appender {
-    pub fn new(kind: FileKind, config: &NodeConfig) -> Self {
+    pub fn new(kind: FileKind, config: &NodeConfig, random: Pcg64Mcg) -> Self {
         let settings = &config.settings.store;
-        let (class, max_frame_bytes, size_factor) = match kind {
-            FileKind::Log => (JobClass::Urgent, MAX_LOG_FRAME_BYTES, 1),
-            _ => (JobClass::Background, BULK_FRAME_BYTES, BULK_SEGMENT_FACTOR),
+        let (class, max_frame_bytes) = match kind {
+            FileKind::Log => (JobClass::Urgent, MAX_LOG_FRAME_BYTES),
+            _ => (JobClass::Background, BULK_FRAME_BYTES),
         };
         Self {
             kind,
             class,
             max_frame_bytes,
-            max_file_bytes: settings.segment_bytes.saturating_mul(size_factor),
+            max_file_bytes: settings.segment_bytes,
             max_file_age: Duration::from_millis(settings.segment_age_ms),
             defects: config.defects,
-            file: None,
+            random,
+            current: None,
             queue: VecDeque::new(),
             queue_bytes: 0,
             pending: BTreeSet::new(),
@@ -138,8 +147,17 @@ impl Appender {
         }
         self.queue_bytes -= frame_bytes;
         self.is_writing = true;
-        let create_file = || (files.create_file(self.kind), now + self.max_file_age);
-        let (file, defects) = (self.file.get_or_insert_with(create_file).0.clone(), self.defects);
+        let current = self.current.get_or_insert_with(|| {
+            // Closing a log starts a compaction. Replicas get the same writes, so without jitter
+            // they would all compact at once, and the quorum could not hide it.
+            let scale = self.random.random_range(0.5..=1.0);
+            CurrentFile {
+                file: files.create_file(self.kind),
+                deadline: now + self.max_file_age.mul_f64(scale),
+                max_length: (self.max_file_bytes as f64 * scale) as u64,
+            }
+        });
+        let (file, defects) = (current.file.clone(), self.defects);
         effects.spawn(self.class, move || {
             let result = frame::write_frame(&file, watermark, records, defects);
             StoreEvent(Event::Committed(Commit { file, watermark, waiters, result }))
@@ -147,10 +165,10 @@ impl Appender {
     }
 
     fn close_finished_file(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
-        let finished = self.file.take_if(|(file, deadline)| {
-            now >= *deadline || file.length.load(Relaxed) >= self.max_file_bytes
+        let finished = self.current.take_if(|current| {
+            now >= current.deadline || current.file.length.load(Relaxed) >= current.max_length
         });
-        if let Some((file, _)) = finished {
+        if let Some(CurrentFile { file, .. }) = finished {
             file.is_open.store(false, Relaxed);
             effects.spawn(JobClass::Background, move || {
                 frame::write_trailer(&file);
@@ -170,7 +188,7 @@ impl Appender {
 
     /// Abandons the file, and the queue too: a queued repeat relies on the frame that failed.
     pub fn handle_failure(&mut self, now: Time) {
-        if let Some((file, _)) = self.file.take() {
+        if let Some(CurrentFile { file, .. }) = self.current.take() {
             file.is_open.store(false, Relaxed);
         }
         self.queue.clear();

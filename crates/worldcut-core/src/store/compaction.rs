@@ -10,7 +10,7 @@ use super::file::{File, FileKind, FileTable, ReadError, StoredBlock};
 use super::frame::{self, BULK_FRAME_BYTES, Record, Watermark};
 use super::index::Index;
 use super::merge::Merger;
-use super::policy::{Merge, Plan, is_draining, list_draining_blocks};
+use super::policy::{Merge, Plan, is_draining, list_draining_blocks, select_merges};
 use super::view::View;
 use super::{Event, StoreEvent};
 use crate::archive::{Block, ImageError};
@@ -28,6 +28,7 @@ const INVALID_SHARD_DELAY: Duration = Duration::from_secs(60);
 
 pub(super) struct Compactor {
     plan_delay: Duration,
+    fold_percent: u64,
     is_running: bool,
     next_start: Time,
     /// For each shard whose merge failed, the time of the next attempt.
@@ -48,6 +49,7 @@ impl Compactor {
         let plan_delay = Duration::from_millis(settings.segment_age_ms) / PLANS_PER_SEGMENT;
         Self {
             plan_delay,
+            fold_percent: settings.fold_percent,
             is_running: false,
             next_start: Time::ZERO,
             invalid_shards: BTreeMap::new(),
@@ -76,7 +78,11 @@ impl Compactor {
             {
                 // The inputs of the previous plan must not be mistaken for live blocks.
                 view.collect_garbage(now, graph);
-                plan.add_shard(graph, view, !self.invalid_shards.contains_key(shard));
+                let merges = match self.invalid_shards.contains_key(shard) {
+                    true => Vec::new(),
+                    false => select_merges(graph, view, self.fold_percent),
+                };
+                plan.add_shard(graph, view, merges);
             }
         }
         if plan.input_bytes == 0 {

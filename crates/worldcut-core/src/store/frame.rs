@@ -64,6 +64,15 @@ pub(super) struct Entry {
 }
 
 impl Entry {
+    /// Returns whether the layer leads forward in time, and covers only epochs that it spans.
+    fn is_valid(&self) -> bool {
+        let epochs = self.key.id.from..self.key.id.to;
+        let is_spanned = |range: &RangeInclusive<Epoch>| {
+            !range.is_empty() && epochs.contains(range.start()) && epochs.contains(range.end())
+        };
+        !epochs.is_empty() && self.covers.iter().all(is_spanned)
+    }
+
     pub fn build_block(&self, bytes: Bytes) -> Block {
         Block { layer: self.key.id, index: self.index, is_last: self.is_last, bytes }
     }
@@ -186,7 +195,9 @@ impl Frame {
         }
         let directory = codec::decode(&directory).map_err(|_| FrameError::Corrupt)?;
         let frame = Self::new(directory, directory_offset + u64::from(length));
-        if frame.end <= limit { Ok(frame) } else { Err(FrameError::Corrupt) }
+        let is_valid =
+            frame.end <= limit && frame.entries.iter().all(|(_, entry)| entry.is_valid());
+        if is_valid { Ok(frame) } else { Err(FrameError::Corrupt) }
     }
 
     pub fn locate_blocks(self, file: &Arc<File>) -> Vec<Arc<StoredBlock>> {

@@ -29,7 +29,7 @@ impl Layer {
 
     /// Returns the ranges of epochs to which the layer applies.
     fn list_origins(&self) -> impl Iterator<Item = std::ops::RangeInclusive<Epoch>> {
-        let covers = self.get_covers().iter().filter(|range| !range.is_empty()).cloned();
+        let covers = self.get_covers().iter().cloned();
         std::iter::once(self.key.id.from..=self.key.id.from).chain(covers)
     }
 }
@@ -199,7 +199,6 @@ impl Graph {
         for layer in self.layers.values() {
             let to = layer.key.id.to;
             let candidates = layer.list_origins().flat_map(|origins| best.range(origins));
-            let candidates = candidates.filter(|(from, _)| **from < to);
             let Some((cost, from)) = candidates.map(|(from, (cost, _))| (*cost, *from)).min()
             else {
                 continue;

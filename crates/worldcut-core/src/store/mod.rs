@@ -53,8 +53,10 @@ use crate::protocol::control::{Directive, StoreStatus};
 use crate::protocol::storage::{Write, Written};
 use crate::settings::HEARTBEAT_PERIOD;
 
-/// Garbage collection visits each shard once in this many heartbeats, so no call takes long.
-const SWEEP_HEARTBEATS: u64 = 10;
+/// How often garbage collection visits each shard in the lifetime of one log file. Each heartbeat
+/// takes a share of the shards, so that no call is long.
+const SWEEPS_PER_SEGMENT: u64 = 4;
+const EMPTY_FRAME_HEARTBEATS: u64 = 10;
 const STATUS_HEARTBEATS: u64 = 2;
 
 /// The result of one of a store's jobs.
@@ -113,7 +115,7 @@ impl Store {
     pub fn open(config: NodeConfig, disk: Arc<dyn Disk>) -> io::Result<Self> {
         let recovery = Recovery::read(disk)?;
         let mut random = Pcg64Mcg::seed_from_u64(config.incarnation);
-        let mut log = Appender::new(FileKind::Log, &config);
+        let mut log = Appender::new(FileKind::Log, &config, Pcg64Mcg::from_rng(&mut random));
         if !recovery.unconfirmed.is_empty() {
             log.enqueue(recovery.unconfirmed.clone(), None);
         }
@@ -121,7 +123,7 @@ impl Store {
             files: recovery.files,
             index: recovery.index,
             log,
-            bulk: Appender::new(FileKind::Bulk, &config),
+            bulk: Appender::new(FileKind::Bulk, &config, Pcg64Mcg::from_rng(&mut random)),
             streams: Streams::new(random.random()),
             compactor: Compactor::new(&config.settings.store),
             repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
@@ -301,7 +303,7 @@ impl Store {
         let needs_frame = self.synced_watermark.0 < self.watermark || self.disk_error.is_some();
         if needs_frame
             && self.log.is_idle()
-            && self.heartbeat_count.is_multiple_of(SWEEP_HEARTBEATS)
+            && self.heartbeat_count.is_multiple_of(EMPTY_FRAME_HEARTBEATS)
         {
             self.log.enqueue(Vec::new(), None);
         }
@@ -319,8 +321,10 @@ impl Store {
     fn reclaim_space(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
         let is_current = |view: &&View| view.get_watermark() >= self.watermark;
         let Some(view) = self.view.as_ref().filter(is_current) else { return };
-        let phase = self.heartbeat_count % SWEEP_HEARTBEATS;
-        let mut phases = (0..SWEEP_HEARTBEATS).cycle();
+        let sweep_ms = self.config.settings.store.segment_age_ms / SWEEPS_PER_SEGMENT;
+        let phase_count = (sweep_ms / HEARTBEAT_PERIOD.as_millis() as u64).max(1);
+        let phase = self.heartbeat_count % phase_count;
+        let mut phases = (0..phase_count).cycle();
         self.index.graphs.retain(|shard, graph| {
             phases.next() != Some(phase) || {
                 view.collect_garbage(now, graph);

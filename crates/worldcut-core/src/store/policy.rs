@@ -15,13 +15,10 @@ use crate::archive::LayerId;
 use crate::ids::Epoch;
 
 /// A merged delta is merged again when the merged deltas after it are this many times its size.
-/// Cold rows are then rewritten once for each ninefold growth.
-const HEAD_TIER_RATIO: u64 = 8;
+/// Cold rows are then rewritten once for each 17-fold growth.
+const HEAD_TIER_RATIO: u64 = 16;
 /// The same, between two pinned snapshots, where no further delta will arrive.
 const PINNED_TIER_RATIO: u64 = 2;
-/// A base is rewritten when it is at most this many times the size of its merged deltas. That bounds
-/// a restore at about 1.5 times the base.
-const FOLD_RATIO: u64 = 2;
 const MAX_COVER_RANGES: usize = 32;
 
 /// A merge of consecutive layers.
@@ -54,9 +51,9 @@ pub(super) fn list_draining_blocks<'a>(
 
 impl Plan {
     /// Adds the work that empties the draining files of `graph`'s layers.
-    pub fn add_shard(&mut self, graph: &Graph, view: &View, may_merge: bool) {
+    pub fn add_shard(&mut self, graph: &Graph, view: &View, merges: Vec<Vec<Step>>) {
         let mut merged_layers = BTreeSet::<LayerKey>::new();
-        for steps in if may_merge { select_merges(graph, view) } else { Vec::new() } {
+        for steps in merges {
             merged_layers.extend(steps.iter().map(|step| step.layer.key));
             self.input_bytes += steps.iter().map(|step| step.layer.byte_count).sum::<u64>();
             self.merges.push(Merge::new(&steps));
@@ -102,7 +99,11 @@ fn collect_covers(steps: &[Step]) -> Covers {
 ///
 /// The paths to the pinned snapshots and to the head form a tree. A *segment* of it has no pinned
 /// snapshot or branch in its interior, so merging within a segment keeps the sharing intact.
-fn select_merges<'a>(graph: &'a Graph, view: &View) -> Vec<Vec<Step<'a>>> {
+pub(super) fn select_merges<'a>(
+    graph: &'a Graph,
+    view: &View,
+    fold_percent: u64,
+) -> Vec<Vec<Step<'a>>> {
     let paths = graph.find_kept_paths();
     let head = view.find_head(graph);
     let roots: BTreeSet<_> = view.placement.pinned.iter().copied().chain(head).collect();
@@ -127,7 +128,7 @@ fn select_merges<'a>(graph: &'a Graph, view: &View) -> Vec<Vec<Step<'a>>> {
         let is_head = Some(end) == head;
         // The head gets a base of its own, even across pins, or restores would slow down with age.
         let fold = if is_head { keep_settled(paths.build_path(end)) } else { segment.clone() };
-        if should_fold(&fold) {
+        if should_fold(&fold, fold_percent) {
             merges.push(fold);
         } else {
             let deltas = &segment[segment.partition_point(|step| step.from == 0)..];
@@ -149,9 +150,11 @@ fn sum_merged_bytes(steps: &[Step]) -> u64 {
     steps.iter().filter(|step| !is_in_log(step)).map(|step| step.layer.byte_count).sum()
 }
 
-fn should_fold(steps: &[Step]) -> bool {
+/// Returns whether `steps` are a base and merged deltas of at least `fold_percent` of its size.
+fn should_fold(steps: &[Step], fold_percent: u64) -> bool {
     steps.split_first().is_some_and(|(base, deltas)| {
-        base.from == 0 && base.layer.byte_count <= FOLD_RATIO * sum_merged_bytes(deltas)
+        base.from == 0
+            && base.layer.byte_count.saturating_mul(fold_percent) <= 100 * sum_merged_bytes(deltas)
     })
 }
 
