@@ -31,6 +31,23 @@ pub enum Defect {
     SkipRestartRule,
 }
 
+impl Defect {
+    pub const ALL: [Self; 12] = [
+        Self::SkipColorCheck,
+        Self::SkipInFlightLog,
+        Self::SkipLateMessages,
+        Self::KeepMessageCounts,
+        Self::CoalesceUndo,
+        Self::ParkStaleBounce,
+        Self::AcceptStaleHello,
+        Self::SkipActionColor,
+        Self::EarlyDurable,
+        Self::SkipFsync,
+        Self::CountBrokenChain,
+        Self::SkipRestartRule,
+    ];
+}
+
 /// The defect that a test has enabled, if any.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Defects(pub Option<Defect>);

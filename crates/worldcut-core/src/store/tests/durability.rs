@@ -1,5 +1,6 @@
 //! What an acknowledgement promises, under crashes and disk faults.
 
+use crate::store::recovery::Recovery;
 use std::sync::Arc;
 
 use rand::RngExt;
@@ -237,4 +238,25 @@ fn every_replica_converges_after_random_faults_on_a_branching_history() {
             cluster.assert_replicas_converge();
         }
     }
+}
+
+#[test]
+fn a_restart_does_not_index_a_block_that_was_found_corrupt() {
+    let mut cluster = build_cluster(1, 0);
+    cluster.kill_store(1);
+    cluster.kill_store(2);
+    let list_readable_shards = |cluster: &Cluster| -> Vec<_> {
+        let mut graphs = Recovery::read(cluster.disks[0].clone()).unwrap().index.graphs;
+        graphs.retain(|_, graph| graph.is_reachable(cluster.complete));
+        graphs.into_keys().collect()
+    };
+    cluster.run_for(5 * SECOND);
+    let shards = list_readable_shards(&cluster);
+    let index = Recovery::read(cluster.disks[0].clone()).unwrap().index;
+    let block = &index.get_graph(shards[0]).list_layers().next().unwrap().blocks[0];
+    cluster.disks[0].corrupt_byte(&block.file.name, block.offset);
+    assert_eq!(list_readable_shards(&cluster), shards, "a restart reads only directories");
+
+    cluster.run_for(5 * SECOND);
+    assert_eq!(list_readable_shards(&cluster), shards[1..]);
 }

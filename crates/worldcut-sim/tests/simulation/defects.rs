@@ -1,0 +1,64 @@
+//! The checks can fail: each deliberate defect is caught, by the check that is named here.
+
+use worldcut_core::defect::Defect;
+use worldcut_sim::{Check, Plan, run_plan};
+
+use crate::rules;
+use crate::support::*;
+
+/// Every defect that random seeds find needs far fewer than this.
+const MAX_SEED_COUNT: u64 = 1_000;
+
+enum Detector {
+    /// Some seed of the ordinary fault mix.
+    Seeds,
+    /// A scenario that passes without the defect.
+    Scenario(fn(Plan) -> Result),
+}
+
+/// The match has no wildcard, so a new defect needs a row.
+fn get_detection(defect: Defect) -> (Check, Detector) {
+    use Detector::{Scenario, Seeds};
+    match defect {
+        Defect::SkipColorCheck => (Check::CommitAudit, Seeds),
+        Defect::SkipInFlightLog => (Check::CommitAudit, Seeds),
+        Defect::SkipLateMessages => {
+            (Check::CommitAudit, Scenario(rules::deliver_a_message_after_the_cut))
+        }
+        Defect::KeepMessageCounts => (Check::Liveness, Scenario(rules::abandon_a_message)),
+        Defect::CoalesceUndo => (Check::DurableResult, Scenario(rules::undo_several_open_epochs)),
+        Defect::ParkStaleBounce => {
+            (Check::Liveness, Scenario(rules::bounce_a_message_while_its_object_returns))
+        }
+        Defect::AcceptStaleHello => (Check::ClientProtocol, Scenario(rules::deliver_a_hello_late)),
+        Defect::SkipActionColor => {
+            (Check::ClientCausality, Scenario(rules::act_after_seeing_the_next_epoch))
+        }
+        Defect::EarlyDurable => (Check::DurableResult, Seeds),
+        Defect::SkipFsync => (Check::Replication, Seeds),
+        Defect::CountBrokenChain => {
+            (Check::Replication, Scenario(rules::write_to_a_replica_with_a_gap))
+        }
+        Defect::SkipRestartRule => {
+            (Check::Liveness, Scenario(rules::restart_a_manager_with_an_old_disk))
+        }
+    }
+}
+
+#[test]
+fn each_defect_is_caught_by_its_check() {
+    let mut misses = Vec::new();
+    for defect in Defect::ALL {
+        let (expected, detector) = get_detection(defect);
+        let violation = match detector {
+            Detector::Scenario(run) => run(build_manual_plan().with_defect(defect)).err(),
+            Detector::Seeds => (0..MAX_SEED_COUNT)
+                .filter_map(|seed| run_plan(Plan::from_seed(seed).with_defect(defect)).err())
+                .find(|violation| violation.check == expected),
+        };
+        if violation.as_ref().map(|violation| violation.check) != Some(expected) {
+            misses.push(format!("{defect:?}: expected {expected:?}, found {violation:?}"));
+        }
+    }
+    assert!(misses.is_empty(), "{misses:#?}");
+}

@@ -1,0 +1,10 @@
+//! Random seeds and directed scenarios on the simulated cluster.
+
+mod cuts;
+mod defects;
+mod outages;
+mod regressions;
+mod reports;
+mod rules;
+mod seeds;
+mod support;

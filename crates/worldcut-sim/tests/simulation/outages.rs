@@ -1,0 +1,161 @@
+//! What each kind of outage may cost, including those beyond the fault model, which must block.
+
+use std::time::Duration;
+
+use worldcut_core::ids::Role;
+use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_sim::{Fault, Outage, Plan, StopMode};
+
+use crate::support::*;
+
+#[test]
+fn losing_a_store_a_gateway_or_any_manager_causes_no_rollback() -> Result {
+    for node in [STORES[0], GATEWAYS[0], MANAGERS[0], MANAGERS[1], MANAGERS[2]] {
+        let mut simulation = start_loaded_cluster(Plan::without_faults(1))?;
+        simulation.inject_fault(Fault::Stop(vec![node], StopMode::PowerLoss), milliseconds(4_000));
+        simulation.run_for(milliseconds(1_500))?;
+        assert!(has_progress(&mut simulation, milliseconds(500))?, "{node}");
+        assert_eq!(simulation.finish()?.rollback_count, 0, "{node}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_pause_of_any_node_for_under_a_second_causes_no_rollback() -> Result {
+    let mut simulation = start_loaded_cluster(Plan {
+        mean_action_gap: milliseconds(100),
+        ..Plan::without_faults(2)
+    })?;
+    for node in list_all_nodes(&simulation) {
+        simulation.inject_fault(Fault::Pause(vec![node]), milliseconds(990));
+        simulation.run_for(milliseconds(1_200))?;
+    }
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
+#[test]
+fn a_server_that_returns_after_it_was_declared_lost_is_fenced() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(3))?;
+    simulation.inject_fault(Fault::Pause(vec![SERVERS[0], GATEWAYS[0]]), milliseconds(3_000));
+    simulation.run_for(milliseconds(3_500))?;
+    let statistics = simulation.finish()?;
+    assert_eq!(statistics.rollback_count, 1);
+    assert!(statistics.lost_action_count > 0);
+    Ok(())
+}
+
+#[test]
+fn a_lasting_one_way_partition_ends_in_progress_and_not_in_a_rollback_loop() -> Result {
+    const DURATION: Duration = Duration::from_secs(40);
+    for (senders, receivers) in [
+        (&SERVERS[..1], &SERVERS[1..2]),
+        (&SERVERS[..1], &MANAGERS[..]),
+        (&MANAGERS[..], &SERVERS[..1]),
+        (&SERVERS[..1], &STORES[..]),
+        (&MANAGERS[..1], &SERVERS[..]),
+    ] {
+        let plan = Plan { mean_action_gap: milliseconds(200), ..Plan::without_faults(4) };
+        let mut simulation = start_loaded_cluster(plan)?;
+        let outage =
+            Outage { is_two_way: false, ..Outage::between(senders.into(), receivers.into()) };
+        simulation.inject_fault(Fault::Outage(outage), DURATION);
+        simulation.run_for(DURATION)?;
+        let statistics = simulation.get_statistics();
+        let description = format!("{senders:?} to {receivers:?}: {statistics:?}");
+        assert!(statistics.rollback_count <= 3, "{description}");
+        assert!(statistics.snapshot_count >= 50, "{description}");
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn without_an_up_to_date_replica_the_cluster_blocks_until_one_returns() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(5))?;
+    simulation.inject_fault(Fault::Stop(vec![STORES[0]], StopMode::Crash), milliseconds(500));
+    simulation.run_for(milliseconds(450))?;
+    simulation
+        .inject_fault(Fault::Stop(STORES[1..].into(), StopMode::PowerLoss), milliseconds(8_000));
+    simulation.run_for(milliseconds(100))?;
+    force_rollback(&mut simulation, SERVERS[0])?;
+    let base = simulation.get_placement().base;
+
+    assert!(!has_progress(&mut simulation, milliseconds(5_000))?);
+    let reason = get_blocked_reason(&mut simulation)?;
+    assert!(reason.contains(&format!("shards 0 of snapshot {base}")), "{reason}");
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn with_every_archive_disk_empty_the_cluster_blocks_and_creates_no_world() -> Result {
+    let mut simulation = start_cluster(Plan::without_faults(6))?;
+    let base = simulation.get_newest_snapshot().epoch;
+    STORES
+        .into_iter()
+        .for_each(|store| simulation.inject_fault(Fault::WipeDisk(store), Duration::ZERO));
+    simulation.inject_fault(
+        Fault::Stop(list_all_nodes(&simulation), StopMode::PowerLoss),
+        milliseconds(50),
+    );
+    assert!(!has_progress(&mut simulation, milliseconds(20_000))?);
+    let reason = get_blocked_reason(&mut simulation)?;
+    assert!(reason.contains(&format!("shards 0, 1, 2 of snapshot {base}")), "{reason}");
+    Ok(())
+}
+
+#[test]
+fn with_every_catalog_empty_or_old_no_generation_starts() -> Result {
+    for damage_disk in [Fault::WipeDisk, Fault::RevertDisk] {
+        let mut simulation = start_cluster(Plan::without_faults(7))?;
+        simulation.inject_fault(Fault::BackUpDisks, Duration::ZERO);
+        simulation.start_load();
+        simulation.run_for(milliseconds(1_500))?;
+        for manager in MANAGERS {
+            simulation.inject_fault(damage_disk(manager), Duration::ZERO);
+        }
+        let nodes = list_all_nodes(&simulation);
+        simulation.inject_fault(Fault::Stop(nodes, StopMode::PowerLoss), milliseconds(50));
+        assert!(!has_progress(&mut simulation, milliseconds(10_000))?);
+        assert_eq!(simulation.get_placement().generation, 1);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_standby_and_other_stores_replace_a_destroyed_machine() -> Result {
+    let plan =
+        Plan { machine_count: 4, mean_action_gap: milliseconds(50), ..Plan::without_faults(8) };
+    let mut simulation = start_loaded_cluster(plan)?;
+    let machine = vec![MANAGERS[0], SERVERS[0], STORES[0], GATEWAYS[0]];
+    simulation.inject_fault(Fault::Destroy(machine), Duration::ZERO);
+    assert_eq!(simulation.finish()?.rollback_count, 1);
+    let status = simulation.get_status()?;
+    assert_eq!(status.voters.len(), 3);
+    assert!(status.voters.iter().all(|voter| voter.role == Role::Manager && *voter != MANAGERS[0]));
+    assert!(
+        simulation.get_placement().groups.iter().all(|group| !group.stores.contains(&STORES[0]))
+    );
+    Ok(())
+}
+
+#[test]
+fn a_restore_revokes_later_actions_and_can_be_undone() -> Result {
+    let mut simulation = start_cluster(Plan::without_faults(9))?;
+    let request = request_retained_snapshot(&mut simulation, false);
+    let older = wait_for_snapshot(&mut simulation, request)?;
+    let action = submit_payment(&mut simulation, 0, 1);
+    wait_for_outcome(&mut simulation, action)?;
+    let request = request_retained_snapshot(&mut simulation, false);
+    let newer = wait_for_snapshot(&mut simulation, request)?;
+    assert_ne!(older.gold, newer.gold);
+
+    for snapshot in [older, newer] {
+        let request =
+            simulation.send_admin_request(AdminRequest::RestoreSnapshot { id: snapshot.epoch });
+        assert!(matches!(simulation.wait_for_reply(request)?, AdminReply::Snapshot(_)));
+        assert_eq!(simulation.get_newest_snapshot().gold, snapshot.gold);
+    }
+    assert_eq!(simulation.finish()?.rollback_count, 2);
+    Ok(())
+}

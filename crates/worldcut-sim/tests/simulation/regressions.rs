@@ -1,0 +1,98 @@
+//! Bugs that random seeds found. A seed stops reproducing its bug as soon as any node's timing
+//! changes, so each is a scenario. `journal/simulator.md` has the causes.
+
+use std::sync::Arc;
+
+use worldcut_core::ids::{NodeId, Role, ShardId};
+use worldcut_core::protocol::Message;
+use worldcut_core::protocol::admin::AdminRequest;
+use worldcut_core::topology::Topology;
+use worldcut_sim::{Fault, Plan, Simulation, StopMode};
+
+use crate::support::*;
+
+#[test]
+fn a_handoff_finishes_although_compaction_has_passed_its_preload() -> Result {
+    let mut plan = Plan { shards_per_server: 2, ..Plan::without_faults(1) };
+    (plan.settings.store.segment_age_ms, plan.settings.store.merge_delay_ms) = (200, 0);
+    let mut simulation = start_loaded_cluster(plan)?;
+    simulation.hold_messages(|from, _, message| {
+        from.role == Role::Server
+            && matches!(message, Message::Fetch(fetch) if fetch.shard == ShardId(1))
+    });
+    simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[0] });
+    simulation.run_for(milliseconds(3_000))?;
+    assert!(simulation.get_placement().handoff.is_some());
+    let statistics = simulation.finish()?;
+    assert!(statistics.handoff_count > 0 && statistics.rollback_count == 0);
+    Ok(())
+}
+
+#[test]
+fn world_creation_finishes_although_a_store_loses_the_first_bases() -> Result {
+    let mut simulation = Simulation::new(Plan { machine_count: 2, ..Plan::without_faults(1) });
+    simulation.hold_messages(
+        |_, _, message| matches!(message, Message::Write(write) if !write.is_bulk()),
+    );
+    wait_for_held_message(&mut simulation)?;
+    simulation.run_for(milliseconds(100))?;
+    simulation.inject_fault(Fault::WipeDisk(STORES[0]), milliseconds(10));
+    simulation.release_messages();
+    simulation.create_world()?;
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
+#[test]
+fn a_full_inbox_takes_the_late_messages_that_a_handoff_waits_for() -> Result {
+    let mut plan = Plan { server_count: 2, player_count: 2, ..build_manual_plan() };
+    plan.settings.server.max_queue_bytes = 200;
+    let mut simulation = start_cluster(plan)?;
+    // A payment to shard 1 is late for the cut at which shard 0 joins it on server 1.
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Traffic(_)));
+    submit_payment(&mut simulation, 0, 1);
+    wait_for_held_message(&mut simulation)?;
+    let epoch = simulation.get_server_epoch(SERVERS[1]);
+    simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[0] });
+    simulation.run_until("the target has cut", |s| s.get_server_epoch(SERVERS[1]) > epoch)?;
+    // Player 1 migrates to shard 0, and so waits in the inbox until that shard is loaded.
+    submit_migration(&mut simulation, 1, 0);
+    simulation.run_for(milliseconds(100))?;
+    let statistics = simulation.finish()?;
+    assert_eq!((statistics.handoff_count, statistics.rollback_count), (1, 0));
+    Ok(())
+}
+
+#[test]
+fn a_manager_that_is_elected_after_its_demotion_steps_down() -> Result {
+    for delay_ms in (0..300).step_by(10) {
+        let mut simulation = start_cluster(Plan { seed: delay_ms, ..build_manual_plan() })?;
+        let expected = Arc::clone(&simulation.get_placement().topology);
+        let mut topology = Topology::clone(&expected);
+        let address = topology.nodes.remove(&MANAGERS[0]).expect("the manager exists");
+        topology.nodes.insert(NodeId::new(Role::Manager, 3), address);
+        simulation.send_admin_request(AdminRequest::SetTopology {
+            expected,
+            topology: Arc::new(topology),
+        });
+        simulation.run_for(milliseconds(delay_ms))?;
+        let managers = MANAGERS.into_iter().chain([NodeId::new(Role::Manager, 3)]).collect();
+        simulation.inject_fault(Fault::Stop(managers, StopMode::PowerLoss), milliseconds(10));
+        assert_eq!(simulation.finish()?.rollback_count, 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn managers_that_were_cut_off_together_blame_no_server() -> Result {
+    for seed in 0..20 {
+        let mut simulation = start_cluster(Plan { seed, server_count: 6, ..build_manual_plan() })?;
+        let leader = simulation.get_status()?.leader;
+        let nodes = MANAGERS.into_iter().filter(|manager| *manager != leader).collect();
+        let fault = Fault::Isolate { nodes, is_deaf: true, is_mute: false, is_buffered: false };
+        simulation.inject_fault(Fault::Pause(vec![SERVERS[0]]), milliseconds(50 + seed));
+        simulation.inject_fault(fault, milliseconds(3_500 + 5 * seed));
+        assert_eq!(simulation.finish()?.rollback_count, 0);
+    }
+    Ok(())
+}

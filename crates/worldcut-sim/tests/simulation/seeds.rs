@@ -1,0 +1,48 @@
+//! The quick set of random seeds. The `worldcut-sim` binary runs more.
+
+use worldcut_sim::{Plan, run_plan};
+
+use crate::support::*;
+
+#[test]
+fn every_promise_holds_for_the_first_seeds() {
+    let total = run_seeds(0..300, Plan::from_seed);
+    for (name, count) in [
+        ("rollbacks", total.rollback_count),
+        ("handoffs", total.handoff_count),
+        ("in-flight messages", total.in_flight_count),
+        ("migrating objects", total.migrating_object_count),
+        ("parked messages", total.parked_message_count),
+        ("durable actions", total.durable_action_count),
+        ("lost actions", total.lost_action_count),
+    ] {
+        assert!(count >= 20, "the seeds had only {count} {name}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() -> Result {
+    let run_seed = |seed| run_plan(Plan { hashes_messages: true, ..Plan::from_seed(seed) });
+    let mut previous_hash = 0;
+    for seed in 1_000..1_030 {
+        let first = run_seed(seed)?;
+        // Another thread has other addresses, hash seeds and thread-local generators.
+        let second = std::thread::spawn(move || run_seed(seed)).join().unwrap()?;
+        assert_eq!(first, second, "seed {seed}");
+        assert_ne!(first.trace_hash, std::mem::replace(&mut previous_hash, first.trace_hash));
+    }
+    Ok(())
+}
+
+#[test]
+fn layers_of_several_blocks_survive_the_faults() {
+    let build_plan = |seed| Plan {
+        canvas_bytes: 600_000,
+        player_count: 6,
+        server_count: 2,
+        shards_per_server: 1,
+        load_duration: milliseconds(300),
+        ..Plan::from_seed(seed)
+    };
+    assert!(run_seeds(0..6, build_plan).rollback_count > 0);
+}
