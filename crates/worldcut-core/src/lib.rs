@@ -26,4 +26,5 @@ pub mod store;
 
 pub mod api;
 pub mod server;
+pub mod testing;
 mod world;

@@ -33,7 +33,7 @@ pub mod tag {
     pub const LOCATION: u32 = 9;
     /// In the home shard of an object that is in transit: an [`super::Envelope`] that waits for it.
     pub const PARKED: u32 = 10;
-    /// Key the event's sequence number, in a zone object: an event for the studio's back end.
+    /// Key the event's id, in a zone object: an event for the studio's back end.
     pub const EVENT: u32 = 11;
     /// The tag of the game's component 0.
     pub const FIRST_COMPONENT: u32 = 16;

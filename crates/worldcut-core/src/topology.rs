@@ -191,6 +191,34 @@ impl WorldMap {
         ShardId((block * zones.get_cell_count() + zone) as u16)
     }
 
+    /// Returns the shortest vector from `from` to `to`, which are inside the map. It may cross an
+    /// edge of the map.
+    pub fn measure_offset(&self, from: Position, to: Position) -> Position {
+        let shorten = |offset: f32, size: f32| match offset.abs() > size / 2.0 {
+            true => offset - size.copysign(offset),
+            false => offset,
+        };
+        let size = self.get_size();
+        Position { x: shorten(to.x - from.x, size.x), y: shorten(to.y - from.y, size.y) }
+    }
+
+    /// Returns the length of [`Self::measure_offset`].
+    pub fn measure_distance(&self, from: Position, to: Position) -> f32 {
+        let Position { x, y } = self.measure_offset(from, to);
+        (x * x + y * y).sqrt()
+    }
+
+    /// Returns whether `position` is in the zone of `shard`, once that is grown by `margin`.
+    pub fn is_near_zone(&self, position: Position, shard: ShardId, margin: f32) -> bool {
+        let Position { x, y } = self.measure_offset(self.get_zone_center(shard), position);
+        x.abs().max(y.abs()) <= ZONE_SIZE / 2.0 + margin
+    }
+
+    pub fn get_zone_center(&self, shard: ShardId) -> Position {
+        let Position { x, y } = self.get_zone_origin(shard);
+        Position { x: x + ZONE_SIZE / 2.0, y: y + ZONE_SIZE / 2.0 }
+    }
+
     /// Returns the corner of the zone of `shard` that has the smallest coordinates.
     pub fn get_zone_origin(&self, shard: ShardId) -> Position {
         let zones = self.zones_per_block;

@@ -12,3 +12,4 @@ pub mod token;
 
 pub use cli::{Cli, run_cli};
 pub use worldcut_core::api::*;
+pub use worldcut_core::testing;

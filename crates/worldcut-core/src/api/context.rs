@@ -89,7 +89,7 @@ impl<'a> Context<'a> {
     /// Returns a copy of a component's row, or a `not_found` error.
     pub fn get<C: Component>(&self, key: C::Key) -> Result<C> {
         self.find(key)?.ok_or_else(|| {
-            let name = type_name::<C>().rsplit("::").next().unwrap_or_default();
+            let name = super::shorten_type_name(type_name::<C>());
             let message = format!("object {} has no {name} with key {}", self.id, key.to_u64());
             Error::new(Error::NOT_FOUND, message)
         })

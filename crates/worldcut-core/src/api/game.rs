@@ -1,11 +1,12 @@
 //! The registry of a game's types and handlers.
 
 use std::any::{TypeId, type_name};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use foldhash::fast::FixedState;
 use serde_json::Value as Json;
 
+use super::MAX_VIEW_RADIUS;
 use super::{Blob, Component, Context, Error, Message, Outcome, Result, Sender, Stored, Zone};
 use crate::quarantine::HandlerId;
 use crate::rows::Typed;
@@ -33,6 +34,8 @@ pub(crate) struct TypeEntry {
 pub struct Game {
     parameters: Json,
     pub(crate) types: Map<u32, TypeEntry>,
+    /// The tags of the components that replicas include.
+    pub(crate) visible_tags: BTreeSet<u32>,
     actions: Map<&'static str, ActionHandler>,
     /// By message tag, then by kind; `None` matches every kind.
     handlers: Map<u32, Vec<(Option<&'static str>, MessageHandler)>>,
@@ -48,6 +51,7 @@ impl Game {
         let mut game = Self {
             parameters,
             types: Map::default(),
+            visible_tags: BTreeSet::new(),
             actions: Map::default(),
             handlers: Map::default(),
             continuations: Map::default(),
@@ -56,6 +60,7 @@ impl Game {
             genesis: None,
         };
         super::builtin::register_builtins(&mut game);
+        super::output::register_output(&mut game);
         game
     }
 
@@ -74,6 +79,7 @@ impl Game {
 
     pub fn add_component<C: Component>(&mut self) {
         self.add_type::<C>();
+        self.visible_tags.extend(C::VISIBLE.then_some(C::TAG));
     }
 
     pub fn add_blob<B: Blob>(&mut self) {
@@ -172,6 +178,18 @@ impl Game {
         self.systems.push(Box::new(system));
     }
 
+    /// Lets objects and players see up to `radius` around them, across zone borders: calls
+    /// [`Zone::refresh_views`] 10 times a second, for up to 64 objects in a frame.
+    pub fn enable_views(&mut self, radius: f32) {
+        assert!(radius <= MAX_VIEW_RADIUS, "the view radius {radius} is above {MAX_VIEW_RADIUS}");
+        self.add_system(move |zone| {
+            // The shard's number spreads the zones of a server over both ticks.
+            if (zone.get_tick() + u64::from(zone.get_shard().0)).is_multiple_of(2) {
+                zone.refresh_views(radius, 64);
+            }
+        });
+    }
+
     /// Sets the function that populates each zone of a new world. It may take as long as it needs.
     pub fn set_genesis(&mut self, genesis: impl Fn(&mut Zone) + Send + Sync + 'static) {
         self.genesis = Some(Box::new(genesis));
@@ -247,7 +265,7 @@ impl Game {
 
     fn describe_missing_handler(&self, context: &Context, tag: u32) -> Error {
         let path = self.types.get(&tag).map_or("an unregistered message", |entry| entry.name);
-        let name = path.rsplit("::").next().unwrap_or(path);
+        let name = super::shorten_type_name(path);
         let (id, kind) = (context.get_id(), context.get_kind());
         Error::new(
             Error::UNSUPPORTED,

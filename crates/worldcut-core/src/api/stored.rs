@@ -36,6 +36,11 @@ pub fn decode_stored<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     Ok(codec::decode(bytes)?)
 }
 
+/// Removes the module path from the result of [`type_name`].
+pub(crate) fn shorten_type_name(path: &'static str) -> &'static str {
+    path.rsplit("::").next().unwrap_or(path)
+}
+
 /// Data on an object, with one row for each key.
 pub trait Component: Stored {
     type Key: Key;

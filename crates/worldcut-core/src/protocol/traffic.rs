@@ -26,7 +26,7 @@ pub enum Payload {
         is_retransmission: bool,
         messages: Bytes,
     },
-    /// Replicas and notifications. They force a cut, but are neither counted, logged nor resent.
+    /// Replicas for adjacent zones. They force a cut, but are neither counted, logged nor resent.
     Unsaved {
         color: Epoch,
         bytes: Bytes,

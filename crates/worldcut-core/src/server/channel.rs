@@ -117,6 +117,12 @@ impl Channels {
         sends.push((to, channel.build_message(self.generation, payload)));
     }
 
+    /// Sends `bytes` once, with no guarantee that they arrive.
+    pub fn send_unsaved(&mut self, to: NodeId, color: Epoch, bytes: Bytes, sends: &mut Sends) {
+        let payload = Payload::Unsaved { color, bytes };
+        sends.push((to, self.channels[to.index as usize].build_message(self.generation, payload)));
+    }
+
     /// Returns the payload, unless it is a repeat or belongs to another generation or channel.
     /// Without `has_capacity` it refuses a batch, which then counts against its sender's limit.
     pub fn receive(

@@ -12,7 +12,7 @@ use crate::archive::Tail;
 use crate::audit::Tally;
 use crate::defect::{Defect, Defects};
 use crate::ids::Epoch;
-use crate::world::{Journal, Shard, list_messages};
+use crate::world::{Journal, Replicas, Shard, list_messages};
 
 /// A shard in memory, and the snapshots to which it can return without reading the archive.
 pub(super) struct OwnedShard {
@@ -58,6 +58,7 @@ impl OwnedShard {
         let skipped_count = usize::from(defects.contains(Defect::CoalesceUndo));
         let journals = undone.iter().skip(skipped_count).map(|checkpoint| &*checkpoint.journal);
         self.shard.table.undo_journals(journals.rev());
+        self.shard.replicas = Replicas::default();
         let abandoned = std::mem::replace(&mut self.shard.summary, tail.summary.clone());
         if defects.contains(Defect::KeepMessageCounts) {
             self.shard.summary.outstanding = abandoned.outstanding;
@@ -81,7 +82,6 @@ pub(super) struct Cuts {
     open_parts: VecDeque<OpenPart>,
     is_encoding: bool,
     pub sealed: Epoch,
-    pub complete: Epoch,
     /// See [`crate::protocol::control::ServerStatus::balance`].
     pub balance: Option<Tally>,
     pub has_sent_messages: bool,
@@ -204,10 +204,10 @@ impl Server {
 
     /// Releases what was kept for snapshots before `complete`, to which no rollback can return.
     pub(super) fn forget_before(&mut self, complete: Epoch, effects: &mut Effects) {
-        if complete <= self.run.cuts.complete {
+        if complete <= self.executor.complete {
             return;
         }
-        self.run.cuts.complete = complete;
+        self.executor.complete = complete;
         self.run.uploader.forget_parts(complete);
         let mut journals = Vec::new();
         for OwnedShard { checkpoints, .. } in self.shards.values_mut() {

@@ -1,5 +1,6 @@
 //! Colored traffic into and out of the world: batches from servers, and requests from gateways.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,13 +8,14 @@ use bytes::Bytes;
 use super::inbox::filter_batch;
 use super::{Effects, Server};
 use crate::api::Zone;
+use crate::codec;
 use crate::defect::Defect;
 use crate::ids::{Epoch, NodeId};
 use crate::node::Time;
 use crate::protocol::Message;
 use crate::protocol::session::{EventKind, SessionEvent, SessionEvents, SessionRequests};
 use crate::protocol::traffic::{Payload, Traffic};
-use crate::world::peek_shard;
+use crate::world::{BorderSet, peek_shard};
 
 /// One step applies at most this many messages, or stops once it has passed this many bytes.
 const STEP_MESSAGE_COUNT: u32 = 512;
@@ -33,7 +35,12 @@ impl Server {
             Some(Payload::Batch { color, messages, .. }) => {
                 self.receive_batch(color, messages, effects)
             }
-            Some(Payload::Unsaved { color, .. }) => self.advance_epoch(color, effects),
+            Some(Payload::Unsaved { color, bytes }) => {
+                self.advance_epoch(color, effects);
+                let sets =
+                    codec::decode::<Vec<_>>(&bytes).expect("only the engine writes replicas");
+                self.accept_border_sets(sets);
+            }
             Some(Payload::Acknowledgement) | None => {}
         }
     }
@@ -105,6 +112,7 @@ impl Server {
         }
         self.run.ticker.last_flush = now;
         self.flush_mail(effects);
+        self.flush_border_sets(effects);
         let (generation, color) = (self.executor.generation, self.executor.epoch);
         self.executor.events.sort_by_key(|(gateway, _)| *gateway);
         let mut events = self.executor.events.drain(..).peekable();
@@ -113,6 +121,27 @@ impl Server {
             let events = same_gateway.map(|(_, event)| event).collect();
             effects
                 .send(gateway, Message::SessionEvents(SessionEvents { generation, color, events }));
+        }
+    }
+
+    /// Passes replicas to the adjacent zones, in one packet for each other server.
+    fn flush_border_sets(&mut self, effects: &mut Effects) {
+        let mut sets_by_server = BTreeMap::<NodeId, Vec<BorderSet>>::new();
+        for set in self.executor.border_sets.drain(..) {
+            sets_by_server.entry(self.executor.owners[set.to.to_index()]).or_default().push(set);
+        }
+        self.accept_border_sets(sets_by_server.remove(&self.config.id).unwrap_or_default());
+        for (server, sets) in sets_by_server {
+            let (color, bytes) = (self.executor.epoch, codec::encode(&sets).into());
+            self.run.channels.send_unsaved(server, color, bytes, &mut effects.sends);
+        }
+    }
+
+    fn accept_border_sets(&mut self, sets: Vec<BorderSet>) {
+        for set in sets {
+            if let Some(owned) = self.shards.get_mut(&set.to) {
+                owned.shard.replicas.accept_set(set);
+            }
         }
     }
 

@@ -178,7 +178,7 @@ impl Server {
             let handoff =
                 placement.handoff.as_ref().filter(|handoff| handoff.targets.contains_key(&shard));
             let last = handoff.map_or(Some(placement.base), |handoff| handoff.last_epoch);
-            let last = last.filter(|last| is_owned && *last <= self.run.cuts.complete);
+            let last = last.filter(|last| is_owned && *last <= self.executor.complete);
             let goal = last.unwrap_or(loader.origin);
 
             let is_idle = loader.fetch.is_none() && loader.image.is_some();

@@ -47,10 +47,11 @@ impl Server {
     fn start_run(&mut self, placement: &Placement, is_member: bool, effects: &mut Effects) {
         let id = self.generate_id();
         self.run = Run { id, is_member, uploader: Uploader::new(id), ..Run::default() };
-        self.run.cuts.complete = placement.base;
         let executor = &mut self.executor;
         executor.mail.drain_batches(|_, _| {});
         executor.events.clear();
+        executor.border_sets.clear();
+        executor.complete = placement.base;
         executor.generation = placement.generation;
         executor.epoch = placement.first_epoch;
         executor.restore = placement.restore;

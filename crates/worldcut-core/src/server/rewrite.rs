@@ -132,7 +132,7 @@ impl Server {
                 self.reporter.request_status();
             }
             // Stores repair only complete snapshots, so until the first one this is the only repair.
-            if self.run.cuts.complete == 0 {
+            if self.executor.complete == 0 {
                 let since = rewrite.last_base_end + LOST_BASE_TIMEOUT;
                 rewrite.waiting.extend(self.run.uploader.list_shards_with_gaps(since));
             }

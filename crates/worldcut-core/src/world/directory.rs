@@ -67,6 +67,7 @@ impl Zone<'_> {
                 EventKind::Moved,
             ));
         }
+        self.record_departure(id);
         let rows = self.take_object_rows(id);
         let meta: Meta = codec::decode(&rows[0].1).expect("only the engine writes meta rows");
         let migration_count = meta.migration_count;

@@ -181,6 +181,9 @@ impl Zone<'_> {
         for (new_id, meta) in staging.new_objects.drain(..) {
             shard.table.write_row(new_id, RowKey::META, Some(meta));
         }
+        for (key, row) in staging.outbox_rows.drain(..) {
+            shard.table.write_row(ObjectId::from_zone(shard.id), key, Some(row));
+        }
         for (holding, reason) in staging.mints.drain(..) {
             Arc::make_mut(&mut shard.summary.ledger).record_mint(holding, reason);
         }

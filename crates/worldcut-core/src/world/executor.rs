@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
+use super::BorderSet;
 use super::directory::Hints;
 use super::mail::Mail;
 use super::staging::Staging;
@@ -45,6 +46,8 @@ pub(crate) struct Executor {
     /// 0 during world creation.
     pub generation: Generation,
     pub epoch: Epoch,
+    /// The newest complete snapshot.
+    pub complete: Epoch,
     pub tick: Tick,
     pub restore: Option<Restore>,
     pub quarantined: BTreeSet<HandlerId>,
@@ -60,6 +63,8 @@ pub(crate) struct Executor {
     pub mail: Mail,
     /// Committed events, and their gateways, that the server has yet to send.
     pub events: Vec<(NodeId, SessionEvent)>,
+    /// Replicas for adjacent zones that the server has yet to send.
+    pub border_sets: Vec<BorderSet>,
     pub statistics: Statistics,
 }
 
@@ -73,6 +78,7 @@ impl Executor {
             owners_version: 0,
             generation: 0,
             epoch: 0,
+            complete: 0,
             tick: 0,
             restore: None,
             quarantined: BTreeSet::new(),
@@ -86,6 +92,7 @@ impl Executor {
             request_buffer: Vec::new(),
             mail: Mail::default(),
             events: Vec::new(),
+            border_sets: Vec::new(),
             statistics: Statistics::default(),
         }
     }

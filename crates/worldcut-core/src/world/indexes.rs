@@ -7,6 +7,7 @@ use indexmap::{IndexMap, IndexSet};
 
 use super::Value;
 use super::session::{CONNECTION_KEY, ConnectionRow};
+use super::table::get_row_bytes;
 use crate::codec;
 use crate::ids::{ObjectId, Tick};
 use crate::rows::{RowKey, tag};
@@ -15,6 +16,8 @@ use crate::topology::Position;
 #[derive(Default)]
 pub(crate) struct Indexes {
     pub object_count: usize,
+    /// The size of the outbox.
+    pub event_bytes: usize,
     /// The due tick, object and id of each timer.
     pub timers: BTreeSet<(Tick, ObjectId, u64)>,
     pub ticking: IndexSet<ObjectId, FixedState>,
@@ -37,6 +40,10 @@ impl Indexes {
             tag::META => {
                 self.object_count += usize::from(after.is_some());
                 self.object_count -= usize::from(before.is_some());
+            }
+            tag::EVENT => {
+                self.event_bytes += get_row_bytes(after.map(|row| &**row));
+                self.event_bytes -= get_row_bytes(before.map(|row| &**row));
             }
             tag::TIMER => {
                 let get_due = |row: &Value| codec::decode_next::<Tick>(&mut &row[..]).ok();

@@ -40,7 +40,7 @@ pub(crate) struct ConnectionRow {
 
 impl ConnectionRow {
     /// Addresses an event to the connection, unless a rollback has detached it.
-    pub(super) fn build_event(
+    pub(crate) fn build_event(
         &self,
         executor: &Executor,
         shard: ShardId,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::table::Table;
-use super::{Executor, Value, list_messages};
+use super::{Executor, Replicas, Value, list_messages};
 use crate::api::{Game, ZONE_KIND, Zone};
 use crate::archive::{Block, BlockError, Operation, Summary, Tail};
 use crate::audit::Totals;
@@ -15,11 +15,17 @@ pub(crate) struct Shard {
     pub id: ShardId,
     pub table: Table,
     pub summary: Summary,
+    pub replicas: Replicas,
 }
 
 impl Shard {
     pub fn new(id: ShardId) -> Self {
-        Self { id, table: Table::default(), summary: Summary::default() }
+        Self {
+            id,
+            table: Table::default(),
+            summary: Summary::default(),
+            replicas: Replicas::default(),
+        }
     }
 
     /// Runs the game's world creation for one shard. What it sends is in flight in the tail.

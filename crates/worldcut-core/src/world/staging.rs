@@ -24,6 +24,8 @@ pub(crate) struct Staging {
     pub destructions: Vec<(Holding, u16)>,
     /// New objects and their meta rows.
     pub new_objects: Vec<(ObjectId, Value)>,
+    /// Events to add to the zone's object.
+    pub outbox_rows: Vec<(RowKey, Value)>,
     pub counters: IdCounters,
     pub step_count: u32,
     /// The tag and version of the value in `reply_bytes`.
@@ -44,6 +46,7 @@ impl Staging {
         self.mints.clear();
         self.destructions.clear();
         self.new_objects.clear();
+        self.outbox_rows.clear();
         self.counters = counters;
         self.step_count = 0;
         self.reply_type = None;

@@ -3,9 +3,9 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use serde::Serialize;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::codec;
+use crate::codec::{self, Slice};
 
 const INLINE_CAPACITY: usize = 22;
 
@@ -49,6 +49,18 @@ impl From<&[u8]> for Value {
         let mut bytes = [0; INLINE_CAPACITY];
         bytes[..source.len()].copy_from_slice(source);
         Self::Inline { length: source.len() as u8, bytes }
+    }
+}
+
+impl Serialize for Value {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Slice(self).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Value {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(Self::from)
     }
 }
 

@@ -24,6 +24,8 @@ use crate::workload::{Kind, Layout, Load, Population, TargetChoice};
 
 /// How far players see.
 const VIEW_RADIUS: f32 = 30.0;
+/// The most objects that a player sees at once, the player included.
+const MAX_VISIBLE_COUNT: usize = 16;
 /// The most ticks whose work a zone makes up after world time has jumped.
 const MAX_CATCH_UP_TICKS: u64 = 4;
 /// The most operations of one type in one zone and tick. It bounds a tick under any rate.
@@ -189,7 +191,7 @@ fn send_due_views(zone: &mut Zone, updates_per_s: f64) {
     let tick = zone.get_tick() + u64::from(zone.get_shard().0);
     let count_updates = |tick| (convert_to_seconds(tick) * updates_per_s) as u64;
     if count_updates(tick + 1) > count_updates(tick) {
-        zone.send_views(VIEW_RADIUS);
+        zone.refresh_views(VIEW_RADIUS, MAX_VISIBLE_COUNT);
     }
 }
 

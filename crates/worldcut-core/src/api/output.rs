@@ -1,0 +1,163 @@
+//! What leaves the world: provisional notifications for players, and the outbox, whose events the
+//! studio's back end gets only once no rollback can undo them.
+//!
+//! An event is a row of its zone's object, written in the same commit as the handler's other
+//! effects. A snapshot therefore has both or neither.
+
+use std::any::type_name;
+
+use serde::{Deserialize, Serialize, Serializer};
+use serde_json::value::RawValue;
+
+use super::{Context, Error, Game, MAX_TAG, Message, Outcome, Result, Stored, ZONE_KIND};
+use crate::codec;
+use crate::ids::{Epoch, Generation, ObjectId, ShardId, Tick, UniqueId};
+use crate::protocol::session::EventKind;
+use crate::rows::{RowKey, tag};
+use crate::world::Value;
+
+/// The most bytes in the JSON form of a notification or an event.
+pub const MAX_EVENT_BYTES: usize = 16 << 10;
+
+/// The most bytes of unacknowledged events in one zone.
+pub const MAX_OUTBOX_BYTES: usize = 1 << 20;
+
+/// The most events in one result of `read_events`. At any event size, they fit in a reply.
+const MAX_READ_COUNT: usize = 60;
+
+/// JSON text. It is stored as a string, so a patch of the game cannot make it unreadable.
+#[derive(Deserialize)]
+struct JsonText(String);
+
+impl Serialize for JsonText {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if !serializer.is_human_readable() {
+            return self.0.serialize(serializer);
+        }
+        let json: &RawValue = serde_json::from_str(&self.0).map_err(serde::ser::Error::custom)?;
+        json.serialize(serializer)
+    }
+}
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = MAX_TAG + 110, crate = super)]
+struct Notification {
+    /// The name of the value's type.
+    name: String,
+    value: JsonText,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename = "update")]
+struct NotificationFrame {
+    generation: Generation,
+    tick: Tick,
+    event: Notification,
+}
+
+/// The value of a [`tag::EVENT`] row, whose key is `id`.
+#[derive(Serialize, Deserialize)]
+struct Event {
+    id: UniqueId,
+    epoch: Epoch,
+    object: ObjectId,
+    name: String,
+    value: JsonText,
+}
+
+/// Removes a zone's events up to `acknowledged`, and returns the oldest of the rest.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = MAX_TAG + 111, reply = Events, crate = super)]
+struct ReadEvents {
+    shard: ShardId,
+    acknowledged: Option<UniqueId>,
+}
+
+#[derive(Serialize, Deserialize, Stored)]
+#[worldcut(tag = MAX_TAG + 112, crate = super)]
+struct Events {
+    events: Vec<Event>,
+    /// Tells a consumer which zones there are to read.
+    shard_count: usize,
+}
+
+pub(super) fn register_output(game: &mut Game) {
+    game.add_default_handler(|context, notification| {
+        context.stage_notification(notification);
+        context.reply(())
+    });
+    game.add_service_action("read_events", |context, action: ReadEvents| {
+        context.call(ObjectId::from_zone(action.shard), action, &[])
+    });
+    game.add_handler(ZONE_KIND, read_events);
+}
+
+impl Context<'_> {
+    /// Sends `event` to the client of `player` in an `update` frame, if one is connected. The frame
+    /// is provisional, and can be lost: use it for effects and hints, not for state.
+    pub fn notify_player<E: Serialize>(&mut self, player: ObjectId, event: E) -> Result<()> {
+        let notification = encode_event(&event)?;
+        if player != self.id {
+            return self.send(player, notification, &[]);
+        }
+        self.stage_notification(notification);
+        Ok(())
+    }
+
+    /// Adds `event` to this zone's outbox, and returns the id under which the back end gets it: at
+    /// least once, and only after a complete snapshot holds this handler's effects. Fails with
+    /// `overloaded` while the outbox is full.
+    pub fn publish_event<E: Serialize>(&mut self, event: E) -> Result<UniqueId> {
+        let Notification { name, value } = encode_event(&event)?;
+        if self.shard.table.indexes.event_bytes >= MAX_OUTBOX_BYTES {
+            let message = format!("the outbox of shard {} is full", self.shard.id);
+            return Err(Error::new(Error::OVERLOADED, message));
+        }
+        let id = self.generate_id()?;
+        let event = Event { id, epoch: self.executor.epoch, object: self.id, name, value };
+        let row = Value::encode(&event, &mut self.executor.scratch);
+        self.executor.staging.outbox_rows.push((RowKey::new(tag::EVENT, id.0), row));
+        Ok(id)
+    }
+
+    fn stage_notification(&mut self, event: Notification) {
+        let Some(connection) = self.shard.table.indexes.connections.get(&self.id) else { return };
+        let (generation, tick) = (self.executor.generation, self.executor.tick);
+        let json = serde_json::to_vec(&NotificationFrame { generation, tick, event });
+        let kind = EventKind::Update { json: json.expect("the event is valid JSON").into() };
+        let event = connection.build_event(self.executor, self.shard.id, kind);
+        self.executor.staging.events.extend(event);
+    }
+
+    /// Lists this zone's events that a complete snapshot holds, oldest first.
+    fn list_released_events(&self) -> impl Iterator<Item = Event> {
+        let rows = self.list_rows(tag::EVENT);
+        rows.map(|(_, row)| codec::decode(row).expect("only the engine writes event rows"))
+            .take_while(|event: &Event| event.epoch <= self.executor.complete)
+    }
+}
+
+fn encode_event<E: Serialize>(event: &E) -> Result<Notification> {
+    let name = super::shorten_type_name(type_name::<E>());
+    let json = serde_json::to_string(event)
+        .map_err(|error| Error::new(Error::INTERNAL, format!("cannot encode {name}: {error}")))?;
+    if json.len() > MAX_EVENT_BYTES {
+        let message = format!("{name} has {} bytes of JSON, above {MAX_EVENT_BYTES}", json.len());
+        return Err(Error::new(Error::LIMIT_EXCEEDED, message));
+    }
+    Ok(Notification { name: name.to_owned(), value: JsonText(json) })
+}
+
+fn read_events(context: &mut Context, request: ReadEvents) -> Outcome<ReadEvents> {
+    if let Some(id) = request.acknowledged.filter(|id| ObjectId(id.0).get_home() != request.shard) {
+        let message = format!("`acknowledged` is {id}, not an event of shard {}", request.shard);
+        return Err(Error::new(Error::INVALID_ACTION, message));
+    }
+    let ids = context.list_released_events().map(|event| event.id);
+    let acknowledged: Vec<_> = ids.take_while(|id| Some(*id) <= request.acknowledged).collect();
+    for id in acknowledged {
+        context.remove_row(RowKey::new(tag::EVENT, id.0));
+    }
+    let events = context.list_released_events().take(MAX_READ_COUNT).collect();
+    context.reply(Events { events, shard_count: context.get_map().get_shard_count() })
+}

@@ -1,0 +1,207 @@
+//! A whole world in one thread, for unit tests of game logic.
+
+mod sessions;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use serde_json::Value as Json;
+
+pub use self::sessions::{ActionId, ActionState};
+use crate::api::{Component, Context, Game, Pocket, Result, Zone};
+use crate::archive::Summary;
+use crate::audit::Totals;
+use crate::codec;
+use crate::defect::Defects;
+use crate::ids::{Currency, NodeId, ObjectId, Role, ShardId};
+pub use crate::protocol::session::Principal;
+use crate::rows::Envelope;
+use crate::topology::WorldMap;
+use crate::world::{Executor, Replicas, Shard, TickProgress, list_messages, peek_shard};
+
+/// A game that has not settled after this many messages is taken to loop.
+const MAX_DELIVERY_COUNT: usize = 1_000_000;
+
+/// Runs a game on the engine's real handlers, directory, sessions and undo log, with no network or
+/// disk. Nothing happens until the test asks for it, and messages arrive in a seeded random order,
+/// because a cluster keeps none either.
+///
+/// Methods that name an object first deliver messages until it is no longer migrating.
+pub struct TestWorld {
+    game: Game,
+    shards: Vec<Shard>,
+    executor: Executor,
+    in_flight: Vec<Vec<u8>>,
+    /// The shards' summaries and the messages in flight at the last cut.
+    snapshot: (Vec<Summary>, Vec<Vec<u8>>),
+    clients: BTreeMap<ObjectId, sessions::Client>,
+}
+
+impl TestWorld {
+    /// Creates a world of 4 by 4 zones, each on its own server, with no parameters.
+    pub fn new(register: impl FnOnce(&mut Game)) -> Self {
+        Self::with_options(register, Json::Null, WorldMap::new(16, 1), 0)
+    }
+
+    /// Creates a world, runs the game's world creation, and takes the first snapshot.
+    pub fn with_options(
+        register: impl FnOnce(&mut Game),
+        parameters: Json,
+        map: WorldMap,
+        seed: u64,
+    ) -> Self {
+        let mut game = Game::new(parameters);
+        register(&mut game);
+        let create_executor =
+            |seed| Executor::new(NodeId::new(Role::Server, 0), map, seed, Defects::default());
+        let (mut shards, mut in_flight) = (Vec::new(), Vec::new());
+        for id in map.list_shards() {
+            let executor = create_executor(seed.rotate_left(16) ^ u64::from(id.0));
+            let (shard, tail) = Shard::create(id, &game, executor);
+            shards.push(shard);
+            in_flight.extend(tail.in_flight.iter().map(|message| message.to_vec()));
+        }
+        let mut executor = create_executor(!seed);
+        executor.owners = map.list_shards().map(|shard| map.get_initial_server(shard)).collect();
+        (executor.generation, executor.epoch) = (1, 1);
+        let (snapshot, clients) = Default::default();
+        let mut world = Self { game, shards, executor, in_flight, snapshot, clients };
+        world.take_snapshot();
+        world
+    }
+
+    /// Runs `system` on the zone of `shard`. What it sends stays in flight.
+    pub fn run_system<T>(&mut self, shard: ShardId, system: impl FnOnce(&mut Zone) -> T) -> T {
+        let (game, executor) = (&self.game, &mut self.executor);
+        executor.server = executor.owners[shard.to_index()];
+        let value = system(&mut Zone { game, shard: &mut self.shards[shard.to_index()], executor });
+        executor.mail.drain_batches(|_, batch| {
+            self.in_flight.extend(list_messages(&batch).map(<[u8]>::to_vec));
+        });
+        for set in executor.border_sets.drain(..) {
+            self.shards[set.to.to_index()].replicas.accept_set(set);
+        }
+        self.route_events();
+        value
+    }
+
+    /// Creates an object in `shard`, and runs `initialize` on it.
+    ///
+    /// # Panics
+    /// If `initialize` fails.
+    pub fn create_object(
+        &mut self,
+        shard: ShardId,
+        kind: &'static str,
+        initialize: impl FnOnce(&mut Context) -> Result<()>,
+    ) -> ObjectId {
+        self.run_system(shard, |zone| zone.create_object(kind, initialize)).expect("`initialize`")
+    }
+
+    /// Runs `handler` atomically on `object`, to read or to prepare it.
+    pub fn run_handler<T>(
+        &mut self,
+        object: ObjectId,
+        handler: impl FnOnce(&mut Context) -> Result<T>,
+    ) -> Result<T> {
+        let shard = self.find_shard(object).unwrap_or_default();
+        self.run_system(shard, |zone| zone.run_handler(object, handler))
+    }
+
+    /// Returns the balance of the main pocket of `object`, which must exist.
+    pub fn get_balance(&mut self, object: ObjectId, currency: Currency) -> u64 {
+        self.run_handler(object, |context| Ok(context.get_balance(Pocket::Main, currency)))
+            .expect("the object exists")
+    }
+
+    pub fn get_component<C: Component>(&mut self, object: ObjectId, key: C::Key) -> Result<C> {
+        self.run_handler(object, |context| context.get(key))
+    }
+
+    /// Returns the shard that holds `object`, or `None` if it does not exist.
+    pub fn find_shard(&mut self, object: ObjectId) -> Option<ShardId> {
+        for _ in 0..MAX_DELIVERY_COUNT {
+            let mut shards = self.shards.iter();
+            let found = shards.find(|shard| shard.table.find_object(object).is_some());
+            if let Some(shard) = found {
+                return Some(shard.id);
+            }
+            self.deliver_message().then_some(())?;
+        }
+        panic!("object {object} has not arrived after {MAX_DELIVERY_COUNT} messages");
+    }
+
+    /// Delivers one of the messages in flight, and returns whether there was one.
+    pub fn deliver_message(&mut self) -> bool {
+        if self.in_flight.is_empty() {
+            return false;
+        }
+        let index = self.executor.random.random_range(0..self.in_flight.len());
+        let message = self.in_flight.swap_remove(index);
+        self.run_system(peek_shard(&message), |zone| zone.apply_message(&message));
+        true
+    }
+
+    /// Delivers messages until none is in flight.
+    pub fn deliver_all_messages(&mut self) {
+        let has_settled = (0..MAX_DELIVERY_COUNT).any(|_| !self.deliver_message());
+        assert!(has_settled, "messages are still in flight after {MAX_DELIVERY_COUNT}");
+    }
+
+    /// Runs one tick's timers, tick handlers and systems in every zone, and delivers no message.
+    pub fn run_tick(&mut self) {
+        self.executor.tick += 1;
+        for shard in self.executor.map.list_shards() {
+            let mut progress = TickProgress::default();
+            self.run_system(shard, |zone| while !zone.run_tick_step(&mut progress) {});
+        }
+    }
+
+    /// Runs `tick_count` ticks, and delivers all messages after each.
+    pub fn run_ticks(&mut self, tick_count: u64) {
+        for _ in 0..tick_count {
+            self.run_tick();
+            self.deliver_all_messages();
+        }
+    }
+
+    /// Cuts the world as it is, messages in flight included, and completes the snapshot at once.
+    ///
+    /// # Panics
+    /// If the objects and assets in the snapshot differ from the ledger.
+    pub fn take_snapshot(&mut self) {
+        let (mut held, mut expected) = (Totals::default(), Totals::default());
+        for shard in &mut self.shards {
+            shard.table.rotate_journal();
+            shard.summary.tick = self.executor.tick;
+            held.add_totals(&shard.count_holdings().expect("only the engine writes asset rows"));
+            expected.add_totals(&shard.summary.ledger.net);
+        }
+        for message in &self.in_flight {
+            codec::decode::<Envelope>(message)
+                .and_then(|envelope| envelope.visit_holdings(&mut |found| held.add_holding(found)))
+                .expect("only the engine writes envelopes");
+        }
+        assert_eq!(held, expected, "the snapshot must match the ledger");
+        let summaries = self.shards.iter().map(|shard| shard.summary.clone());
+        self.snapshot = (summaries.collect(), self.in_flight.clone());
+        self.executor.complete = self.executor.epoch;
+        self.executor.epoch += 1;
+    }
+
+    /// Returns to the last snapshot, as the loss of a server does. Clients attach again.
+    pub fn roll_back(&mut self) {
+        for (shard, summary) in self.shards.iter_mut().zip(&self.snapshot.0) {
+            shard.table.undo_journals(std::iter::empty());
+            shard.summary = summary.clone();
+            shard.replicas = Replicas::default();
+            self.executor.tick = summary.tick;
+        }
+        self.in_flight.clone_from(&self.snapshot.1);
+        self.executor.generation += 1;
+        self.executor.epoch += 1;
+        self.attach_all_clients();
+    }
+}

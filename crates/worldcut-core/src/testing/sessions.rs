@@ -1,0 +1,167 @@
+//! The clients of a [`TestWorld`]: one session for each actor.
+
+use serde::Serialize;
+use serde_json::Value as Json;
+
+use super::{Principal, TestWorld};
+use crate::api::{Error, Result};
+use crate::ids::{Epoch, NodeId, ObjectId, Role};
+use crate::protocol::session::{ConnectionId, EventKind, RequestKind, SessionRequest};
+
+/// Identifies an action that a test has submitted.
+#[derive(Clone, Copy, Debug)]
+pub struct ActionId {
+    actor: ObjectId,
+    /// An index into [`Client::actions`].
+    index: usize,
+}
+
+/// What a client knows about one of its actions.
+#[derive(Clone, Debug, PartialEq)]
+pub enum ActionState {
+    /// It has started, and waits for a message.
+    Pending,
+    /// It has a result, which a rollback can still undo or change.
+    Provisional(Result<Json>),
+    /// A snapshot holds its result.
+    Durable(Result<Json>),
+    /// A rollback has undone it. It has no effect, now or later.
+    Lost,
+}
+
+pub(super) struct Client {
+    principal: Principal,
+    /// Every action in order of submission. A lost one is `None`.
+    actions: Vec<Option<Action>>,
+    next_seq: u64,
+    updates: Vec<Json>,
+}
+
+struct Action {
+    seq: u64,
+    result: Option<(Epoch, Result<Json>)>,
+}
+
+impl TestWorld {
+    /// Connects a client with a token for `actor`. An action connects a player if none is.
+    ///
+    /// # Panics
+    /// If `actor` does not exist.
+    pub fn connect_client(&mut self, actor: ObjectId, principal: Principal) {
+        let client = Client { principal, actions: Vec::new(), next_seq: 1, updates: Vec::new() };
+        self.clients.entry(actor).or_insert(client).principal = principal;
+        assert!(self.attach_client(actor), "actor {actor} does not exist");
+    }
+
+    /// Runs the first step of `action`, whose JSON form has a `kind`, on `actor`.
+    pub fn submit_action(&mut self, actor: ObjectId, action: impl Serialize) -> ActionId {
+        if !self.clients.contains_key(&actor) {
+            self.connect_client(actor, Principal::Player);
+        }
+        let client = self.get_client(actor);
+        let (seq, index) = (client.next_seq, client.actions.len());
+        client.next_seq += 1;
+        client.actions.push(Some(Action { seq, result: None }));
+        let json = serde_json::to_vec(&action).expect("the action has a JSON form").into();
+        let exists = self.send_request(actor, RequestKind::Action { seq, ack_seq: 0, json });
+        assert!(exists, "actor {actor} does not exist");
+        ActionId { actor, index }
+    }
+
+    /// Submits `action`, delivers all messages, and returns its result.
+    pub fn run_action(&mut self, actor: ObjectId, action: impl Serialize) -> Result<Json> {
+        let id = self.submit_action(actor, action);
+        self.deliver_all_messages();
+        match self.get_action_state(id) {
+            ActionState::Provisional(result) => result,
+            state => panic!("the action is {state:?} with no message in flight"),
+        }
+    }
+
+    pub fn get_action_state(&self, id: ActionId) -> ActionState {
+        let Some(action) = &self.clients[&id.actor].actions[id.index] else {
+            return ActionState::Lost;
+        };
+        match action.result.clone() {
+            None => ActionState::Pending,
+            Some((epoch, result)) if epoch <= self.executor.complete => {
+                ActionState::Durable(result)
+            }
+            Some((_, result)) => ActionState::Provisional(result),
+        }
+    }
+
+    /// Returns the `update` frames that the client of `actor` has received since the last call.
+    pub fn take_updates(&mut self, actor: ObjectId) -> Vec<Json> {
+        std::mem::take(&mut self.get_client(actor).updates)
+    }
+
+    /// Voids every provisional result, and asks the world which actions it still has.
+    pub(super) fn attach_all_clients(&mut self) {
+        for actor in Vec::from_iter(self.clients.keys().copied()) {
+            let complete = self.executor.complete;
+            for action in self.get_client(actor).actions.iter_mut().flatten() {
+                action.result.take_if(|(epoch, _)| *epoch > complete);
+            }
+            if self.attach_client(actor) {
+                self.send_request(actor, RequestKind::Query { first_seq: 1, count: u32::MAX });
+            } else {
+                self.get_client(actor).actions.fill_with(|| None);
+            }
+        }
+    }
+
+    /// Passes what handlers have sent to the clients.
+    pub(super) fn route_events(&mut self) {
+        for (_, event) in std::mem::take(&mut self.executor.events) {
+            self.get_client(ObjectId(event.connection.counter)).handle_event(event.kind);
+        }
+    }
+
+    fn get_client(&mut self, actor: ObjectId) -> &mut Client {
+        self.clients.get_mut(&actor).expect("a client is connected to the actor")
+    }
+
+    fn attach_client(&mut self, actor: ObjectId) -> bool {
+        let (session, principal) = (String::new(), self.get_client(actor).principal);
+        self.send_request(
+            actor,
+            RequestKind::Attach { session, ack_seq: 0, resume: None, principal },
+        )
+    }
+
+    /// Returns whether `actor` exists.
+    fn send_request(&mut self, actor: ObjectId, kind: RequestKind) -> bool {
+        let Some(shard) = self.find_shard(actor) else { return false };
+        let connection = ConnectionId { term: 1, counter: actor.0 };
+        let request = SessionRequest { shard, actor, connection, kind };
+        let gateway = NodeId::new(Role::Gateway, 0);
+        self.run_system(shard, |zone| zone.serve_session_request(gateway, &request));
+        true
+    }
+}
+
+impl Client {
+    fn handle_event(&mut self, event: EventKind) {
+        let parse = |json: &[u8]| serde_json::from_slice::<Json>(json).expect("it is JSON");
+        match event {
+            EventKind::Attached { next_seq, .. } => {
+                self.next_seq = next_seq;
+                for action in &mut self.actions {
+                    action.take_if(|action| action.seq >= next_seq);
+                }
+            }
+            EventKind::Result { seq, epoch, is_ok, json } => {
+                let json = parse(&json);
+                let get_text = |key: &str| json[key].as_str().unwrap_or_default().to_owned();
+                let error = Error::new(get_text("code"), get_text("message"));
+                let action = self.actions.iter_mut().flatten().rfind(|action| action.seq == seq);
+                action.expect("only a submitted action has a result").result =
+                    Some((epoch, if is_ok { Ok(json) } else { Err(error) }));
+            }
+            EventKind::Update { json } => self.updates.push(parse(&json)),
+            EventKind::Moved => {}
+            event => panic!("a test client got {event:?}"),
+        }
+    }
+}

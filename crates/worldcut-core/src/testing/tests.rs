@@ -1,0 +1,254 @@
+//! Tests of space and of the outbox, which run on a [`TestWorld`] as a game's tests do.
+
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::*;
+use crate::api::{BORDER_HYSTERESIS, Error, MAX_EVENT_BYTES, Message, Position};
+
+#[derive(Debug, PartialEq, Serialize, Deserialize, Component)]
+#[worldcut(tag = 1, visible, crate = crate::api)]
+struct Health(u32);
+
+#[derive(Debug, Serialize, Deserialize, Component)]
+#[worldcut(tag = 2, crate = crate::api)]
+struct Secret;
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 3, crate = crate::api)]
+struct Announce {
+    text: String,
+    should_fail: Option<bool>,
+}
+
+fn register(game: &mut Game) {
+    game.add_component::<Health>();
+    game.add_component::<Secret>();
+    game.add_system(|zone| zone.refresh_views(30.0, 4));
+    game.add_action("announce", |context, action: Announce| {
+        context.publish_event(&action)?;
+        match action.should_fail {
+            Some(true) => Err(Error::new("failed", "")),
+            _ => context.reply(()),
+        }
+    });
+}
+
+fn create_player(world: &mut TestWorld, x: f32, y: f32) -> ObjectId {
+    let player = world.create_object(ShardId(0), "player", |context| {
+        context.set((), Health(7));
+        context.set((), Secret);
+        context.set_position(Position { x, y })
+    });
+    world.connect_client(player, Principal::Player);
+    player
+}
+
+fn move_object(world: &mut TestWorld, object: ObjectId, x: f32, y: f32) {
+    world.run_handler(object, |context| context.set_position(Position { x, y })).unwrap();
+}
+
+fn list_seen(frame: &Json) -> Vec<ObjectId> {
+    let objects = frame["objects"].as_array().unwrap().iter();
+    objects.map(|object| ObjectId::deserialize(&object["id"]).unwrap()).collect()
+}
+
+fn get_last_view(world: &mut TestWorld, player: ObjectId) -> Vec<ObjectId> {
+    list_seen(world.take_updates(player).last().unwrap())
+}
+
+#[test]
+fn a_view_crosses_borders_and_the_edge_of_the_map_and_has_only_visible_components() {
+    let mut world = TestWorld::new(register);
+    let observer = create_player(&mut world, 2.0, 2.0);
+    let near = create_player(&mut world, 390.0, 390.0);
+    let far = create_player(&mut world, 360.0, 2.0);
+    world.run_ticks(3);
+    let frame = world.take_updates(observer).pop().unwrap();
+    assert_eq!(list_seen(&frame), [observer, near]);
+    let components = json!({"Health": {"0": 7}});
+    let expected =
+        json!({"id": near, "kind": "player", "x": 390.0, "y": 390.0, "components": components});
+    assert_eq!(frame["objects"][1], expected);
+    let checks = world.run_handler(observer, |context| {
+        let position = Position { x: 390.0, y: 390.0 };
+        assert_eq!(Vec::from_iter(context.find_nearby(30.0)), [(near, position)]);
+        assert_eq!((context.get_position(near), context.get_position(far)), (Some(position), None));
+        assert_eq!(context.get_visible_kind(near), Some("player"));
+        assert_eq!(context.get_visible(near, ()), Some(Health(7)));
+        assert!(context.get_visible::<Secret>(near, ()).is_none());
+        Ok(())
+    });
+    checks.unwrap();
+}
+
+#[test]
+fn a_world_of_one_zone_wraps_and_a_crowd_is_cut_to_the_nearest() {
+    let mut world = TestWorld::with_options(register, Json::Null, WorldMap::new(1, 1), 0);
+    let players = [1.0, 99.0, 5.0, 90.0, 20.0].map(|x| create_player(&mut world, x, 50.0));
+    world.run_ticks(2);
+    assert_eq!(get_last_view(&mut world, players[0]), players[..4]);
+}
+
+#[test]
+fn a_slowly_migrating_object_is_in_every_frame_exactly_once() {
+    for seed in 0..20 {
+        let mut world = TestWorld::with_options(register, Json::Null, WorldMap::new(16, 1), seed);
+        // One observer in each of the zones that the walker crosses, and one in a third zone.
+        let observers = [(92.0, 92.0), (108.0, 92.0), (92.0, 108.0)]
+            .map(|(x, y)| create_player(&mut world, x, y));
+        let walker = create_player(&mut world, 90.0, 90.0);
+        world.run_ticks(3);
+        observers.iter().chain([&walker]).for_each(|player| drop(world.take_updates(*player)));
+        for step in 0..40 {
+            let x = if step % 2 == 0 { 110.0 } else { 90.0 };
+            move_object(&mut world, walker, x, 90.0);
+            for _ in 0..world.executor.random.random_range(0..5) {
+                world.run_tick();
+            }
+            world.find_shard(walker);
+            for _ in 0..world.executor.random.random_range(0..3) {
+                world.run_tick();
+            }
+        }
+        for player in observers.into_iter().chain([walker]) {
+            let frames = world.take_updates(player);
+            assert!(frames.len() > 10);
+            for mut seen in frames.iter().map(list_seen) {
+                seen.sort();
+                assert_eq!(seen, [observers[0], observers[1], observers[2], walker], "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_object_that_leaves_or_is_destroyed_disappears() {
+    let mut world = TestWorld::new(register);
+    let observer = create_player(&mut world, 95.0, 50.0);
+    let [leaver, destroyed] = [90.0, 110.0].map(|x| create_player(&mut world, x, 50.0));
+    world.run_ticks(3);
+    assert_eq!(get_last_view(&mut world, observer), [observer, leaver, destroyed]);
+    move_object(&mut world, leaver, 250.0, 250.0);
+    world.run_handler(destroyed, |context| context.destroy_object()).unwrap();
+    world.run_ticks(2);
+    assert_eq!(get_last_view(&mut world, observer), [observer]);
+}
+
+#[test]
+fn no_frame_after_a_rollback_shows_what_it_undid() {
+    let mut world = TestWorld::new(register);
+    let observer = create_player(&mut world, 95.0, 50.0);
+    let saved = create_player(&mut world, 110.0, 50.0);
+    world.take_snapshot();
+    let undone = create_player(&mut world, 120.0, 50.0);
+    world.run_ticks(3);
+    assert_eq!(get_last_view(&mut world, observer), [observer, saved, undone]);
+    world.roll_back();
+    world.run_ticks(3);
+    let frames = world.take_updates(observer);
+    assert_eq!(frames.len(), 2);
+    for frame in frames {
+        assert_eq!((&frame["generation"], list_seen(&frame)), (&json!(2), vec![observer, saved]));
+    }
+}
+
+#[test]
+fn an_object_migrates_only_beyond_the_hysteresis() {
+    let mut world = TestWorld::new(register);
+    let walker = create_player(&mut world, 50.0, 50.0);
+    let (inside, outside) = (BORDER_HYSTERESIS - 0.5, BORDER_HYSTERESIS + 0.5);
+    for (offset, shard) in [(inside, 0), (-inside, 0), (outside, 1), (-inside, 1), (-outside, 0)] {
+        move_object(&mut world, walker, 100.0 + offset, 50.0);
+        assert_eq!(world.find_shard(walker), Some(ShardId(shard)), "offset {offset}");
+    }
+}
+
+#[test]
+fn a_notification_follows_its_player_and_is_discarded_with_a_failed_handler() {
+    let mut world = TestWorld::new(register);
+    let [sender, player] = [50.0, 250.0].map(|x| create_player(&mut world, x, 50.0));
+    world.run_handler(sender, |context| context.notify_player(player, Health(1))).unwrap();
+    let failure = world.run_handler(player, |context| {
+        context.notify_player(player, Health(2))?;
+        context.get::<Health>(()).and(Err::<(), _>(Error::new("failed", "")))
+    });
+    assert_eq!(failure.unwrap_err().code, "failed");
+    world.deliver_all_messages();
+    let event = json!({"name": "Health", "value": 1});
+    let expected = json!({"type": "update", "generation": 1, "tick": 0, "event": event});
+    assert_eq!(world.take_updates(player), [expected]);
+}
+
+const SERVICE: ObjectId = ObjectId(5);
+
+fn create_outbox_world() -> (TestWorld, ObjectId) {
+    let mut world = TestWorld::new(register);
+    world.connect_client(SERVICE, Principal::Service(1));
+    let player = create_player(&mut world, 50.0, 50.0);
+    (world, player)
+}
+
+fn read_events(world: &mut TestWorld, acknowledged: &Json) -> Vec<Json> {
+    let action = json!({"kind": "read_events", "shard": 0, "acknowledged": acknowledged});
+    Vec::deserialize(&world.run_action(SERVICE, action).unwrap()["events"]).unwrap()
+}
+
+#[test]
+fn an_event_is_released_only_after_its_snapshot_and_repeated_until_acknowledged() {
+    let (mut world, player) = create_outbox_world();
+    let announce = |text| json!({"kind": "announce", "text": text});
+    world.run_action(player, announce("saved")).unwrap();
+    let failing = json!({"kind": "announce", "text": "failed", "should_fail": true});
+    world.run_action(player, failing).unwrap_err();
+    assert!(read_events(&mut world, &Json::Null).is_empty());
+    world.take_snapshot();
+    world.run_action(player, announce("undone")).unwrap();
+    let events = read_events(&mut world, &Json::Null);
+    assert_eq!(Vec::from_iter(events.iter().map(|event| &event["value"]["text"])), ["saved"]);
+    assert_eq!((&events[0]["name"], &events[0]["object"]), (&json!("Announce"), &json!(player)));
+    assert!(read_events(&mut world, &events[0]["id"]).is_empty());
+
+    world.roll_back();
+    world.run_action(player, announce("later")).unwrap();
+    world.take_snapshot();
+    assert_eq!(read_events(&mut world, &Json::Null)[0], events[0]);
+    let rest = read_events(&mut world, &events[0]["id"]);
+    assert_eq!(Vec::from_iter(rest.iter().map(|event| &event["value"]["text"])), ["later"]);
+}
+
+#[test]
+fn the_outbox_refuses_players_foreign_ids_large_events_and_overflow() {
+    let (mut world, player) = create_outbox_world();
+    let read = json!({"kind": "read_events", "shard": 1, "acknowledged": "16384"});
+    assert_eq!(world.run_action(player, &read).unwrap_err().code, Error::FORBIDDEN);
+    assert_eq!(world.run_action(SERVICE, &read).unwrap_err().code, Error::INVALID_ACTION);
+    let announce = |size| json!({"kind": "announce", "text": "x".repeat(size)});
+    let error = world.run_action(player, announce(MAX_EVENT_BYTES)).unwrap_err();
+    assert_eq!(error.code, Error::LIMIT_EXCEEDED);
+
+    let large = announce(MAX_EVENT_BYTES - 40);
+    let error = (0..100).find_map(|_| world.run_action(player, &large).err()).unwrap();
+    assert_eq!(error.code, Error::OVERLOADED);
+    world.take_snapshot();
+    let events = read_events(&mut world, &Json::Null);
+    read_events(&mut world, &events.last().unwrap()["id"]);
+    world.run_action(player, &large).unwrap();
+}
+
+#[test]
+fn an_action_is_durable_or_lost_after_a_rollback() {
+    let (mut world, player) = create_outbox_world();
+    let announce = json!({"kind": "announce", "text": ""});
+    let finished = world.submit_action(player, &announce);
+    let started = world.submit_action(SERVICE, json!({"kind": "read_events", "shard": 1}));
+    world.take_snapshot();
+    let lost = world.submit_action(player, &announce);
+    world.deliver_all_messages();
+    world.roll_back();
+    assert_eq!(world.get_action_state(finished), ActionState::Durable(Ok(Json::Null)));
+    assert_eq!(world.get_action_state(started), ActionState::Pending);
+    world.run_action(player, &announce).unwrap();
+    assert!(matches!(world.get_action_state(started), ActionState::Provisional(Ok(_))));
+    assert_eq!(world.get_action_state(lost), ActionState::Lost);
+}

@@ -1,0 +1,205 @@
+//! Read-only copies of the objects in and around a zone.
+//!
+//! In each *round* a zone copies its own positioned objects, and sends those near a border to the
+//! zone across it. Each such set replaces the one before, so a lost set costs only freshness, and
+//! nothing here is saved. An object that emigrates stays in the sets of the zone that it left
+//! until the next zone's copy appears, so that observers see neither a gap nor a duplicate.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Object, Value};
+use crate::api::{BORDER_HYSTERESIS, Game, Zone};
+use crate::codec;
+use crate::ids::{ObjectId, ShardId, Tick};
+use crate::rows::{Meta, RowKey, Typed, tag};
+use crate::topology::{Position, WorldMap, ZONE_SIZE};
+
+/// The side of a cell of the grid that finds replicas by position. It divides [`ZONE_SIZE`].
+const CELL_SIZE: f32 = 25.0;
+/// How long a zone shows an emigrant of which no newer copy arrives.
+const DEPARTURE_TICKS: Tick = 20;
+/// The rounds after which a neighbor's set is dropped, if no other has replaced it.
+const EXPIRY_ROUNDS: u64 = 20;
+
+/// What other objects and players can see of an object.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Replica {
+    pub id: ObjectId,
+    pub position: Position,
+    meta: Value,
+    /// The rows of the visible components, by type tag and then by key.
+    rows: Vec<(u32, u64, Value)>,
+}
+
+impl Replica {
+    fn new(game: &Game, id: ObjectId, object: &Object, position: Position) -> Self {
+        let rows = game.visible_tags.iter().flat_map(|type_tag| {
+            let row_tag = tag::FIRST_COMPONENT + type_tag;
+            let rows = object.list_rows(RowKey::new(row_tag, 0));
+            let rows = rows.take_while(move |(key, _)| key.tag == row_tag);
+            rows.map(|(key, value)| (*type_tag, key.key, value.clone()))
+        });
+        let meta = object.get_row(RowKey::META).expect("an object with a position exists").clone();
+        Self { id, position, meta, rows: rows.collect() }
+    }
+
+    pub fn get_meta(&self) -> Meta<'_> {
+        codec::decode(&self.meta).expect("only the engine writes meta rows")
+    }
+
+    /// Lists the key and value of each visible row, in order of type tag.
+    pub fn list_components(&self) -> impl Iterator<Item = (u64, Typed<'_>)> {
+        let rows = self.rows.iter();
+        rows.filter_map(|(tag, key, row)| Some((*key, Typed::from_row(*tag, row).ok()?)))
+    }
+}
+
+/// The replicas that one zone sends to an adjacent one in one round.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BorderSet {
+    pub to: ShardId,
+    from: ShardId,
+    tick: Tick,
+    replicas: Vec<Replica>,
+}
+
+/// A zone's replicas. A rollback, or a move to another server, starts them afresh.
+#[derive(Default)]
+pub(crate) struct Replicas {
+    pub round_count: u64,
+    /// The newest set from each neighbor, and the round in which it arrived.
+    received: BTreeMap<ShardId, (u64, BorderSet)>,
+    /// The neighbors whose last set from this zone was not empty.
+    served: Vec<ShardId>,
+    /// Recent emigrants, with the tick of their departure.
+    departed: Vec<(Tick, Replica)>,
+    /// The newest copy of each object as of the last round, in order of cell.
+    current: IndexMap<ObjectId, (Cell, Replica), FixedState>,
+}
+
+/// A row and a column of the grid.
+type Cell = (u32, u32);
+
+impl Replicas {
+    pub fn accept_set(&mut self, set: BorderSet) {
+        if self.received.get(&set.from).is_none_or(|(_, known)| known.tick <= set.tick) {
+            self.received.insert(set.from, (self.round_count, set));
+        }
+    }
+
+    pub fn get_replica(&self, id: ObjectId) -> Option<&Replica> {
+        self.current.get(&id).map(|(_, replica)| replica)
+    }
+
+    /// Lists the replicas within `radius` of `center`, each with its distance.
+    pub fn find_nearby(
+        &self,
+        map: WorldMap,
+        center: Position,
+        radius: f32,
+    ) -> impl Iterator<Item = (f32, &Replica)> {
+        let size = map.get_size();
+        let cells = list_cell_indices(center.y, radius, size.y).flat_map(move |row| {
+            list_cell_indices(center.x, radius, size.x).map(move |column| (row, column))
+        });
+        let candidates = cells.flat_map(|cell| {
+            let start = self.current.partition_point(|_, (other, _)| *other < cell);
+            self.current[start..].values().take_while(move |(other, _)| *other == cell)
+        });
+        candidates
+            .map(move |(_, replica)| (map.measure_distance(center, replica.position), replica))
+            .filter(move |(distance, _)| *distance <= radius)
+    }
+
+    /// Forgets what has expired, and the emigrants that a neighbor now reports.
+    fn drop_outdated(&mut self, tick: Tick) {
+        self.received.retain(|_, (round, _)| self.round_count - *round < EXPIRY_ROUNDS);
+        self.departed.retain(|(departure, departed)| {
+            let mut reported = self.received.values().flat_map(|(_, set)| &set.replicas);
+            let is_newer = |replica: &Replica| {
+                replica.id == departed.id
+                    && replica.get_meta().migration_count > departed.get_meta().migration_count
+            };
+            tick < departure + DEPARTURE_TICKS && !reported.any(is_newer)
+        });
+    }
+
+    /// Makes `current` the newest copy of each object in `own` and in the neighbors' sets.
+    fn rebuild_current(&mut self, mut own: Vec<Replica>) {
+        own.extend(self.received.values().flat_map(|(_, set)| &set.replicas).cloned());
+        own.sort_by_cached_key(|replica| Reverse(replica.get_meta().migration_count));
+        self.current.clear();
+        for replica in own {
+            let Position { x, y } = replica.position;
+            let cell = ((y / CELL_SIZE) as u32, (x / CELL_SIZE) as u32);
+            self.current.entry(replica.id).or_insert((cell, replica));
+        }
+        self.current.sort_by_cached_key(|id, (cell, _)| (*cell, *id));
+    }
+}
+
+/// Lists each cell index within `radius` of `center` once, on an axis that wraps at `size`.
+fn list_cell_indices(center: f32, radius: f32, size: f32) -> impl Iterator<Item = u32> {
+    let count = (size / CELL_SIZE) as i32;
+    let [first, last] = [center - radius, center + radius].map(|x| (x / CELL_SIZE).floor() as i32);
+    (first..=last).take(count as usize).map(move |index| index.rem_euclid(count) as u32)
+}
+
+/// Lists each other zone that shares an edge or a corner with the zone of `shard` once.
+fn list_adjacent_shards(map: WorldMap, shard: ShardId) -> Vec<ShardId> {
+    let (center, steps) = (map.get_zone_center(shard), [-ZONE_SIZE, 0.0, ZONE_SIZE]);
+    let points = steps.map(|x| steps.map(|y| Position { x: center.x + x, y: center.y + y }));
+    let mut shards: Vec<_> = points.as_flattened().iter().map(|p| map.find_shard(*p)).collect();
+    shards.sort_unstable();
+    shards.dedup();
+    shards.retain(|adjacent| *adjacent != shard);
+    shards
+}
+
+impl Zone<'_> {
+    /// Runs one round, for observers that see as far as `radius`.
+    pub(crate) fn refresh_replicas(&mut self, radius: f32) {
+        let (map, tick, from) = (self.executor.map, self.executor.tick, self.shard.id);
+        let (table, replicas) = (&self.shard.table, &mut self.shard.replicas);
+        replicas.round_count += 1;
+        replicas.drop_outdated(tick);
+        replicas.departed.retain(|(_, replica)| table.find_object(replica.id).is_none());
+        let present = table.indexes.positions.iter().filter_map(|(id, position)| {
+            Some(Replica::new(self.game, *id, table.get_object(*id)?, *position))
+        });
+        let departed = replicas.departed.iter().map(|(_, replica)| replica.clone());
+        let own: Vec<_> = present.chain(departed).collect();
+
+        let previously_served = std::mem::take(&mut replicas.served);
+        for to in list_adjacent_shards(map, from) {
+            let is_visible = |replica: &&Replica| {
+                map.is_near_zone(replica.position, to, BORDER_HYSTERESIS + radius)
+            };
+            let set: Vec<_> = own.iter().filter(is_visible).cloned().collect();
+            replicas.served.extend((!set.is_empty()).then_some(to));
+            if !set.is_empty() || previously_served.contains(&to) {
+                self.executor.border_sets.push(BorderSet { to, from, tick, replicas: set });
+            }
+        }
+        replicas.rebuild_current(own);
+    }
+
+    /// Keeps showing an object that is about to emigrate.
+    pub(super) fn record_departure(&mut self, id: ObjectId) {
+        let (table, replicas) = (&self.shard.table, &mut self.shard.replicas);
+        if replicas.round_count > 0
+            && let (Some(position), Some(object)) =
+                (table.indexes.positions.get(&id), table.get_object(id))
+        {
+            // Rounds may have stopped, so they cannot be what bounds this list.
+            let tick = self.executor.tick;
+            replicas.departed.retain(|(departure, _)| tick < departure + DEPARTURE_TICKS);
+            replicas.departed.push((tick, Replica::new(self.game, id, object, *position)));
+        }
+    }
+}
