@@ -35,6 +35,8 @@ pub mod tag {
     pub const PARKED: u32 = 10;
     /// Key the event's id, in a zone object: an event for the studio's back end.
     pub const EVENT: u32 = 11;
+    /// Key 0, the number of escrow pockets that the object has created.
+    pub const ESCROW_COUNT: u32 = 12;
     /// The tag of the game's component 0.
     pub const FIRST_COMPONENT: u32 = 16;
 }

@@ -107,6 +107,15 @@ pub struct OfferReceipt {
     pub offer: UniqueId,
 }
 
+/// Tells the client of an offer's recipient, in an `update` frame.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OfferReceived {
+    pub from: ObjectId,
+    pub offer: UniqueId,
+    pub give: Goods,
+    pub take: Goods,
+}
+
 /// Accepts an offer that `from` made to the actor. The value is an [`Exchange`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, Message)]
 #[worldcut(tag = 10, reply = Exchange)]

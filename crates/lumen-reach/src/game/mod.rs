@@ -10,6 +10,8 @@ mod movement;
 mod objects;
 mod payload;
 mod simulation;
+#[cfg(test)]
+mod tests;
 mod trade;
 
 use std::sync::Arc;

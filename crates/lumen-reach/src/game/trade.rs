@@ -6,11 +6,11 @@
 //! refused. So no failure leaves one character with both sides.
 
 use serde::{Deserialize, Serialize};
-use worldcut::Pocket::{Attached, Escrow, Main};
+use worldcut::Pocket::{Attached, Main};
 use worldcut::{Asset, Component, Context, Game, Message, ObjectId, Outcome, Result};
-use worldcut::{Sender, TimerId, UniqueId};
+use worldcut::{Pocket, Sender, TimerId, UniqueId};
 
-use super::actions::{Exchange, Goods, OFFER_LIFETIME_S, OfferReceipt};
+use super::actions::{Exchange, Goods, OFFER_LIFETIME_S, OfferReceipt, OfferReceived};
 use super::actions::{TradeAccept, TradeCancel, TradeOffer};
 use super::error::{RuleError, check_target};
 use super::{CHARACTER, TICKS_PER_SECOND, add_character_action};
@@ -22,17 +22,13 @@ const MAX_OPEN_OFFER_COUNT: u32 = 1024;
 #[worldcut(tag = 60, key = UniqueId)]
 struct Offer {
     terms: TradeOffer,
-    escrow_key: u64,
+    escrow: Pocket,
     expiry: TimerId,
 }
 
 #[derive(Default, Serialize, Deserialize, Component)]
 #[worldcut(tag = 61)]
-struct OfferCounts {
-    open: u32,
-    /// Every offer so far; the next escrow key.
-    total: u64,
-}
+struct OpenOfferCount(u32);
 
 /// Succeeds if its target is a character.
 #[derive(Serialize, Deserialize, Message)]
@@ -55,7 +51,7 @@ struct Expire(UniqueId);
 
 pub fn register(game: &mut Game) {
     game.add_component::<Offer>();
-    game.add_component::<OfferCounts>();
+    game.add_component::<OpenOfferCount>();
 
     add_character_action(game, "trade_offer", start_offer);
     game.add_handler(CHARACTER, |context, CheckTrader| context.reply(()));
@@ -98,15 +94,18 @@ fn start_offer(context: &mut Context, terms: TradeOffer) -> Outcome<TradeOffer> 
 
 fn open_offer(context: &mut Context, terms: TradeOffer, check: Result<()>) -> Outcome<TradeOffer> {
     check?;
-    let OfferCounts { open, total } = context.find(())?.unwrap_or_default();
-    if open >= MAX_OPEN_OFFER_COUNT {
-        return Err(RuleError::TooManyOffers(open).into());
+    let OpenOfferCount(count) = context.find(())?.unwrap_or_default();
+    if count >= MAX_OPEN_OFFER_COUNT {
+        return Err(RuleError::TooManyOffers(count).into());
     }
-    context.set((), OfferCounts { open: open + 1, total: total + 1 });
-    context.move_assets(Main, Escrow(total), &terms.give.to_assets())?;
+    context.set((), OpenOfferCount(count + 1));
+    let escrow = context.create_escrow();
+    context.move_assets(Main, escrow, &terms.give.to_assets())?;
     let offer = context.generate_id()?;
     let expiry = context.start_timer(OFFER_LIFETIME_S * TICKS_PER_SECOND, Expire(offer));
-    context.set(offer, Offer { terms, escrow_key: total, expiry });
+    let TradeOffer { to, give, take } = terms.clone();
+    context.notify_player(to, OfferReceived { from: context.get_id(), offer, give, take })?;
+    context.set(offer, Offer { terms, escrow, expiry });
     context.reply(OfferReceipt { offer })
 }
 
@@ -127,16 +126,16 @@ fn pay_price(context: &mut Context, accept: TradeAccept, price: Result<Goods>) -
 
 /// The deciding step of a trade.
 fn settle_offer(context: &mut Context, Settle(id): Settle) -> Outcome<Settle> {
-    let Offer { terms, escrow_key, .. } = close_offer(context, id)?;
+    let Offer { terms, escrow, .. } = close_offer(context, id)?;
     check_recipient(context, id, terms.to)?;
     context.move_assets(Attached, Main, &terms.take.to_assets())?;
-    context.move_assets(Escrow(escrow_key), Attached, &[Asset::All])?;
+    context.move_assets(escrow, Attached, &[Asset::All])?;
     context.reply(Exchange { paid: terms.take, received: terms.give })
 }
 
 fn refund_offer(context: &mut Context, id: UniqueId) -> Outcome<TradeCancel> {
-    let Offer { terms, escrow_key, .. } = close_offer(context, id)?;
-    context.move_assets(Escrow(escrow_key), Main, &[Asset::All])?;
+    let Offer { terms, escrow, .. } = close_offer(context, id)?;
+    context.move_assets(escrow, Main, &[Asset::All])?;
     context.reply(terms.give)
 }
 
@@ -148,8 +147,8 @@ fn close_offer(context: &mut Context, id: UniqueId) -> Result<Offer> {
     let offer = read_offer(context, id)?;
     context.remove::<Offer>(id)?;
     context.cancel_timer(offer.expiry);
-    let counts: OfferCounts = context.get(())?;
-    context.set((), OfferCounts { open: counts.open - 1, ..counts });
+    let OpenOfferCount(count) = context.get(())?;
+    context.set((), OpenOfferCount(count - 1));
     Ok(offer)
 }
 

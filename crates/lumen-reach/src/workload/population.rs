@@ -164,6 +164,15 @@ impl TargetChoice {
         if generator.random_bool(self.hot_fraction) {
             return self.hot_set.choose_uniform(generator);
         }
+        self.choose_cold_target(neighbors, generator)
+    }
+
+    /// Like [`Self::choose_target`], but gives the hot set no preference.
+    pub fn choose_cold_target(
+        &self,
+        neighbors: &[u32],
+        generator: &mut impl Rng,
+    ) -> Option<ObjectId> {
         if generator.random_bool(self.neighbor_fraction)
             && let Some(server) = neighbors.choose(generator)
             && let Some(target) =

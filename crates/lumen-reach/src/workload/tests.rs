@@ -15,8 +15,9 @@ fn create_layout() -> (Workload, Layout) {
 #[test]
 fn every_workload_file_parses_the_same_from_toml_and_json() {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
-    for entry in std::fs::read_dir(directory).unwrap() {
-        let text = std::fs::read_to_string(entry.unwrap().path()).unwrap();
+    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    for path in paths.filter(|path| path.is_file()) {
+        let text = std::fs::read_to_string(path).unwrap();
         let json: serde_json::Value = toml::from_str(&text).unwrap();
         assert_eq!(Workload::from_toml(&text).unwrap(), Workload::parse(&json).unwrap());
     }

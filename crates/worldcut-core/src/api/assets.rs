@@ -1,5 +1,6 @@
 //! Currencies and items. Game code only names them; the engine holds them in pockets and messages.
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Context, Error, Result, Stored};
@@ -30,7 +31,7 @@ pub enum Asset {
 }
 
 /// Where an object keeps assets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pocket {
     Main,
     /// Assets set aside under a key of the game's choice, up to [`MAX_ESCROW_KEY`].
@@ -85,6 +86,15 @@ fn get_balance_key(pocket: PocketNumber, currency: Currency) -> RowKey {
 impl Context<'_> {
     pub fn get_balance(&self, pocket: Pocket, currency: Currency) -> u64 {
         pocket.to_number().map_or(0, |pocket| self.read_balance(pocket, currency))
+    }
+
+    /// Returns an escrow pocket that this object has not created before. The keys count down from
+    /// [`MAX_ESCROW_KEY`], so they stay clear of small keys that the game chooses itself.
+    pub fn create_escrow(&mut self) -> Pocket {
+        let key = RowKey::new(tag::ESCROW_COUNT, 0);
+        let count: u64 = self.decode_row(key).expect("only the engine writes it").unwrap_or(0);
+        self.write_row(key, &(count + 1));
+        Pocket::Escrow(MAX_ESCROW_KEY - count)
     }
 
     /// Lists the items in `pocket`, in id order.

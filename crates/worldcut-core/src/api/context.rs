@@ -63,6 +63,14 @@ impl<'a> Context<'a> {
         self.sender
     }
 
+    /// Returns the object that sent the request, or a `forbidden` error if no object did.
+    pub fn get_sending_object(&self) -> Result<ObjectId> {
+        match self.sender {
+            Sender::Object(object) => Ok(object),
+            sender => Err(Error::new(Error::FORBIDDEN, format!("{sender:?} is not an object"))),
+        }
+    }
+
     /// Returns world time, which is saved and is comparable between servers.
     pub fn get_tick(&self) -> Tick {
         self.executor.tick

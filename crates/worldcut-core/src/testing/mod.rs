@@ -15,7 +15,7 @@ use crate::archive::Summary;
 use crate::audit::Totals;
 use crate::codec;
 use crate::defect::Defects;
-use crate::ids::{Currency, NodeId, ObjectId, Role, ShardId};
+use crate::ids::{Currency, ItemId, NodeId, ObjectId, Role, ShardId};
 pub use crate::protocol::session::Principal;
 use crate::rows::Envelope;
 use crate::topology::WorldMap;
@@ -113,6 +113,12 @@ impl TestWorld {
     /// Returns the balance of the main pocket of `object`, which must exist.
     pub fn get_balance(&mut self, object: ObjectId, currency: Currency) -> u64 {
         self.run_handler(object, |context| Ok(context.get_balance(Pocket::Main, currency)))
+            .expect("the object exists")
+    }
+
+    /// Returns the items in the main pocket of `object`, which must exist.
+    pub fn list_items(&mut self, object: ObjectId) -> Vec<ItemId> {
+        self.run_handler(object, |context| Ok(context.list_items(Pocket::Main).collect()))
             .expect("the object exists")
     }
 

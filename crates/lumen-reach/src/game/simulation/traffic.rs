@@ -41,13 +41,14 @@ impl ZoneTick<'_, '_> {
         let layout = self.blueprint.get_layout(self.zone.get_map());
         let neighbors =
             layout.get_neighbors(layout.get_initial_server(self.zone.get_zone_object()));
-        let mut target =
-            self.plan.transfer_targets.choose_target(neighbors, &mut self.generator)?;
+        let targets = &self.plan.transfer_targets;
+        let mut target = targets.choose_target(neighbors, &mut self.generator)?;
         for _ in 0..if neighbors.is_empty() { 0 } else { MAX_PICK_COUNT } {
             if self.is_remote(self.zone.guess_shard(target)) {
                 break;
             }
-            target = self.plan.transfer_targets.choose_target(neighbors, &mut self.generator)?;
+            // The hot set has had its share, and may be all on this server.
+            target = targets.choose_cold_target(neighbors, &mut self.generator)?;
         }
         Some(target)
     }
