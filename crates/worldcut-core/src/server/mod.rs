@@ -26,7 +26,7 @@ use self::loading::Loader;
 use self::meter::Meter;
 use self::rewrite::Rewrite;
 use self::status::Reporter;
-use self::ticks::Ticker;
+use self::ticks::{MAX_LATE_TICKS, Ticker};
 use self::upload::Uploader;
 use crate::api::Game;
 use crate::ids::{NodeId, ShardId};
@@ -151,7 +151,9 @@ impl Server {
             return;
         }
         self.run.is_running |= directive.is_running;
-        self.executor.tick = self.executor.tick.max(directive.tick);
+        // A late server runs its next ticks back to back. If it first adopted the highest tick, it
+        // would overtake the others, they would adopt its tick, and world time would run fast.
+        self.executor.tick = self.executor.tick.max(directive.tick.saturating_sub(MAX_LATE_TICKS));
         self.request_rewrite(directive.rewrite_id);
         self.advance_epoch(directive.cut + 1, effects);
         self.seal_snapshots(directive.sealed);

@@ -11,6 +11,9 @@ use crate::world::{Pressure, TickProgress};
 /// Fewer messages than this are not worth the extra poll that would time them.
 const MIN_TIMED_MESSAGE_COUNT: u32 = 64;
 
+/// The most ticks that a server runs without waiting, to keep its schedule.
+pub(super) const MAX_LATE_TICKS: u64 = 2;
+
 #[derive(Default)]
 pub(super) struct Ticker {
     /// The start of the last tick of this run, and when the next one is due.
