@@ -1,6 +1,6 @@
 //! The workload's clock.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tokio::time::Instant;
 
@@ -12,8 +12,9 @@ pub struct RunClock {
 }
 
 impl RunClock {
-    pub fn start(warmup_s: f64) -> Self {
-        Self { warmup_start: Instant::now(), warmup_s }
+    /// Reads the wall clock only here, so that the processes of one machine agree on the start.
+    pub fn new(warmup_start: SystemTime, warmup_s: f64) -> Self {
+        Self { warmup_start: Instant::now() - warmup_start.elapsed().unwrap_or_default(), warmup_s }
     }
 
     pub fn get_time_s(self) -> f64 {

@@ -1,5 +1,7 @@
 //! `demo`: a small world in which bots play until it is interrupted.
 
+use std::time::SystemTime;
+
 use anyhow::Result;
 use tokio::sync::mpsc;
 use worldcut::cli::{Options, UpOptions, run_foreground};
@@ -26,7 +28,8 @@ pub async fn run_demo(options: &Options) -> Result<()> {
         output_path: "/dev/null".into(),
     };
     let (sender, orders) = mpsc::channel(1);
-    let bots = run_worker(assignment, orders, || _ = sender.try_send(Order::Start));
+    let bots =
+        run_worker(assignment, orders, || _ = sender.try_send(Order::Start(SystemTime::now())));
     let up = UpOptions { machine: None, restarts_nodes: true };
     run_foreground(&cluster, options, up, bots).await
 }

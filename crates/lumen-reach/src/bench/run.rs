@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use worldcut::cli::start_progress;
@@ -41,8 +41,9 @@ pub async fn record_run(
     };
     progress.set_message("waiting for the other workers");
     let initial = wait_at_barrier(plan, share).await?;
-    let clock = RunClock::start(plan.workload.warmup_s);
-    fleet.send_order(&Order::Start).await;
+    let start_time = SystemTime::now();
+    let clock = RunClock::new(start_time, plan.workload.warmup_s);
+    fleet.send_order(&Order::Start(start_time)).await;
     drop(progress);
 
     let mut paths = fleet.output_paths.clone();

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 use rand_pcg::Pcg64Mcg;
-use worldcut_client::protocol::ClientFrame;
+use worldcut_client::protocol::{ClientFrame, GatewayFrame};
 use worldcut_core::ids::{NodeId, ObjectId, Role};
 
 use super::Share;
@@ -206,15 +206,17 @@ impl Crowd {
         let Some(link) = link.as_ref().filter(|link| link.id == delivery.link_id) else {
             return Ok(());
         };
-        let Some(frame) = delivery.frame else {
+        let Some(text) = delivery.frame else {
             self.handle_failure(index, now);
             return Ok(());
         };
-        self.gateways.record_frame(link, now);
+        let describe = || format!("cannot handle the frame {}", String::from_utf8_lossy(&text));
+        let Some(frame) = GatewayFrame::decode(text.clone()).with_context(describe)? else {
+            return Ok(());
+        };
+        self.gateways.record_frame(link, &frame, now);
         let mut follow_ups = Vec::new();
-        player.handle_frame(frame.clone(), &mut self.recorder, &mut follow_ups).with_context(
-            || format!("cannot handle the frame {}", String::from_utf8_lossy(&frame)),
-        )?;
+        player.handle_frame(frame, &mut self.recorder, &mut follow_ups).with_context(describe)?;
         for follow_up in follow_ups {
             match follow_up {
                 FollowUp::Retry(request) => {

@@ -12,6 +12,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinHandle;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use worldcut_client::protocol::GatewayFrame;
 use worldcut_core::ids::NodeId;
 
 /// The library's default of 128 KiB would be cleared before every read of every connection.
@@ -59,7 +60,7 @@ struct Gateway {
     node: NodeId,
     url: String,
     handshakes: Arc<Semaphore>,
-    /// The last frame, or the last time that it had no connection to send one on.
+    /// Its last sign of contact with the leader, or the last time that it had no connection.
     heard_at: Instant,
     avoided_until: Instant,
 }
@@ -117,8 +118,11 @@ impl Gateways {
         self.gateways[link.gateway_index].node
     }
 
-    pub fn record_frame(&mut self, link: &Link, now: Instant) {
-        self.gateways[link.gateway_index].heard_at = now;
+    /// Results and updates prove nothing: they can come from a server that is cut off with the gateway.
+    pub fn record_frame(&mut self, link: &Link, frame: &GatewayFrame, now: Instant) {
+        if matches!(frame, GatewayFrame::Sync(_) | GatewayFrame::Durable(_) | GatewayFrame::Pong) {
+            self.gateways[link.gateway_index].heard_at = now;
+        }
     }
 
     pub fn record_close(&mut self, link: &Link, now: Instant) {

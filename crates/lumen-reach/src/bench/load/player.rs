@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 
 use anyhow::Result;
-use bytes::Bytes;
+
 use foldhash::quality::FixedState;
 use worldcut_client::protocol::{ClientFrame, GatewayFrame, ResultFrame};
 use worldcut_client::{ActionId, ActionResult, ErrorCode, Event, Json, Outcome, Session};
@@ -150,11 +150,10 @@ impl Player {
 
     pub fn handle_frame(
         &mut self,
-        frame: Bytes,
+        frame: GatewayFrame,
         recorder: &mut Recorder,
         follow_ups: &mut Vec<FollowUp>,
     ) -> Result<()> {
-        let Some(frame) = GatewayFrame::decode(frame)? else { return Ok(()) };
         self.inspect_frame(&frame, recorder);
         let is_restored = matches!(&frame, GatewayFrame::Sync(sync) if sync.restored.is_some());
         if let Err(error) = self.session.handle_frame(frame) {

@@ -1,7 +1,7 @@
 //! One worker's event loop, and the orders that it takes from its parent.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
@@ -44,8 +44,8 @@ pub struct Assignment {
 /// Each further line.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// The warm-up starts now.
-    Start,
+    /// The warm-up has just started, at this time.
+    Start(SystemTime),
     /// The workload's event with this index has just begun on `nodes`.
     Event { index: usize, nodes: Vec<NodeId> },
 }
@@ -156,7 +156,7 @@ impl Worker {
     fn handle_order(&mut self, order: Order) {
         self.update_time();
         match order {
-            Order::Start => self.clock = Some(RunClock::start(self.workload.warmup_s)),
+            Order::Start(time) => self.clock = Some(RunClock::new(time, self.workload.warmup_s)),
             Order::Event { index, nodes } => {
                 if let EventKind::Disconnect { fraction, over_s } = self.workload.events[index].kind
                 {
