@@ -66,6 +66,8 @@ define_section!(ServerSettings {
 define_section!(ManagerSettings {
     /// Whether the manager moves shards to even out the servers' load.
     balance: bool = true,
+    /// The number of managers that vote: 3, or 5 to outlast two simultaneous failures.
+    voter_count: usize = 3,
     /// The bytes of Raft entries above which a manager compacts its log, if they also exceed the
     /// size of its catalog.
     max_log_bytes: usize = 128 << 10,

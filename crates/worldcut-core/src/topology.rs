@@ -42,6 +42,16 @@ impl Topology {
     pub fn new(
         machines: Vec<Machine>,
         map: WorldMap,
+        allocate_port: impl FnMut(MachineIndex) -> u16,
+    ) -> Self {
+        Self::with_voter_count(machines, map, 3, allocate_port)
+    }
+
+    /// Like [`Topology::new`], with `voter_count` voting managers.
+    pub fn with_voter_count(
+        machines: Vec<Machine>,
+        map: WorldMap,
+        voter_count: u32,
         mut allocate_port: impl FnMut(MachineIndex) -> u16,
     ) -> Self {
         let machine_count = machines.len() as u32;
@@ -49,7 +59,7 @@ impl Topology {
         let manager_machines = order_by_rack(&machines);
         let mut nodes = BTreeMap::new();
         for (role, count) in [
-            (Role::Manager, machine_count.clamp(3, 4)),
+            (Role::Manager, machine_count.clamp(voter_count, voter_count + 1)),
             (Role::Gateway, machine_count),
             (Role::Store, machine_count),
             (Role::Server, map.get_initial_server_count()),

@@ -12,7 +12,7 @@ use super::catalog::{
     Catalog, Change, Hold, KeptSnapshot, Operation, OrderStage, RequestKey, SnapshotOrder,
     edit_placement,
 };
-use super::consensus::VOTER_COUNT;
+
 use super::leader::{Observations, View};
 use super::recovery::{Obstacle, Recovery};
 use super::retention::{self, Retention};
@@ -290,7 +290,7 @@ impl<'a> Evaluator<'a> {
             target if current != expected && target.as_ref() != Some(expected) => {
                 return Err("the topology has changed since it was read; try again".into());
             }
-            _ => check_topology(current, topology)?,
+            _ => check_topology(current, topology, self.view.settings.manager.voter_count)?,
         }
         let mut union = Topology::clone(current);
         union.machines.extend(topology.machines.clone());
@@ -302,12 +302,12 @@ impl<'a> Evaluator<'a> {
     }
 }
 
-fn check_topology(current: &Topology, new: &Topology) -> Result<(), String> {
+fn check_topology(current: &Topology, new: &Topology, voter_count: usize) -> Result<(), String> {
     if new.map != current.map {
         return Err("the world's map cannot change".into());
     }
     for (role, min_count) in
-        [(Role::Manager, VOTER_COUNT), (Role::Server, 1), (Role::Store, 1), (Role::Gateway, 1)]
+        [(Role::Manager, voter_count), (Role::Server, 1), (Role::Store, 1), (Role::Gateway, 1)]
     {
         let (count, name) = (new.list_nodes(role).count(), role.get_name());
         if count < min_count {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::health::Health;
 use super::leader::View;
-use crate::ids::{Epoch, Generation, NodeId};
+use crate::ids::{Epoch, NodeId, Role};
 use crate::protocol::control::ServerStatus;
 
 // These are multiples of the failure timeout.
@@ -20,10 +20,9 @@ const SEAL_TIMEOUTS: u32 = 30;
 /// What a server has failed to do. A different value means that it has made progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stall {
-    Placement { version: u64 },
-    Cut(Epoch),
-    Part(Epoch),
-    Load(Generation),
+    Leader { placement_version: u64 },
+    Write,
+    Read,
 }
 
 struct Ban {
@@ -120,9 +119,9 @@ impl Evictions {
             }
         }
         let stalls = statuses.iter().filter_map(|(server, status)| {
-            let stall = find_stall(view, *server, status)?;
+            let stall = find_stall(view, status)?;
             let is_excused =
-                matches!(stall, Stall::Part(_) | Stall::Load(_)) && excused.contains(server);
+                matches!(stall, Stall::Write | Stall::Read) && excused.contains(server);
             let last = self.stalls.get(server).filter(|(last, _)| *last == stall && !is_excused);
             Some((*server, last.copied().unwrap_or((stall, health.clock))))
         });
@@ -136,9 +135,9 @@ impl Evictions {
         };
         for (server, (stall, _)) in self.stalls.extract_if(.., is_overdue).collect::<Vec<_>>() {
             let failure = match stall {
-                Stall::Placement { .. } | Stall::Cut(_) => "does not receive the leader's messages",
-                Stall::Part(_) => "cannot write to stores that are up",
-                Stall::Load(_) => "cannot read from stores that are up",
+                Stall::Leader { .. } => "does not receive the leader's messages",
+                Stall::Write => "cannot write to stores that are up",
+                Stall::Read => "cannot read from stores that are up",
             };
             self.ban_server(server, format!("{server} {failure}"), health);
         }
@@ -155,17 +154,13 @@ impl Evictions {
     }
 }
 
-fn find_stall(view: View, server: NodeId, status: &ServerStatus) -> Option<Stall> {
-    let rounds = view.rounds;
-    if status.placement_version < view.placement.version {
-        Some(Stall::Placement { version: status.placement_version })
+fn find_stall(view: View, status: &ServerStatus) -> Option<Stall> {
+    let is_unreachable = |role| status.unreachable.iter().any(|node| node.role == role);
+    if is_unreachable(Role::Manager) || status.placement_version < view.placement.version {
+        Some(Stall::Leader { placement_version: status.placement_version })
     } else if !status.missing_shards.is_empty() {
-        Some(Stall::Load(status.generation))
-    } else if status.epoch <= rounds.cut && rounds.get_owners(rounds.cut).contains(&server) {
-        Some(Stall::Cut(status.epoch)).filter(|_| status.is_loaded)
+        Some(Stall::Read)
     } else {
-        // The parts of a new world are whole bases, which take as long as they take.
-        let (epoch, unreported) = rounds.get_awaited_parts().filter(|_| rounds.is_running)?;
-        unreported.contains(&server).then_some(Stall::Part(epoch))
+        is_unreachable(Role::Store).then_some(Stall::Write)
     }
 }

@@ -143,7 +143,8 @@ impl<'a> Planner<'a> {
     fn replace_failed_stores(&mut self, group: &mut ReplicaGroup, index: usize) {
         let View { health, rounds, .. } = self.view;
         // Without a holder, a replacement could not be filled. A new world has nothing to copy.
-        let has_holder = group.list_holders().any(|store| health.is_whole(store, index));
+        let has_holder = group.stores.iter().any(|store| health.is_whole(*store, index))
+            || group.retiring.iter().any(|store| health.is_up(*store));
         if !has_holder && self.view.catalog.highest_epoch > 0 {
             return;
         }

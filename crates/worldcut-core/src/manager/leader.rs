@@ -368,7 +368,8 @@ impl Leader {
         let managers = self.observed.get_topology().list_nodes(Role::Manager);
         let managers: BTreeSet<_> =
             managers.filter(|manager| !replica.catalog.is_departing(*manager)).collect();
-        replica.update_membership(now, health, &managers);
+        let voter_count = self.observed.config.settings.manager.voter_count;
+        replica.update_membership(now, health, &managers, voter_count);
     }
 
     fn plan_recovery(&mut self, now: Time, catalog: &Catalog) -> Option<Vec<Change>> {

@@ -135,12 +135,6 @@ impl Rounds {
         self.unfenced.is_empty()
     }
 
-    /// Returns the owners that the oldest open snapshot waits for, and its epoch, if it is sealed.
-    pub fn get_awaited_parts(&self) -> Option<(Epoch, &BTreeSet<NodeId>)> {
-        let (epoch, snapshot) = self.open.range(..=self.sealed).next()?;
-        Some((*epoch, &snapshot.unreported))
-    }
-
     /// `status` has this leader's term, and is the newest of a member in this generation.
     pub fn handle_status(&mut self, now: Time, server: NodeId, status: &ServerStatus) {
         if status.epoch > self.complete + MAX_OPEN_SNAPSHOTS + 1 {

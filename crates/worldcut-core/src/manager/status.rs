@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::catalog::Catalog;
-use super::consensus::{Replica, VOTER_COUNT};
+use super::consensus::Replica;
 use super::join_names;
 use super::leader::{Observations, View};
 use super::recovery::{Obstacle, Recovery};
@@ -46,6 +46,8 @@ pub fn build_status(
     let newest = &catalog.newest;
     ClusterStatus {
         state: get_state(observed, recovery, catalog),
+        is_catalog_stale: observed.staleness.is_some()
+            && find_blockage(observed, recovery, catalog).is_some(),
         leader: observed.config.id,
         voters,
         placement: catalog.placement.clone(),
@@ -137,10 +139,8 @@ fn list_node_warnings(
     }
     let voter_count =
         voters.iter().filter(|voter| nodes.get(voter).is_some_and(|status| status.is_up)).count();
-    if voter_count < VOTER_COUNT {
-        warnings.push(format!(
-            "only {voter_count} managers vote, so the loss of one blocks the cluster"
-        ));
+    if voter_count < observed.config.settings.manager.voter_count {
+        warnings.push(format!("only {voter_count} voting managers are in service"));
     }
     for (node, status) in nodes {
         if let Some(cause) = recovery.evictions.get_cause(*node, &observed.health) {

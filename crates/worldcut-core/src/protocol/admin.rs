@@ -72,6 +72,8 @@ pub enum ClusterState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub state: ClusterState,
+    /// The cluster is blocked because every manager has lost entries, so `manager recover` applies.
+    pub is_catalog_stale: bool,
     pub leader: NodeId,
     pub voters: Vec<NodeId>,
     /// `None` until the first generation starts.

@@ -75,7 +75,8 @@ pub struct ServerStatus {
     pub parts: Vec<PartReport>,
     /// The last `rewrite_id` whose bases are all durable on a quorum.
     pub finished_rewrite_id: u64,
-    /// Servers that have not acknowledged traffic for the failure timeout.
+    /// The nodes that have been silent for the failure timeout: servers that owe an acknowledgement,
+    /// stores that a part waits for, and the leader.
     pub unreachable: Vec<NodeId>,
     /// An inconsistency that only a rollback repairs.
     pub fault: Option<String>,

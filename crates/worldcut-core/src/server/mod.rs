@@ -128,7 +128,13 @@ impl Server {
         self.last_id
     }
 
-    fn handle_directive(&mut self, leader: NodeId, directive: Directive, effects: &mut Effects) {
+    fn handle_directive(
+        &mut self,
+        now: Time,
+        leader: NodeId,
+        directive: Directive,
+        effects: &mut Effects,
+    ) {
         let known = self.directive.map(|(_, known)| known).unwrap_or_default();
         if directive.term < known.term {
             return;
@@ -137,6 +143,7 @@ impl Server {
             self.reporter.request_status();
         }
         self.directive = Some((leader, directive));
+        self.reporter.last_directive = now;
         self.follow_directive(effects);
     }
 
@@ -167,7 +174,7 @@ impl Node for Server {
     fn handle_message(&mut self, now: Time, from: NodeId, message: Message, effects: &mut Effects) {
         self.meter.stop_interval(now);
         match message {
-            Message::Directive(directive) => self.handle_directive(from, directive, effects),
+            Message::Directive(directive) => self.handle_directive(now, from, directive, effects),
             Message::Placement(placement) => self.handle_placement(placement, effects),
             Message::Traffic(traffic) => self.handle_traffic(from, traffic, effects),
             Message::SessionRequests(requests) => self.handle_requests(from, &requests, effects),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{Effects, Server};
+use crate::ids::NodeId;
 use crate::node::Time;
 use crate::protocol::Message;
 use crate::protocol::control::ServerStatus;
@@ -17,6 +18,7 @@ const LOAD_PERIOD: Duration = Duration::from_millis(500);
 pub(super) struct Reporter {
     sequence: u64,
     last_sent: Time,
+    pub last_directive: Time,
     due: Time,
     /// The last status had `has_changes` or `needs_cut`.
     has_reported: (bool, bool),
@@ -64,11 +66,20 @@ impl Server {
             || self.run.ticker.journal_bytes > limit && journals.sum::<usize>() > limit
     }
 
+    fn list_unreachable(&self, now: Time) -> Vec<NodeId> {
+        let timeout = Duration::from_millis(self.config.settings.failure.timeout_ms);
+        let mut nodes = self.run.channels.list_unreachable(timeout);
+        nodes.extend(self.run.uploader.list_unreachable(now, timeout));
+        let leader = self.directive.map(|(leader, _)| leader);
+        nodes.extend(leader.filter(|_| now > self.reporter.last_directive + timeout));
+        nodes
+    }
+
     fn build_status(&mut self, now: Time, term: u64) -> ServerStatus {
         self.reporter.sequence += 1;
         let is_load_due = now >= self.meter.get_last_report() + LOAD_PERIOD;
         let load = is_load_due.then(|| self.measure_load(now));
-        let timeout = Duration::from_millis(self.config.settings.failure.timeout_ms);
+
         let missing = self
             .loaders
             .iter()
@@ -90,7 +101,7 @@ impl Server {
             balance: self.run.cuts.balance,
             parts: self.run.uploader.list_durable_parts(),
             finished_rewrite_id: self.run.rewrite.finished_id,
-            unreachable: self.run.channels.list_unreachable(timeout),
+            unreachable: self.list_unreachable(now),
             fault: self.run.fault.clone(),
             fatal_handler: self.fatal_handler,
             load,

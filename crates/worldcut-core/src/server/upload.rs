@@ -164,6 +164,17 @@ impl Uploader {
         blocks.map(|block| block.layer.shard)
     }
 
+    /// Lists the stores that have acknowledged nothing for `timeout`, of a part that is not durable.
+    pub fn list_unreachable(&self, now: Time, timeout: Duration) -> Vec<NodeId> {
+        let part = self.parts.iter().find(|part| !part.is_durable);
+        let groups = part.into_iter().flat_map(|part| part.groups.values());
+        let uploads = groups.flat_map(|group| &group.uploads);
+        uploads
+            .filter(|(_, upload)| upload.get_stall(now) > timeout)
+            .map(|(store, _)| *store)
+            .collect()
+    }
+
     pub fn list_durable_parts(&self) -> Vec<PartReport> {
         self.parts.iter().filter(|part| part.is_durable).map(|part| part.report.clone()).collect()
     }

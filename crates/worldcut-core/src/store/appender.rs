@@ -66,6 +66,7 @@ pub(super) struct Appender {
     /// The blocks that are queued or being written.
     pending: BTreeSet<(LayerKey, u32)>,
     is_writing: bool,
+    write_start_time: Time,
     retry_time: Time,
 }
 
@@ -89,6 +90,7 @@ impl Appender {
             queue_bytes: 0,
             pending: BTreeSet::new(),
             is_writing: false,
+            write_start_time: Time::ZERO,
             retry_time: Time::ZERO,
         }
     }
@@ -104,6 +106,11 @@ impl Appender {
 
     pub fn is_idle(&self) -> bool {
         !self.is_writing && self.queue.is_empty()
+    }
+
+    /// Returns whether the frame that is being written has taken longer than `timeout`.
+    pub fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
+        self.is_writing && now > self.write_start_time + timeout
     }
 
     /// Returns the layers of `shard` that have a pending block.
@@ -146,7 +153,7 @@ impl Appender {
             waiters.extend(write.waiter);
         }
         self.queue_bytes -= frame_bytes;
-        self.is_writing = true;
+        (self.is_writing, self.write_start_time) = (true, now);
         let current = self.current.get_or_insert_with(|| {
             // Closing a log starts a compaction. Replicas get the same writes, so without jitter
             // they would all compact at once, and the quorum could not hide it.

@@ -299,6 +299,13 @@ impl Store {
             );
         }
         self.reclaim_space(now, effects);
+        // A hung disk returns no error, and the leader must not blame the servers that wait for it.
+        if self.log.is_overdue(now, Duration::from_millis(self.config.settings.failure.timeout_ms))
+        {
+            self.record_disk_error(&io::Error::other(
+                "a write is taking longer than failure.timeout_ms",
+            ));
+        }
         // An empty frame saves the watermark of an idle world, and probes a disk that has failed.
         let needs_frame = self.synced_watermark.0 < self.watermark || self.disk_error.is_some();
         if needs_frame

@@ -87,6 +87,11 @@ impl Config {
             "failure.timeout_ms is {}; expected at least two heartbeat periods, {min_timeout_ms}",
             settings.failure.timeout_ms
         );
+        let voter_count = settings.manager.voter_count;
+        ensure!(
+            matches!(voter_count, 3 | 5),
+            "manager.voter_count is {voter_count}; expected 3 or 5"
+        );
         Ok(Self { table, shape, settings })
     }
 
@@ -190,6 +195,7 @@ mod tests {
             ("cluster.shards_per_server=0", "cluster.shards_per_server"),
             ("cluster.servers.count=1", "type integer"),
             ("failure.timeout_ms=0", "failure.timeout_ms"),
+            ("manager.voter_count=4", "manager.voter_count"),
             ("event.1.at_s=1", "index below 1"),
             ("seed", "KEY=VALUE"),
         ] {

@@ -150,7 +150,9 @@ impl Cluster {
         }
         let local: Vec<_> = survivors.iter().copied().filter(|node| self.is_local(*node)).collect();
         ensure!(!local.is_empty(), "no surviving manager runs from this directory");
-        if let Ok(status) = admin.with_timeout(QUORUM_PROBE_TIMEOUT).get_status().await {
+        if let Ok(status) = admin.with_timeout(QUORUM_PROBE_TIMEOUT).get_status().await
+            && !status.is_catalog_stale
+        {
             bail!("the managers have a quorum, led by {}; nothing was changed", status.leader);
         }
         self.stop_nodes(&managers)?;

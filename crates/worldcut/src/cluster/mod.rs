@@ -91,7 +91,8 @@ impl Cluster {
             let path = directory.join(name);
             ensure!(!path.exists(), "cannot create a cluster, because {} exists", path.display());
         }
-        let topology = build_topology(&directory, config.get_shape(), hosts)?;
+        let voter_count = config.get_settings().manager.voter_count;
+        let topology = build_topology(&directory, config.get_shape(), voter_count, hosts)?;
         generate_credentials(&directory.join(CREDENTIALS_DIRECTORY))?;
         write_durably(&directory.join(CONFIG_FILE), &config.to_toml())?;
         write_durably(&directory.join(TOPOLOGY_FILE), &topology_file::encode_topology(&topology)?)?;
@@ -285,11 +286,17 @@ fn check_host(host: &str) -> Result<()> {
     Ok(())
 }
 
-fn build_topology(directory: &Path, shape: Shape, hosts: &[String]) -> Result<Topology> {
+fn build_topology(
+    directory: &Path,
+    shape: Shape,
+    voter_count: usize,
+    hosts: &[String],
+) -> Result<Topology> {
     let build_machine =
         |(index, host): (_, &String)| Machine { host: host.clone(), rack: shape.get_rack(index) };
     let machines = (0..).zip(hosts).map(build_machine).collect();
-    let mut topology = Topology::new(machines, shape.get_map(), |_| 0);
+    let mut topology =
+        Topology::with_voter_count(machines, shape.get_map(), voter_count as u32, |_| 0);
     let mut ports = PortAllocator::new(directory);
     for address in topology.nodes.values_mut() {
         for port in address.public_port.iter_mut().chain([&mut address.port]) {

@@ -14,7 +14,7 @@ use raft::prelude::{
 use raft::{GetEntriesContext, StorageError};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{VOTER_COUNT, to_node_id, to_raft_id};
+use super::{to_node_id, to_raft_id};
 use crate::codec;
 use crate::disk::Disk;
 use crate::ids::NodeId;
@@ -80,9 +80,9 @@ pub fn parse_membership_change(entry: &Entry) -> Option<ConfChange> {
 
 impl Image {
     /// Returns the image of a new cluster, in which the first `managers` vote.
-    pub fn new(managers: impl Iterator<Item = NodeId>) -> Self {
+    pub fn new(managers: impl Iterator<Item = NodeId>, voter_count: usize) -> Self {
         let mut voters: Vec<u64> = managers.map(to_raft_id).collect();
-        let learners = voters.split_off(VOTER_COUNT.min(voters.len()));
+        let learners = voters.split_off(voter_count.min(voters.len()));
         let members = ConfState::from((voters, learners));
         Self::from_checkpoint(build_checkpoint(&Catalog::default(), INITIAL_POSITION, members))
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use raft::prelude::{ConfChange, ConfChangeType};
 
-use super::{Replica, VOTER_COUNT, to_node_id, to_raft_id};
+use super::{Replica, to_node_id, to_raft_id};
 use crate::ids::NodeId;
 use crate::manager::health::Health;
 use crate::node::Time;
@@ -22,7 +22,13 @@ impl Replica {
     ///
     /// A voter is demoted before its successor is promoted. Two live voters survive the restart of
     /// either one; three live voters and a dead one do not.
-    pub fn update_membership(&mut self, now: Time, health: &Health, managers: &BTreeSet<NodeId>) {
+    pub fn update_membership(
+        &mut self,
+        now: Time,
+        health: &Health,
+        managers: &BTreeSet<NodeId>,
+        voter_count: usize,
+    ) {
         if !self.can_propose() || self.node.raft.has_pending_conf() {
             return;
         }
@@ -35,11 +41,12 @@ impl Replica {
             !managers.contains(voter)
                 || self.get_silence(now, *voter).min(health.clock) > health.timeout
         });
+        let surplus = departing.or(voters.last().copied()).filter(|_| voters.len() > voter_count);
         if let Some(added) = managers.difference(&members).next() {
             self.propose_membership(ConfChangeType::AddLearnerNode, *added);
-        } else if let Some(successor) = successor.filter(|_| voters.len() < VOTER_COUNT) {
+        } else if let Some(successor) = successor.filter(|_| voters.len() < voter_count) {
             self.propose_membership(ConfChangeType::AddNode, successor);
-        } else if let Some(departing) = successor.and(departing) {
+        } else if let Some(departing) = departing.filter(|_| successor.is_some()).or(surplus) {
             match to_raft_id(departing) == self.node.raft.id {
                 true => self.resign(now),
                 false => self.propose_membership(ConfChangeType::AddLearnerNode, departing),

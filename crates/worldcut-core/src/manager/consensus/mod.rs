@@ -29,9 +29,6 @@ use crate::ids::{NodeId, Role};
 use crate::node::{Effects, NodeConfig, Time};
 use crate::protocol::Message;
 
-/// The number of managers that vote. The others are standbys.
-pub const VOTER_COUNT: usize = 3;
-
 /// The time after a disk error before the manager tries to join again.
 const DISK_RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -101,7 +98,9 @@ impl Consensus {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
         let image = Image::read_file(&*disk)?;
-        let image = image.unwrap_or_else(|| Image::new(config.topology.list_nodes(Role::Manager)));
+        let managers = config.topology.list_nodes(Role::Manager);
+        let image =
+            image.unwrap_or_else(|| Image::new(managers, config.settings.manager.voter_count));
         let mut rng = Pcg64Mcg::seed_from_u64(config.incarnation);
         let restart = Restart::new(config.id, rng.random(), image, Time::ZERO, survivors);
         Ok(Self {

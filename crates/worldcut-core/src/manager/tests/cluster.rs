@@ -101,6 +101,13 @@ impl Cluster {
         Self::new(1, machine_count, server_count).create_world()
     }
 
+    pub fn with_five_voters(mut self) -> Self {
+        let machines = self.topology.machines.values().cloned().collect();
+        self.topology = Arc::new(Topology::with_voter_count(machines, self.topology.map, 5, |_| 0));
+        self.settings.manager.voter_count = 5;
+        self
+    }
+
     pub fn create_world(mut self) -> Self {
         self.start_all();
         self.run_for(2 * SECOND);

@@ -172,6 +172,17 @@ fn a_standby_replaces_a_dead_voter_which_returns_as_the_standby() {
     cluster.expect_progress(2 * SECOND);
 }
 
+#[test]
+fn five_voters_outlast_a_dead_manager_and_a_restarted_one() {
+    let mut cluster = Cluster::new(1, 5, 2).with_five_voters().create_world();
+    cluster.kill_node(to_manager(0));
+    cluster.start_node(to_manager(1));
+    cluster.run_for(2 * SECOND);
+    cluster.kill_node(to_manager(2));
+    cluster.expect_progress(SECOND);
+    assert_eq!(cluster.newest.generation, 1);
+}
+
 fn force_quorum(cluster: &mut Cluster, survivors: &[NodeId]) {
     (0..3).for_each(|index| cluster.kill_node(to_manager(index)));
     cluster.options.forced_voters = Some(survivors.iter().copied().collect());
@@ -286,7 +297,10 @@ fn heal_faults(cluster: &mut Cluster) {
 fn random_faults_of_managers_lose_nothing_and_cause_no_rollback() {
     for seed in 0..40 {
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
-            let mut cluster = Cluster::new(seed, 3 + seed as u32 % 2, 2).create_world();
+            let machine_count = 3 + seed as u32 % 4;
+            let cluster = Cluster::new(seed, machine_count, 2);
+            let mut cluster =
+                if machine_count < 5 { cluster } else { cluster.with_five_voters() }.create_world();
             cluster.loss_probability = 0.02;
             for _ in 0..25 {
                 inject_manager_fault(&mut cluster);

@@ -121,7 +121,9 @@ fn a_partial_partition_removes_one_server_with_growing_bans() {
 #[test]
 fn a_server_that_does_not_hear_the_leader_is_removed() {
     let mut cluster = Cluster::launch(3, 3);
-    cluster.broken_links.insert((cluster.get_leader(), to_server(2)));
+    let leader = cluster.get_leader();
+    cluster.broken_links.insert((leader, to_server(2)));
+    cluster.edit_server_status(to_server(2), move |status| status.unreachable = vec![leader]);
     cluster.run_for(SECOND);
     cluster.expect_progress(15 * SECOND);
     cluster.run_for(60 * SECOND);
@@ -129,9 +131,13 @@ fn a_server_that_does_not_hear_the_leader_is_removed() {
 }
 
 #[test]
-fn a_server_is_blamed_for_a_missing_part_only_if_its_stores_work() {
+fn a_server_is_blamed_for_a_missing_part_only_if_working_stores_do_not_answer_it() {
     let mut cluster = Cluster::launch(3, 3);
     cluster.edit_server_status(to_server(0), |status| status.parts.clear());
+    cluster.expect_no_progress(60 * SECOND);
+    cluster.edit_server_status(to_server(0), |status| {
+        (status.parts, status.unreachable) = (vec![], vec![to_store(0), to_store(1)])
+    });
     for store in [0, 1].map(to_store) {
         cluster.edit_store_status(store, |status| status.disk_error = Some("no space".into()));
     }
