@@ -12,7 +12,7 @@ use super::leader::{Observations, View};
 use super::{ManagerOptions, groups, join_names};
 use crate::ids::{Generation, NodeId, Role, ShardId};
 use crate::placement::{Member, Placement, Restore, ShardPlacement};
-use crate::protocol::admin::{RollbackInfo, SnapshotInfo};
+use crate::protocol::admin::{ABANDONED_BY_ROLLBACK, RollbackInfo, SnapshotInfo};
 use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
 use crate::topology::Topology;
 
@@ -372,7 +372,7 @@ fn start_generation(
 ) -> Vec<Change> {
     let (generation, base) = (placement.generation, placement.base);
     tracing::warn!("starting generation {generation} from snapshot {base}: {cause}");
-    let failure = format!("the full snapshot was abandoned by a rollback: {cause}");
+    let failure = format!("{ABANDONED_BY_ROLLBACK}: {cause}");
     let abandoned = catalog.list_orders().filter(|(_, order)| order.is_full);
     let mut changes: Vec<_> = abandoned
         .map(|(key, _)| Change::SetOperation(key, Operation::Failed(failure.clone())))

@@ -10,6 +10,9 @@ use crate::ids::{Epoch, Generation, NodeId, Tick};
 use crate::placement::Placement;
 use crate::topology::Topology;
 
+/// Starts the failure of a full snapshot that a rollback interrupted.
+pub const ABANDONED_BY_ROLLBACK: &str = "the full snapshot was abandoned by a rollback";
+
 /// A tool repeats a request, with the same id, until it has a reply other than `Pending` or
 /// `NotLeader`. A repeat has no second effect, even at a new leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]

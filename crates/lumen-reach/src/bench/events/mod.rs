@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use tokio::sync::SetOnce;
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::admin::ABANDONED_BY_ROLLBACK;
 
 use self::injector::{Injector, is_termination};
 use super::Plan;
@@ -192,9 +193,14 @@ impl<'a> EventRunner<'a> {
                 self.operator.run_action(&Action::Rewrite(rewrite)).await?;
             }
             EventKind::FullSnapshot { .. } => {
-                let snapshot = self.plan.retain_snapshot(&format!("event-{index}"), true).await?;
-                self.summary.borrow_mut().snapshots.under_load.push(snapshot);
-                self.full_snapshots[index].set(Some(snapshot))?;
+                let snapshot =
+                    match self.plan.retain_snapshot(&format!("event-{index}"), true).await {
+                        // Whether that rollback had a cause is checked separately.
+                        Err(error) if format!("{error:#}").contains(ABANDONED_BY_ROLLBACK) => None,
+                        result => Some(result?),
+                    };
+                self.summary.borrow_mut().snapshots.under_load.extend(snapshot);
+                self.full_snapshots[index].set(snapshot)?;
             }
             EventKind::Restore { .. } => self.restore_snapshot(index).await?,
             EventKind::AddServer {} => {
