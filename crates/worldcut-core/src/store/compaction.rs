@@ -21,16 +21,18 @@ use crate::settings::StoreSettings;
 
 /// A plan takes no further shard once its inputs have this size.
 const MAX_PLAN_BYTES: u64 = 256 << 20;
-/// The most plans that run in the lifetime of one log file. Planning visits every layer.
-const PLANS_PER_SEGMENT: u32 = 20;
+/// The most passes over the shards in the lifetime of one log file. A pass visits every layer.
+const PASSES_PER_SEGMENT: u32 = 20;
 /// The delay before a shard with an invalid change is merged again.
 const INVALID_SHARD_DELAY: Duration = Duration::from_secs(60);
 
 pub(super) struct Compactor {
-    plan_delay: Duration,
+    pass_delay: Duration,
     fold_percent: u64,
     is_running: bool,
     next_start: Time,
+    /// Where the next plan continues, if the last one reached its size limit.
+    next_shard: Option<ShardId>,
     /// For each shard whose merge failed, the time of the next attempt.
     invalid_shards: BTreeMap<ShardId, Time>,
 }
@@ -46,12 +48,13 @@ pub(super) struct Outcome {
 
 impl Compactor {
     pub fn new(settings: &StoreSettings) -> Self {
-        let plan_delay = Duration::from_millis(settings.segment_age_ms) / PLANS_PER_SEGMENT;
+        let pass_delay = Duration::from_millis(settings.segment_age_ms) / PASSES_PER_SEGMENT;
         Self {
-            plan_delay,
+            pass_delay,
             fold_percent: settings.fold_percent,
             is_running: false,
             next_start: Time::ZERO,
+            next_shard: None,
             invalid_shards: BTreeMap::new(),
         }
     }
@@ -71,22 +74,9 @@ impl Compactor {
             return;
         }
         self.invalid_shards.retain(|_, retry_time| now < *retry_time);
-        let mut plan = Plan::default();
-        for (shard, graph) in &mut index.graphs {
-            if plan.input_bytes < MAX_PLAN_BYTES
-                && list_draining_blocks(graph, view).next().is_some()
-            {
-                // The inputs of the previous plan must not be mistaken for live blocks.
-                view.collect_garbage(now, graph);
-                let merges = match self.invalid_shards.contains_key(shard) {
-                    true => Vec::new(),
-                    false => select_merges(graph, view, self.fold_percent),
-                };
-                plan.add_shard(graph, view, merges);
-            }
-        }
+        let plan = self.build_plan(now, index, view);
         if plan.input_bytes == 0 {
-            self.next_start = now + self.plan_delay;
+            self.next_start = now + self.pass_delay;
             return;
         }
         self.is_running = true;
@@ -101,8 +91,31 @@ impl Compactor {
         effects.spawn(JobClass::Background, || StoreEvent(Event::Compacted(writer.run_plan(plan))));
     }
 
+    fn build_plan(&mut self, now: Time, index: &mut Index, view: &View) -> Plan {
+        let mut plan = Plan::default();
+        for (shard, graph) in index.graphs.range_mut(self.next_shard.take().unwrap_or_default()..) {
+            if plan.input_bytes >= MAX_PLAN_BYTES {
+                self.next_shard = Some(*shard);
+                break;
+            }
+            if list_draining_blocks(graph, view).next().is_some() {
+                // The inputs of an earlier plan must not be mistaken for live blocks.
+                view.collect_garbage(now, graph);
+                let merges = match self.invalid_shards.contains_key(shard) {
+                    true => Vec::new(),
+                    false => select_merges(graph, view, self.fold_percent),
+                };
+                plan.add_shard(graph, view, merges);
+            }
+        }
+        plan
+    }
+
     pub fn handle_outcome(&mut self, now: Time, outcome: &Outcome) {
-        (self.is_running, self.next_start) = (false, now + self.plan_delay);
+        self.is_running = false;
+        if self.next_shard.is_none() || outcome.write_error.is_some() {
+            self.next_start = now + self.pass_delay;
+        }
         for shard in &outcome.invalid_shards {
             self.invalid_shards.insert(*shard, now + INVALID_SHARD_DELAY);
         }

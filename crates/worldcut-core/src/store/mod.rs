@@ -278,7 +278,7 @@ impl Store {
         }
         let mut view = match self.view.take() {
             Some(view) if has_same_replicas(&view.placement, placement) => view,
-            _ => View::new(self.config.id, placement.clone(), directive.complete),
+            _ => View::new(now, self.config.id, placement.clone(), directive.complete),
         };
         view.placement = placement.clone();
         view.record_complete(now, directive.complete);

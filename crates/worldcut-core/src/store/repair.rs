@@ -24,6 +24,9 @@ const ORIGIN_COUNT: usize = 32;
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// How long such a failure lowers the snapshot's priority.
 const FAILURE_EXPIRY: Duration = Duration::from_secs(30);
+/// Pacing protects the latency of snapshots. When none has completed for this long, they may be
+/// waiting for the repair, so it runs at full speed.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The unused rate that may accumulate, as time.
 const MAX_BURST: Duration = Duration::from_millis(50);
 
@@ -34,6 +37,12 @@ enum Target {
     /// An open epoch that the server no longer has, such as the base of a new world.
     Open(Epoch),
     Pin(Epoch),
+}
+
+fn list_missing_targets(graph: &Graph, view: &View) -> impl Iterator<Item = Target> {
+    let head = view.find_head(graph).is_none().then_some(Target::Head);
+    let open_gap = view.find_open_gap(graph).map(Target::Open);
+    head.into_iter().chain(open_gap).chain(view.list_missing_pins(graph).map(Target::Pin))
 }
 
 struct Repair {
@@ -53,6 +62,7 @@ pub(super) struct Repairer {
     retry_times: BTreeMap<(Target, ShardId), Time>,
     /// The time before which no further chunk is accepted.
     next_chunk_time: Time,
+    is_paced: bool,
 }
 
 impl Repairer {
@@ -64,45 +74,42 @@ impl Repairer {
             repairs: BTreeMap::new(),
             retry_times: BTreeMap::new(),
             next_chunk_time: Time::ZERO,
+            is_paced: true,
         }
     }
 
     /// Ends the repairs that are obsolete or stuck, and starts others, heads first.
     pub fn schedule_repairs(&mut self, now: Time, index: &Index, view: &View, log: &Appender) {
+        self.is_paced = now < view.last_completion + STALL_TIMEOUT;
         self.retry_times.retain(|_, retry_time| now < *retry_time + FAILURE_EXPIRY);
         self.repairs.retain(|_, Repair { shard, target, fetch, .. }| {
-            let graph = index.get_graph(*shard);
-            let is_missing = match *target {
-                Target::Head => view.find_head(graph).is_none(),
-                Target::Open(epoch) => view.find_open_gap(graph) == Some(epoch),
-                Target::Pin(pin) => view.list_missing_pins(graph).any(|missing| missing == pin),
-            };
             if fetch.is_unavailable() {
                 self.retry_times.insert((*target, *shard), now + RETRY_DELAY);
             }
-            is_missing && !fetch.is_unavailable() && view.assigned_shards.contains(shard)
+            !fetch.is_unavailable()
+                && view.assigned_shards.contains(shard)
+                && list_missing_targets(index.get_graph(*shard), view).any(|t| t == *target)
         });
         let mut candidates = Vec::new();
         for shard in view.assigned_shards.iter().copied() {
             let graph = index.get_graph(shard);
-            // If the next delta only awaits this store's disk, a second copy would not help.
-            let is_lagging = || {
-                let mut layers = log.list_pending_layers(shard);
-                layers.any(|layer| graph.is_reachable(layer.from) && layer.to <= view.complete)
-            };
-            let open_gap = view.find_open_gap(graph).map(Target::Open);
-            if let Some(target) = open_gap {
-                // A reordered or retransmitted write usually fills the gap first.
-                self.retry_times.entry((target, shard)).or_insert(now + RETRY_DELAY);
-            }
-            let targets: Vec<_> = match view.find_head(graph) {
-                None if is_lagging() => continue,
-                None => vec![Target::Head],
-                Some(_) => view.list_missing_pins(graph).map(Target::Pin).chain(open_gap).collect(),
-            };
-            for target in targets {
-                let retry_time = self.retry_times.get(&(target, shard)).copied();
-                candidates.push((retry_time.unwrap_or_default(), target, shard));
+            for target in list_missing_targets(graph, view) {
+                let retry_time = match target {
+                    // If the next delta only awaits this store's disk, another copy would not help.
+                    Target::Head
+                        if log.list_pending_layers(shard).any(|layer| {
+                            graph.is_reachable(layer.from) && layer.to <= view.complete
+                        }) =>
+                    {
+                        break;
+                    }
+                    // A reordered or retransmitted write usually fills this gap first.
+                    Target::Open(_) => {
+                        *self.retry_times.entry((target, shard)).or_insert(now + RETRY_DELAY)
+                    }
+                    _ => self.retry_times.get(&(target, shard)).copied().unwrap_or_default(),
+                };
+                candidates.push((retry_time, target, shard));
             }
         }
         // Those that have failed come last, so that an unavailable snapshot starves no other.
@@ -153,7 +160,9 @@ impl Repairer {
                         let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
                         let start = self.next_chunk_time.max(now.saturating_sub(MAX_BURST));
                         let seconds = byte_count as f64 / self.bytes_per_s as f64;
-                        self.next_chunk_time = start + Duration::from_secs_f64(seconds);
+                        if self.is_paced {
+                            self.next_chunk_time = start + Duration::from_secs_f64(seconds);
+                        }
                         let records = blocks.into_iter().map(|b| Record::new(b, repair.variant));
                         bulk.enqueue(records.collect(), None);
                     }

@@ -23,6 +23,8 @@ pub(super) struct View {
     pub complete: Epoch,
     /// The shards whose group lists this store in `stores`.
     pub assigned_shards: Vec<ShardId>,
+    /// When `complete` last increased.
+    pub last_completion: Time,
     id: NodeId,
     /// Each `complete` received since the generation or the groups changed, oldest first.
     history: VecDeque<(Time, Epoch)>,
@@ -43,12 +45,21 @@ pub(super) fn has_same_replicas(left: &Placement, right: &Placement) -> bool {
 }
 
 impl View {
-    pub fn new(id: NodeId, placement: Arc<Placement>, complete: Epoch) -> Self {
+    pub fn new(now: Time, id: NodeId, placement: Arc<Placement>, complete: Epoch) -> Self {
         let shards = (0..placement.shards.len()).map(|index| ShardId(index as u16));
         let is_assigned = |shard: &ShardId| placement.get_group(*shard).stores.contains(&id);
         let assigned_shards = shards.filter(is_assigned).collect();
         let history = VecDeque::new();
-        Self { placement, complete, assigned_shards, id, history, recent: complete, horizon: 0 }
+        Self {
+            placement,
+            complete,
+            assigned_shards,
+            last_completion: now,
+            id,
+            history,
+            recent: complete,
+            horizon: 0,
+        }
     }
 
     pub fn get_watermark(&self) -> Watermark {
@@ -58,7 +69,9 @@ impl View {
 
     /// Records an announcement. A new leader's may be behind that of the previous one.
     pub fn record_complete(&mut self, now: Time, complete: Epoch) {
-        self.complete = self.complete.max(complete);
+        if complete > self.complete {
+            (self.complete, self.last_completion) = (complete, now);
+        }
         self.history.push_back((now, self.complete));
     }
 
