@@ -78,14 +78,16 @@ fn nothing_is_merged_across_a_pin_of_a_placement_that_has_not_arrived() {
 #[test]
 fn a_catalog_that_is_older_than_the_disk_deletes_nothing() {
     let mut cluster = build_cluster(1, 5);
-    let (old_placement, old_complete) = (cluster.placement.clone(), cluster.complete);
+    let old_complete = cluster.pin_snapshot();
+    let old_placement = cluster.placement.clone();
     cluster.start_generation(cluster.complete);
     cluster.complete_snapshots(20);
     cluster.run_for(2 * SECOND);
     let newest = cluster.complete;
 
     (cluster.placement, cluster.complete) = (old_placement, old_complete);
-    cluster.placement.first_epoch = 1_000;
+    // To this catalog, everything after `old_complete` was abandoned.
+    (cluster.placement.base, cluster.placement.first_epoch) = (old_complete, 1_000);
     cluster.kill_store(0);
     cluster.run_for(SECOND);
     cluster.start_store(0);
