@@ -27,9 +27,6 @@ const MAX_BACKLOG: usize = 12;
 /// A store that is silent for this long is left to repair itself, if a quorum is not.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A store that still has a gap this long after a new world's bases were written has lost one.
-const LOST_BASE_TIMEOUT: Duration = Duration::from_secs(1);
-
 #[derive(Default)]
 pub(super) struct Rewrite {
     /// The shards whose scan starts at the next cut.
@@ -40,7 +37,6 @@ pub(super) struct Rewrite {
     pub finished_id: u64,
     /// The earliest time for the next step.
     paced_until: Time,
-    last_base_end: Time,
 }
 
 struct Base {
@@ -131,11 +127,6 @@ impl Server {
                 rewrite.finished_id = rewrite.requested_id;
                 self.reporter.request_status();
             }
-            // Stores repair only complete snapshots, so until the first one this is the only repair.
-            if self.executor.complete == 0 {
-                let since = rewrite.last_base_end + LOST_BASE_TIMEOUT;
-                rewrite.waiting.extend(self.run.uploader.list_shards_with_gaps(since));
-            }
             return Time::MAX;
         };
         let (shard, group) = (base.layer.shard, placement.get_group(base.layer.shard));
@@ -155,7 +146,6 @@ impl Server {
         let is_finished = matches!(base.state, EncoderState::Finished) && backlog == 0;
         if has_failed || is_finished || !self.executor.owns_shard(shard) {
             rewrite.bases.pop_front();
-            rewrite.last_base_end = now;
             if has_failed {
                 rewrite.waiting.insert(shard);
                 self.reporter.request_status();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::part::EncodedPart;
 use super::{Effects, Server};
 use crate::archive::Block;
-use crate::ids::{Epoch, Generation, NodeId, ShardId};
+use crate::ids::{Epoch, Generation, NodeId};
 use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::Message;
@@ -151,17 +151,6 @@ impl Uploader {
     /// Drops the parts up to `complete`. A store that still lacks one gets it from its peers.
     pub fn forget_parts(&mut self, complete: Epoch) {
         self.parts.retain(|part| part.report.epoch > complete);
-    }
-
-    /// Lists the shards of the newest part, unless it is durable, whose group has a store that
-    /// reported a gap after `since`.
-    pub fn list_shards_with_gaps(&self, since: Time) -> impl Iterator<Item = ShardId> {
-        let has_gap = move |upload: &Upload| upload.has_gap && upload.last_progress > since;
-        let part = self.parts.back().filter(|part| !part.is_durable);
-        let groups = part.into_iter().flat_map(|part| part.groups.values());
-        let groups = groups.filter(move |group| group.uploads.values().any(has_gap));
-        let blocks = groups.flat_map(|group| &group.writes).flat_map(|write| &write.blocks);
-        blocks.map(|block| block.layer.shard)
     }
 
     /// Lists the stores that have acknowledged nothing for `timeout`, of a part that is not durable.

@@ -7,7 +7,7 @@ use worldcut_core::ids::{NodeId, Role, ShardId};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::AdminRequest;
 use worldcut_core::topology::Topology;
-use worldcut_sim::{Fault, Plan, Simulation, StopMode};
+use worldcut_sim::{Fault, Latency, Plan, Simulation, StopMode};
 
 use crate::support::*;
 
@@ -65,8 +65,10 @@ fn a_full_inbox_takes_the_late_messages_that_a_handoff_waits_for() -> Result {
 
 #[test]
 fn a_manager_that_is_elected_after_its_demotion_steps_down() -> Result {
-    for delay_ms in (0..300).step_by(10) {
-        let mut simulation = start_cluster(Plan { seed: delay_ms, ..build_manual_plan() })?;
+    // Slow disks widen the time between the demotion's entry and its checkpoint.
+    let jobs = Latency::without_outliers(milliseconds(20));
+    for delay_ms in (0..400).step_by(10) {
+        let mut simulation = start_cluster(Plan { seed: delay_ms, jobs, ..build_manual_plan() })?;
         let expected = Arc::clone(&simulation.get_placement().topology);
         let mut topology = Topology::clone(&expected);
         let address = topology.nodes.remove(&MANAGERS[0]).expect("the manager exists");
@@ -85,14 +87,15 @@ fn a_manager_that_is_elected_after_its_demotion_steps_down() -> Result {
 
 #[test]
 fn managers_that_were_cut_off_together_blame_no_server() -> Result {
-    for seed in 0..20 {
-        let mut simulation = start_cluster(Plan { seed, server_count: 6, ..build_manual_plan() })?;
-        let leader = simulation.get_status()?.leader;
-        let nodes = MANAGERS.into_iter().filter(|manager| *manager != leader).collect();
-        let fault = Fault::Isolate { nodes, is_deaf: true, is_mute: false, is_buffered: false };
-        simulation.inject_fault(Fault::Pause(vec![SERVERS[0]]), milliseconds(50 + seed));
-        simulation.inject_fault(fault, milliseconds(3_500 + 5 * seed));
-        assert_eq!(simulation.finish()?.rollback_count, 0);
-    }
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let leader = simulation.get_status()?.leader;
+    let nodes = MANAGERS.into_iter().filter(|manager| *manager != leader).collect();
+    let fault = Fault::Isolate { nodes, is_deaf: true, is_mute: false, is_buffered: false };
+    simulation.inject_fault(fault, milliseconds(4_000));
+    simulation.run_for(milliseconds(3_950))?;
+    // The servers' heartbeats do not all arrive at the moment of the repair.
+    simulation.hold_messages(|from, _, _| from == SERVERS[0]);
+    simulation.run_for(milliseconds(400))?;
+    assert_eq!(simulation.finish()?.rollback_count, 0);
     Ok(())
 }
