@@ -23,6 +23,8 @@ pub struct Plan {
     pub player_count: usize,
     /// The size of the row that `scribble` actions patch in each player.
     pub canvas_bytes: usize,
+    /// Whether players have positions, so that replicas cross borders and clients get updates.
+    pub has_views: bool,
     pub settings: Settings,
     pub defects: Defects,
     pub network: NetworkProfile,
@@ -56,6 +58,7 @@ impl Plan {
             shards_per_server: 1,
             player_count: 4,
             canvas_bytes: 600,
+            has_views: false,
             settings: Settings::default(),
             defects: Defects::default(),
             network: NetworkProfile::RELIABLE,
@@ -88,6 +91,7 @@ impl Plan {
             shards_per_server: random.choose_one(&[1, 1, 1, 2, 2, 3]),
             player_count: random.choose_one(&[2, 3, 4, 6]),
             canvas_bytes: canvas_bytes.expect("the weights are positive"),
+            has_views: random.draw_bool(0.15),
             settings: draw_settings(random),
             defects: Defects::default(),
             network: draw_network(random),
@@ -132,7 +136,13 @@ impl Plan {
 
     pub(crate) fn build_topology(&self) -> Topology {
         let build_machine = |rack| Machine { host: "simulated".into(), rack };
-        Topology::new((0..self.machine_count).map(build_machine).collect(), self.get_map(), |_| 0)
+        let machines = (0..self.machine_count).map(build_machine).collect();
+        Topology::with_voter_count(
+            machines,
+            self.get_map(),
+            self.settings.manager.voter_count as u32,
+            |_| 0,
+        )
     }
 }
 
@@ -167,6 +177,7 @@ fn draw_settings(random: &mut Random) -> Settings {
     settings.server.max_queue_bytes = random.choose_one(&[64 << 20, 64 << 20, 1_000]);
     settings.server.max_journal_bytes = random.choose_one(&[1 << 30, 1 << 30, 20_000]);
     settings.manager.balance = random.draw_bool(0.5);
+    settings.manager.voter_count = if random.draw_bool(0.1) { 5 } else { 3 };
     settings.manager.max_log_bytes = random.choose_one(&[500, 128 << 10]);
     settings.retention.period_s = random.choose_one(&[1, 300]);
     settings.store.segment_bytes = random.choose_one(&[2_000, 20_000, 64 << 20]);

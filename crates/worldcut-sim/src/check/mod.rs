@@ -9,7 +9,7 @@ mod recount;
 mod replicas;
 mod ticks;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub(crate) use history::Origin;
@@ -20,6 +20,7 @@ use worldcut_core::ids::{Epoch, NodeId, ShardId};
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::AdminReply;
+use worldcut_core::protocol::control::StoreStatus;
 
 use crate::cluster::Cluster;
 use crate::game::ActionIndex;
@@ -95,6 +96,8 @@ pub(crate) struct Checker {
     pub replicas: replicas::Replicas,
     pub ticks: ticks::Ticks,
     pub server_epochs: BTreeMap<NodeId, Epoch>,
+    /// The stores whose last status had corrupt blocks, and every one of their groups as whole.
+    repaired_stores: BTreeSet<NodeId>,
     /// Each shard as of the snapshot that was read last, so that the next costs only its delta.
     images: Vec<(Epoch, ShardImage)>,
 }
@@ -108,6 +111,7 @@ impl Checker {
             replicas: Default::default(),
             ticks: Default::default(),
             server_epochs: BTreeMap::new(),
+            repaired_stores: BTreeSet::new(),
             images: vec![Default::default(); plan.get_map().get_shard_count()],
             plan,
         }
@@ -134,6 +138,7 @@ impl Checker {
                 AdminReply::Status(status) => self.causes.check_rollbacks(&status.rollbacks)?,
                 _ => {}
             },
+            Message::StoreStatus(status) => self.record_store_status(from, status),
             Message::Written(_) => self.replicas.excuse_corruption(from, cluster.get_disk(from)),
             Message::ServerStatus(status) => {
                 self.server_epochs.insert(from, status.epoch);
@@ -194,6 +199,26 @@ impl Checker {
         event: SessionEvent,
     ) -> Result<(), Violation> {
         self.history.check_event(player, gateway, actions, event, &self.catalog)
+    }
+
+    fn record_store_status(&mut self, store: NodeId, status: &StoreStatus) {
+        let groups = self.catalog.get_placement().into_iter().flat_map(|current| &current.groups);
+        let group_count = groups.filter(|group| group.stores.contains(&store)).count();
+        match status.corrupt_block_count > 0 && status.whole_groups.len() == group_count {
+            true => self.repaired_stores.insert(store),
+            false => self.repaired_stores.remove(&store),
+        };
+    }
+
+    /// Returns whether `store` has no flipped bit, or has found one and repaired it. Its disk alone
+    /// does not show that: an intact path there may consist of layers that it has discarded.
+    pub fn has_repaired_corruption(&self, store: NodeId, cluster: &Cluster) -> bool {
+        !cluster.get_disk(store).has_corruption() || self.repaired_stores.contains(&store)
+    }
+
+    pub fn record_corruption(&mut self, node: NodeId, cluster: &Cluster) {
+        self.repaired_stores.remove(&node);
+        self.replicas.record_corruption(node, cluster.get_disk(node));
     }
 
     /// Describes a store that lacks an intact copy of the newest snapshot or of a pinned one.

@@ -238,6 +238,7 @@ impl FaultGenerator {
         }
         if let Some((store, epoch)) = self.damaged_store
             && (checker.catalog.get_newest_epoch() <= epoch
+                || !checker.has_repaired_corruption(store, cluster)
                 || checker.find_missing_replica(cluster).is_some())
         {
             node = store;

@@ -103,7 +103,7 @@ impl Simulation {
             Fault::CorruptDisk(node) => {
                 let byte = self.cluster.get_disk(node).corrupt_random_byte();
                 tracing::info!(?byte, "flipped a bit");
-                self.checker.replicas.record_corruption(node, self.cluster.get_disk(node));
+                self.checker.record_corruption(node, &self.cluster);
             }
             Fault::FailDisk(node, probability) => {
                 self.cluster.get_disk(node).set_error_probability(probability);
