@@ -1,6 +1,6 @@
 //! `up`, `down`, `status` and `node`.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
@@ -98,6 +98,16 @@ fn a_foreground_up_ends_with_down() {
     wait_until(|| cluster.run_json("status")["state"] == "running");
     cluster.run_command("down");
     expect_success(up.wait_with_output().unwrap());
+}
+
+#[test]
+fn nodes_exit_when_their_directory_is_deleted() {
+    let cluster = TestCluster::start("--no-restart");
+    let url = cluster.get_node("gateway-0")["url"].take();
+    let address = url.as_str().unwrap().strip_prefix("ws://").unwrap();
+    TcpStream::connect(address).unwrap();
+    wait_until(|| std::fs::remove_dir_all(cluster.get_directory()).is_ok());
+    wait_until(|| TcpStream::connect(address).is_err());
 }
 
 #[test]

@@ -135,6 +135,8 @@ impl Cluster {
     /// An action that has started is in any later snapshot, and finishes after the restart. So the
     /// snapshot only has to be cut after the last gateway has gone.
     async fn take_final_snapshot(&self, admin: &AdminClient) -> Result<SnapshotInfo> {
+        // Gateways may have been added from another machine's copy of the directory.
+        self.refresh_topology(admin).await?;
         // This one lets connected clients hear that their actions are durable.
         let first = admin.create_snapshot(false, false, None).await?;
         sleep(HEARTBEAT_PERIOD).await;

@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -16,6 +16,7 @@ use rustix::io::Errno;
 use rustix::process::{FlockType, Pid, Signal};
 
 pub(super) const POLL_PERIOD: Duration = Duration::from_millis(10);
+const DELETION_CHECK_PERIOD: Duration = Duration::from_secs(2);
 /// How long a killed process may take to free its memory and exit.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -45,6 +46,7 @@ impl ProcessLock {
         // The pid is only that hint, so a full disk does not keep the process from starting.
         let _ = file.write_all_at(format!("{:<10}\n", std::process::id()).as_bytes(), 0);
         ensure!(HELD_LOCK.set((self.0.clone(), file)).is_ok(), "this process already has a role");
+        std::thread::Builder::new().name("lock".into()).spawn(exit_when_lock_is_deleted)?;
         Ok(true)
     }
 
@@ -77,6 +79,17 @@ impl ProcessLock {
     fn describe_failure(&self) -> String {
         format!("cannot use lock file {}", self.0.display())
     }
+}
+
+/// Without its lock file, as after `rm -r` of a running cluster, no command could find or stop
+/// this process.
+fn exit_when_lock_is_deleted() {
+    let (path, file) = HELD_LOCK.wait();
+    while !file.metadata().is_ok_and(|metadata| metadata.nlink() == 0) {
+        std::thread::sleep(DELETION_CHECK_PERIOD);
+    }
+    tracing::error!("exiting, because {} was deleted", path.display());
+    std::process::exit(1);
 }
 
 /// Sends `signal` to each holder, and waits until all of them have exited.
