@@ -90,10 +90,9 @@ fn empty_disks_block_the_cluster_instead_of_creating_a_new_world() {
 }
 
 #[test]
-fn a_foreground_up_ends_with_down() {
+fn a_foreground_up_of_the_default_world_ends_with_down() {
     let cluster = TestCluster::new();
-    let mut command = cluster.build_command("up");
-    let up = command.args(["--workload", WORKLOAD]).stdout(Stdio::null()).spawn().unwrap();
+    let up = cluster.build_command("up").stdout(Stdio::null()).spawn().unwrap();
     wait_until(|| Cluster::exists(&cluster.get_directory()));
     wait_until(|| cluster.run_json("status")["state"] == "running");
     cluster.run_command("down");

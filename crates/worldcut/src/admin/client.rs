@@ -184,8 +184,11 @@ impl AdminClient {
             let round_end = Instant::now() + REPEAT_PERIOD;
             while let Ok(incoming) = timeout_at(round_end, mailbox.receive()).await {
                 let Incoming::Admin(from, reply) = incoming else { continue };
-                if let AdminReply::NotLeader { reason, .. } = reply {
-                    cause = format!("the managers have no leader: {from}: {reason}");
+                if let AdminReply::NotLeader { leader, reason } = reply {
+                    cause = match leader {
+                        Some(leader) => format!("the leader, {leader}, does not answer"),
+                        None => format!("the managers have no leader: {reason}"),
+                    };
                     continue;
                 }
                 (leader, answered_at) = (Some(from), Instant::now());
