@@ -1,10 +1,13 @@
 //! The managers' HTTP listener.
 
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
+
 use serde_json::Value;
 use ureq::Agent;
 use ureq::http::Request;
 
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TestCluster, expect_success, wait_until};
 
 /// Returns the status code and the body.
 fn send_request(method: &str, url: &str, token: &str, body: &str) -> (u16, String) {
@@ -67,4 +70,31 @@ fn snapshots_are_created_and_deleted_and_readiness_follows_the_quorum() {
     wait_until(|| call("GET", "/readyz", "").0 == 503);
     assert_eq!(call("GET", "/healthz", "").0, 200);
     assert!(call("GET", "/metrics", "").1.contains("worldcut_manager_has_leader 0"));
+}
+
+#[test]
+#[ignore = "needs chromium on PATH"]
+fn the_dashboard_shows_a_rollback_in_a_browser() {
+    let cluster = TestCluster::start("");
+    cluster.kill_nodes(|node| node["name"] == "server-1");
+    cluster.run_command("snapshot create");
+    let (url, token) = find_endpoint(&cluster);
+    let profile = tempfile::tempdir().unwrap();
+    let mut browser = Command::new("chromium");
+    browser.args([
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--no-first-run",
+        "--disable-sync",
+    ]);
+    browser.args(["--disable-background-networking", "--disable-component-update"]);
+    // Chromium's sandbox does not start as root.
+    browser.args((profile.path().metadata().unwrap().uid() == 0).then_some("--no-sandbox"));
+    browser.arg(format!("--user-data-dir={}", profile.path().display()));
+    browser.args(["--virtual-time-budget=3000", "--dump-dom", &format!("{url}/#token={token}")]);
+    let page = expect_success(browser.output().unwrap());
+    for expected in ["stores 4/4", "<td>server-1 exited</td>", r#"<button id="kill" hidden"#] {
+        assert!(page.contains(expected), "{expected} is not in {page}");
+    }
 }

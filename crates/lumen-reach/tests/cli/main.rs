@@ -5,3 +5,15 @@ mod lifecycle;
 mod membership;
 mod snapshots;
 mod support;
+
+#[test]
+fn every_setting_is_documented() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/configuration.md");
+    let page = std::fs::read_to_string(path).unwrap();
+    let settings = serde_json::json!(worldcut_core::settings::Settings::default());
+    for (section, keys) in settings.as_object().unwrap() {
+        for key in keys.as_object().unwrap().keys() {
+            assert!(page.contains(&format!("| `{section}.{key}` |")), "{section}.{key} is missing");
+        }
+    }
+}
