@@ -202,13 +202,17 @@ impl Layout {
     /// Gives each underfilled server an equal share of the shards. A restarted server gets its initial
     /// shards back, whose zones are adjacent and whose first replica is on its machine.
     fn fill_servers(&mut self) {
-        let mean_count = self.weights.len() as f64 / self.list_targets().count() as f64;
+        // Servers that have only just joined count too, so that their share is left for them.
+        let staying_count = self.servers.values().filter(|server| !server.is_leaving).count();
+        let mean_count = self.weights.len() as f64 / staying_count as f64;
         let underfilled =
             self.list_targets().filter(|(_, server)| self.is_underfilled(server, mean_count));
         let mut unfilled: Vec<_> = underfilled.map(|(id, _)| id).collect();
         while !unfilled.is_empty() {
             unfilled.retain(|target| {
-                let choice = self.choose_shard_for(*target);
+                let has_share =
+                    self.servers[target].shard_count as f64 >= mean_count.floor().max(1.0);
+                let choice = (!has_share).then(|| self.choose_shard_for(*target)).flatten();
                 choice.map(|(shard, source)| self.move_shard(shard, source, *target)).is_some()
             });
         }

@@ -1,9 +1,11 @@
 //! Takes one [`Handoff`] at a time through its steps. The balancer chooses the moves.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::balancer::Balancer;
 use super::catalog::{Change, edit_placement};
+use super::join_names;
 use super::leader::View;
 use crate::ids::Epoch;
 use crate::placement::Handoff;
@@ -37,7 +39,11 @@ impl Handoffs {
             return None;
         }
         let targets = self.balancer.plan_moves(view)?;
-        tracing::info!("preloading snapshot {preload} to move shards: {targets:?}");
+        let servers = join_names(targets.values().collect::<BTreeSet<_>>());
+        tracing::info!(
+            "preloading snapshot {preload} to move {} shards to {servers}",
+            targets.len()
+        );
         self.start_time = view.health.clock;
         let handoff = Handoff { targets, preload, last_epoch: None };
         Some(edit_placement(view.placement, |next| next.handoff = Some(handoff)))

@@ -20,6 +20,9 @@ const REORDERING_WINDOW: Duration = Duration::from_millis(200);
 /// A leader that hears from no node at all for longer than this was cut off from them.
 const MAX_CONTACT_GAP: Duration = Duration::from_millis(200);
 
+/// A new leader gives every node this long to report, so that no pause below a second counts.
+const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(1_400);
+
 const MAX_RETIRED_INCARNATIONS: usize = 8;
 
 #[derive(Clone, Copy, Default)]
@@ -57,6 +60,8 @@ pub struct Health {
     isolation_duration: Duration,
     pub timeout: Duration,
     contacts: BTreeMap<NodeId, Contact>,
+    /// The silence that counts against some nodes from the start, until they report.
+    inherited_silences: BTreeMap<NodeId, Duration>,
     pub servers: BTreeMap<NodeId, ServerRecord>,
     pub stores: BTreeMap<NodeId, StoreRecord>,
     pub gateways: BTreeMap<NodeId, GatewayStatus>,
@@ -71,10 +76,18 @@ impl Health {
             isolation_duration: Duration::ZERO,
             timeout,
             contacts: BTreeMap::new(),
+            inherited_silences: BTreeMap::new(),
             servers: BTreeMap::new(),
             stores: BTreeMap::new(),
             gateways: BTreeMap::new(),
         }
+    }
+
+    /// Counts the `silence` of the previous leader against `nodes`, which share its machine. The
+    /// election then adds nothing to the time in which the loss of that machine is detected.
+    pub fn inherit_silence(&mut self, nodes: impl Iterator<Item = NodeId>, silence: Duration) {
+        let silence = silence.min(self.timeout.saturating_sub(MIN_TAKEOVER_TIMEOUT));
+        self.inherited_silences.extend(nodes.map(|node| (node, silence)));
     }
 
     pub fn advance_clock(&mut self, now: Time, has_quorum_contact: bool) {
@@ -172,7 +185,10 @@ impl Health {
     }
 
     pub fn get_silence(&self, node: NodeId) -> Duration {
-        self.clock - self.get_contact(node).last_heard_time
+        let contact = self.get_contact(node);
+        let inherited =
+            self.inherited_silences.get(&node).filter(|_| contact.incarnation.is_none());
+        self.clock - contact.last_heard_time + inherited.copied().unwrap_or_default()
     }
 
     /// Returns how long this leader has known the current incarnation of `node`.

@@ -107,11 +107,23 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(now: Time, term: u64, config: NodeConfig, options: ManagerOptions) -> Self {
-        let health = Health::new(now, Duration::from_millis(config.settings.failure.timeout_ms));
+    pub fn new(now: Time, replica: &Replica, config: NodeConfig, options: ManagerOptions) -> Self {
+        let mut health =
+            Health::new(now, Duration::from_millis(config.settings.failure.timeout_ms));
+        if let (Some(previous), Some(placement)) =
+            (replica.get_previous_leader(), &replica.catalog.placement)
+        {
+            let topology = &placement.topology;
+            let is_colocated =
+                |server: &NodeId| topology.get_machine(*server) == topology.get_machine(previous);
+            health.inherit_silence(
+                topology.list_nodes(Role::Server).filter(is_colocated),
+                replica.get_silence(now, previous),
+            );
+        }
         let unix_time_ms = options.unix_time_ms;
         Self {
-            term,
+            term: replica.get_term(),
             options,
             start_time: now,
             observed: Observations { config, health, rounds: None, unix_time_ms, staleness: None },

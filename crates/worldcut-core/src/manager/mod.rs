@@ -98,14 +98,15 @@ impl Manager {
     fn update_leadership(&mut self, now: Time) {
         let replica =
             self.consensus.get_replica().filter(|replica| replica.is_established_leader());
-        let term = replica.map(|replica| replica.get_term());
+        let term = replica.as_ref().map(|replica| replica.get_term());
         if term == self.leader.as_ref().map(|leader| leader.term) {
             return;
         }
         let uptime = now - *self.start_time.get_or_insert(now);
         let unix_time_ms = self.options.unix_time_ms + uptime.as_millis() as u64;
         let options = ManagerOptions { unix_time_ms, ..self.options.clone() };
-        self.leader = term.map(|term| Leader::new(now, term, self.config.clone(), options));
+        self.leader =
+            replica.map(|replica| Leader::new(now, replica, self.config.clone(), options));
         match term {
             Some(term) => tracing::info!("{} leads term {term}", self.config.id),
             None => tracing::info!("{} no longer leads", self.config.id),

@@ -51,6 +51,7 @@ pub struct Replica {
     election_ticks: usize,
     /// The last term that had a leader.
     led_term: u64,
+    previous_leader: Option<NodeId>,
     pending: Batch,
     writing: Option<Batch>,
     write_tick_count: u32,
@@ -95,6 +96,7 @@ impl Replica {
             start_time: now,
             next_tick_time: now + TICK_PERIOD,
             election_ticks: ELECTION_TICKS.start,
+            previous_leader: None,
             pending: Batch::default(),
             writing: None,
             write_tick_count: 0,
@@ -140,6 +142,11 @@ impl Replica {
         let mut voters: Vec<_> = voters.iter().map(to_node_id).collect();
         voters.sort_unstable();
         voters
+    }
+
+    /// Returns the last other manager that this replica has followed.
+    pub fn get_previous_leader(&self) -> Option<NodeId> {
+        self.previous_leader
     }
 
     /// Returns the time since the last Raft message of `manager`. Only a leader hears every peer.
@@ -234,6 +241,9 @@ impl Replica {
         }
         if self.get_leader().is_some() {
             self.led_term = self.get_term();
+            if !self.is_leader() {
+                self.previous_leader = self.get_leader();
+            }
         }
         // An election takes two writes, so on slow disks it needs a longer timeout.
         let failed_election_count = (self.get_term() - self.led_term).saturating_sub(1).min(8);

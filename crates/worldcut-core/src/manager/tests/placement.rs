@@ -167,6 +167,19 @@ fn a_shard_that_is_hot_by_itself_is_isolated_instead_of_passed_around() {
 }
 
 #[test]
+fn servers_that_rejoin_one_after_another_each_get_their_own_shards_back() {
+    let mut cluster = Cluster::launch(3, 4);
+    let before = cluster.get_placement();
+    (0..2).for_each(|index| cluster.kill_node(to_server(index)));
+    for index in 0..2 {
+        cluster.run_for(SECOND / 2);
+        cluster.start_node(to_server(index));
+    }
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_placement().shards, before.shards);
+}
+
+#[test]
 fn without_balancing_an_empty_server_is_still_refilled() {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.settings.manager.balance = false;

@@ -64,6 +64,23 @@ fn the_servers_of_one_machine_are_lost_in_one_rollback() {
 }
 
 #[test]
+fn an_election_does_not_delay_detecting_the_loss_of_the_leaders_machine() {
+    for (pause_ms, expected_generation) in [(1_700, 1), (2_200, 2)] {
+        let mut cluster = Cluster::launch(3, 3);
+        let machine = cluster.topology.get_machine(cluster.get_leader());
+        let nodes = cluster
+            .list_all()
+            .into_iter()
+            .filter(|id| cluster.topology.get_machine(*id) == machine);
+        cluster.paused = nodes.collect();
+        cluster.run_for(Duration::from_millis(pause_ms));
+        cluster.paused.clear();
+        cluster.expect_progress(SECOND);
+        assert_eq!(cluster.newest.generation, expected_generation);
+    }
+}
+
+#[test]
 fn a_refusal_from_before_a_servers_start_is_ignored() {
     let mut cluster = Cluster::launch(3, 3);
     cluster.kill_node(to_server(0));
