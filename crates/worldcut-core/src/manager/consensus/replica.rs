@@ -199,11 +199,20 @@ impl Replica {
         }
     }
 
-    /// Staggers the voters' campaigns, so that they do not split the vote.
+    /// Staggers the first campaigns after a leader's loss, so that they do not split the vote. Even
+    /// the earliest comes after the other voters' leases on that leader have ended.
+    fn stagger_election(&mut self) {
+        let is_earlier = |voter: &&NodeId| {
+            to_raft_id(**voter) < self.node.raft.id && Some(**voter) != self.previous_leader
+        };
+        let rank = self.list_voters().iter().filter(is_earlier).count();
+        self.election_ticks = (ELECTION_TICKS.start + 1 + 2 * rank).min(ELECTION_TICKS.end - 1);
+    }
+
+    /// Skips the wait for a leader that is known not to exist.
     fn expedite_election(&mut self) {
-        let is_lower = |voter: &&NodeId| to_raft_id(**voter) < self.node.raft.id;
-        let rank = self.list_voters().iter().filter(is_lower).count();
-        self.node.raft.election_elapsed = self.election_ticks.saturating_sub(1 + 2 * rank);
+        self.stagger_election();
+        self.node.raft.election_elapsed = ELECTION_TICKS.start;
     }
 
     /// Returns whether the leader counts on entries that this replica lacks. The library would
@@ -243,6 +252,7 @@ impl Replica {
             self.led_term = self.get_term();
             if !self.is_leader() {
                 self.previous_leader = self.get_leader();
+                self.stagger_election();
             }
         }
         // An election takes two writes, so on slow disks it needs a longer timeout.
