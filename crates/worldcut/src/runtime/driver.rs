@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::Result;
 use tokio::sync::mpsc;
@@ -17,6 +18,9 @@ use super::{Credentials, FaultHooks};
 
 /// The number of queued events at which their senders wait.
 const EVENT_QUEUE_CAPACITY: usize = 4096;
+
+/// How long a busy node is polled before its sockets are. A tick has dozens of short slices.
+const YIELD_PERIOD: Duration = Duration::from_micros(250);
 
 /// Runs `node` on the calling thread until a tool sends it [`Message::Stop`].
 pub fn run_node<N: Node + 'static>(
@@ -74,14 +78,18 @@ impl<N: Node> Driver<N> {
 
     async fn run_loop(&mut self, mut after_poll: impl FnMut(&mut N)) {
         let mut timer = pin!(sleep_until(self.start));
+        let mut last_yield = self.start;
         while self.handle_inputs().is_continue() {
             let now = self.start.elapsed();
             let next_poll = self.node.poll(now, &mut self.effects);
             after_poll(&mut self.node);
             let has_handled_event = self.perform_effects();
             if has_handled_event || next_poll <= now {
-                // This runs the ready tasks and polls the sockets.
-                tokio::task::yield_now().await;
+                if last_yield.elapsed() >= YIELD_PERIOD {
+                    // This runs the ready tasks and polls the sockets.
+                    tokio::task::yield_now().await;
+                    last_yield = Instant::now();
+                }
                 continue;
             }
             let deadline = self.transport.limit_deadline(self.start.checked_add(next_poll));
@@ -94,6 +102,7 @@ impl<N: Node> Driver<N> {
                 Some(event) = self.events.recv() => self.handle_event(event),
                 () = &mut timer, if deadline.is_some() => {}
             }
+            last_yield = Instant::now();
         }
     }
 

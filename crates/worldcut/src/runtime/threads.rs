@@ -19,15 +19,23 @@ pub fn block_on<F: Future>(future: F) -> F::Output {
     runtime.expect("the process can create a runtime").block_on(future)
 }
 
-/// Returns the runtime for I/O that would stall a tick: handshakes, and the archive and bulk
-/// lanes. Its blocking pool runs urgent jobs.
+/// Returns the runtime for handshakes and the bulk lane. Its blocking pool runs urgent jobs.
 pub(super) fn get_io_runtime() -> &'static Handle {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(count_cores().min(4)).thread_name("io").enable_all();
-        builder.build().expect("the process can create a runtime")
-    });
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| build_runtime("io", count_cores().min(4)));
     RUNTIME.handle()
+}
+
+/// Returns the runtime for the archive lane, so that deltas never wait for a restore. It has one
+/// worker, since with more each small message wakes several of them.
+pub(super) fn get_archive_runtime() -> &'static Handle {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| build_runtime("archive", 1));
+    RUNTIME.handle()
+}
+
+fn build_runtime(name: &str, worker_count: usize) -> Runtime {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(worker_count).thread_name(name).enable_all();
+    builder.build().expect("the process can create a runtime")
 }
 
 /// Runs `work` at once, on an idle thread or a new one.

@@ -97,8 +97,8 @@ fn scan_frames(bytes: &[u8]) -> io::Result<(usize, usize)> {
 /// The start of each frame to or from a relay.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RelayFrame {
-    /// An encoded `Message` follows, which relays do not decode. `hop_count` counts the links
-    /// between relays that it has crossed.
+    /// An encoded `Message` follows, which relays do not decode. `hop_count` counts the relays
+    /// that have forwarded it.
     Data {
         from: NodeId,
         to: NodeId,

@@ -20,7 +20,7 @@ use super::connection::{Stream, adopt_stream, connect_link};
 use super::frame::{FrameReader, Frames, append_frame};
 use super::outbox::{Batch, Outbox};
 use super::{Host, decode_message};
-use crate::runtime::threads::{Task, get_io_runtime};
+use crate::runtime::threads::{Task, get_archive_runtime, get_io_runtime};
 
 /// The number of queued inputs at which connections are no longer read.
 pub const INPUT_QUEUE_CAPACITY: usize = 256;
@@ -160,7 +160,11 @@ impl Links {
                 inputs: self.inputs.clone(),
                 streams: streams.clone(),
             };
-            let runtime = if id.is_heavy() { get_io_runtime() } else { &self.runtime };
+            let runtime = match id.lane {
+                Lane::Control | Lane::World => &self.runtime,
+                Lane::Archive => get_archive_runtime(),
+                Lane::Bulk => get_io_runtime(),
+            };
             Link { outbox, streams, _task: Task::spawn(runtime, worker.run(stream_receiver)) }
         })
     }

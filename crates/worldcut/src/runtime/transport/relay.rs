@@ -31,15 +31,15 @@ const MAX_DIRECT_SERVER_COUNT: usize = 24;
 
 /// Returns the gateways that relay, spread over the racks, or none if nodes connect directly.
 pub fn list_relays(topology: &Topology, settings: &TransportSettings) -> Vec<NodeId> {
+    let gateways = topology.list_nodes(Role::Gateway);
+    let gateways: HashMap<_, _> = gateways.map(|id| (topology.nodes[&id].machine, id)).collect();
     let server_count = topology.list_nodes(Role::Server).count();
     let relay_count = match (settings.mode, settings.relay_count) {
         (TransportMode::Direct, _) => 0,
         (TransportMode::Auto, _) if server_count <= MAX_DIRECT_SERVER_COUNT => 0,
-        (_, 0) => server_count.isqrt().max(2),
+        (_, 0) => (server_count + gateways.len()).isqrt().max(2),
         (_, relay_count) => relay_count as usize,
     };
-    let gateways = topology.list_nodes(Role::Gateway);
-    let gateways: HashMap<_, _> = gateways.map(|id| (topology.nodes[&id].machine, id)).collect();
     let machines = order_by_rack(&topology.machines).into_iter();
     machines.filter_map(|machine| gateways.get(&machine).copied()).take(relay_count).collect()
 }

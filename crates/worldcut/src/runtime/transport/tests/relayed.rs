@@ -37,7 +37,7 @@ fn auto_mode_relays_only_in_a_large_cluster() {
         list_relays(&cluster.topology, &Default::default()).len()
     };
     assert_eq!(count_relays(8), 0);
-    assert!((2..=8).contains(&count_relays(64)));
+    assert_eq!(count_relays(32), 8);
 }
 
 #[test]
