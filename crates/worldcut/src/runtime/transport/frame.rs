@@ -47,13 +47,13 @@ impl Frames {
 pub struct FrameReader<R> {
     stream: R,
     buffer: BytesMut,
-    /// The smallest free space that a read is offered.
-    min_read_bytes: usize,
+    /// The smallest allocation for `buffer`. Many small frames share one.
+    allocation_bytes: usize,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
-    pub fn new(stream: R, min_read_bytes: usize) -> Self {
-        Self { stream, buffer: BytesMut::new(), min_read_bytes }
+    pub fn new(stream: R, allocation_bytes: usize) -> Self {
+        Self { stream, buffer: BytesMut::new(), allocation_bytes }
     }
 
     /// Waits for at least one whole frame, and returns all that have arrived.
@@ -62,14 +62,15 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             let (whole_bytes, missing_bytes) = scan_frames(&self.buffer)?;
             if whole_bytes > 0 {
                 let frames = Frames(self.buffer.split_to(whole_bytes));
-                if whole_bytes > 4 * self.min_read_bytes {
+                if whole_bytes > 4 * self.allocation_bytes {
                     // Otherwise each connection would retain a buffer for its largest frame.
                     self.buffer = BytesMut::from(&self.buffer[..]);
                 }
                 return Ok(frames);
             }
-            self.buffer
-                .reserve(missing_bytes.max(self.min_read_bytes.saturating_sub(self.buffer.len())));
+            if self.buffer.capacity() - self.buffer.len() < missing_bytes {
+                self.buffer.reserve(missing_bytes.max(self.allocation_bytes));
+            }
             if self.stream.read_buf(&mut self.buffer).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
