@@ -15,6 +15,10 @@ pub enum Defect {
     KeepMessageCounts,
     /// A rollback skips the oldest journal, as if it had been merged into the base snapshot.
     CoalesceUndo,
+    /// A server reads replicas of a later epoch without cutting first.
+    SkipReplicaColor,
+    /// A rollback keeps the replicas of the abandoned generation.
+    KeepReplicas,
     /// A directory home parks a bounced message whatever its migration count.
     ParkStaleBounce,
     /// A player's object accepts a connection that is older than its current one.
@@ -32,12 +36,14 @@ pub enum Defect {
 }
 
 impl Defect {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 14] = [
         Self::SkipColorCheck,
         Self::SkipInFlightLog,
         Self::SkipLateMessages,
         Self::KeepMessageCounts,
         Self::CoalesceUndo,
+        Self::SkipReplicaColor,
+        Self::KeepReplicas,
         Self::ParkStaleBounce,
         Self::AcceptStaleHello,
         Self::SkipActionColor,

@@ -2,6 +2,30 @@
 //!
 //! A game registers its types and handlers and calls [`run_cli`], which gives its binary the whole
 //! command line. The modules are for tools that drive a cluster themselves.
+//!
+//! Start with [`Game`], which registers handlers, and [`Context`], which is what a handler can do.
+//! [`testing::TestWorld`] runs a game in a unit test. `docs/game-api.md` is the full guide.
+//!
+//! ```
+//! use serde::{Deserialize, Serialize};
+//! use worldcut::{Currency, Game, Message, Pocket, ShardId};
+//!
+//! #[derive(Serialize, Deserialize, Message)]
+//! #[worldcut(tag = 1, reply = u64)]
+//! struct Dig;
+//!
+//! fn register(game: &mut Game) {
+//!     game.add_action("dig", |cx, Dig| {
+//!         cx.mint_currency(Currency::GOLD, 3, 0)?;
+//!         cx.reply(cx.get_balance(Pocket::Main, Currency::GOLD))
+//!     });
+//! }
+//!
+//! // A binary's `main` would be `worldcut::run_cli(register)`.
+//! let mut world = worldcut::testing::TestWorld::new(register);
+//! let miner = world.create_object(ShardId(0), "player", |_| Ok(()));
+//! assert_eq!(world.run_action(miner, serde_json::json!({"kind": "dig"})).unwrap(), 3);
+//! ```
 
 pub mod admin;
 pub mod cli;
@@ -13,3 +37,8 @@ pub mod token;
 pub use cli::{Cli, run_cli};
 pub use worldcut_core::api::*;
 pub use worldcut_core::testing;
+
+/// Compiles and runs the Rust blocks of the guide.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/game-api.md")]
+struct GameApiGuide;

@@ -58,7 +58,9 @@ impl OwnedShard {
         let skipped_count = usize::from(defects.contains(Defect::CoalesceUndo));
         let journals = undone.iter().skip(skipped_count).map(|checkpoint| &*checkpoint.journal);
         self.shard.table.undo_journals(journals.rev());
-        self.shard.replicas = Replicas::default();
+        if !defects.contains(Defect::KeepReplicas) {
+            self.shard.replicas = Replicas::default();
+        }
         let abandoned = std::mem::replace(&mut self.shard.summary, tail.summary.clone());
         if defects.contains(Defect::KeepMessageCounts) {
             self.shard.summary.outstanding = abandoned.outstanding;

@@ -36,7 +36,9 @@ impl Server {
                 self.receive_batch(color, messages, effects)
             }
             Some(Payload::Unsaved { color, bytes }) => {
-                self.advance_epoch(color, effects);
+                if !self.config.defects.contains(Defect::SkipReplicaColor) {
+                    self.advance_epoch(color, effects);
+                }
                 let sets =
                     codec::decode::<Vec<_>>(&bytes).expect("only the engine writes replicas");
                 self.accept_border_sets(sets);

@@ -96,6 +96,8 @@ struct Recount {
     items: BTreeSet<ItemId>,
     /// The hash of the canvas row that was counted last. Its digest row follows it.
     canvas_digest: u64,
+    /// The steps whose effects a step in the snapshot has read from a replica.
+    seen_stages: Vec<Stage>,
 }
 
 pub(super) fn recount_snapshot<'a>(
@@ -109,6 +111,7 @@ pub(super) fn recount_snapshot<'a>(
     let result = recount.count_shards(images.clone());
     let result = result.and_then(|()| recount.check_objects(plan));
     let result = result.and_then(|()| recount.check_actions(plan));
+    let result = result.and_then(|()| recount.check_replica_reads());
     match result.and_then(|()| recount.check_ledgers(images)) {
         Ok(()) => Ok(recount.snapshot),
         Err(Violation { check, detail }) => Err(check.fail(format!("snapshot {epoch}: {detail}"))),
@@ -184,7 +187,8 @@ impl Recount {
                 self.count_message(value)?;
             }
             RECEIPT_TAG => {
-                let Receipt { run_count, effect } = decode_component(value)?;
+                let Receipt { run_count, effect, seen_stages } = decode_component(value)?;
+                self.seen_stages.extend(seen_stages);
                 let stage = Stage::from_key(key.key);
                 ensure!(run_count == 1, ConsistentCut, "{stage:?} ran {run_count} times");
                 let trace = self.find_trace_without(stage)?;
@@ -245,6 +249,16 @@ impl Recount {
                 ObjectCount,
                 "{object} is missing"
             );
+        }
+        Ok(())
+    }
+
+    /// A replica is a causal channel: a snapshot that holds a read holds what was read.
+    fn check_replica_reads(&self) -> Result<(), Violation> {
+        for stage in &self.seen_stages {
+            let trace = self.snapshot.actions.get(&stage.action);
+            let has_run = trace.is_some_and(|trace| trace.applied_steps & 1 << stage.step != 0);
+            ensure!(has_run, ConsistentCut, "a replica showed {stage:?}, which has not run");
         }
         Ok(())
     }

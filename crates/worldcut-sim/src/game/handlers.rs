@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
 use worldcut_core::api::{Asset, Context, Currency, Error, Game, ItemId, ObjectId, Outcome};
-use worldcut_core::api::{Pocket, Result, ShardId, Step, Zone};
+use worldcut_core::api::{MAX_VIEW_RADIUS, Pocket, Position, Result, ShardId, Step, Zone};
 use worldcut_derive::{Component, Message};
 
 use super::{Action, Behavior, Canvas, CanvasDigest, Change, Effect, Hop, NewId, Operation};
 use super::{CHEST_KIND, FINAL_STEP, INITIAL_GOLD, PLAYER_KIND};
-use super::{Receipt, Stage, Visit, hash_canvas};
+use super::{LastStage, Receipt, Stage, Visit, hash_canvas};
 use crate::plan::Plan;
 
 /// A currency that results do not account for, so it may end up unclaimed.
@@ -91,12 +91,16 @@ pub(crate) fn build_game(plan: &Arc<Plan>, system_run_count: Arc<AtomicU64>) -> 
     let (mut game, plan) = (Game::new(serde_json::Value::Null), Arc::clone(plan));
     game.add_component::<Receipt>();
     game.add_component::<CanvasDigest>();
+    game.add_component::<LastStage>();
     game.add_blob::<Canvas>();
     if plan.has_views {
         game.enable_views(VIEW_RADIUS);
     }
     game.set_genesis(move |zone| create_players(zone, &plan));
-    game.add_system(move |_| _ = system_run_count.fetch_add(1, Ordering::Relaxed));
+    game.add_system(move |zone| {
+        system_run_count.fetch_add(1, Ordering::Relaxed);
+        zone.refresh_views(MAX_VIEW_RADIUS, 1);
+    });
     game.add_action("run", start_action);
     game.add_handler(PLAYER_KIND, visit_player);
     game.add_continuation(settle_call);
@@ -119,6 +123,11 @@ fn create_players(zone: &mut Zone, plan: &Plan) {
             }
             cx.set_blob::<Canvas>(0, &canvas);
             cx.set((), CanvasDigest(hash_canvas(&canvas)));
+            let origin = cx.get_map().get_zone_origin(shard);
+            // Players in shards 0 and 1 always see each other.
+            let x = if shard.0.is_multiple_of(2) { 75.0 } else { 25.0 };
+            let y = (20 + cx.generate_random() % 60) as f32;
+            cx.set_position(Position { x: origin.x + x, y: origin.y + y })?;
             cx.mint_currency(Currency::GOLD, INITIAL_GOLD as u64, REASON)
         });
         assert_eq!(id, Ok(player));
@@ -257,7 +266,10 @@ fn build_visit(previous: Stage, task: Task) -> Visit {
 
 fn write_receipt(cx: &mut Context, stage: Stage, effect: Option<Effect>) -> Result<()> {
     let run_count = cx.find::<Receipt>(stage.to_key())?.map_or(0, |receipt| receipt.run_count) + 1;
-    cx.set(stage.to_key(), Receipt { run_count, effect });
+    let seen = cx.find_nearby(MAX_VIEW_RADIUS).filter_map(|(id, _)| cx.get_visible(id, ()));
+    let seen_stages = seen.map(|LastStage(stage)| stage).collect();
+    cx.set(stage.to_key(), Receipt { run_count, effect, seen_stages });
+    cx.set((), LastStage(stage));
     Ok(())
 }
 

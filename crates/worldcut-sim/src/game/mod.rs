@@ -131,7 +131,14 @@ pub(crate) struct Receipt {
     pub run_count: u32,
     /// Present in the step that finished the action.
     pub effect: Option<Effect>,
+    /// The [`LastStage`] of each player whose replica the step could read.
+    pub seen_stages: Vec<Stage>,
 }
+
+/// The newest step that ran on a player. Replicas carry it to other servers.
+#[derive(Serialize, Deserialize, Component)]
+#[worldcut(crate = worldcut_core::api, tag = 20, visible)]
+pub(crate) struct LastStage(pub Stage);
 
 /// The request or timer that runs a later step of an action.
 #[derive(Serialize, Deserialize, Message)]

@@ -56,6 +56,33 @@ fn a_gateway_learns_the_epoch_before_it_serves_a_connection() -> Result {
     act_after_seeing_the_next_epoch(build_manual_plan())
 }
 
+/// Player 1 reads the replica of player 0, which has acted after the cut. Nothing but that replica
+/// tells its server about the cut.
+pub fn read_a_replica_of_the_next_epoch(plan: Plan) -> Result {
+    let mut simulation = start_cluster(plan)?;
+    (0..3).try_for_each(|player| simulation.connect_player(player, GATEWAYS[player]))?;
+    simulation.run_for(milliseconds(200))?;
+    simulation.hold_messages(|_, to, message| {
+        [SERVERS[1], GATEWAYS[1]].contains(&to) && matches!(message, Message::Directive(_))
+    });
+    let request = cut_servers(&mut simulation, &SERVERS[..1])?;
+    let cause = submit_loot(&mut simulation, 0);
+    wait_for_result(&mut simulation, cause)?;
+    simulation.run_for(milliseconds(150))?;
+    let effect = submit_loot(&mut simulation, 1);
+    wait_for_result(&mut simulation, effect)?;
+
+    simulation.release_messages();
+    let snapshot = wait_for_snapshot(&mut simulation, request)?;
+    assert!(!snapshot.has_started(cause) && !snapshot.has_started(effect));
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_replica_of_the_next_epoch_forces_the_cut() -> Result {
+    read_a_replica_of_the_next_epoch(build_manual_plan())
+}
+
 /// A survivor has changes in three epochs, and does not know that the first of them is complete.
 pub fn undo_several_open_epochs(plan: Plan) -> Result {
     let mut simulation = start_cluster(plan)?;
