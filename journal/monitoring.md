@@ -1,0 +1,33 @@
+# Metrics from the leader
+
+## Problem
+
+Every role needs metrics, but the state machines have no I/O, and a cluster has up to 1,300 processes.
+
+| Option | Verdict |
+|---|---|
+| An HTTP listener and registry in each node | Not built. It needs 1,300 more ports and scrape targets, service discovery after `server add`, and counters shared with the tick thread. |
+| Every manager exports the leader's status | Not built. Each series would appear four times, and a plain `sum` would be wrong. |
+| Only the leader exports the status that nodes already send it | **Chosen.** No new traffic or hot-path code. |
+
+The cost: without a leader there are no node metrics, only `manager_has_leader 0`, and there are no
+process metrics such as memory. The HTTP thread asks the leader as any tool does, and caches the answer
+for 250 ms, because `/readyz` needs no token and a status grows with the cluster.
+
+## What a real Prometheus showed
+
+An idle world takes no snapshots, so an alert on the age of the last one needs a second condition. The
+first version used `rate(server_changed_bytes_total) > 0`. It passed `promtool check rules`, and with
+three of four stores stopped for 50 s it never fired: servers count changed bytes when they encode a
+part, so the counter stops exactly when snapshots stall. The status now carries the manager's own idle
+flag, and the same experiment fires the alert.
+
+With Prometheus 2.42, `WorldcutSnapshotsStalled`, `WorldcutNodeDown` and `WorldcutNoLeader` were seen to
+fire, and `WorldcutReplicaMissing` to be pending. The other rules were only loaded.
+
+## Dashboard
+
+It is three static files without a framework or a build step, so `cargo install` needs no Node.js. The
+map is a canvas, since it has up to 16,384 cells. Rates divide by a server's own tick count rather than
+the browser's clock, because load reports arrive once a second and would alias with the polling. The
+layout for 1,000 servers was checked in Chromium with a synthetic answer, not with a live cluster.
