@@ -199,6 +199,10 @@ impl FileTable {
         self.files.values()
     }
 
+    pub fn get_last_number(&self) -> u64 {
+        self.last_number
+    }
+
     /// Returns the first file whose number is at least `number`.
     pub fn find_file(&self, number: u64) -> Option<(u64, &Arc<File>)> {
         self.files.range(number..).next().map(|(number, file)| (*number, file))

@@ -38,6 +38,8 @@ pub(super) struct Scrubber {
     period: Duration,
     /// The file number and offset of the next step.
     cursor: (u64, u64),
+    /// The pass ends with this file. New files may appear faster than it can read them.
+    last_number: u64,
     /// `None` while a step runs.
     next_step: Option<Time>,
     next_pass: Time,
@@ -92,6 +94,7 @@ impl Scrubber {
             bytes_per_s: settings.scrub_bytes_per_s.max(1),
             period: Duration::from_millis(settings.scrub_period_ms),
             cursor: (0, 0),
+            last_number: 0,
             next_step: Some(Time::ZERO),
             next_pass: Time::ZERO,
             suspects: Vec::new(),
@@ -116,9 +119,11 @@ impl Scrubber {
 
     fn start_step(&mut self, now: Time, files: &FileTable, effects: &mut Effects<StoreEvent>) {
         if self.cursor == (0, 0) {
-            self.next_pass = now + self.period;
+            (self.next_pass, self.last_number) = (now + self.period, files.get_last_number());
         }
-        let Some((number, file)) = files.find_file(self.cursor.0) else {
+        let next_file = files.find_file(self.cursor.0);
+        let Some((number, file)) = next_file.filter(|(number, _)| *number <= self.last_number)
+        else {
             (self.cursor, self.next_step) = ((0, 0), Some(self.next_pass));
             return;
         };

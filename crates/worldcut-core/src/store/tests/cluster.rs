@@ -47,6 +47,8 @@ pub struct Cluster {
     pub fault_probability: f64,
     /// The longest row that later layers write.
     pub max_row_bytes: usize,
+    /// Applies to each store from its next start.
+    pub settings: StoreSettings,
     pub placement: Placement,
     pub complete: Epoch,
     /// Whether the stores receive `placement`, as opposed to directives only.
@@ -83,7 +85,15 @@ impl Cluster {
             pinned: BTreeSet::new(),
         };
         let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let settings = StoreSettings {
+            segment_bytes: 16 << 10,
+            segment_age_ms: 500,
+            merge_delay_ms: 200,
+            scrub_period_ms: 1_000,
+            ..StoreSettings::default()
+        };
         let mut cluster = Self {
+            settings,
             disks: (0..STORE_COUNT).map(|_| Arc::new(MemoryDisk::new(random.random()))).collect(),
             random,
             defects: Defects::default(),
@@ -105,18 +115,11 @@ impl Cluster {
     }
 
     pub fn build_config(&mut self, index: usize) -> NodeConfig {
-        let store = StoreSettings {
-            segment_bytes: 16 << 10,
-            segment_age_ms: 500,
-            merge_delay_ms: 200,
-            scrub_period_ms: 1_000,
-            ..StoreSettings::default()
-        };
         NodeConfig {
             id: get_store_id(index),
             incarnation: self.random.random(),
             topology: self.placement.topology.clone(),
-            settings: Settings { store, ..Settings::default() },
+            settings: Settings { store: self.settings.clone(), ..Settings::default() },
             defects: self.defects,
         }
     }

@@ -260,3 +260,19 @@ fn a_restart_does_not_index_a_block_that_was_found_corrupt() {
     cluster.run_for(5 * SECOND);
     assert_eq!(list_readable_shards(&cluster), shards[1..]);
 }
+
+#[test]
+fn scrubbing_returns_to_old_files_while_new_ones_appear_faster_than_it_reads() {
+    let mut cluster = Cluster::new(1);
+    cluster.settings.segment_bytes = 1;
+    // Compaction would read the old files too.
+    cluster.settings.merge_delay_ms = 600_000;
+    cluster.start_store(0);
+    cluster.complete_snapshot(true);
+    let index = Recovery::read(cluster.disks[0].clone()).unwrap().index;
+    let block = &index.graphs.values().next().unwrap().list_layers().next().unwrap().blocks[0];
+    cluster.complete_snapshots(20);
+    cluster.disks[0].corrupt_byte(&block.file.name, block.offset);
+    cluster.complete_snapshots(300);
+    assert_eq!(cluster.get_status(0).corrupt_block_count, 1);
+}
