@@ -62,6 +62,8 @@ fn snapshots_are_created_and_deleted_and_readiness_follows_the_quorum() {
     let id = serde_json::from_str::<Value>(&snapshot).unwrap()["id"].take();
     assert!(call("GET", "/api/snapshots", "").1.contains("from-http"));
     assert_eq!(call("DELETE", &format!("/api/snapshots/{id}"), "").0, 204);
+    // The newest complete snapshot is listed even if it is not retained.
+    cluster.run_command("snapshot create");
     assert!(!cluster.run_command("snapshot list").contains("from-http"));
     assert_eq!(call("POST", "/api/snapshots/999999/restore", "").0, 409);
     assert!(call("GET", "/metrics", "").1.contains("worldcut_manager_has_leader 1"));
