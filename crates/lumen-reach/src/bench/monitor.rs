@@ -22,8 +22,7 @@ const SLEEP_STEP: Duration = Duration::from_millis(5);
 /// Turns a series of statuses into [`Observations`].
 pub struct StatusMonitor {
     pub observations: Observations,
-    /// The part of the run that counts.
-    measured: Interval,
+    duration_s: f64,
     /// The newest generation seen.
     generation: watch::Sender<Generation>,
     /// Rollbacks up to this generation precede the run.
@@ -45,7 +44,7 @@ impl StatusMonitor {
     pub fn new(first_generation: Generation, duration_s: f64) -> Self {
         Self {
             observations: Observations::default(),
-            measured: Interval::new(0.0, duration_s),
+            duration_s,
             generation: watch::Sender::new(first_generation),
             first_generation,
             servers: HashMap::new(),
@@ -82,8 +81,8 @@ impl StatusMonitor {
                 self.add_load(*node, member.map(|member| member.incarnation), load, time_s);
             }
         }
-        if time_s <= self.measured.end_s {
-            self.add_usage(status, time_s >= self.measured.start_s);
+        if time_s <= self.duration_s {
+            self.add_usage(status, time_s >= 0.0);
         }
     }
 
@@ -119,7 +118,7 @@ impl StatusMonitor {
             let interval = Interval::new(start_s, end_s);
             if let Some(sample) = subtract_loads(server, interval, &state.load, load) {
                 clock_offset_s = offset_s;
-                if interval.overlaps(self.measured) {
+                if (0.0..self.duration_s).contains(&start_s.midpoint(end_s)) {
                     self.observations.server_samples.push(sample);
                 }
             }
@@ -145,7 +144,7 @@ impl StatusMonitor {
                 let is_same = previous.incarnation == store.incarnation;
                 let earlier_bytes = if is_same { previous.written_bytes } else { 0 };
                 let new_bytes = store.written_bytes.saturating_sub(earlier_bytes);
-                usage.archive_write_bytes_per_s += new_bytes as f64 / self.measured.get_length_s();
+                usage.archive_write_bytes_per_s += new_bytes as f64 / self.duration_s;
             }
         }
         // A status from the middle of a recovery lacks nodes and shards.
@@ -253,4 +252,60 @@ pub async fn measure_scheduling_delay_ms(clock: RunClock, duration_s: f64) -> Re
         sender.send(max_delay.as_secs_f64() * 1e3)
     });
     Ok(receiver.await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use worldcut_core::ids::Role;
+    use worldcut_core::protocol::admin::{NodeStatus, SnapshotInfo};
+
+    use super::*;
+
+    /// Returns a status in which snapshots 7 and 9 have completed.
+    fn create_status() -> ClusterStatus {
+        ClusterStatus {
+            state: ClusterState::Running,
+            leader: NodeId::new(Role::Manager, 0),
+            voters: Vec::new(),
+            placement: None,
+            newest_complete_snapshot: 9,
+            milliseconds_since_snapshot: 0,
+            completed_count: 2,
+            recent_snapshots: [7, 9].map(|id| SnapshotInfo { id, ..Default::default() }).into(),
+            rollbacks: Vec::new(),
+            nodes: BTreeMap::new(),
+            warnings: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn the_base_of_a_rollback_must_have_completed() {
+        for (base, is_complete) in [(7, true), (8, false), (9, true), (10, false)] {
+            let (cause, lost_servers) = Default::default();
+            let rollback =
+                RollbackInfo { generation: 2, base, unix_time_ms: 0, cause, lost_servers };
+            let mut monitor = StatusMonitor::new(1, 10.0);
+            monitor
+                .add_status(&ClusterStatus { rollbacks: vec![rollback], ..create_status() }, 1.0);
+            assert_eq!(monitor.observations.violations.list_rules().is_empty(), is_complete);
+        }
+    }
+
+    #[test]
+    fn samples_leave_out_the_warm_up_and_do_not_span_a_restart() {
+        let mut monitor = StatusMonitor::new(1, 10.0);
+        for (time_s, tick_count, long_gap_count) in
+            [(-2.0, 20, 0), (-1.0, 40, 1), (0.0, 60, 1), (1.5, 80, 2), (3.0, 20, 0), (4.0, 40, 0)]
+        {
+            let tick_gaps_ms = vec![(50, tick_count - long_gap_count), (120, long_gap_count)];
+            let tick_time_us = tick_count * 50_000;
+            let load = ServerLoad { tick_count, tick_time_us, tick_gaps_ms, ..Default::default() };
+            let node = NodeStatus { server: Some(load), ..Default::default() };
+            let nodes = [(NodeId::new(Role::Server, 0), node)].into();
+            monitor.add_status(&ClusterStatus { nodes, ..create_status() }, time_s);
+        }
+        let samples = monitor.observations.server_samples.into_iter();
+        let samples: Vec<_> = samples.map(|it| (it.interval.end_s, it.tick_gaps_ms)).collect();
+        assert_eq!(samples, [(1.0, vec![(50, 19), (120, 1)]), (4.0, vec![(50, 20)])]);
+    }
 }

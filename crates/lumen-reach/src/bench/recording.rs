@@ -265,8 +265,7 @@ pub struct Usage {
     pub live_bytes: u64,
     pub archive_bytes: u64,
     pub archive_write_bytes_per_s: f64,
-    /// The longest that an otherwise idle thread of the coordinator overslept. A tick gap of about
-    /// this much more than 50 ms is the machine's doing.
+    /// The longest that an otherwise idle thread of the coordinator overslept: a stall of the machine.
     pub max_scheduling_delay_ms: f64,
 }
 

@@ -14,6 +14,10 @@ use crate::bench::recording::{
     Recovery,
 };
 
+/// A result within this time counts toward the rate of the second that scheduled it, so that a
+/// burst at the edge of a quiet time is not missed. A later one counts when it arrives.
+const MAX_PROMPT_RESULT_S: f64 = 1.0;
+
 pub struct Recorder {
     /// The time of the input that is being handled.
     pub time_s: f64,
@@ -85,7 +89,9 @@ impl Recorder {
     pub fn record_first_result(&mut self, request: &Request) {
         let time_s = self.time_s;
         if request.purpose == Purpose::Arrival {
-            self.summary.rates.add_counts(Rate::Actions, time_s, 0.0, 1.0);
+            let is_prompt = time_s - request.scheduled_s < MAX_PROMPT_RESULT_S;
+            let counted_s = if is_prompt { request.scheduled_s } else { time_s };
+            self.summary.rates.add_counts(Rate::Actions, counted_s, 0.0, 1.0);
         }
         self.update_recoveries(request, |recovery| recovery.result_times_s.push(time_s));
     }
