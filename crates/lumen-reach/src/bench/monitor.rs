@@ -271,6 +271,8 @@ mod tests {
             newest_complete_snapshot: 9,
             milliseconds_since_snapshot: 0,
             completed_count: 2,
+            is_catalog_stale: false,
+            is_idle: false,
             recent_snapshots: [7, 9].map(|id| SnapshotInfo { id, ..Default::default() }).into(),
             rollbacks: Vec::new(),
             nodes: BTreeMap::new(),
