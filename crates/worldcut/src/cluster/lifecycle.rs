@@ -141,6 +141,8 @@ impl Cluster {
         let first = admin.create_snapshot(false, false, None).await?;
         sleep(HEARTBEAT_PERIOD).await;
         self.stop_everywhere(admin, self.list_role(Role::Gateway)).await?;
+        admin.create_snapshot(false, false, None).await?;
+        // Stores record a completion with their next write. `manager recover` relies on that record.
         let last = admin.create_snapshot(false, false, None).await?;
         ensure!(last.generation == first.generation, "the world rolled back during the shutdown");
         Ok(last)

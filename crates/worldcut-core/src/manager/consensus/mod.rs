@@ -160,7 +160,7 @@ impl Consensus {
                 send_to_peer(from, &PeerMessage::ProbeReply { nonce, state, log }, effects);
             }
             (Ok(PeerMessage::ProbeReply { nonce, state, log }), Phase::Restarted(restart)) => {
-                restart.handle_reply(from, nonce, state, log.map(|log| *log));
+                restart.handle_reply(now, from, nonce, state, log.map(|log| *log));
             }
             (Ok(_), _) => {}
             (Err(error), _) => tracing::warn!("dropped a message from {from}: {error}"),

@@ -22,6 +22,9 @@ use crate::node::{Effects, Time};
 
 const PROBE_PERIOD: Duration = Duration::from_millis(100);
 
+/// The last reply of a candidate that has died could name a term that never gets a leader.
+const REPLY_LIFETIME: Duration = Duration::from_secs(2);
+
 /// Added to the term and index by `manager recover`, to pass any that the lost managers reached.
 const FORCED_POSITION_STEP: LogPosition = (1 << 20, 1 << 32);
 
@@ -40,6 +43,7 @@ pub struct Restart {
     /// The most complete log so far, with the highest term so far.
     pub image: Image,
     replies: BTreeMap<NodeId, PeerState>,
+    reply_times: BTreeMap<NodeId, Time>,
     pub earliest_join_time: Time,
     pub next_probe_time: Time,
     /// See [`crate::manager::ManagerOptions::forced_voters`].
@@ -54,8 +58,16 @@ impl Restart {
         earliest_join_time: Time,
         survivors: Option<BTreeSet<NodeId>>,
     ) -> Self {
-        let (replies, next_probe_time) = (BTreeMap::new(), earliest_join_time);
-        Self { id, nonce, image, replies, earliest_join_time, next_probe_time, survivors }
+        Self {
+            id,
+            nonce,
+            image,
+            replies: BTreeMap::new(),
+            reply_times: BTreeMap::new(),
+            earliest_join_time,
+            next_probe_time: earliest_join_time,
+            survivors,
+        }
     }
 
     pub fn send_probes(
@@ -68,6 +80,7 @@ impl Restart {
             return;
         }
         self.next_probe_time = now + PROBE_PERIOD;
+        self.replies.retain(|peer, _| now < self.reply_times[peer] + REPLY_LIFETIME);
         let voters = self.image.list_voter_sets().into_iter().flatten();
         let peers: BTreeSet<_> = managers.chain(voters).filter(|peer| *peer != self.id).collect();
         let probe = PeerMessage::Probe { nonce: self.nonce, position: self.image.get_position() };
@@ -76,7 +89,14 @@ impl Restart {
         }
     }
 
-    pub fn handle_reply(&mut self, from: NodeId, nonce: u64, state: PeerState, log: Option<Image>) {
+    pub fn handle_reply(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        nonce: u64,
+        state: PeerState,
+        log: Option<Image>,
+    ) {
         if nonce != self.nonce {
             return;
         }
@@ -86,6 +106,7 @@ impl Restart {
         }
         self.image.hard_state.0.term = term;
         self.replies.insert(from, state);
+        self.reply_times.insert(from, now);
     }
 
     /// Returns why this manager may not join yet, or `None` if it may.
@@ -118,8 +139,8 @@ impl Restart {
         let active_count = replies.filter(|state| !state.is_restarted).count();
         // An acknowledgement from before the restart may yet commit an entry that only the leader
         // holds, so a majority without the leader is not enough.
-        let term = self.image.hard_state.0.term;
-        let has_leader = self.replies.values().any(|state| state.is_leader && state.term == term);
+        let newest = self.replies.values().max_by_key(|state| (state.term, state.is_leader));
+        let has_leader = newest.is_some_and(|state| state.is_leader);
         if has_leader && active_count > voters.len() / 2 {
             return BTreeSet::new();
         }
@@ -164,5 +185,55 @@ impl Restart {
         let index = self.image.get_position().1 + FORCED_POSITION_STEP.1;
         let members = ConfState::from(([to_raft_id(self.id)], []));
         Image::from_checkpoint(build_checkpoint(&catalog, (term, index), members))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::Role;
+
+    const NONCE: u64 = 7;
+    const FOLLOWER: PeerState = PeerState { term: 4, is_restarted: false, is_leader: false };
+    const LEADER: PeerState = PeerState { is_leader: true, ..FOLLOWER };
+    const RESTARTED: PeerState = PeerState { is_restarted: true, ..FOLLOWER };
+
+    /// Restarts the first of five voters, and gives it the replies of the next ones.
+    fn restart_with_replies(nonce: u64, replies: &[PeerState]) -> Restart {
+        let managers = || (0..5).map(|index| NodeId::new(Role::Manager, index));
+        let id = NodeId::new(Role::Manager, 0);
+        let mut restart = Restart::new(id, NONCE, Image::new(managers(), 5), Time::ZERO, None);
+        for (peer, state) in managers().skip(1).zip(replies) {
+            restart.handle_reply(Time::ZERO, peer, nonce, *state, None);
+        }
+        restart
+    }
+
+    #[test]
+    fn joining_needs_every_peer_or_a_running_majority_with_its_newest_leader() {
+        for (replies, may_join) in [
+            (&[LEADER, FOLLOWER, FOLLOWER][..], true),
+            (&[RESTARTED; 4], true),
+            (&[LEADER, FOLLOWER], false),
+            (&[LEADER, FOLLOWER, RESTARTED], false),
+            (&[FOLLOWER; 3], false),
+            (&[LEADER, FOLLOWER, PeerState { term: 5, ..FOLLOWER }], false),
+        ] {
+            let obstacle = restart_with_replies(NONCE, replies).find_obstacle(true);
+            assert_eq!(obstacle.is_none(), may_join, "{replies:?}");
+        }
+    }
+
+    #[test]
+    fn replies_to_an_earlier_restart_do_not_count() {
+        assert!(restart_with_replies(NONCE + 1, &[FOLLOWER; 4]).find_obstacle(true).is_some());
+    }
+
+    #[test]
+    fn the_highest_term_is_adopted_with_its_vote_spent() {
+        let replies = [FOLLOWER, PeerState { term: 9, ..RESTARTED }, FOLLOWER, FOLLOWER];
+        let restart = restart_with_replies(NONCE, &replies);
+        let state = restart.build_image().hard_state.0;
+        assert_eq!((state.term, state.vote), (9, to_raft_id(restart.id)));
     }
 }

@@ -102,6 +102,22 @@ fn open_snapshots_are_bounded_and_their_epochs_are_never_reused() {
 }
 
 #[test]
+fn a_new_leader_cuts_once_but_only_after_every_member_has_its_term() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.settings.snapshot.interval_ms = 300_000;
+    cluster.start_all();
+    cluster.run_for(2 * SECOND);
+    let (cut, term) = (cluster.newest.cut, cluster.newest.term);
+    cluster.edit_server_status(to_server(2), move |status| status.term = term);
+    cluster.kill_node(cluster.get_leader());
+    cluster.run_for(SECOND);
+    assert_eq!((cluster.newest.cut, cluster.newest.term), (cut, term + 1));
+    cluster.status_edits.clear();
+    cluster.run_for(5 * SECOND);
+    assert_eq!((cluster.newest.complete, cluster.newest.generation), (cut + 1, 1));
+}
+
+#[test]
 fn an_idle_world_is_cut_only_when_it_changes() {
     let mut cluster = Cluster::launch(3, 3);
     for server in (0..3).map(to_server) {

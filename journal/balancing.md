@@ -1,0 +1,49 @@
+# Balancing shards and replicas
+
+## Problem
+
+A hot server should come within twice the median tick time, and a restarted or new server should take its
+share. But every handoff stops its shards for a snapshot, and the load is wall time that a busy host distorts.
+
+## Shards
+
+The rule is a threshold with hysteresis, and then greedy moves: each takes the shard that leaves the lowest
+peak on the source and the least loaded target. So a shard that is too hot by itself stays, and its neighbors
+leave. A global optimizer was not tried: it would move shards in an even world, and the map's locality is
+worth keeping. The constants (1.5 and 1.15 times the median, three samples) are a first guess that held; they
+were not tuned.
+
+One run of `hotspot.toml`, scaled to 12 servers, 60,000 objects and 100,000 messages/s with 60% of them to one
+server, a development build, at a load average near 100 on 32 cores:
+
+| | Hot server's busy fraction | Median |
+|---|---|---|
+| Before | 0.23 to 0.25 | 0.14 to 0.15 |
+| After two handoffs of three shards, 5 s apart | 0.12 to 0.14 | 0.13 to 0.14 |
+
+Each handoff took about 100 ms from preload to commit. The median then swung between 0.11 and 0.29 with the
+host's load for 35 s, and nothing else moved. The hot server was only 1.6 times the median, so this run shows
+stability more than speed. The full workload was not run for this entry.
+
+## Refilling
+
+Two versions were wrong.
+
+1. Only servers with no shards were refilled. A server that restarted in time for its own rollback got an even
+   share of the lost shards, two of its four, and stayed there. It now joins empty, and any server with few
+   shards *and* little load is refilled. The load condition keeps the refill from undoing the balancer.
+2. A refill ran until the counts were even. When two servers of a machine rejoined 90 ms apart, the first took
+   18 shards instead of 16, two of them from elsewhere on the map. The mean now counts servers that have only
+   just joined.
+
+## Replica groups
+
+Groups are consecutive triples on a ring of machines in rack order, so each store is in exactly three and a
+server's first replica is local. Other numbers of groups were not measured.
+
+Replacing a working store directly would leave two whole replicas until the copy ends, and any slow disk
+would then delay snapshots. So its successor joins as a fourth member first. A failed store is replaced
+directly, since it contributes nothing.
+
+A test expected equal loads after a store returned to five machines in racks of two, two and one. That cannot
+hold: rack diversity comes first, and the lone rack's store is then in more groups.
