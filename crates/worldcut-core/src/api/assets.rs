@@ -212,6 +212,7 @@ impl Context<'_> {
     }
 
     pub(crate) fn deposit_cargo(&mut self, pocket: PocketNumber, cargo: &Cargo) {
+        self.executor.staging.has_used_attached |= pocket == ATTACHED_POCKET && !cargo.is_empty();
         for (currency, amount) in &cargo.amounts {
             self.add_to_balance(pocket, *currency, *amount);
         }

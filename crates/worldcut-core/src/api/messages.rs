@@ -98,8 +98,13 @@ impl Context<'_> {
     /// Pays everything in `from` into the main pocket of `to`, which runs no handler and cannot
     /// refuse. If `to` no longer exists, its home zone keeps the assets as unclaimed.
     pub fn credit_object(&mut self, to: ObjectId, from: Pocket) -> Result<()> {
+        self.credit_assets(to, from, &[Asset::All])
+    }
+
+    /// Like [`Context::credit_object`], for only some of the assets in `from`.
+    pub fn credit_assets(&mut self, to: ObjectId, from: Pocket, assets: &[Asset]) -> Result<()> {
         self.check_destination(to)?;
-        let withdrawal = self.withdraw_assets(from.to_number()?, &[Asset::All])?;
+        let withdrawal = self.withdraw_assets(from.to_number()?, assets)?;
         self.stage_credit(to, withdrawal.to_cargo());
         Ok(())
     }
@@ -218,6 +223,9 @@ impl Context<'_> {
 
     /// Empties the attached pocket towards the sending object, or else into the main pocket.
     pub(crate) fn return_attached(&mut self) -> Result<()> {
+        if !self.executor.staging.has_used_attached {
+            return Ok(());
+        }
         let withdrawal = self.withdraw_assets(ATTACHED_POCKET, &[Asset::All])?;
         match self.sender {
             Sender::Object(sender) => self.stage_credit(sender, withdrawal.to_cargo()),

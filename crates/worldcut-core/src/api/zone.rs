@@ -5,7 +5,7 @@ use rand::{Rng, RngExt};
 use super::{Context, Error, Game, Origin, Result, Sender};
 use crate::ids::{NodeId, ObjectId, ShardId, Tick};
 use crate::topology::{Position, WorldMap};
-use crate::world::{Executor, Invocation, Shard};
+use crate::world::{Executor, Invocation, PREFETCH_COUNT, Shard, prefetch_objects};
 
 /// Access to the objects of one zone, for systems and for world creation.
 pub struct Zone<'a> {
@@ -64,12 +64,23 @@ impl Zone<'_> {
 
     /// Returns the id and kind of a uniformly chosen object, which may be the zone's own.
     pub fn pick_random_object(&mut self) -> (ObjectId, &str) {
-        let table = &self.shard.table;
+        let (table, executor) = (&self.shard.table, &mut *self.executor);
         // Some slots hold only a directory entry. The zone's own object ends the search.
         loop {
-            let slot = self.executor.random.random_range(0..table.get_slot_count());
-            let (id, object) = table.get_slot(slot);
-            if let Some(meta) = object.get_meta() {
+            let Some((shard, slot)) = executor.random_slots.pop() else {
+                let slots = (0..PREFETCH_COUNT)
+                    .map(|_| executor.random.random_range(0..table.get_slot_count()));
+                executor.random_slots.extend(slots.map(|slot| (self.shard.id, slot)));
+                prefetch_objects(
+                    executor.random_slots.iter().map(|(_, slot)| (table, table.get_slot(*slot).0)),
+                );
+                continue;
+            };
+            if shard == self.shard.id
+                && slot < table.get_slot_count()
+                && let (id, object) = table.get_slot(slot)
+                && let Some(meta) = object.get_meta()
+            {
                 return (id, meta.kind);
             }
         }

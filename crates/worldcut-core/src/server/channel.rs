@@ -3,6 +3,9 @@
 //! Batches are delivered in any order, since the cut does not need FIFO channels. A sealed
 //! snapshot proves that every batch of its color has arrived, so while snapshots are frequent they
 //! stand in for nearly all explicit acknowledgements.
+//!
+//! In a large cluster a batch has one or two messages, and each is for another peer. All peers
+//! therefore share one retransmission queue, and the state of a peer is one cache line.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -17,8 +20,8 @@ use crate::protocol::traffic::{Payload, Traffic};
 
 /// Timers count scans, not time, so that a server that was paused blames no peer.
 const SCAN_PERIOD: Duration = Duration::from_millis(50);
-const ACKNOWLEDGEMENT_SCANS: u32 = 3;
-const RETRANSMISSION_SCANS: u32 = 6;
+const ACKNOWLEDGEMENT_SCANS: u64 = 4;
+const RETRANSMISSION_SCANS: u64 = 7;
 
 type Sends = Vec<(NodeId, Message)>;
 
@@ -27,52 +30,38 @@ struct Channel {
     /// 0 while the peer is not a member.
     id: u64,
     next_sequence: u64,
-    /// The color and bytes of the batches just below `next_sequence`.
-    unacknowledged: VecDeque<(Epoch, Bytes)>,
-    /// The scans since `unacknowledged` last shrank or was empty.
-    silent_scans: u32,
+    /// The peer has every batch below this, and said so at this scan.
+    acknowledged_below: u64,
+    acknowledged_scan: u64,
     /// Every batch below this has arrived.
     received_below: u64,
-    received_above: BTreeSet<u64>,
-    /// The highest color that has arrived and not been acknowledged, and the scans since then.
-    owed_acknowledgement: Option<(Epoch, u32)>,
+    /// The highest color that has arrived and not been acknowledged, or 0, and the scan at which
+    /// the first such batch arrived.
+    owed_color: Epoch,
+    owed_scan: u64,
 }
 
 impl Channel {
-    fn get_first_unacknowledged(&self) -> u64 {
-        self.next_sequence - self.unacknowledged.len() as u64
-    }
-
-    /// Forgets the oldest `count` batches, and returns their size.
-    fn release_batches(&mut self, count: usize) -> usize {
-        if count > 0 {
-            self.silent_scans = 0;
-        }
-        self.unacknowledged.drain(..count).map(|(_, batch)| batch.len()).sum()
-    }
-
     fn build_message(&mut self, generation: Generation, payload: Payload) -> Message {
-        self.owed_acknowledgement = None;
+        self.owed_color = 0;
         let (channel_id, acknowledged) = (self.id, self.received_below);
         Message::Traffic(Traffic { generation, channel_id, acknowledged, payload })
     }
 
-    /// Returns whether batch `sequence` is new.
-    fn accept_batch(&mut self, sequence: u64, color: Epoch) -> bool {
-        let is_new = sequence == self.received_below
-            || sequence > self.received_below && self.received_above.insert(sequence);
-        if sequence == self.received_below {
-            self.received_below += 1;
-            while self.received_above.remove(&self.received_below) {
-                self.received_below += 1;
-            }
+    fn owe_acknowledgement(&mut self, color: Epoch, scan: u64) {
+        if self.owed_color == 0 {
+            self.owed_scan = scan;
         }
-        // A repeat shows that the sender is waiting, whatever has been sealed.
-        let color = if is_new { color } else { Epoch::MAX };
-        let (highest_color, _) = self.owed_acknowledgement.get_or_insert((color, 0));
-        *highest_color = color.max(*highest_color);
-        is_new
+        self.owed_color = self.owed_color.max(color);
     }
+}
+
+struct SentBatch {
+    peer: u32,
+    sequence: u64,
+    color: Epoch,
+    scan: u64,
+    messages: Bytes,
 }
 
 /// A server's channels to all the others, within one generation.
@@ -81,7 +70,12 @@ pub(super) struct Channels {
     generation: Generation,
     /// Indexed by server.
     channels: Vec<Channel>,
-    unacknowledged_bytes: usize,
+    /// The peer and sequence number of each batch that has arrived ahead of an earlier one.
+    received_early: BTreeSet<(u32, u64)>,
+    /// The batches that may not have arrived, oldest first.
+    sent: VecDeque<SentBatch>,
+    sent_bytes: usize,
+    scan: u64,
     next_scan: Time,
 }
 
@@ -97,22 +91,24 @@ impl Channels {
             let member = placement.members.get(&NodeId::new(Role::Server, index));
             let id = member.map_or(0, |member| member.joined_version.max(own_version));
             if channel.id != id {
-                self.unacknowledged_bytes -= channel.release_batches(channel.unacknowledged.len());
                 *channel = Channel { id, ..Channel::default() };
+                self.received_early.retain(|(peer, _)| *peer != index);
+                self.sent.retain(|batch| batch.peer != index);
             }
         }
     }
 
+    /// Returns the size of the batches that were unacknowledged at the last scan, or sent since.
     pub fn get_unacknowledged_bytes(&self) -> usize {
-        self.unacknowledged_bytes
+        self.sent_bytes
     }
 
     pub fn send_batch(&mut self, to: NodeId, color: Epoch, messages: Bytes, sends: &mut Sends) {
         let channel = &mut self.channels[to.index as usize];
-        self.unacknowledged_bytes += messages.len();
-        channel.unacknowledged.push_back((color, messages.clone()));
-        let sequence = channel.next_sequence;
+        let (peer, sequence, scan) = (to.index, channel.next_sequence, self.scan);
         channel.next_sequence += 1;
+        self.sent_bytes += messages.len();
+        self.sent.push_back(SentBatch { peer, sequence, color, scan, messages: messages.clone() });
         let payload = Payload::Batch { sequence, color, is_retransmission: false, messages };
         sends.push((to, channel.build_message(self.generation, payload)));
     }
@@ -135,18 +131,27 @@ impl Channels {
         if (traffic.generation, traffic.channel_id) != (self.generation, channel.id) {
             return None;
         }
-        let count = traffic.acknowledged.saturating_sub(channel.get_first_unacknowledged());
-        self.unacknowledged_bytes -= channel.release_batches(count as usize);
-        match traffic.payload {
-            Payload::Batch { .. } if !has_capacity => {
-                channel.owed_acknowledgement.get_or_insert((Epoch::MAX, 0));
-                None
-            }
-            Payload::Batch { sequence, color, .. } if !channel.accept_batch(sequence, color) => {
-                None
-            }
-            payload => Some(payload),
+        if traffic.acknowledged > channel.acknowledged_below {
+            (channel.acknowledged_below, channel.acknowledged_scan) =
+                (traffic.acknowledged, self.scan);
         }
+        let Payload::Batch { sequence, color, .. } = traffic.payload else {
+            return Some(traffic.payload);
+        };
+        let is_next = has_capacity && sequence == channel.received_below;
+        if is_next {
+            channel.received_below += 1;
+            while self.received_early.remove(&(from.index, channel.received_below)) {
+                channel.received_below += 1;
+            }
+        }
+        let is_accepted = is_next
+            || has_capacity
+                && sequence > channel.received_below
+                && self.received_early.insert((from.index, sequence));
+        // After a repeat or a refusal the sender is waiting, whatever has been sealed.
+        channel.owe_acknowledgement(if is_accepted { color } else { Epoch::MAX }, self.scan);
+        is_accepted.then_some(traffic.payload)
     }
 
     /// Sends overdue acknowledgements and retransmissions. Snapshots up to `sealed` are sealed.
@@ -154,32 +159,29 @@ impl Channels {
         if now < self.next_scan {
             return self.next_scan;
         }
-        for (index, channel) in (0..).zip(&mut self.channels) {
-            let peer = NodeId::new(Role::Server, index);
-            let arrived_count =
-                channel.unacknowledged.partition_point(|(color, _)| *color <= sealed);
-            self.unacknowledged_bytes -= channel.release_batches(arrived_count);
-            channel.silent_scans += u32::from(!channel.unacknowledged.is_empty());
-            if channel.silent_scans > 0 && channel.silent_scans % RETRANSMISSION_SCANS == 0 {
-                let batches = channel.unacknowledged.clone();
-                for (sequence, (color, messages)) in
-                    (channel.get_first_unacknowledged()..).zip(batches)
-                {
-                    let payload =
-                        Payload::Batch { sequence, color, is_retransmission: true, messages };
-                    sends.push((peer, channel.build_message(self.generation, payload)));
-                }
+        self.scan += 1;
+        self.sent.retain(|batch| {
+            batch.color > sealed
+                && batch.sequence >= self.channels[batch.peer as usize].acknowledged_below
+        });
+        self.sent_bytes = self.sent.iter().map(|batch| batch.messages.len()).sum();
+        for batch in &self.sent {
+            let silent_scans = self.count_silent_scans(batch);
+            if silent_scans.is_multiple_of(RETRANSMISSION_SCANS) {
+                let (sequence, color, messages) =
+                    (batch.sequence, batch.color, batch.messages.clone());
+                let payload = Payload::Batch { sequence, color, is_retransmission: true, messages };
+                let message =
+                    self.channels[batch.peer as usize].build_message(self.generation, payload);
+                sends.push((NodeId::new(Role::Server, batch.peer), message));
             }
-            match &mut channel.owed_acknowledgement {
-                None => {}
-                Some((color, _)) if *color <= sealed => channel.owed_acknowledgement = None,
-                Some((_, scans)) if *scans + 1 < ACKNOWLEDGEMENT_SCANS => *scans += 1,
-                Some(_) => {
-                    sends.push((
-                        peer,
-                        channel.build_message(self.generation, Payload::Acknowledgement),
-                    ));
-                }
+        }
+        for (index, channel) in (0..).zip(&mut self.channels) {
+            if channel.owed_color <= sealed {
+                channel.owed_color = 0;
+            } else if self.scan >= channel.owed_scan + ACKNOWLEDGEMENT_SCANS {
+                let message = channel.build_message(self.generation, Payload::Acknowledgement);
+                sends.push((NodeId::new(Role::Server, index), message));
             }
         }
         self.next_scan = now + SCAN_PERIOD;
@@ -189,9 +191,15 @@ impl Channels {
     /// Lists the servers that have acknowledged nothing for `timeout`.
     pub fn list_unreachable(&self, timeout: Duration) -> Vec<NodeId> {
         // A single lost retransmission must not be enough.
-        let timeout = timeout.max(SCAN_PERIOD * RETRANSMISSION_SCANS * 3);
-        let channels = (0..).zip(&self.channels);
-        let silent = channels.filter(|(_, channel)| SCAN_PERIOD * channel.silent_scans > timeout);
-        silent.map(|(index, _)| NodeId::new(Role::Server, index)).collect()
+        let limit = (timeout.div_duration_f64(SCAN_PERIOD) as u64).max(3 * RETRANSMISSION_SCANS);
+        let old = self.sent.iter().take_while(|batch| self.scan - batch.scan > limit);
+        let silent = old.filter(|batch| self.count_silent_scans(batch) > limit);
+        let peers: BTreeSet<_> = silent.map(|batch| batch.peer).collect();
+        peers.into_iter().map(|index| NodeId::new(Role::Server, index)).collect()
+    }
+
+    /// Returns the scans since `batch` was sent, or since its peer last acknowledged an earlier one.
+    fn count_silent_scans(&self, batch: &SentBatch) -> u64 {
+        self.scan - batch.scan.max(self.channels[batch.peer as usize].acknowledged_scan)
     }
 }

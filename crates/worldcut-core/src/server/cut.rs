@@ -3,8 +3,6 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use super::meter::Usage;
 use super::part::{EncodedPart, OpenPart, ShardCut};
 use super::{Effects, Event, JobResult, Server, free_value};
@@ -112,18 +110,15 @@ impl Server {
         if !self.is_loaded() {
             self.run.fault = Some(format!("epoch {epoch} was cut before all shards were loaded"));
         }
-        let mut part = OpenPart { epoch, shards: Vec::new(), batches: Vec::new() };
-        let mut balance = Tally::default();
+        let in_flight = self.run.inbox.get_messages().to_vec();
+        let mut balance = -tally_batch(&in_flight);
+        let mut part = OpenPart { epoch, shards: Vec::new(), in_flight };
         for owned in self.shards.values_mut() {
             if self.executor.owns_shard(owned.shard.id) {
                 owned.shard.summary.tick = self.executor.tick;
                 balance += owned.shard.summary.outstanding;
                 part.shards.push(owned.cut(epoch));
             }
-        }
-        for batch in self.run.inbox.list_batches() {
-            balance += -tally_batch(batch);
-            part.batches.push(batch.clone());
         }
         self.start_bases(&part);
 
@@ -147,7 +142,7 @@ impl Server {
     }
 
     /// Logs a batch that was sent before the last cut and has arrived after it.
-    pub(super) fn log_late_batch(&mut self, color: Epoch, batch: &Bytes) {
+    pub(super) fn log_late_batch(&mut self, color: Epoch, batch: &[u8]) {
         let cuts = &mut self.run.cuts;
         let part =
             cuts.open_parts.back_mut().filter(|part| part.epoch == color && color > cuts.sealed);
@@ -157,7 +152,7 @@ impl Server {
         };
         *balance += -tally_batch(batch);
         if !self.config.defects.contains(Defect::SkipLateMessages) {
-            part.batches.push(batch.clone());
+            part.in_flight.extend_from_slice(batch);
         }
         self.reporter.request_delayed_status();
     }
@@ -174,7 +169,7 @@ impl Server {
         let Some(mut part) = cuts.open_parts.pop_front_if(is_ready) else { return };
         cuts.is_encoding = true;
         if self.config.defects.contains(Defect::SkipInFlightLog) {
-            part.batches.clear();
+            part.in_flight.clear();
         }
         let get_parent = |cut: &ShardCut| self.shards[&cut.shard].get_tail(cut.parent);
         let parents: Option<Vec<_>> = part.shards.iter().map(get_parent).collect();

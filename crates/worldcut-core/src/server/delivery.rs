@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
+use smallvec::SmallVec;
 
 use super::inbox::filter_batch;
 use super::{Effects, Server};
@@ -15,7 +15,8 @@ use crate::node::Time;
 use crate::protocol::Message;
 use crate::protocol::session::{EventKind, SessionEvent, SessionEvents, SessionRequests};
 use crate::protocol::traffic::{Payload, Traffic};
-use crate::world::{BorderSet, peek_shard};
+use crate::world::{BorderSet, PREFETCH_COUNT, prefetch_objects};
+use crate::world::{peek_destination, push_message, split_message};
 
 /// One step applies at most this many messages, or stops once it has passed this many bytes.
 const STEP_MESSAGE_COUNT: u32 = 512;
@@ -33,7 +34,7 @@ impl Server {
             || self.run.inbox.get_byte_count() < self.config.settings.server.max_queue_bytes;
         match self.run.channels.receive(from, traffic, has_capacity) {
             Some(Payload::Batch { color, messages, .. }) => {
-                self.receive_batch(color, messages, effects)
+                self.receive_batch(color, &messages, effects)
             }
             Some(Payload::Unsaved { color, bytes }) => {
                 if !self.config.defects.contains(Defect::SkipReplicaColor) {
@@ -48,15 +49,16 @@ impl Server {
     }
 
     /// The two rules of the cut: a later color forces it, and an earlier color is in flight.
-    fn receive_batch(&mut self, color: Epoch, mut batch: Bytes, effects: &mut Effects) {
+    fn receive_batch(&mut self, color: Epoch, batch: &[u8], effects: &mut Effects) {
         if !self.config.defects.contains(Defect::SkipColorCheck) {
             self.advance_epoch(color, effects);
         }
         if color < self.executor.epoch {
-            self.log_late_batch(color, &batch);
+            self.log_late_batch(color, batch);
             if self.run.cuts.has_given_away_shards {
                 // Their new owner finds these messages in the snapshot.
-                batch = filter_batch(&batch, |shard| self.executor.owns_shard(shard));
+                let kept = filter_batch(batch, |shard| self.executor.owns_shard(shard));
+                return self.run.inbox.push_batch(&kept);
             }
         }
         self.run.inbox.push_batch(batch);
@@ -91,19 +93,33 @@ impl Server {
 
     /// Applies one step's worth of messages from the inbox, and returns their number.
     pub(super) fn apply_messages(&mut self) -> u32 {
-        let (mut message_count, mut total_bytes) = (0, 0);
-        while message_count < STEP_MESSAGE_COUNT && total_bytes < STEP_MESSAGE_BYTES {
-            let apply = |message: &[u8]| {
-                let Some(owned) = self.shards.get_mut(&peek_shard(message)) else { return false };
+        let queued = self.run.inbox.get_messages();
+        let (mut rest, mut held, mut message_count) = (queued, Vec::new(), 0);
+        while !rest.is_empty()
+            && message_count < STEP_MESSAGE_COUNT
+            && queued.len() - rest.len() < STEP_MESSAGE_BYTES
+        {
+            let group: SmallVec<[_; PREFETCH_COUNT]> =
+                std::iter::from_fn(|| split_message(&mut rest))
+                    .take(PREFETCH_COUNT)
+                    .map(|message| (peek_destination(message), message))
+                    .collect();
+            let tables = group.iter().filter_map(|((shard, object), _)| {
+                Some((&self.shards.get(shard)?.shard.table, *object))
+            });
+            prefetch_objects(tables);
+            for ((shard, _), message) in group {
+                message_count += 1;
+                let Some(owned) = self.shards.get_mut(&shard) else {
+                    push_message(&mut held, message);
+                    continue;
+                };
                 owned.usage.handler_count += 1;
                 let (game, executor) = (&*self.game, &mut self.executor);
                 Zone { game, shard: &mut owned.shard, executor }.apply_message(message);
-                true
-            };
-            let Some(byte_count) = self.run.inbox.apply_next(apply) else { break };
-            message_count += 1;
-            total_bytes += byte_count;
+            }
         }
+        self.run.inbox.remove_messages(queued.len() - rest.len(), &held);
         message_count
     }
 
@@ -152,7 +168,7 @@ impl Server {
         let (own_id, color, run) = (self.config.id, self.executor.epoch, &mut self.run);
         run.cuts.has_sent_messages |= !self.executor.mail.is_empty();
         self.executor.mail.drain_batches(|server, batch| match server == own_id {
-            true => run.inbox.push_batch(batch),
+            true => run.inbox.push_batch(&batch),
             false => run.channels.send_batch(server, color, batch, &mut effects.sends),
         });
     }

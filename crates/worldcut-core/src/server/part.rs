@@ -32,8 +32,8 @@ pub(super) struct OpenPart {
     pub epoch: Epoch,
     /// Sorted by shard.
     pub shards: Vec<ShardCut>,
-    /// The in-flight log: the inbox at the cut, and the late arrivals.
-    pub batches: Vec<Bytes>,
+    /// The in-flight log, as one batch: the inbox at the cut, and the late arrivals.
+    pub in_flight: Vec<u8>,
 }
 
 pub(super) struct EncodedPart {
@@ -48,7 +48,7 @@ impl OpenPart {
     pub fn choose_job_class(&self) -> JobClass {
         let journals = self.shards.iter().map(|cut| &cut.journal);
         let byte_count = journals.clone().map(|journal| journal.byte_count).sum::<usize>()
-            + self.batches.iter().map(Bytes::len).sum::<usize>();
+            + self.in_flight.len();
         let change_count: usize = journals.map(|journal| journal.entries.len()).sum();
         match byte_count <= MAX_INLINE_BYTES && change_count <= MAX_INLINE_CHANGES {
             true => JobClass::Inline,
@@ -59,13 +59,12 @@ impl OpenPart {
     /// `parents` has the tail of each shard's previous snapshot.
     pub fn encode(self, parents: &[Arc<Tail>]) -> EncodedPart {
         let mut logs = vec![Vec::new(); self.shards.len()];
-        for batch in &self.batches {
-            for message in list_messages(batch) {
-                // A message for a foreign shard is left out, and the audit then reports it.
-                let shard = peek_shard(message);
-                if let Ok(index) = self.shards.binary_search_by_key(&shard, |cut| cut.shard) {
-                    logs[index].push(batch.slice_ref(message));
-                }
+        let batch = Bytes::from(self.in_flight);
+        for message in list_messages(&batch) {
+            // A message for a foreign shard is left out, and the audit then reports it.
+            let shard = peek_shard(message);
+            if let Ok(index) = self.shards.binary_search_by_key(&shard, |cut| cut.shard) {
+                logs[index].push(batch.slice_ref(message));
             }
         }
         let report = PartReport { epoch: self.epoch, ..PartReport::default() };

@@ -55,6 +55,8 @@ pub(crate) struct Executor {
     pub pressure: Pressure,
     pub defects: Defects,
     pub random: Pcg64Mcg,
+    /// Random slots that were drawn ahead, so that their objects could be prefetched together.
+    pub random_slots: Vec<(ShardId, usize)>,
     pub hints: Hints,
     pub staging: Staging,
     pub scratch: Vec<u8>,
@@ -86,6 +88,7 @@ impl Executor {
             pressure: Pressure::Normal,
             defects,
             random: Pcg64Mcg::seed_from_u64(seed),
+            random_slots: Vec::new(),
             hints: Hints::default(),
             staging: Staging::default(),
             scratch: Vec::new(),

@@ -1,9 +1,9 @@
 //! Batches of encoded envelopes, each with a length prefix.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use crate::codec::{self, Slice};
-use crate::ids::{NodeId, Role, ShardId};
+use crate::ids::{NodeId, ObjectId, Role, ShardId};
 
 /// A batch ends with the message that takes it past this size.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
@@ -27,44 +27,47 @@ pub(crate) fn peek_shard(mut message: &[u8]) -> ShardId {
     codec::decode_next(&mut message).expect("only the engine writes envelopes")
 }
 
-/// The messages that handlers have sent since the last flush, by destination server.
+/// Returns the first two fields of an encoded envelope.
+pub(crate) fn peek_destination(mut message: &[u8]) -> (ShardId, ObjectId) {
+    codec::decode_next(&mut message).expect("only the engine writes envelopes")
+}
+
+/// The messages that handlers have sent since the last flush.
 #[derive(Default)]
 pub(crate) struct Mail {
-    /// Indexed by server. The buffers keep their capacity.
-    buffers: Vec<Vec<u8>>,
-    nonempty_servers: Vec<u32>,
-    full_batches: Vec<(NodeId, Bytes)>,
+    bytes: Vec<u8>,
+    /// The destination server of each message, and its range in `bytes`.
+    entries: Vec<(u32, usize, usize)>,
 }
 
 impl Mail {
     pub fn post_message(&mut self, server: NodeId, message: &[u8]) {
-        let index = server.index as usize;
-        if index >= self.buffers.len() {
-            self.buffers.resize_with(index + 1, Vec::new);
-        }
-        let buffer = &mut self.buffers[index];
-        if buffer.is_empty() {
-            self.nonempty_servers.push(server.index);
-        }
-        push_message(buffer, message);
-        if buffer.len() > TARGET_BATCH_BYTES {
-            self.full_batches.push((server, std::mem::take(buffer).into()));
-        }
+        let start = self.bytes.len();
+        push_message(&mut self.bytes, message);
+        self.entries.push((server.index, start, self.bytes.len()));
     }
 
     pub fn is_empty(&self) -> bool {
-        self.nonempty_servers.is_empty()
+        self.entries.is_empty()
     }
 
-    /// Removes every batch, in the order of sending for each server.
+    /// Removes the messages as batches that share one allocation, in the order of sending for
+    /// each server.
     pub fn drain_batches(&mut self, mut visit: impl FnMut(NodeId, Bytes)) {
-        self.full_batches.drain(..).for_each(|(server, batch)| visit(server, batch));
-        for index in self.nonempty_servers.drain(..) {
-            let buffer = &mut self.buffers[index as usize];
-            if !buffer.is_empty() {
-                visit(NodeId::new(Role::Server, index), Bytes::copy_from_slice(buffer));
-                buffer.clear();
+        if self.is_empty() {
+            return;
+        }
+        self.entries.sort_unstable();
+        let mut batch = BytesMut::with_capacity(self.bytes.len());
+        let mut entries = self.entries.drain(..).peekable();
+        while let Some((server, start, end)) = entries.next() {
+            batch.extend_from_slice(&self.bytes[start..end]);
+            if batch.len() > TARGET_BATCH_BYTES
+                || entries.peek().is_none_or(|next| next.0 != server)
+            {
+                visit(NodeId::new(Role::Server, server), batch.split().freeze());
             }
         }
+        self.bytes.clear();
     }
 }

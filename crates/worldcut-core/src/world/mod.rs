@@ -19,9 +19,9 @@ mod view;
 
 pub(crate) use dispatch::Invocation;
 pub(crate) use executor::{Executor, Pressure};
-pub(crate) use mail::{list_messages, peek_shard, push_message, split_message};
+pub(crate) use mail::{list_messages, peek_destination, peek_shard, push_message, split_message};
 pub(crate) use replicas::{BorderSet, Replica, Replicas};
 pub(crate) use shard::Shard;
-pub(crate) use table::{Journal, JournalEntry, Object, RowImage};
+pub(crate) use table::{Journal, JournalEntry, Object, PREFETCH_COUNT, RowImage, prefetch_objects};
 pub(crate) use ticking::TickProgress;
 pub(crate) use value::Value;

@@ -27,6 +27,8 @@ pub(crate) struct Staging {
     /// Events to add to the zone's object.
     pub outbox_rows: Vec<(RowKey, Value)>,
     pub counters: IdCounters,
+    /// Assets have been put in the attached pocket, so some may have to be returned.
+    pub has_used_attached: bool,
     pub step_count: u32,
     /// The tag and version of the value in `reply_bytes`.
     pub reply_type: Option<(u32, u16)>,
@@ -48,6 +50,7 @@ impl Staging {
         self.new_objects.clear();
         self.outbox_rows.clear();
         self.counters = counters;
+        self.has_used_attached = false;
         self.step_count = 0;
         self.reply_type = None;
         self.migration_target = None;

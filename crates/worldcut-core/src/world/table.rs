@@ -6,12 +6,16 @@
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
+use smallvec::SmallVec;
 
 use super::Value;
 use super::indexes::Indexes;
 use crate::codec;
 use crate::ids::ObjectId;
 use crate::rows::{Meta, RowKey};
+
+/// How many objects [`prefetch_objects`] should get at once.
+pub(crate) const PREFETCH_COUNT: usize = 16;
 
 /// The size of a row's object id, tag and key.
 const ROW_KEY_BYTES: usize = 20;
@@ -24,9 +28,9 @@ pub(super) fn get_row_bytes(value: Option<&[u8]>) -> usize {
 struct Row {
     key: u64,
     tag: u32,
-    /// The index of this row's entry in the journal. It is valid only if that entry names this
-    /// row, so a cut does not have to reset it.
-    journal_index: u32,
+    /// The number of this row's last journal entry. Numbers continue from one journal to the
+    /// next, so a cut does not have to reset it.
+    entry_number: u32,
     value: Value,
 }
 
@@ -96,6 +100,7 @@ pub(crate) struct Journal {
     pub entries: Vec<JournalEntry>,
     /// An estimate of the memory that the entries keep alive.
     pub byte_count: usize,
+    first_number: u32,
 }
 
 /// A row as of the cut at which a scan started.
@@ -183,10 +188,10 @@ impl Table {
             object.byte_count += get_row_bytes(after.as_deref());
             object.byte_count -= get_row_bytes(before.map(|value| &**value));
             let journal = self.journal.as_mut();
-            let journal_index =
+            let entry_number =
                 journal.map_or(0, |journal| journal.record(id, key, old_row, &after));
             let new_row =
-                after.map(|value| Row { key: key.key, tag: key.tag, journal_index, value });
+                after.map(|value| Row { key: key.key, tag: key.tag, entry_number, value });
             match (position, new_row) {
                 (Ok(index), Some(row)) => object.rows[index] = row,
                 (Err(index), Some(row)) => {
@@ -220,9 +225,14 @@ impl Table {
 
     /// Starts a new journal, and returns the one that ends here.
     pub fn rotate_journal(&mut self) -> Journal {
-        let entry_count = self.journal.as_ref().map_or(0, |journal| journal.entries.len());
-        let entries = Vec::with_capacity(entry_count.min(4096));
-        self.journal.replace(Journal { entries, byte_count: 0 }).unwrap_or_default()
+        let ended = self.journal.take().unwrap_or_default();
+        let entry_count = ended.entries.len();
+        self.journal = Some(Journal {
+            entries: Vec::with_capacity((entry_count + entry_count / 4).min(4096)),
+            byte_count: 0,
+            first_number: ended.first_number.wrapping_add(entry_count as u32),
+        });
+        ended
     }
 
     pub fn get_journal_bytes(&self) -> usize {
@@ -267,6 +277,16 @@ impl Table {
     }
 }
 
+/// Brings objects and their first rows into the cache. A lookup is a chain of four or five cache
+/// misses; short loops over independent objects let the processor overlap them.
+pub(crate) fn prefetch_objects<'a>(objects: impl Iterator<Item = (&'a Table, ObjectId)>) {
+    let objects: SmallVec<[_; PREFETCH_COUNT]> = objects.collect();
+    let found: SmallVec<[_; PREFETCH_COUNT]> =
+        objects.iter().filter_map(|(table, id)| table.objects.get(id)).collect();
+    let rows = found.iter().flat_map(|object| object.rows.iter().take(3));
+    std::hint::black_box(rows.fold(0, |sum, row| sum ^ row.tag));
+}
+
 fn capture_object(id: ObjectId, object: &mut Object, scan_id: u32, images: &mut Vec<RowImage>) {
     if object.scan_id != scan_id {
         object.scan_id = scan_id;
@@ -275,7 +295,8 @@ fn capture_object(id: ObjectId, object: &mut Object, scan_id: u32, images: &mut 
 }
 
 impl Journal {
-    /// Records a write, and returns the index of the row's entry.
+    /// Records a write, and returns the number of the row's entry. Numbers wrap and restart, so
+    /// a row's old one counts only if that entry names the row.
     fn record(
         &mut self,
         object: ObjectId,
@@ -284,17 +305,18 @@ impl Journal {
         after: &Option<Value>,
     ) -> u32 {
         if let Some(row) = old_row
-            && let Some(entry) = self.entries.get_mut(row.journal_index as usize)
+            && let Some(entry) =
+                self.entries.get_mut(row.entry_number.wrapping_sub(self.first_number) as usize)
             && (entry.object, entry.key) == (object, key)
         {
             entry.after = after.clone();
-            return row.journal_index;
+            return row.entry_number;
         }
         let before = old_row.map(|row| row.value.clone());
         let image_bytes = get_row_bytes(before.as_deref()).max(get_row_bytes(after.as_deref()));
         self.byte_count += size_of::<JournalEntry>() + image_bytes;
         self.entries.push(JournalEntry { object, key, before, after: after.clone() });
-        (self.entries.len() - 1) as u32
+        self.first_number.wrapping_add(self.entries.len() as u32 - 1)
     }
 }
 

@@ -29,8 +29,7 @@ impl ZoneTick<'_, '_> {
         let source = self.pick_object(|_, kind| kind != Kind::Character)?;
         let target = self.choose_remote_target()?;
         let result = self.zone.run_handler(source, |context| {
-            context.move_assets(Pocket::Main, Pocket::Attached, &[Asset::Amount(GOLD, 1)])?;
-            context.credit_object(target, Pocket::Attached)
+            context.credit_assets(target, Pocket::Main, &[Asset::Amount(GOLD, 1)])
         });
         result.ok()
     }
