@@ -1,5 +1,6 @@
 //! The players: each drives a real [`Session`] over simulated WebSocket connections.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,7 +39,7 @@ struct Socket {
     origin: Origin,
     /// `None` if the gateway was not running when the socket opened.
     incarnation: Option<Incarnation>,
-    inputs: std::collections::VecDeque<Input>,
+    inputs: VecDeque<Input>,
     /// When the newest input, and the newest output, arrive.
     input_time: Time,
     output_time: Time,
@@ -181,7 +182,7 @@ impl Clients {
             player,
             origin: checker.history.open_connection(gateway),
             incarnation: cluster.get_incarnation(gateway),
-            inputs: Default::default(),
+            inputs: VecDeque::new(),
             input_time: Time::ZERO,
             output_time: Time::ZERO,
             stalled_until: Time::ZERO,

@@ -250,7 +250,7 @@ impl Cluster {
         if now < process.resume_time {
             return process.paused_events.push(event);
         }
-        let clock = process.clock_origin + (now - process.start_time);
+        let clock = process.read_clock(now);
         let may_batch = match event {
             HostEvent::Message { from, message, .. } => {
                 if let Message::Placement(placement) = &message {
@@ -278,8 +278,14 @@ impl Cluster {
         if may_batch && self.random.draw_bool(BATCH_PROBABILITY) {
             return process.schedule_poll(&mut self.queue, node, now + POLL_DURATION);
         }
+        self.poll_process(node, outputs);
+    }
 
-        let mut jobs = Vec::new();
+    fn poll_process(&mut self, node: NodeId, outputs: &mut Outputs) {
+        let now = self.get_time();
+        let host = self.hosts.get_mut(&node).expect("the node is in the topology");
+        let Some(process) = &mut host.process else { return };
+        let (clock, mut jobs) = (process.read_clock(now), Vec::new());
         let deadline = process.program.poll(clock, &mut outputs.sends, &mut jobs);
         let delay = deadline.saturating_sub(clock).max(POLL_DURATION);
         process.schedule_poll(&mut self.queue, node, now.saturating_add(delay));
@@ -389,6 +395,10 @@ impl Cluster {
 }
 
 impl Process {
+    fn read_clock(&self, now: Time) -> Time {
+        self.clock_origin + (now - self.start_time)
+    }
+
     fn schedule_event(
         &self,
         queue: &mut EventQueue<Event>,

@@ -39,7 +39,7 @@ pub struct Plan {
     pub has_early_faults: bool,
     /// Whether a machine is lost for good, once the cluster has recovered from the other faults.
     pub loses_a_machine: bool,
-    /// Whether the trace hash covers the contents of messages, which doubles the cost of a run.
+    /// Whether the trace hash covers the contents of messages, which costs their encoding.
     pub hashes_messages: bool,
 }
 

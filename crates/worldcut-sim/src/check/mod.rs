@@ -7,6 +7,8 @@ mod disk_index;
 mod history;
 mod recount;
 mod replicas;
+#[cfg(test)]
+mod tests;
 mod ticks;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -135,13 +135,13 @@ impl FaultGenerator {
                 let directions = [(true, true), (true, true), (true, false), (false, true)];
                 let (is_deaf, is_mute) = self.random.choose_one(&directions);
                 let (nodes, is_buffered) =
-                    (self.widen(target, topology), self.random.draw_bool(0.4));
+                    (self.widen_target(target, topology), self.random.draw_bool(0.4));
                 Fault::Isolate { nodes, is_deaf, is_mute, is_buffered }
             }
             FaultKind::PartialPartition => {
                 let role = self.random.choose_one(&ROLES);
                 let peer = self.choose_node(topology, role);
-                let sides = [target, peer].map(|node| self.widen(node, topology));
+                let sides = [target, peer].map(|node| self.widen_target(node, topology));
                 self.draw_outage(sides, None)
             }
             FaultKind::RelayOutage => {
@@ -150,9 +150,11 @@ impl FaultGenerator {
                 self.draw_outage(sides, Some(Lane::World))
             }
             FaultKind::ConnectionReset => Fault::ResetConnections(target),
-            FaultKind::Pause => Fault::Pause(self.widen(target, topology)),
-            FaultKind::Crash => Fault::Stop(self.widen(target, topology), StopMode::Crash),
-            FaultKind::PowerLoss => Fault::Stop(self.widen(target, topology), StopMode::PowerLoss),
+            FaultKind::Pause => Fault::Pause(self.widen_target(target, topology)),
+            FaultKind::Crash => Fault::Stop(self.widen_target(target, topology), StopMode::Crash),
+            FaultKind::PowerLoss => {
+                Fault::Stop(self.widen_target(target, topology), StopMode::PowerLoss)
+            }
             FaultKind::ClusterRestart => {
                 let mode = self.random.choose_one(&[StopMode::Crash, StopMode::PowerLoss]);
                 Fault::Stop(topology.nodes.keys().copied().collect(), mode)
@@ -200,7 +202,7 @@ impl FaultGenerator {
     }
 
     /// Returns `node` alone, with its machine, or with one other node.
-    fn widen(&mut self, node: NodeId, topology: &Topology) -> Vec<NodeId> {
+    fn widen_target(&mut self, node: NodeId, topology: &Topology) -> Vec<NodeId> {
         match self.random.draw_index(6) {
             0 | 1 => list_neighbors(node, topology),
             2 => {

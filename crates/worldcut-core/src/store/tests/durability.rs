@@ -271,8 +271,14 @@ fn scrubbing_returns_to_old_files_while_new_ones_appear_faster_than_it_reads() {
     cluster.complete_snapshot(true);
     let index = Recovery::read(cluster.disks[0].clone()).unwrap().index;
     let block = &index.graphs.values().next().unwrap().list_layers().next().unwrap().blocks[0];
-    cluster.complete_snapshots(20);
+    let write_files = |cluster: &mut Cluster, count| {
+        for _ in 0..count {
+            cluster.complete_snapshot(false);
+            cluster.run_for(SECOND / 20);
+        }
+    };
+    write_files(&mut cluster, 40);
     cluster.disks[0].corrupt_byte(&block.file.name, block.offset);
-    cluster.complete_snapshots(300);
+    write_files(&mut cluster, 200);
     assert_eq!(cluster.get_status(0).corrupt_block_count, 1);
 }

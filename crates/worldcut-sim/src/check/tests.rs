@@ -1,0 +1,130 @@
+//! The engine's audit stops most defects before these checkers see them, so each one is also
+//! given a correct run with one thing falsified.
+
+use std::time::Duration;
+
+use worldcut_client::Outcome;
+use worldcut_core::api::Stored;
+use worldcut_core::ids::{ObjectId, Role};
+use worldcut_core::rows::{RowKey, tag};
+
+use super::*;
+use crate::game::{CanvasDigest, Hop, Operation, Receipt, Stage};
+use crate::{Fault, Simulation, StopMode};
+
+const SERVER: NodeId = NodeId::new(Role::Server, 0);
+/// The players of shards 0 and 1.
+const PAYER: ObjectId = ObjectId(1 << 14);
+const PAYEE: ObjectId = ObjectId(1 << 14 | 1);
+const PAYMENT: ActionIndex = 0;
+
+/// Returns a finished run in which the payer made one payment, and each player looted an item.
+fn run_payment() -> Simulation {
+    let mut simulation = Simulation::new(Plan::without_faults(1));
+    simulation.create_world().unwrap();
+    simulation.submit_action(0, Operation::Pay { route: vec![Hop::new(PAYEE)], amount: 10 });
+    simulation.finish().unwrap();
+    simulation
+}
+
+fn get_check<T: std::fmt::Debug>(result: Result<T, Violation>) -> Check {
+    result.unwrap_err().check
+}
+
+fn copy_rows(images: &mut [ShardImage], object: ObjectId, row_tag: u32, new_object: ObjectId) {
+    let rows = images[0].rows.clone().into_iter();
+    let rows = rows.filter(|((owner, key), _)| (*owner, key.tag) == (object, row_tag));
+    images[1].rows.extend(rows.map(|((_, key), value)| ((new_object, key), value)));
+}
+
+fn remove_rows(image: &mut ShardImage, object: ObjectId, row_tag: u32) {
+    image.rows.retain(|(owner, key), _| (*owner, key.tag) != (object, row_tag));
+}
+
+#[test]
+fn the_recount_rejects_each_falsified_snapshot() {
+    const RECEIPT_TAG: u32 = tag::FIRST_COMPONENT + Receipt::TAG;
+    const DIGEST_KEY: RowKey = RowKey::new(tag::FIRST_COMPONENT + CanvasDigest::TAG, 0);
+    const FIRST_STAGE: Stage = Stage { action: PAYMENT, step: 0 };
+    type Falsification = fn(&mut [ShardImage]);
+    let cases: [(Check, Falsification); 9] = [
+        (Check::ObjectCount, |images| copy_rows(images, PAYER, tag::META, PAYER)),
+        (Check::ObjectCount, |images| images[0].rows.retain(|(object, _), _| *object != PAYER)),
+        (Check::Conservation, |images| copy_rows(images, PAYER, tag::ITEM, PAYEE)),
+        (Check::Conservation, |images| remove_rows(&mut images[0], PAYER, tag::ITEM)),
+        (Check::Conservation, |images| copy_rows(images, PAYER, tag::BALANCE, PAYEE)),
+        (Check::Conservation, |images| images[0].tail.summary.outstanding.count += 1),
+        (Check::ConsistentCut, |images| copy_rows(images, PAYER, RECEIPT_TAG, PAYEE)),
+        (Check::ConsistentCut, |images| {
+            images[0].rows.remove(&(PAYER, RowKey::new(RECEIPT_TAG, FIRST_STAGE.to_key())));
+        }),
+        (Check::ConsistentCut, |images| {
+            drop(images[0].rows.insert((PAYER, DIGEST_KEY), vec![0, 0]))
+        }),
+    ];
+    let Simulation { plan, checker, .. } = run_payment();
+    for (index, (expected, falsify)) in cases.into_iter().enumerate() {
+        let mut images: Vec<_> = checker.images.iter().map(|(_, image)| image.clone()).collect();
+        falsify(&mut images);
+        let result = recount::recount_snapshot(&plan, 9, 1, images.iter());
+        assert_eq!(get_check(result), expected, "case {index}");
+    }
+}
+
+#[test]
+fn the_history_rejects_outcomes_that_the_snapshots_contradict() {
+    let mut simulation = run_payment();
+    let Some(Outcome::Durable(loot)) = simulation.get_outcome(1).cloned() else { unreachable!() };
+    let finish = |outcome| SessionEvent::Finished { id: 0, outcome };
+    for (expected, event) in [
+        (Check::DurableResult, finish(Outcome::Durable(loot.clone()))),
+        (Check::IdReuse, SessionEvent::Provisional { id: 0, result: loot }),
+        (Check::ClientProtocol, finish(Outcome::Unknown)),
+        (Check::LostAction, finish(Outcome::Lost)),
+    ] {
+        let result = simulation.checker.check_client_event(0, SERVER, &[PAYMENT], event);
+        assert_eq!(get_check(result), expected);
+    }
+}
+
+#[test]
+fn a_snapshot_may_not_drop_an_action_move_gold_or_change_on_a_replica() {
+    let Simulation { plan, mut checker, cluster, .. } = run_payment();
+    let newest = checker.catalog.list_snapshots(0).next_back().unwrap().clone();
+    let mut falsified = newest.clone();
+    falsified.actions.remove(&PAYMENT);
+    falsified.digests[0] ^= 1;
+    let placement = checker.catalog.get_placement().unwrap();
+    let result = checker.replicas.check_contents(placement, &falsified, &cluster);
+    assert_eq!(get_check(result), Check::ReplicaContents);
+    assert_eq!(get_check(checker.history.check_balances(&plan, &falsified)), Check::Balances);
+    let result = checker.history.check_snapshot(&falsified, Some(&newest));
+    assert_eq!(get_check(result), Check::DurableResult);
+}
+
+#[test]
+fn the_catalog_rejects_two_histories_and_an_older_base() {
+    let Simulation { mut checker, cluster, .. } = run_payment();
+    let current = Placement::clone(checker.catalog.get_placement().unwrap());
+    let base = checker.catalog.list_snapshots(0).next().unwrap().epoch;
+    let fork = Placement { generation: 2, first_epoch: 99, base, ..current };
+    for placement in [fork.clone(), Placement { version: fork.version + 1, ..fork }] {
+        assert_eq!(
+            get_check(checker.check_placement(&Arc::new(placement), &cluster)),
+            Check::Catalog
+        );
+    }
+}
+
+#[test]
+fn a_pause_or_crash_that_the_checkers_are_not_told_of_is_a_violation() {
+    let duration = Duration::from_millis(200);
+    let mut simulation = run_payment();
+    simulation.cluster.pause_node(SERVER, simulation.get_time() + duration);
+    assert_eq!(get_check(simulation.run_for(2 * duration)), Check::TickGap);
+
+    let mut simulation = run_payment();
+    simulation.inject_fault(Fault::Stop(vec![SERVER], StopMode::Crash), duration);
+    simulation.checker.causes = causes::Causes::new(&simulation.plan);
+    assert_eq!(get_check(simulation.finish()), Check::RollbackCause);
+}
