@@ -86,6 +86,8 @@ pub struct Store {
     scrubber: Scrubber,
     /// See [`Recovery::unconfirmed`]. They lead every log frame until one succeeds.
     unconfirmed: Vec<Record>,
+    /// See [`Recovery::displaced_blocks`]. They keep their files until then.
+    displaced_blocks: Vec<Arc<StoredBlock>>,
     /// The sender and contents of the newest directive.
     leader: Option<(NodeId, Directive)>,
     placement: Option<Arc<Placement>>,
@@ -129,6 +131,7 @@ impl Store {
             repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
             scrubber: Scrubber::new(&config.settings.store, recovery.suspect_files),
             unconfirmed: recovery.unconfirmed,
+            displaced_blocks: recovery.displaced_blocks,
             leader: None,
             placement: None,
             view: None,
@@ -215,6 +218,7 @@ impl Store {
         self.disk_error = None;
         if is_log {
             self.unconfirmed.clear();
+            self.displaced_blocks.clear();
             self.synced_watermark = (commit.watermark, Some(commit.file));
         }
         for waiter in commit.waiters {

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::file::{File, FileTable, parse_file_name};
+use super::file::{File, FileTable, StoredBlock, parse_file_name};
 use super::frame::{Frame, FrameError, Record, Watermark};
 use super::index::Index;
 use crate::disk::Disk;
@@ -21,6 +21,8 @@ pub(super) struct Recovery {
     /// they are indexed. Their sync may also have failed, and a second sync would not report that,
     /// so the store writes them again before it acknowledges anything.
     pub unconfirmed: Vec<Record>,
+    /// The earlier copies of `unconfirmed` blocks. Each may be the only durable one.
+    pub displaced_blocks: Vec<Arc<StoredBlock>>,
     /// The files that have a damage marker, or could not be read to their end.
     pub suspect_files: Vec<Arc<File>>,
 }
@@ -34,6 +36,7 @@ impl Recovery {
             watermark: Watermark::default(),
             watermark_file: None,
             unconfirmed: Vec::new(),
+            displaced_blocks: Vec::new(),
             suspect_files: Vec::new(),
         };
         // Names sort by number, so a block that was copied is indexed at its newest location.
@@ -79,6 +82,7 @@ impl Recovery {
         }
         last_blocks.retain(|stored| {
             let Ok(block) = stored.read() else { return false };
+            self.displaced_blocks.extend(self.index.find_block(&stored.entry).cloned());
             self.unconfirmed.push(Record { entry: stored.entry.clone(), bytes: block.bytes });
             true
         });

@@ -100,6 +100,7 @@ pub(crate) struct Checker {
     pub server_epochs: BTreeMap<NodeId, Epoch>,
     /// The stores whose last status had corrupt blocks, and every one of their groups as whole.
     repaired_stores: BTreeSet<NodeId>,
+    flipped_bit_counts: BTreeMap<NodeId, u32>,
     /// Each shard as of the snapshot that was read last, so that the next costs only its delta.
     images: Vec<(Epoch, ShardImage)>,
 }
@@ -114,6 +115,7 @@ impl Checker {
             ticks: Default::default(),
             server_epochs: BTreeMap::new(),
             repaired_stores: BTreeSet::new(),
+            flipped_bit_counts: BTreeMap::new(),
             images: vec![Default::default(); plan.get_map().get_shard_count()],
             plan,
         }
@@ -212,14 +214,16 @@ impl Checker {
         };
     }
 
-    /// Returns whether `store` has no flipped bit, or has found one and repaired it. Its disk alone
+    /// Returns whether `store` has no flipped bit, or has repaired its only one. Its disk alone
     /// does not show that: an intact path there may consist of layers that it has discarded.
     pub fn has_repaired_corruption(&self, store: NodeId, cluster: &Cluster) -> bool {
-        !cluster.get_disk(store).has_corruption() || self.repaired_stores.contains(&store)
+        !cluster.get_disk(store).has_corruption()
+            || self.flipped_bit_counts.get(&store) == Some(&1)
+                && self.repaired_stores.contains(&store)
     }
 
     pub fn record_corruption(&mut self, node: NodeId, cluster: &Cluster) {
-        self.repaired_stores.remove(&node);
+        *self.flipped_bit_counts.entry(node).or_default() += 1;
         self.replicas.record_corruption(node, cluster.get_disk(node));
     }
 

@@ -282,3 +282,22 @@ fn scrubbing_returns_to_old_files_while_new_ones_appear_faster_than_it_reads() {
     write_files(&mut cluster, 200);
     assert_eq!(cluster.get_status(0).corrupt_block_count, 1);
 }
+
+#[test]
+fn a_copy_whose_sync_failed_does_not_displace_the_original_at_a_restart() {
+    let mut cluster = build_cluster(1, 0);
+    (0..3).for_each(|index| cluster.kill_store(index));
+    // As if a compaction had copied each file, failed to sync the copy, and been killed.
+    let disk = cluster.disks[0].clone();
+    for (index, (name, length)) in disk.list_files().unwrap().into_iter().enumerate() {
+        let copy_name = format!("{:010}.pack", 100 + index);
+        disk.append(&copy_name, &[&disk.read_at(&name, 0, length as usize).unwrap()]).unwrap();
+    }
+    disk.set_error_probability(1.0);
+    cluster.start_store(0);
+    cluster.run_for(SECOND);
+    cluster.kill_store(0);
+    disk.set_error_probability(0.0);
+    let names: Vec<_> = disk.list_files().unwrap().into_iter().map(|(name, _)| name).collect();
+    assert!(names.iter().any(|name| name.ends_with(".bulk")), "{names:?}");
+}
