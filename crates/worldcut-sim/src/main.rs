@@ -7,16 +7,34 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use clap::Parser;
+use clap::{Parser, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use tracing::Level;
-use worldcut_sim::{Check, Plan, Statistics, run_plan};
+use worldcut_sim::{Check, FaultKind, Plan, Statistics, run_plan};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Runs simulated worldcut clusters under faults, and checks every promise.
 #[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Injects only these kinds of faults, instead of the mix that each seed chooses.
+    #[arg(long, global = true, value_delimiter = ',')]
+    faults: Option<Vec<FaultKind>>,
+}
+
+impl Arguments {
+    fn build_plan(&self, seed: u64) -> Plan {
+        match &self.faults {
+            Some(kinds) => Plan::from_seed(seed).with_faults(kinds),
+            None => Plan::from_seed(seed),
+        }
+    }
+}
+
+#[derive(Subcommand)]
 enum Command {
     /// Runs consecutive seeds, and prints those that fail.
     Run {
@@ -44,14 +62,14 @@ struct Totals {
     failure_counts: BTreeMap<Check, u64>,
 }
 
-fn run_seeds(first: u64, count: u64, thread_count: usize) -> bool {
+fn run_seeds(arguments: &Arguments, first: u64, count: u64, thread_count: usize) -> bool {
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left");
     let progress = ProgressBar::new(count).with_style(style.expect("the template is valid"));
     let (next_index, totals) = (AtomicU64::new(0), Mutex::new(Totals::default()));
     let run_worker = || {
         let indices = std::iter::repeat_with(|| next_index.fetch_add(1, Ordering::Relaxed));
         for seed in indices.take_while(|index| *index < count).map(|i| first.wrapping_add(i)) {
-            let result = run_plan(Plan::from_seed(seed));
+            let result = run_plan(arguments.build_plan(seed));
             let mut totals = totals.lock().expect("no worker panics");
             match result {
                 Ok(statistics) => totals.statistics.add_run(&statistics),
@@ -77,10 +95,9 @@ fn run_seeds(first: u64, count: u64, thread_count: usize) -> bool {
     failure_count == 0
 }
 
-fn replay_seed(seed: u64, level: Level) -> bool {
+fn replay_plan(plan: Plan, level: Level) -> bool {
     let logger = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
     logger.with_max_level(level).init();
-    let plan = Plan::from_seed(seed);
     println!("{plan:?}");
     let result = run_plan(plan);
     println!("{result:?}");
@@ -88,12 +105,13 @@ fn replay_seed(seed: u64, level: Level) -> bool {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let has_passed = match Command::parse() {
+    let arguments = Arguments::parse();
+    let has_passed = match arguments.command {
         Command::Run { first, count, threads } => {
             let thread_count = threads.map_or_else(std::thread::available_parallelism, Ok)?;
-            run_seeds(first, count, thread_count.get())
+            run_seeds(&arguments, first, count, thread_count.get())
         }
-        Command::Replay { seed, level } => replay_seed(seed, level),
+        Command::Replay { seed, level } => replay_plan(arguments.build_plan(seed), level),
     };
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -107,6 +107,11 @@ impl Plan {
         }
     }
 
+    /// Replaces the fault mix by `kinds`, with equal weights.
+    pub fn with_faults(self, kinds: &[FaultKind]) -> Self {
+        Self { fault_weights: kinds.iter().map(|kind| (*kind, 1)).collect(), ..self }
+    }
+
     pub fn with_defect(self, defect: Defect) -> Self {
         Self { defects: Defects(Some(defect)), ..self }
     }

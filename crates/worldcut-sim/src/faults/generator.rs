@@ -18,7 +18,7 @@ use crate::random::{Random, Stream};
 use crate::simulation::Event;
 
 /// The families of faults among which a [`Plan`] weights its choice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum FaultKind {
     Partition,
     PartialPartition,

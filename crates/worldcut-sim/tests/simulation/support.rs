@@ -153,6 +153,5 @@ pub fn run_seeds(seeds: Range<u64>, build_plan: impl Fn(u64) -> Plan) -> Statist
 
 /// Returns the plan of `seed` with only the given kinds of faults.
 pub fn focus_faults(seed: u64, kinds: &[FaultKind]) -> Plan {
-    let fault_weights = kinds.iter().map(|kind| (*kind, 1)).collect();
-    Plan { fault_weights, loses_a_machine: false, ..Plan::from_seed(seed) }
+    Plan { loses_a_machine: false, ..Plan::from_seed(seed).with_faults(kinds) }
 }
