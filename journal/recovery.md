@@ -17,7 +17,8 @@ to everyone and a wait of 15 ms. For a silent loss, servers within 300 ms of the
 
 A new leader at first started every timeout from zero, so losing the leader's machine cost an election more:
 play resumed after 2,646 ms in one run of `small.toml`. It now counts its predecessor's silence against the
-servers of that machine only, and always leaves them 1.4 s.
+servers of that machine only, and always leaves them 1.4 s. One run with that and staggered elections resumed
+after 2,256 ms.
 
 ## Servers that are alive but useless
 
@@ -25,6 +26,9 @@ servers of that machine only, and always leaves them 1.4 s.
 |---|---|
 | Ban a server whose part is late while its stores report no error | Built first, and removed. A slow or hung disk looks the same, and must not cause a rollback. Found by reading, not by a test. |
 | Ban on the server's own report that stores or the leader are silent, if those stores are healthy | **Chosen.** A store reports a write that outlasts the timeout as a disk error, which excuses its servers. |
+
+With 15 s added to every `fsync` of two of four stores, one of them was replaced in the groups that had both,
+`durable` resumed after 4.6 s, and nothing was rolled back.
 
 For broken links between servers, the leader bans the server with the most until none is left. Only traffic
 shows whether a link has healed, and an empty member has none. So a permanent partial partition still costs
