@@ -81,6 +81,8 @@ define_section!(RetentionSettings {
 });
 
 define_section!(StoreSettings {
+    /// The longest time that a delta waits for the rest of its snapshot, to share one sync with it.
+    commit_delay_ms: u64 = 25,
     /// The largest size of a log file. Each file closes at 50 to 100% of it, and is then compacted.
     segment_bytes: u64 = 128 << 20,
     /// The same for the age of a log file.

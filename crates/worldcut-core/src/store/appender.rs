@@ -67,6 +67,8 @@ pub(super) struct Appender {
     pending: BTreeSet<(LayerKey, u32)>,
     is_writing: bool,
     write_start_time: Time,
+    /// The earliest time by which a queued write must start.
+    due_time: Time,
     retry_time: Time,
 }
 
@@ -91,6 +93,7 @@ impl Appender {
             pending: BTreeSet::new(),
             is_writing: false,
             write_start_time: Time::ZERO,
+            due_time: Time::MAX,
             retry_time: Time::ZERO,
         }
     }
@@ -104,8 +107,14 @@ impl Appender {
         self.queue_bytes >= self.max_frame_bytes
     }
 
-    pub fn is_idle(&self) -> bool {
-        !self.is_writing && self.queue.is_empty()
+    /// Returns whether nothing is queued, and no frame has started within `duration`.
+    pub fn is_idle_for(&self, now: Time, duration: Duration) -> bool {
+        !self.is_writing && self.queue.is_empty() && now >= self.write_start_time + duration
+    }
+
+    /// Returns the time at which the next frame can start, unless an event comes first.
+    pub fn get_deadline(&self) -> Time {
+        if self.is_writing { Time::MAX } else { self.due_time.max(self.retry_time) }
     }
 
     /// Returns whether the frame that is being written has taken longer than `timeout`.
@@ -121,7 +130,18 @@ impl Appender {
     }
 
     /// Queues the `records` that are not pending already. A write with no records forces a frame.
-    pub fn enqueue(&mut self, mut records: Vec<Record>, waiter: Option<Waiter>) {
+    pub fn enqueue(&mut self, records: Vec<Record>, waiter: Option<Waiter>) {
+        self.enqueue_until(Time::ZERO, records, waiter);
+    }
+
+    /// Like [`Self::enqueue`], but the write may wait until `due_time` for another one.
+    pub fn enqueue_until(
+        &mut self,
+        due_time: Time,
+        mut records: Vec<Record>,
+        waiter: Option<Waiter>,
+    ) {
+        self.due_time = self.due_time.min(due_time);
         records.retain(|record| self.pending.insert((record.entry.key, record.entry.index)));
         let block_bytes: usize = records.iter().map(|record| record.bytes.len()).sum();
         let byte_count = block_bytes + WRITE_OVERHEAD_BYTES;
@@ -141,7 +161,7 @@ impl Appender {
             return;
         }
         self.close_finished_file(now, effects);
-        if self.queue.is_empty() || now < self.retry_time {
+        if now < self.get_deadline() {
             return;
         }
         let (mut records, mut waiters, mut frame_bytes) = (Vec::new(), Vec::new(), 0);
@@ -153,6 +173,9 @@ impl Appender {
             waiters.extend(write.waiter);
         }
         self.queue_bytes -= frame_bytes;
+        if self.queue.is_empty() {
+            self.due_time = Time::MAX;
+        }
         (self.is_writing, self.write_start_time) = (true, now);
         let current = self.current.get_or_insert_with(|| {
             // Closing a log starts a compaction. Replicas get the same writes, so without jitter
@@ -200,6 +223,7 @@ impl Appender {
         }
         self.queue.clear();
         self.pending.clear();
+        self.due_time = Time::MAX;
         (self.queue_bytes, self.is_writing, self.retry_time) = (0, false, now + RETRY_DELAY);
     }
 }

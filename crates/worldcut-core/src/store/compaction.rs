@@ -19,8 +19,9 @@ use crate::ids::ShardId;
 use crate::node::{Effects, JobClass, Time};
 use crate::settings::StoreSettings;
 
-/// A plan takes no further shard once its inputs have this size.
-const MAX_PLAN_BYTES: u64 = 256 << 20;
+/// A plan takes no further shard once its inputs have this size. Each output file then holds a
+/// narrow range of shards, so that a pass that writes new bases frees old files as it goes.
+const MAX_PLAN_BYTES: u64 = 16 << 20;
 /// The most passes over the shards in the lifetime of one log file. A pass visits every layer.
 const PASSES_PER_SEGMENT: u32 = 20;
 /// The delay before a shard with an invalid change is merged again.

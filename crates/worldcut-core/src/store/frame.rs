@@ -37,7 +37,7 @@ pub(super) struct Watermark {
 
 /// Identifies one sequence of blocks. A server, a compaction and a repair may each produce the same
 /// [`LayerId`] with different blocks, which must never be mixed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct LayerKey {
     pub id: LayerId,
     /// [`LayerKey::SERVER_VARIANT`], or a random number.

@@ -1,6 +1,10 @@
 //! The in-memory index: for each shard, the graph of the layers on disk.
+//!
+//! Nearly every lookup and insertion concerns a shard's newest epoch, so graphs are sorted vectors
+//! that are searched from the end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -10,17 +14,42 @@ use super::frame::{Covers, Entry, LayerKey};
 use crate::ids::{Epoch, ShardId};
 use crate::node::Time;
 
+/// Like [`slice::partition_point`], but it tries the end first.
+fn partition_from_end<T>(items: &[T], is_before: impl Fn(&T) -> bool) -> usize {
+    match items {
+        [.., last] if is_before(last) => items.len(),
+        [.., second_last, _] if is_before(second_last) => items.len() - 1,
+        _ => items.partition_point(is_before),
+    }
+}
+
+/// Returns the `items`, which are sorted by epoch, whose epochs are in `range`.
+fn slice_by_epoch<T>(
+    items: &[T],
+    range: RangeInclusive<Epoch>,
+    get_epoch: fn(&T) -> Epoch,
+) -> &[T] {
+    let items = &items[..partition_from_end(items, |item| get_epoch(item) <= *range.end())];
+    &items[partition_from_end(items, |item| get_epoch(item) < *range.start())..]
+}
+
 /// A layer whose blocks are all on disk.
 pub(super) struct Layer {
     pub key: LayerKey,
     pub blocks: SmallVec<[Arc<StoredBlock>; 1]>,
     pub byte_count: u64,
+    /// A path from epoch 0 ends with this layer.
+    is_reachable: bool,
 }
 
 impl Layer {
     fn new(key: LayerKey, blocks: SmallVec<[Arc<StoredBlock>; 1]>) -> Self {
         let byte_count = blocks.iter().map(|block| u64::from(block.entry.length)).sum();
-        Self { key, blocks, byte_count }
+        Self { key, blocks, byte_count, is_reachable: false }
+    }
+
+    fn get_to(&self) -> Epoch {
+        self.key.id.to
     }
 
     pub fn get_covers(&self) -> &Covers {
@@ -28,7 +57,7 @@ impl Layer {
     }
 
     /// Returns the ranges of epochs to which the layer applies.
-    fn list_origins(&self) -> impl Iterator<Item = std::ops::RangeInclusive<Epoch>> {
+    fn list_origins(&self) -> impl Iterator<Item = RangeInclusive<Epoch>> {
         let covers = self.get_covers().iter().cloned();
         std::iter::once(self.key.id.from..=self.key.id.from).chain(covers)
     }
@@ -48,18 +77,43 @@ pub(super) struct Step<'a> {
 
 impl Step<'_> {
     pub fn get_to(&self) -> Epoch {
-        self.layer.key.id.to
+        self.layer.get_to()
     }
 }
 
-/// The cheapest path to every epoch that can be reached from some origins.
-pub(super) struct Paths<'a>(BTreeMap<Epoch, (u128, Option<Step<'a>>)>);
+/// The cheapest way to reach `epoch`. An origin has no last step.
+struct Vertex<'a> {
+    epoch: Epoch,
+    cost: u128,
+    last_step: Option<Step<'a>>,
+}
+
+/// The cheapest path to every epoch that can be reached from some origins, sorted by epoch.
+pub(super) struct Paths<'a>(Vec<Vertex<'a>>);
 
 impl<'a> Paths<'a> {
+    fn list_vertices(&self, epochs: RangeInclusive<Epoch>) -> &[Vertex<'a>] {
+        slice_by_epoch(&self.0, epochs, |vertex| vertex.epoch)
+    }
+
+    fn offer_vertex(&mut self, vertex: Vertex<'a>) {
+        let index = partition_from_end(&self.0, |other| other.epoch < vertex.epoch);
+        match self.0.get_mut(index).filter(|best| best.epoch == vertex.epoch) {
+            Some(best) if vertex.cost < best.cost => *best = vertex,
+            Some(_) => {}
+            None => self.0.insert(index, vertex),
+        }
+    }
+
     /// Returns the steps that lead to `to`, last first. There are none if it is unreachable.
     pub fn trace_back(&self, to: Epoch) -> impl Iterator<Item = Step<'a>> {
-        let get_last_step = |epoch| self.0.get(&epoch).and_then(|(_, step)| *step);
-        std::iter::successors(get_last_step(to), move |step| get_last_step(step.from))
+        let (mut rest, mut epoch) = (&self.0[..], to);
+        std::iter::from_fn(move || {
+            rest = &rest[..partition_from_end(rest, |vertex| vertex.epoch <= epoch)];
+            let step = rest.last().filter(|vertex| vertex.epoch == epoch)?.last_step?;
+            epoch = step.from;
+            Some(step)
+        })
     }
 
     /// Returns the steps that lead to `to`, in order.
@@ -72,34 +126,42 @@ impl<'a> Paths<'a> {
 
 /// The layers of one shard.
 pub(super) struct Graph {
-    /// Ordered by `to`, which is a topological order.
-    layers: BTreeMap<(Epoch, LayerKey), Layer>,
+    /// Sorted by `to`, which is a topological order, and then by key.
+    layers: Vec<Layer>,
     partial_layers: BTreeMap<LayerKey, PartialLayer>,
-    /// The epochs with a path from epoch 0.
-    reachable: BTreeSet<Epoch>,
     /// The `to` of the last base that a server wrote whole, even if compaction has superseded it.
     last_written_base: Option<Epoch>,
 }
 
 impl Graph {
-    const EMPTY: Self = Self {
-        layers: BTreeMap::new(),
-        partial_layers: BTreeMap::new(),
-        reachable: BTreeSet::new(),
-        last_written_base: None,
-    };
+    const EMPTY: Self =
+        Self { layers: Vec::new(), partial_layers: BTreeMap::new(), last_written_base: None };
 
     pub fn is_reachable(&self, epoch: Epoch) -> bool {
-        epoch == 0 || self.reachable.contains(&epoch)
+        Self::has_reachable(&self.layers, epoch..=epoch)
+    }
+
+    fn has_reachable(layers: &[Layer], epochs: RangeInclusive<Epoch>) -> bool {
+        epochs.contains(&0)
+            || slice_by_epoch(layers, epochs, Layer::get_to).iter().any(|layer| layer.is_reachable)
     }
 
     /// Returns the reachable epochs up to `limit`, newest first, without epoch 0.
     pub fn list_reachable(&self, limit: Epoch) -> impl Iterator<Item = Epoch> {
-        self.reachable.range(..=limit).rev().copied()
+        let end = partition_from_end(&self.layers, |layer| layer.get_to() <= limit);
+        let groups = self.layers[..end].chunk_by(|left, right| left.get_to() == right.get_to());
+        let groups = groups.rev().filter(|layers| layers.iter().any(|layer| layer.is_reachable));
+        groups.map(|layers| layers[0].get_to())
     }
 
     pub fn list_layers(&self) -> impl DoubleEndedIterator<Item = &Layer> {
-        self.layers.values()
+        self.layers.iter()
+    }
+
+    /// Returns the index of the layer with `key`, or else the index at which it belongs.
+    fn search_layer(&self, key: LayerKey) -> Result<usize, usize> {
+        let index = partition_from_end(&self.layers, |l| (l.get_to(), l.key) < (key.id.to, key));
+        if self.layers.get(index).is_some_and(|l| l.key == key) { Ok(index) } else { Err(index) }
     }
 
     /// Returns the highest `to` of any layer, whole or partial.
@@ -113,23 +175,26 @@ impl Graph {
     }
 
     pub fn find_block(&self, entry: &Entry) -> Option<&Arc<StoredBlock>> {
-        match self.layers.get(&(entry.key.id.to, entry.key)) {
-            Some(layer) => layer.blocks.get(entry.index as usize),
-            None => self.partial_layers.get(&entry.key)?.blocks.get(&entry.index),
+        match self.search_layer(entry.key) {
+            Ok(index) => self.layers[index].blocks.get(entry.index as usize),
+            Err(_) => self.partial_layers.get(&entry.key)?.blocks.get(&entry.index),
         }
     }
 
     /// Adds a block, or replaces the location of one that is already present.
     fn insert_block(&mut self, now: Time, block: Arc<StoredBlock>) {
         let Entry { key, index, is_last, .. } = block.entry;
-        if let Some(layer) = self.layers.get_mut(&(key.id.to, key)) {
-            if let Some(location) = layer.blocks.get_mut(index as usize) {
-                *location = block;
+        let position = match self.search_layer(key) {
+            Err(position) => position,
+            Ok(position) => {
+                if let Some(location) = self.layers[position].blocks.get_mut(index as usize) {
+                    *location = block;
+                }
+                return;
             }
-            return;
-        }
+        };
         if index == 0 && is_last {
-            return self.insert_layer(Layer::new(key, [block].into()));
+            return self.insert_layer(position, Layer::new(key, [block].into()));
         }
         let empty = PartialLayer { blocks: BTreeMap::new(), last_insertion: now };
         let partial = self.partial_layers.entry(key).or_insert(empty);
@@ -139,41 +204,34 @@ impl Graph {
             block.entry.is_last && *index as usize == partial.blocks.len() - 1
         });
         if is_whole && let Some(partial) = self.partial_layers.remove(&key) {
-            self.insert_layer(Layer::new(key, partial.blocks.into_values().collect()));
+            self.insert_layer(position, Layer::new(key, partial.blocks.into_values().collect()));
         }
     }
 
-    fn insert_layer(&mut self, layer: Layer) {
+    fn insert_layer(&mut self, position: usize, layer: Layer) {
         let key = layer.key;
         if key.id.from == 0 && key.variant == LayerKey::SERVER_VARIANT {
             self.last_written_base = self.last_written_base.max(Some(key.id.to));
         }
-        self.layers.insert((key.id.to, key), layer);
-        Self::extend_reachable(&mut self.reachable, self.layers.range((key.id.to, key)..));
+        self.layers.insert(position, layer);
+        self.update_reachability(position);
     }
 
-    /// Adds the epochs that `layers` reach. If the first one reaches none, nothing has changed.
-    fn extend_reachable<'a>(
-        reachable: &mut BTreeSet<Epoch>,
-        layers: impl Iterator<Item = (&'a (Epoch, LayerKey), &'a Layer)>,
-    ) {
-        for (index, ((to, key), layer)) in layers.enumerate() {
-            let has_origin = key.id.from == 0
-                || layer.list_origins().any(|origins| reachable.range(origins).next().is_some());
-            let is_new = has_origin && reachable.insert(*to);
-            if index == 0 && !is_new {
-                return;
-            }
+    /// Recomputes `is_reachable` for the layers from index `start` on.
+    fn update_reachability(&mut self, start: usize) {
+        for index in start..self.layers.len() {
+            let (earlier, layer) = (&self.layers[..index], &self.layers[index]);
+            let is_reachable = layer.list_origins().any(|from| Self::has_reachable(earlier, from));
+            self.layers[index].is_reachable = is_reachable;
         }
     }
 
     /// Removes the layers that fail `is_kept`.
-    pub fn retain_layers(&mut self, mut is_kept: impl FnMut(&Layer) -> bool) {
+    pub fn retain_layers(&mut self, is_kept: impl FnMut(&Layer) -> bool) {
         let layer_count = self.layers.len();
-        self.layers.retain(|_, layer| is_kept(layer));
+        self.layers.retain(is_kept);
         if self.layers.len() < layer_count {
-            let paths = self.find_paths(&[0], |_| 1);
-            self.reachable = paths.0.into_keys().filter(|epoch| *epoch != 0).collect();
+            self.update_reachability(0);
         }
     }
 
@@ -187,7 +245,7 @@ impl Graph {
         self.last_written_base.take_if(|to| key.id.from == 0 && *to == key.id.to);
         let blocks = match self.partial_layers.remove(&key) {
             Some(partial) => partial.blocks.into_values().collect(),
-            None => self.layers.get(&(key.id.to, key)).map_or(Vec::new(), |l| l.blocks.to_vec()),
+            None => self.search_layer(key).map_or(Vec::new(), |i| self.layers[i].blocks.to_vec()),
         };
         self.retain_layers(|layer| layer.key != key);
         blocks
@@ -195,20 +253,18 @@ impl Graph {
 
     /// Finds the paths from any of `origins` whose layers have the lowest total cost.
     pub fn find_paths(&self, origins: &[Epoch], get_cost: impl Fn(&Layer) -> u128) -> Paths<'_> {
-        let mut best: BTreeMap<_, _> = origins.iter().map(|epoch| (*epoch, (0, None))).collect();
-        for layer in self.layers.values() {
-            let to = layer.key.id.to;
-            let candidates = layer.list_origins().flat_map(|origins| best.range(origins));
-            let Some((cost, from)) = candidates.map(|(from, (cost, _))| (*cost, *from)).min()
-            else {
-                continue;
-            };
-            let cost = cost + get_cost(layer);
-            if best.get(&to).is_none_or(|(best_cost, _)| cost < *best_cost) {
-                best.insert(to, (cost, Some(Step { from, layer })));
+        let mut paths = Paths(Vec::with_capacity(self.layers.len() + origins.len()));
+        for epoch in origins.iter().copied() {
+            paths.offer_vertex(Vertex { epoch, cost: 0, last_step: None });
+        }
+        for layer in &self.layers {
+            let sources = layer.list_origins().flat_map(|epochs| paths.list_vertices(epochs));
+            if let Some((cost, from)) = sources.map(|source| (source.cost, source.epoch)).min() {
+                let (cost, last_step) = (cost + get_cost(layer), Some(Step { from, layer }));
+                paths.offer_vertex(Vertex { epoch: layer.get_to(), cost, last_step });
             }
         }
-        Paths(best)
+        paths
     }
 
     /// Finds the paths from epoch 0 that the store keeps: those with the fewest layers, then the

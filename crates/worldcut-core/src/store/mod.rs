@@ -8,6 +8,7 @@
 //! reappears after a restart is correct, and garbage collection drops it again.
 
 mod appender;
+mod batching;
 mod compaction;
 mod file;
 mod frame;
@@ -32,6 +33,7 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use self::appender::{Appender, Commit, Waiter};
+use self::batching::Arrivals;
 use self::compaction::{Compactor, Outcome};
 use self::file::{File, FileKind, FileTable, StoredBlock};
 use self::frame::{LayerKey, Record, Watermark};
@@ -56,7 +58,7 @@ use crate::settings::HEARTBEAT_PERIOD;
 /// How often garbage collection visits each shard in the lifetime of one log file. Each heartbeat
 /// takes a share of the shards, so that no call is long.
 const SWEEPS_PER_SEGMENT: u64 = 4;
-const EMPTY_FRAME_HEARTBEATS: u64 = 10;
+const EMPTY_FRAME_DELAY: Duration = Duration::from_millis(500);
 const STATUS_HEARTBEATS: u64 = 2;
 
 /// The result of one of a store's jobs.
@@ -79,6 +81,7 @@ pub struct Store {
     files: FileTable,
     index: Index,
     log: Appender,
+    arrivals: Arrivals,
     bulk: Appender,
     streams: Streams,
     compactor: Compactor,
@@ -125,6 +128,7 @@ impl Store {
             files: recovery.files,
             index: recovery.index,
             log,
+            arrivals: Arrivals::default(),
             bulk: Appender::new(FileKind::Bulk, &config, Pcg64Mcg::from_rng(&mut random)),
             streams: Streams::new(random.random()),
             compactor: Compactor::new(&config.settings.store),
@@ -148,7 +152,13 @@ impl Store {
         })
     }
 
-    fn handle_write(&mut self, node: NodeId, write: Write, effects: &mut Effects<StoreEvent>) {
+    fn handle_write(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        write: Write,
+        effects: &mut Effects<StoreEvent>,
+    ) {
         let is_bulk = write.is_bulk();
         let Write { generation, write_id, blocks } = write;
         if generation < self.generation || if is_bulk { &self.bulk } else { &self.log }.is_full() {
@@ -169,7 +179,10 @@ impl Store {
         } else if is_bulk {
             self.bulk.enqueue(records, Some(waiter));
         } else {
-            self.log.enqueue(records, Some(waiter));
+            let shard_count = self.view.as_ref().map_or(0, |view| view.assigned_shards.len());
+            let may_wait = self.arrivals.count_write(&records, shard_count);
+            let delay_ms = if may_wait { self.config.settings.store.commit_delay_ms } else { 0 };
+            self.log.enqueue_until(now + Duration::from_millis(delay_ms), records, Some(waiter));
         }
     }
 
@@ -233,7 +246,12 @@ impl Store {
         }
     }
 
-    fn handle_compaction(&mut self, now: Time, outcome: Outcome) {
+    fn handle_compaction(
+        &mut self,
+        now: Time,
+        outcome: Outcome,
+        effects: &mut Effects<StoreEvent>,
+    ) {
         self.compactor.handle_outcome(now, &outcome);
         if let Some(error) = &outcome.write_error {
             self.record_disk_error(error);
@@ -241,7 +259,14 @@ impl Store {
         for error in outcome.read_errors {
             self.scrubber.handle_read_error(error, &mut self.index);
         }
+        let shards: BTreeSet<_> = outcome.blocks.iter().map(|b| b.entry.key.id.shard).collect();
         self.index.insert_blocks(now, outcome.blocks);
+        if let Some(view) = self.view.as_ref().filter(|view| view.is_current(self.watermark)) {
+            for shard in shards {
+                self.index.graphs.entry(shard).and_modify(|graph| view.collect_garbage(now, graph));
+            }
+        }
+        self.start_compaction(now, effects);
     }
 
     fn handle_directive(&mut self, now: Time, from: NodeId, directive: Directive) {
@@ -302,22 +327,9 @@ impl Store {
                 Duration::from_millis(self.config.settings.store.merge_delay_ms),
             );
         }
-        self.reclaim_space(now, effects);
-        // A hung disk returns no error, and the leader must not blame the servers that wait for it.
-        if self.log.is_overdue(now, Duration::from_millis(self.config.settings.failure.timeout_ms))
-        {
-            self.record_disk_error(&io::Error::other(
-                "a write is taking longer than failure.timeout_ms",
-            ));
-        }
-        // An empty frame saves the watermark of an idle world, and probes a disk that has failed.
-        let needs_frame = self.synced_watermark.0 < self.watermark || self.disk_error.is_some();
-        if needs_frame
-            && self.log.is_idle()
-            && self.heartbeat_count.is_multiple_of(EMPTY_FRAME_HEARTBEATS)
-        {
-            self.log.enqueue(Vec::new(), None);
-        }
+        self.sweep_shards(now);
+        self.start_compaction(now, effects);
+        self.check_log(now);
         let unused_files = self.files.take_unused_files();
         if !unused_files.is_empty() {
             effects.spawn(JobClass::Background, move || {
@@ -327,11 +339,25 @@ impl Store {
         }
     }
 
-    /// Collects garbage and starts a compaction, unless the view is older than a catalog state
-    /// that the store has seen: it may then omit snapshots that are needed.
-    fn reclaim_space(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
-        let is_current = |view: &&View| view.get_watermark() >= self.watermark;
-        let Some(view) = self.view.as_ref().filter(is_current) else { return };
+    fn check_log(&mut self, now: Time) {
+        // A hung disk returns no error, and the leader must not blame the servers that wait for it.
+        let timeout = Duration::from_millis(self.config.settings.failure.timeout_ms);
+        if self.log.is_overdue(now, timeout) {
+            let error = io::Error::other("a write is taking longer than failure.timeout_ms");
+            self.record_disk_error(&error);
+        }
+        // An empty frame saves the watermark of an idle world, and probes a disk that has failed.
+        let needs_frame = self.synced_watermark.0 < self.watermark || self.disk_error.is_some();
+        if needs_frame && self.log.is_idle_for(now, EMPTY_FRAME_DELAY) {
+            self.log.enqueue(Vec::new(), None);
+        }
+    }
+
+    /// Collects garbage in this heartbeat's share of the shards.
+    fn sweep_shards(&mut self, now: Time) {
+        let Some(view) = self.view.as_ref().filter(|view| view.is_current(self.watermark)) else {
+            return;
+        };
         let sweep_ms = self.config.settings.store.segment_age_ms / SWEEPS_PER_SEGMENT;
         let phase_count = (sweep_ms / HEARTBEAT_PERIOD.as_millis() as u64).max(1);
         let phase = self.heartbeat_count % phase_count;
@@ -348,8 +374,13 @@ impl Store {
                 self.scrubber.release_suspects();
             }
         }
-        let variant = self.random.random_range(1..=u64::MAX);
-        self.compactor.poll(now, &mut self.index, view, &mut self.files, variant, effects);
+    }
+
+    fn start_compaction(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
+        if let Some(view) = self.view.as_ref().filter(|view| view.is_current(self.watermark)) {
+            let variant = self.random.random_range(1..=u64::MAX);
+            self.compactor.poll(now, &mut self.index, view, &mut self.files, variant, effects);
+        }
     }
 
     fn list_whole_groups(&self) -> Vec<u32> {
@@ -396,7 +427,7 @@ impl Node for Store {
         effects: &mut Effects<StoreEvent>,
     ) {
         match message {
-            Message::Write(write) => self.handle_write(from, write, effects),
+            Message::Write(write) => self.handle_write(now, from, write, effects),
             Message::Fetch(request) => {
                 let graph = self.index.get_graph(request.shard);
                 self.streams.handle_request(now, from, request, graph, effects);
@@ -416,7 +447,7 @@ impl Node for Store {
                     self.scrubber.handle_read_error(error, &mut self.index);
                 }
             }
-            Event::Compacted(outcome) => self.handle_compaction(now, outcome),
+            Event::Compacted(outcome) => self.handle_compaction(now, outcome, effects),
             Event::Scrubbed(step) => self.scrubber.handle_step(now, step, &mut self.index),
             Event::Rechecked(blocks) => self.scrubber.handle_recheck(now, &blocks, &mut self.index),
             Event::Finished => {}
@@ -447,6 +478,6 @@ impl Node for Store {
         {
             effects.send(leader, Message::StoreStatus(Box::new(self.build_status())));
         }
-        self.next_heartbeat.min(repair_deadline)
+        self.next_heartbeat.min(self.log.get_deadline()).min(repair_deadline)
     }
 }

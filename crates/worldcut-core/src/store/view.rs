@@ -1,8 +1,10 @@
 //! What the catalog requires of this store, and the garbage collection that follows from it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
+
+use foldhash::fast::FixedState;
 
 use super::frame::{LayerKey, Watermark};
 use super::index::Graph;
@@ -60,6 +62,12 @@ impl View {
             recent: complete,
             horizon: 0,
         }
+    }
+
+    /// Returns whether the view is as new as every catalog state that the store has seen. An older
+    /// one may omit snapshots that are needed, so nothing is deleted or merged by it.
+    pub fn is_current(&self, newest_known: Watermark) -> bool {
+        self.get_watermark() >= newest_known
     }
 
     pub fn get_watermark(&self) -> Watermark {
@@ -141,7 +149,7 @@ impl View {
         let last_missing_pin = self.list_missing_pins(graph).last().unwrap_or(0);
         let open_epochs = graph.list_reachable(Epoch::MAX).take_while(|e| self.is_after(*e, head));
         let paths = graph.find_kept_paths();
-        let mut needed = BTreeSet::new();
+        let mut needed = HashSet::with_hasher(FixedState::default());
         for root in self.placement.pinned.iter().copied().chain([head]).chain(open_epochs) {
             for step in paths.trace_back(root) {
                 if !needed.insert(step.layer.key) {

@@ -249,20 +249,26 @@ impl Cluster {
         blocks
     }
 
-    /// Sends `blocks` to `stores` once, and returns the replies that arrive within 100 ms.
-    pub fn send_write(&mut self, stores: &[usize], blocks: &[Block]) -> BTreeMap<usize, Written> {
+    /// Sends `blocks` to `stores` once, and returns the `write_id`.
+    pub fn post_write(&mut self, stores: &[usize], blocks: &[Block]) -> u64 {
         self.next_id += 1;
         let generation = self.placement.generation;
         let write = Write { generation, write_id: self.next_id, blocks: blocks.to_vec() };
         for store in stores {
             self.messages.push((DRIVER, get_store_id(*store), Message::Write(write.clone())));
         }
+        write.write_id
+    }
+
+    /// Posts a write, and returns the replies that arrive within 100 ms.
+    pub fn send_write(&mut self, stores: &[usize], blocks: &[Block]) -> BTreeMap<usize, Written> {
+        let write_id = self.post_write(stores, blocks);
         let (mut replies, deadline) = (BTreeMap::new(), self.now + Duration::from_millis(100));
         while self.now < deadline && replies.len() < stores.len() {
             self.run_step();
             for (from, message) in self.inbox.drain(..) {
                 if let Message::Written(written) = message
-                    && written.write_id == write.write_id
+                    && written.write_id == write_id
                 {
                     replies.insert(from.index as usize, written);
                 }

@@ -75,6 +75,17 @@ fn a_base_that_no_complete_snapshot_has_yet_is_repaired_for_the_next_delta() {
 }
 
 #[test]
+fn the_deltas_of_one_snapshot_share_one_sync() {
+    let mut cluster = build_cluster(1, 2);
+    let blocks = cluster.build_snapshot(false);
+    let sync_count = cluster.disks[0].get_sync_count();
+    cluster.post_write(&[0], &blocks[..1]);
+    cluster.run_for(SECOND / 100);
+    assert_eq!(cluster.send_write(&[0], &blocks[1..])[&0].incomplete, []);
+    assert_eq!(cluster.disks[0].get_sync_count(), sync_count + 1);
+}
+
+#[test]
 fn a_write_of_an_old_generation_or_with_a_corrupt_block_is_ignored() {
     let mut cluster = build_cluster(1, 2);
     let mut blocks = cluster.build_snapshot(false);
