@@ -23,7 +23,7 @@ pub struct Plan {
     pub player_count: usize,
     /// The size of the row that `scribble` actions patch in each player.
     pub canvas_bytes: usize,
-    /// Whether players have positions, so that replicas cross borders and clients get updates.
+    /// Whether replicas cross borders and clients get updates. That traffic forces cuts too.
     pub has_views: bool,
     pub settings: Settings,
     pub defects: Defects,
@@ -58,7 +58,7 @@ impl Plan {
             shards_per_server: 1,
             player_count: 4,
             canvas_bytes: 600,
-            has_views: false,
+            has_views: true,
             settings: Settings::default(),
             defects: Defects::default(),
             network: NetworkProfile::RELIABLE,
@@ -91,7 +91,7 @@ impl Plan {
             shards_per_server: random.choose_one(&[1, 1, 1, 2, 2, 3]),
             player_count: random.choose_one(&[2, 3, 4, 6]),
             canvas_bytes: canvas_bytes.expect("the weights are positive"),
-            has_views: random.draw_bool(0.15),
+            has_views: random.draw_bool(0.3),
             settings: draw_settings(random),
             defects: Defects::default(),
             network: draw_network(random),

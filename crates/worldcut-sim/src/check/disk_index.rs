@@ -68,6 +68,11 @@ pub(super) struct DiskIndex {
 }
 
 impl DiskIndex {
+    pub fn has_lost_file(&self, disk: &MemoryDisk) -> bool {
+        let files = disk.list_durable_files();
+        self.offsets.keys().any(|inode| !files.contains_key(inode))
+    }
+
     /// Reads the new frames of each file, and forgets the files that are gone.
     pub fn read_disk(&mut self, disk: &MemoryDisk) {
         let files = disk.list_durable_files();

@@ -31,7 +31,8 @@ use crate::plan::Plan;
 /// What a run can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Check {
-    /// P1: two machines hold each shard's whole chain durably when a snapshot completes.
+    /// P1: two machines hold each shard's whole chain durably, from a snapshot's completion for
+    /// as long as it is kept.
     Replication,
     /// P1, P6: the managers agree on one history, and restart from its newest snapshot.
     Catalog,
@@ -142,7 +143,12 @@ impl Checker {
                 AdminReply::Status(status) => self.causes.check_rollbacks(&status.rollbacks)?,
                 _ => {}
             },
-            Message::StoreStatus(status) => self.record_store_status(from, status),
+            Message::StoreStatus(status) => {
+                self.record_store_status(from, status);
+                if self.replicas.has_removed_file(from, cluster) {
+                    self.check_kept_snapshots(cluster)?;
+                }
+            }
             Message::Written(_) => self.replicas.excuse_corruption(from, cluster.get_disk(from)),
             Message::ServerStatus(status) => {
                 self.server_epochs.insert(from, status.epoch);
@@ -192,6 +198,17 @@ impl Checker {
         tracing::info!(epoch, generation, snapshot.in_flight_count, "a snapshot is complete");
         self.history.check_snapshot(&snapshot, self.catalog.get_snapshot(parent))?;
         self.catalog.add_snapshot(snapshot);
+        Ok(())
+    }
+
+    /// Repair would hide a copy that a store has wrongly removed, so this cannot wait for the end.
+    fn check_kept_snapshots(&mut self, cluster: &Cluster) -> Result<(), Violation> {
+        self.replicas.read_disks(cluster);
+        for epoch in self.catalog.list_kept_epochs() {
+            for shard in self.plan.get_map().list_shards() {
+                self.replicas.check_quorum(shard, epoch, &cluster.topology)?;
+            }
+        }
         Ok(())
     }
 

@@ -49,6 +49,11 @@ impl Replicas {
         }
     }
 
+    /// Returns whether `store` has removed a file since its disk was last read.
+    pub(super) fn has_removed_file(&self, store: NodeId, cluster: &Cluster) -> bool {
+        self.disks.get(&store).is_some_and(|index| index.has_lost_file(cluster.get_disk(store)))
+    }
+
     pub(super) fn read_disks(&mut self, cluster: &Cluster) {
         for store in cluster.topology.list_nodes(Role::Store) {
             let index = self.disks.entry(store).or_default();

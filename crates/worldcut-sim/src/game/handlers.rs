@@ -15,8 +15,6 @@ use crate::plan::Plan;
 
 /// A currency that results do not account for, so it may end up unclaimed.
 const SILVER: Currency = Currency(1);
-/// Players stand at the corner of their zone, so any radius reaches across its borders.
-const VIEW_RADIUS: f32 = 10.0;
 /// The ledger's reason for everything that this game mints or destroys.
 const REASON: u16 = 1;
 
@@ -94,13 +92,10 @@ pub(crate) fn build_game(plan: &Arc<Plan>, system_run_count: Arc<AtomicU64>) -> 
     game.add_component::<LastStage>();
     game.add_blob::<Canvas>();
     if plan.has_views {
-        game.enable_views(VIEW_RADIUS);
+        game.add_system(|zone| zone.refresh_views(MAX_VIEW_RADIUS, 1));
     }
     game.set_genesis(move |zone| create_players(zone, &plan));
-    game.add_system(move |zone| {
-        system_run_count.fetch_add(1, Ordering::Relaxed);
-        zone.refresh_views(MAX_VIEW_RADIUS, 1);
-    });
+    game.add_system(move |_| _ = system_run_count.fetch_add(1, Ordering::Relaxed));
     game.add_action("run", start_action);
     game.add_handler(PLAYER_KIND, visit_player);
     game.add_continuation(settle_call);
@@ -118,9 +113,6 @@ fn create_players(zone: &mut Zone, plan: &Plan) {
             // Random bytes do not compress.
             let words = std::iter::repeat_with(|| cx.generate_random().to_le_bytes());
             let canvas: Vec<_> = words.flatten().take(plan.canvas_bytes).collect();
-            if plan.has_views {
-                cx.set_position(cx.get_map().get_zone_origin(shard))?;
-            }
             cx.set_blob::<Canvas>(0, &canvas);
             cx.set((), CanvasDigest(hash_canvas(&canvas)));
             let origin = cx.get_map().get_zone_origin(shard);
