@@ -113,7 +113,13 @@ impl Probe {
 /// Color 0 holds one-way messages, and color 1 an [`Action`].
 fn wrap_bytes(color: u64, bytes: Vec<u8>) -> Message {
     let payload = Payload::Unsaved { color, bytes: bytes.into() };
-    Message::Traffic(Traffic { generation: 1, channel_id: 1, acknowledged: 1_000, payload })
+    Message::Traffic(Traffic {
+        generation: 1,
+        channel_id: 1,
+        acknowledged: 1_000,
+        pressure: Default::default(),
+        payload,
+    })
 }
 
 fn get_cpu_seconds() -> f64 {

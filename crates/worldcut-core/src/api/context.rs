@@ -163,7 +163,7 @@ impl<'a> Context<'a> {
 
     /// Creates an empty object in this zone, and sends it `first`.
     pub fn create_object<M: Message>(&mut self, kind: &'static str, first: M) -> Result<ObjectId> {
-        self.check_capacity()?;
+        self.check_capacity(self.shard.id)?;
         let id = self.stage_object(kind)?;
         self.send(id, first, &[])?;
         Ok(id)

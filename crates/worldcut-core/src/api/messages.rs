@@ -9,7 +9,8 @@ use super::{Result, Sender, Stored};
 use crate::codec::Slice;
 use crate::ids::{ObjectId, ShardId, Tick};
 use crate::rows::{Body, Cargo, Envelope, RowKey, Typed, tag};
-use crate::world::Pressure;
+
+use crate::protocol::traffic::Pressure;
 
 /// The most bytes in a request or a reply, the data of attached items included.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -167,15 +168,18 @@ impl Context<'_> {
         if to.get_home().to_index() >= self.executor.owners.len() {
             return Err(Error::new(Error::NOT_FOUND, format!("object {to} does not exist")));
         }
-        self.check_capacity()
+        self.check_capacity(self.executor.hints.guess_shard(to))
     }
 
-    /// Refuses new work under pressure. Work that is under way has a reserve, so that it finishes.
-    pub(crate) fn check_capacity(&self) -> Result<()> {
-        let limit = if self.executor.staging.is_new_work { Pressure::High } else { Pressure::Full };
-        match self.executor.pressure < limit {
+    /// Refuses new work while this server or that of `destination` is under pressure. Work that is
+    /// under way has a reserve, so that it finishes.
+    pub(crate) fn check_capacity(&self, destination: ShardId) -> Result<()> {
+        let executor = &*self.executor;
+        let limit = if executor.staging.is_new_work { Pressure::High } else { Pressure::Full };
+        let remote = executor.congested.get(&executor.owners[destination.to_index()]);
+        match executor.pressure.max(remote.copied().unwrap_or_default()) < limit {
             true => Ok(()),
-            false => Err(Error::new(Error::OVERLOADED, "the server's queues are full")),
+            false => Err(Error::new(Error::OVERLOADED, "a server's queues are full")),
         }
     }
 

@@ -90,7 +90,7 @@ impl Context<'_> {
             if self.get_kind() == ZONE_KIND {
                 return Err(Error::new(Error::FORBIDDEN, "a zone object cannot migrate"));
             }
-            self.check_capacity()?;
+            self.check_capacity(shard)?;
         }
         self.executor.staging.migration_target = target;
         Ok(())

@@ -13,7 +13,30 @@ pub struct Traffic {
     pub channel_id: u64,
     /// The sender has received every batch with a lower sequence number.
     pub acknowledged: u64,
+    /// How full the sender's inbox is.
+    pub pressure: Pressure,
     pub payload: Payload,
+}
+
+/// How full a server's queues are. Handlers obey their own server's and their destination's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pressure {
+    #[default]
+    Normal,
+    /// Actions, timers and systems cannot send.
+    High,
+    /// No handler can send. Replies, returned assets and forwarding still go out.
+    Full,
+}
+
+impl Pressure {
+    pub(crate) fn from_usage(usage: usize, limit: usize) -> Self {
+        match (usage > limit, usage / 3 > limit) {
+            (false, _) => Self::Normal,
+            (true, false) => Self::High,
+            (true, true) => Self::Full,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,7 +7,7 @@
 //! In a large cluster a batch has one or two messages, and each is for another peer. All peers
 //! therefore share one retransmission queue, and the state of a peer is one cache line.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,18 +16,20 @@ use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::Message;
-use crate::protocol::traffic::{Payload, Traffic};
+use crate::protocol::traffic::{Payload, Pressure, Traffic};
 
 /// Timers count scans, not time, so that a server that was paused blames no peer.
 const SCAN_PERIOD: Duration = Duration::from_millis(50);
 const ACKNOWLEDGEMENT_SCANS: u64 = 4;
 const RETRANSMISSION_SCANS: u64 = 7;
+/// A congested server says so on every scan, and its peers forget it after this many.
+const CONGESTION_SCANS: u64 = 3;
 
 type Sends = Vec<(NodeId, Message)>;
 
 #[derive(Default)]
 struct Channel {
-    /// 0 while the peer is not a member.
+    /// 0 for this server itself, and while the peer is not a member.
     id: u64,
     next_sequence: u64,
     /// The peer has every batch below this, and said so at this scan.
@@ -39,21 +41,6 @@ struct Channel {
     /// the first such batch arrived.
     owed_color: Epoch,
     owed_scan: u64,
-}
-
-impl Channel {
-    fn build_message(&mut self, generation: Generation, payload: Payload) -> Message {
-        self.owed_color = 0;
-        let (channel_id, acknowledged) = (self.id, self.received_below);
-        Message::Traffic(Traffic { generation, channel_id, acknowledged, payload })
-    }
-
-    fn owe_acknowledgement(&mut self, color: Epoch, scan: u64) {
-        if self.owed_color == 0 {
-            self.owed_scan = scan;
-        }
-        self.owed_color = self.owed_color.max(color);
-    }
 }
 
 struct SentBatch {
@@ -75,6 +62,10 @@ pub(super) struct Channels {
     /// The batches that may not have arrived, oldest first.
     sent: VecDeque<SentBatch>,
     sent_bytes: usize,
+    /// The pressure of this server's inbox, which every packet reports.
+    pub pressure: Pressure,
+    /// The pressure that peers have reported, and the scan of each report.
+    congested: BTreeMap<NodeId, (Pressure, u64)>,
     scan: u64,
     next_scan: Time,
 }
@@ -89,6 +80,7 @@ impl Channels {
         self.channels.resize_with(channel_count, Channel::default);
         for (index, channel) in (0..).zip(&mut self.channels) {
             let member = placement.members.get(&NodeId::new(Role::Server, index));
+            let member = member.filter(|_| index != own_id.index);
             let id = member.map_or(0, |member| member.joined_version.max(own_version));
             if channel.id != id {
                 *channel = Channel { id, ..Channel::default() };
@@ -103,34 +95,48 @@ impl Channels {
         self.sent_bytes
     }
 
+    /// Lists the peers that have lately reported pressure.
+    pub fn list_congested(&self) -> impl Iterator<Item = (NodeId, Pressure)> {
+        self.congested.iter().map(|(peer, (pressure, _))| (*peer, *pressure))
+    }
+
     pub fn send_batch(&mut self, to: NodeId, color: Epoch, messages: Bytes, sends: &mut Sends) {
         let channel = &mut self.channels[to.index as usize];
         let (peer, sequence, scan) = (to.index, channel.next_sequence, self.scan);
         channel.next_sequence += 1;
         self.sent_bytes += messages.len();
         self.sent.push_back(SentBatch { peer, sequence, color, scan, messages: messages.clone() });
-        let payload = Payload::Batch { sequence, color, is_retransmission: false, messages };
-        sends.push((to, channel.build_message(self.generation, payload)));
+        self.send_payload(
+            peer,
+            Payload::Batch { sequence, color, is_retransmission: false, messages },
+            sends,
+        );
     }
 
     /// Sends `bytes` once, with no guarantee that they arrive.
     pub fn send_unsaved(&mut self, to: NodeId, color: Epoch, bytes: Bytes, sends: &mut Sends) {
-        let payload = Payload::Unsaved { color, bytes };
-        sends.push((to, self.channels[to.index as usize].build_message(self.generation, payload)));
+        self.send_payload(to.index, Payload::Unsaved { color, bytes }, sends);
+    }
+
+    fn send_payload(&mut self, peer: u32, payload: Payload, sends: &mut Sends) {
+        let channel = &mut self.channels[peer as usize];
+        channel.owed_color = 0;
+        let (generation, pressure) = (self.generation, self.pressure);
+        let (channel_id, acknowledged) = (channel.id, channel.received_below);
+        let traffic = Traffic { generation, channel_id, acknowledged, pressure, payload };
+        sends.push((NodeId::new(Role::Server, peer), Message::Traffic(traffic)));
     }
 
     /// Returns the payload, unless it is a repeat or belongs to another generation or channel.
-    /// Without `has_capacity` it refuses a batch, which then counts against its sender's limit.
-    pub fn receive(
-        &mut self,
-        from: NodeId,
-        traffic: Traffic,
-        has_capacity: bool,
-    ) -> Option<Payload> {
+    pub fn receive(&mut self, from: NodeId, traffic: Traffic) -> Option<Payload> {
         let channel = self.channels.get_mut(from.index as usize)?;
         if (traffic.generation, traffic.channel_id) != (self.generation, channel.id) {
             return None;
         }
+        match traffic.pressure {
+            Pressure::Normal => self.congested.remove(&from),
+            pressure => self.congested.insert(from, (pressure, self.scan)),
+        };
         if traffic.acknowledged > channel.acknowledged_below {
             (channel.acknowledged_below, channel.acknowledged_scan) =
                 (traffic.acknowledged, self.scan);
@@ -138,54 +144,65 @@ impl Channels {
         let Payload::Batch { sequence, color, .. } = traffic.payload else {
             return Some(traffic.payload);
         };
-        let is_next = has_capacity && sequence == channel.received_below;
-        if is_next {
+        let is_new = sequence == channel.received_below
+            || sequence > channel.received_below
+                && self.received_early.insert((from.index, sequence));
+        if sequence == channel.received_below {
             channel.received_below += 1;
             while self.received_early.remove(&(from.index, channel.received_below)) {
                 channel.received_below += 1;
             }
         }
-        let is_accepted = is_next
-            || has_capacity
-                && sequence > channel.received_below
-                && self.received_early.insert((from.index, sequence));
-        // After a repeat or a refusal the sender is waiting, whatever has been sealed.
-        channel.owe_acknowledgement(if is_accepted { color } else { Epoch::MAX }, self.scan);
-        is_accepted.then_some(traffic.payload)
+        if channel.owed_color == 0 {
+            channel.owed_scan = self.scan;
+        }
+        // A repeat shows that the sender is waiting, whatever has been sealed.
+        channel.owed_color = if is_new { channel.owed_color.max(color) } else { Epoch::MAX };
+        is_new.then_some(traffic.payload)
     }
 
     /// Sends overdue acknowledgements and retransmissions. Snapshots up to `sealed` are sealed.
     pub fn poll(&mut self, now: Time, sealed: Epoch, sends: &mut Sends) -> Time {
-        if now < self.next_scan {
-            return self.next_scan;
+        if now >= self.next_scan {
+            self.next_scan = (self.next_scan + SCAN_PERIOD).max(now + SCAN_PERIOD / 2);
+            self.scan += 1;
+            self.congested.retain(|_, (_, scan)| self.scan <= *scan + CONGESTION_SCANS);
+            self.retransmit_batches(sealed, sends);
+            self.send_acknowledgements(sealed, sends);
         }
-        self.scan += 1;
+        // A running server wakes for its tick before this, so a scan needs no wake-up of its own.
+        self.next_scan + SCAN_PERIOD
+    }
+
+    fn retransmit_batches(&mut self, sealed: Epoch, sends: &mut Sends) {
         self.sent.retain(|batch| {
             batch.color > sealed
                 && batch.sequence >= self.channels[batch.peer as usize].acknowledged_below
         });
         self.sent_bytes = self.sent.iter().map(|batch| batch.messages.len()).sum();
-        for batch in &self.sent {
-            let silent_scans = self.count_silent_scans(batch);
-            if silent_scans.is_multiple_of(RETRANSMISSION_SCANS) {
+        for index in 0..self.sent.len() {
+            let batch = &self.sent[index];
+            if self.count_silent_scans(batch).is_multiple_of(RETRANSMISSION_SCANS) {
                 let (sequence, color, messages) =
                     (batch.sequence, batch.color, batch.messages.clone());
                 let payload = Payload::Batch { sequence, color, is_retransmission: true, messages };
-                let message =
-                    self.channels[batch.peer as usize].build_message(self.generation, payload);
-                sends.push((NodeId::new(Role::Server, batch.peer), message));
+                self.send_payload(batch.peer, payload, sends);
             }
         }
-        for (index, channel) in (0..).zip(&mut self.channels) {
+    }
+
+    fn send_acknowledgements(&mut self, sealed: Epoch, sends: &mut Sends) {
+        for index in 0..self.channels.len() {
+            let channel = &mut self.channels[index];
             if channel.owed_color <= sealed {
                 channel.owed_color = 0;
-            } else if self.scan >= channel.owed_scan + ACKNOWLEDGEMENT_SCANS {
-                let message = channel.build_message(self.generation, Payload::Acknowledgement);
-                sends.push((NodeId::new(Role::Server, index), message));
+            }
+            let is_due =
+                channel.owed_color != 0 && self.scan >= channel.owed_scan + ACKNOWLEDGEMENT_SCANS;
+            if is_due || self.pressure != Pressure::Normal && channel.id != 0 {
+                self.send_payload(index as u32, Payload::Acknowledgement, sends);
             }
         }
-        self.next_scan = now + SCAN_PERIOD;
-        self.next_scan
     }
 
     /// Lists the servers that have acknowledged nothing for `timeout`.

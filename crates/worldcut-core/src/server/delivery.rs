@@ -27,12 +27,7 @@ const TICK_LINGER: Duration = Duration::from_millis(1);
 
 impl Server {
     pub(super) fn handle_traffic(&mut self, from: NodeId, traffic: Traffic, effects: &mut Effects) {
-        // A snapshot waits for every late batch, and during a handoff the inbox waits for it.
-        let is_late =
-            matches!(traffic.payload, Payload::Batch { color, .. } if color < self.executor.epoch);
-        let has_capacity = is_late
-            || self.run.inbox.get_byte_count() < self.config.settings.server.max_queue_bytes;
-        match self.run.channels.receive(from, traffic, has_capacity) {
+        match self.run.channels.receive(from, traffic) {
             Some(Payload::Batch { color, messages, .. }) => {
                 self.receive_batch(color, &messages, effects)
             }
@@ -119,7 +114,7 @@ impl Server {
                 Zone { game, shard: &mut owned.shard, executor }.apply_message(message);
             }
         }
-        self.run.inbox.remove_messages(queued.len() - rest.len(), &held);
+        self.run.inbox.remove_messages(message_count as usize, queued.len() - rest.len(), &held);
         message_count
     }
 

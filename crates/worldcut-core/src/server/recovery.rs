@@ -8,7 +8,8 @@ use super::upload::Uploader;
 use super::{Effects, Run, Server, free_value};
 use crate::ids::{Epoch, ShardId};
 use crate::placement::{Member, Placement};
-use crate::world::{Pressure, peek_shard};
+use crate::protocol::traffic::Pressure;
+use crate::world::peek_shard;
 
 impl Server {
     pub(super) fn handle_placement(&mut self, placement: Arc<Placement>, effects: &mut Effects) {
@@ -58,6 +59,7 @@ impl Server {
         executor.owners_version = 0;
         executor.tick = 0;
         executor.pressure = Pressure::Normal;
+        executor.congested.clear();
         self.update_owners();
 
         self.retain_loaders(effects, |_, loader| is_member && loader.origin == placement.base);

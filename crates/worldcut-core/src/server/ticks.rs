@@ -5,8 +5,9 @@ use super::meter::Activity;
 use crate::api::Zone;
 use crate::ids::ShardId;
 use crate::node::Time;
+use crate::protocol::traffic::Pressure;
 use crate::settings::TICK_PERIOD;
-use crate::world::{Pressure, TickProgress};
+use crate::world::TickProgress;
 
 /// Fewer messages than this are not worth the extra poll that would time them.
 const MIN_TIMED_MESSAGE_COUNT: u32 = 64;
@@ -82,16 +83,17 @@ impl Server {
     }
 
     fn update_pressure(&mut self) {
-        let (settings, run) = (&self.config.settings.server, &self.run);
-        let queued_bytes = run.inbox.get_byte_count() + run.channels.get_unacknowledged_bytes();
-        let is_above = |factor: usize| {
-            queued_bytes > factor * settings.max_queue_bytes
-                || run.ticker.journal_bytes > factor * settings.max_journal_bytes
-        };
-        self.executor.pressure = match (is_above(1), is_above(3)) {
-            (false, _) => Pressure::Normal,
-            (true, false) => Pressure::High,
-            (true, true) => Pressure::Full,
-        };
+        let (settings, run) = (&self.config.settings.server, &mut self.run);
+        let inbox = Pressure::from_usage(run.inbox.get_cost(), settings.max_queue_bytes);
+        let sent =
+            Pressure::from_usage(run.channels.get_unacknowledged_bytes(), settings.max_queue_bytes);
+        let journal = Pressure::from_usage(run.ticker.journal_bytes, settings.max_journal_bytes);
+        run.channels.pressure = inbox;
+        self.executor.congested = run.channels.list_congested().collect();
+        // A peer that fills up although no one addresses it gets forwarded messages, which only
+        // stopping all new work can stem.
+        let is_peer_full = self.executor.congested.values().any(|peer| *peer == Pressure::Full);
+        let peers = if is_peer_full { Pressure::High } else { Pressure::Normal };
+        self.executor.pressure = inbox.max(sent).max(journal).max(peers);
     }
 }

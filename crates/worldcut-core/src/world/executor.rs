@@ -1,6 +1,6 @@
 //! What all the shards of one server share while handlers run.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -15,18 +15,9 @@ use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
 use crate::placement::Restore;
 use crate::protocol::session::SessionEvent;
+use crate::protocol::traffic::Pressure;
 use crate::quarantine::{HandlerId, Probe};
 use crate::topology::WorldMap;
-
-/// How full a server's queues and journals are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Pressure {
-    Normal,
-    /// Actions, timers and systems cannot send.
-    High,
-    /// No handler can send. Replies, returned assets and forwarding still go out.
-    Full,
-}
 
 /// Counters since the start of the process.
 #[derive(Clone, Copy, Default)]
@@ -53,6 +44,8 @@ pub(crate) struct Executor {
     pub quarantined: BTreeSet<HandlerId>,
     pub probe: Arc<Probe>,
     pub pressure: Pressure,
+    /// The servers that have lately reported an inbox above its limit.
+    pub congested: BTreeMap<NodeId, Pressure>,
     pub defects: Defects,
     pub random: Pcg64Mcg,
     /// Random slots that were drawn ahead, so that their objects could be prefetched together.
@@ -86,6 +79,7 @@ impl Executor {
             quarantined: BTreeSet::new(),
             probe: Arc::default(),
             pressure: Pressure::Normal,
+            congested: BTreeMap::new(),
             defects,
             random: Pcg64Mcg::seed_from_u64(seed),
             random_slots: Vec::new(),

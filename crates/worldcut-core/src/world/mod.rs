@@ -18,7 +18,7 @@ mod value;
 mod view;
 
 pub(crate) use dispatch::Invocation;
-pub(crate) use executor::{Executor, Pressure};
+pub(crate) use executor::Executor;
 pub(crate) use mail::{list_messages, peek_destination, peek_shard, push_message, split_message};
 pub(crate) use replicas::{BorderSet, Replica, Replicas};
 pub(crate) use shard::Shard;

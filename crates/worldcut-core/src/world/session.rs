@@ -106,7 +106,7 @@ impl Zone<'_> {
             let (game, invocation) =
                 (self.game, Invocation { slot, sender, origin, is_new_work: true });
             self.answer_request(invocation, &Cargo::default(), |context| {
-                context.check_capacity()?;
+                context.check_capacity(context.shard.id)?;
                 game.run_action(context, json)
             });
         }

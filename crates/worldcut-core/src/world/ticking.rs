@@ -2,10 +2,11 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use super::{Invocation, Pressure};
+use super::Invocation;
 use crate::api::{Error, Origin, Sender, TimerRow, Zone};
 use crate::codec;
 use crate::ids::ObjectId;
+use crate::protocol::traffic::Pressure;
 use crate::quarantine::HandlerId;
 use crate::rows::{RowKey, tag};
 

@@ -184,7 +184,13 @@ impl TestNode {
 
 pub fn create_batch(sequence: u64, is_retransmission: bool) -> Message {
     let payload = Payload::Batch { sequence, color: 1, is_retransmission, messages: Bytes::new() };
-    Message::Traffic(Traffic { generation: 1, channel_id: 1, acknowledged: 0, payload })
+    Message::Traffic(Traffic {
+        generation: 1,
+        channel_id: 1,
+        acknowledged: 0,
+        pressure: Default::default(),
+        payload,
+    })
 }
 
 pub fn get_sequence(message: &Message) -> Option<u64> {
