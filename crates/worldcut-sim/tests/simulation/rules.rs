@@ -2,10 +2,12 @@
 //! [`crate::defects`] can show that it fails without its rule.
 
 use worldcut_client::Outcome;
-use worldcut_core::ids::ShardId;
+use worldcut_core::codec::{self, Slice};
+use worldcut_core::ids::{ObjectId, ShardId};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::session::RequestKind;
 use worldcut_core::protocol::traffic::{Payload, Traffic};
+use worldcut_core::rows::{Body, Envelope};
 use worldcut_sim::game::{Behavior, Hop, Operation};
 use worldcut_sim::{Fault, Plan, StopMode};
 
@@ -135,11 +137,10 @@ pub fn bounce_a_message_while_its_object_returns(plan: Plan) -> Result {
     simulation.run_for(milliseconds(50))?;
 
     simulation.release_messages();
-    let mut bounce_sequence = None;
+    let payer = simulation.get_plan().get_player(3);
     simulation.hold_messages(move |from, to, message| match message {
-        Message::Traffic(Traffic { payload: Payload::Batch { sequence, .. }, .. }) => {
-            (from, to) == (SERVERS[1], SERVERS[0])
-                && *bounce_sequence.get_or_insert(*sequence) == *sequence
+        Message::Traffic(Traffic { payload: Payload::Batch { messages, .. }, .. }) => {
+            (from, to) == (SERVERS[1], SERVERS[0]) && contains_request_from(messages, payer)
         }
         _ => false,
     });
@@ -152,6 +153,13 @@ pub fn bounce_a_message_while_its_object_returns(plan: Plan) -> Result {
     wait_for_result(&mut simulation, payment)?;
     assert!(had_returned, "the player was back in shard 1 before the bounce arrived");
     simulation.finish().map(drop)
+}
+
+fn contains_request_from(mut batch: &[u8], sender: ObjectId) -> bool {
+    std::iter::from_fn(|| codec::decode_next::<Slice>(&mut batch).ok()).any(|message| {
+        let envelope: Envelope = codec::decode(message.0).unwrap();
+        matches!(envelope.body, Body::Request { from, .. } if from == sender)
+    })
 }
 
 #[test]
