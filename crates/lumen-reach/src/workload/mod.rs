@@ -215,7 +215,7 @@ impl World {
         check_range("world.objects", self.objects as f64, 1.0, u32::MAX.into())?;
         check_weights("world.kind_mix", self.kind_mix.values())?;
         let max_bytes = f64::from(self.payload_max_bytes);
-        check_range("world.payload_max_bytes", max_bytes, 0.0, f64::from(8 << 20))?;
+        check_range("world.payload_max_bytes", max_bytes, 0.0, f64::from(15 << 20))?;
         check_range("world.payload_mean_bytes", self.payload_mean_bytes, 0.0, max_bytes)?;
         check_range("world.payload_sigma", self.payload_sigma, 0.0, 10.0)?;
         check_range("world.payload_compression_ratio", self.payload_compression_ratio, 1.0, 100.0)?;

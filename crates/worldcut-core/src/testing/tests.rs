@@ -91,6 +91,28 @@ fn a_world_of_one_zone_wraps_and_a_crowd_is_cut_to_the_nearest() {
 }
 
 #[test]
+fn views_and_searches_agree_with_a_scan_of_every_object() {
+    for (seed, (zone_count, player_count)) in (0..).zip([(1, 300), (2, 40), (16, 600)]) {
+        let map = WorldMap::new(zone_count, 1);
+        let mut world = TestWorld::with_options(register, Json::Null, map, seed);
+        let players = Vec::from_iter((0..player_count).map(|_| {
+            let [x, y] = [(); 2].map(|()| world.executor.random.random_range(-120.0..120.0));
+            (create_player(&mut world, x, y), map.wrap_position(Position { x, y }))
+        }));
+        world.run_ticks(3);
+        for (player, center) in players.iter().copied() {
+            let distances = players.iter().map(|(id, at)| (map.measure_distance(center, *at), *id));
+            let mut expected = Vec::from_iter(distances.filter(|(distance, _)| *distance <= 30.0));
+            expected.sort_by(|first, second| first.0.total_cmp(&second.0));
+            let count = world.run_handler(player, |context| Ok(context.find_nearby(30.0).count()));
+            assert_eq!(count, Ok(expected.len() - 1));
+            let nearest = Vec::from_iter(expected.iter().take(4).map(|(_, id)| *id));
+            assert_eq!(get_last_view(&mut world, player), nearest);
+        }
+    }
+}
+
+#[test]
 fn a_slowly_migrating_object_is_in_every_frame_exactly_once() {
     for seed in 0..20 {
         let mut world = TestWorld::with_options(register, Json::Null, WorldMap::new(16, 1), seed);

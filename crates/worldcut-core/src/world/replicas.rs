@@ -19,8 +19,8 @@ use crate::ids::{ObjectId, ShardId, Tick};
 use crate::rows::{Meta, RowKey, Typed, tag};
 use crate::topology::{Position, WorldMap, ZONE_SIZE};
 
-/// The side of a cell of the grid that finds replicas by position. It divides [`ZONE_SIZE`].
-const CELL_SIZE: f32 = 25.0;
+/// Replicas are sorted into horizontal strips of this height, which divides [`ZONE_SIZE`].
+const STRIP_HEIGHT: f32 = 10.0;
 /// How long a zone shows an emigrant of which no newer copy arrives.
 const DEPARTURE_TICKS: Tick = 20;
 /// The rounds after which a neighbor's set is dropped, if no other has replaced it.
@@ -46,6 +46,11 @@ impl Replica {
         });
         let meta = object.get_row(RowKey::META).expect("an object with a position exists").clone();
         Self { id, position, meta, rows: rows.collect() }
+    }
+
+    /// Returns the replica's strip, and its coordinate along it.
+    fn locate(&self) -> (u32, f32) {
+        ((self.position.y / STRIP_HEIGHT) as u32, self.position.x)
     }
 
     pub fn get_meta(&self) -> Meta<'_> {
@@ -78,12 +83,9 @@ pub(crate) struct Replicas {
     served: Vec<ShardId>,
     /// Recent emigrants, with the tick of their departure.
     departed: Vec<(Tick, Replica)>,
-    /// The newest copy of each object as of the last round, in order of cell.
-    current: IndexMap<ObjectId, (Cell, Replica), FixedState>,
+    /// The newest copy of each object as of the last round, in order of strip and then of `x`.
+    current: IndexMap<ObjectId, Replica, FixedState>,
 }
-
-/// A row and a column of the grid.
-type Cell = (u32, u32);
 
 impl Replicas {
     pub fn accept_set(&mut self, set: BorderSet) {
@@ -93,7 +95,7 @@ impl Replicas {
     }
 
     pub fn get_replica(&self, id: ObjectId) -> Option<&Replica> {
-        self.current.get(&id).map(|(_, replica)| replica)
+        self.current.get(&id)
     }
 
     /// Lists the replicas within `radius` of `center`, each with its distance.
@@ -104,15 +106,17 @@ impl Replicas {
         radius: f32,
     ) -> impl Iterator<Item = (f32, &Replica)> {
         let size = map.get_size();
-        let cells = list_cell_indices(center.y, radius, size.y).flat_map(move |row| {
-            list_cell_indices(center.x, radius, size.x).map(move |column| (row, column))
-        });
-        let candidates = cells.flat_map(|cell| {
-            let start = self.current.partition_point(|_, (other, _)| *other < cell);
-            self.current[start..].values().take_while(move |(other, _)| *other == cell)
+        let candidates = list_strips(center.y, radius, size.y).flat_map(move |strip| {
+            list_intervals(center.x, radius, size.x).flat_map(move |(min_x, max_x)| {
+                let start =
+                    self.current.partition_point(|_, other| other.locate() < (strip, min_x));
+                self.current[start..]
+                    .values()
+                    .take_while(move |other| other.locate() <= (strip, max_x))
+            })
         });
         candidates
-            .map(move |(_, replica)| (map.measure_distance(center, replica.position), replica))
+            .map(move |replica| (map.measure_distance(center, replica.position), replica))
             .filter(move |(distance, _)| *distance <= radius)
     }
 
@@ -135,19 +139,33 @@ impl Replicas {
         own.sort_by_cached_key(|replica| Reverse(replica.get_meta().migration_count));
         self.current.clear();
         for replica in own {
-            let Position { x, y } = replica.position;
-            let cell = ((y / CELL_SIZE) as u32, (x / CELL_SIZE) as u32);
-            self.current.entry(replica.id).or_insert((cell, replica));
+            self.current.entry(replica.id).or_insert(replica);
         }
-        self.current.sort_by_cached_key(|id, (cell, _)| (*cell, *id));
+        self.current.sort_unstable_by(|first_id, first, second_id, second| {
+            let ((first_strip, first_x), (second_strip, second_x)) =
+                (first.locate(), second.locate());
+            first_strip
+                .cmp(&second_strip)
+                .then(first_x.total_cmp(&second_x))
+                .then(first_id.cmp(second_id))
+        });
     }
 }
 
-/// Lists each cell index within `radius` of `center` once, on an axis that wraps at `size`.
-fn list_cell_indices(center: f32, radius: f32, size: f32) -> impl Iterator<Item = u32> {
-    let count = (size / CELL_SIZE) as i32;
-    let [first, last] = [center - radius, center + radius].map(|x| (x / CELL_SIZE).floor() as i32);
+/// Lists each strip within `radius` of `y` once, on a map that wraps at `height`.
+fn list_strips(y: f32, radius: f32, height: f32) -> impl Iterator<Item = u32> {
+    let count = (height / STRIP_HEIGHT) as i32;
+    let [first, last] = [y - radius, y + radius].map(|y| (y / STRIP_HEIGHT).floor() as i32);
     (first..=last).take(count as usize).map(move |index| index.rem_euclid(count) as u32)
+}
+
+/// Lists disjoint intervals that cover `radius` around `x`, on a map that wraps at `width`.
+fn list_intervals(x: f32, radius: f32, width: f32) -> impl Iterator<Item = (f32, f32)> {
+    let (min, max) =
+        if 2.0 * radius < width - 1.0 { (x - radius, x + radius) } else { (0.0, width) };
+    let left = (min < 0.0).then_some((min + width, width));
+    let right = (max >= width && min > 0.0).then_some((0.0, max - width));
+    [(min, max)].into_iter().chain(left.or(right))
 }
 
 /// Lists each other zone that shares an edge or a corner with the zone of `shard` once.

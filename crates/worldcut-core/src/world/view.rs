@@ -13,7 +13,7 @@ use super::Replica;
 use crate::api::{Game, MAX_VIEW_RADIUS, Zone};
 use crate::ids::{Generation, ObjectId, Tick};
 use crate::protocol::session::EventKind;
-use crate::topology::Position;
+use crate::topology::{Position, ZONE_SIZE};
 
 #[derive(Serialize)]
 #[serde(tag = "type", rename = "update")]
@@ -49,12 +49,20 @@ impl Zone<'_> {
             // No neighbor's set may have arrived yet, and a frame without them would be a gap.
             return;
         }
+        // In an even crowd, this radius holds three times as many objects as a frame does.
+        let object_count = self.shard.table.indexes.positions.len();
+        let crowd_radius = ZONE_SIZE * (max_object_count as f32 / object_count as f32).sqrt();
         let mut encoded = HashMap::<ObjectId, Box<RawValue>, FixedState>::default();
         let mut nearest = Vec::new();
         for (player, connection) in &self.shard.table.indexes.connections {
             let Some(own) = replicas.get_replica(*player) else { continue };
-            nearest.clear();
-            nearest.extend(replicas.find_nearby(executor.map, own.position, radius));
+            for search_radius in [radius.min(crowd_radius), radius] {
+                nearest.clear();
+                nearest.extend(replicas.find_nearby(executor.map, own.position, search_radius));
+                if nearest.len() >= max_object_count || search_radius == radius {
+                    break;
+                }
+            }
             // The bits of a distance, which is not negative, sort as the distance does.
             let get_rank = |(distance, replica): &(f32, &Replica)| {
                 (replica.id != *player, distance.to_bits(), replica.id)

@@ -30,8 +30,12 @@ const MAX_VISIBLE_COUNT: usize = 16;
 const MAX_CATCH_UP_TICKS: u64 = 4;
 /// The most operations of one type in one zone and tick. It bounds a tick under any rate.
 const MAX_OPERATION_COUNT: f64 = 20_000.0;
-/// The random picks after which a zone gives up its search for a suitable object or target.
+/// The random picks after which a zone gives up its search for a target on another server.
 const MAX_PICK_COUNT: usize = 64;
+/// The same for a suitable object of its own. It is enough if 1 in 100 is suitable.
+const MAX_OBJECT_PICK_COUNT: usize = 1024;
+/// The failed operations of one type after which a zone drops the rest of the tick's.
+const MAX_FAILURE_COUNT: u64 = 8;
 
 /// The load that the newest `set_load` action gave a zone.
 #[derive(Clone, Serialize, Deserialize, Component)]
@@ -223,15 +227,22 @@ impl ZoneTick<'_, '_> {
         counters.spawns += self.repeat_operation(due, Self::spawn_object);
     }
 
-    /// Runs `operation` `count` times, and returns how often it succeeded. It fails if the server
-    /// is overloaded or the zone has no suitable object; that work is dropped, not queued.
+    /// Runs `operation` until it has succeeded `count` times, and returns how often it did. Under
+    /// overload, or without a suitable object, the rest is dropped and not queued.
     fn repeat_operation(&mut self, count: u64, operation: impl Fn(&mut Self) -> Option<()>) -> u64 {
-        (0..count).filter_map(|_| operation(self)).count() as u64
+        let (mut success_count, mut failure_count) = (0, 0);
+        while success_count < count && failure_count < MAX_FAILURE_COUNT {
+            match operation(self) {
+                Some(()) => success_count += 1,
+                None => failure_count += 1,
+            }
+        }
+        success_count
     }
 
     /// Returns a uniformly chosen game object of this zone that `is_suitable` accepts.
     fn pick_object(&mut self, is_suitable: impl Fn(ObjectId, Kind) -> bool) -> Option<ObjectId> {
-        (0..MAX_PICK_COUNT).find_map(|_| {
+        (0..MAX_OBJECT_PICK_COUNT).find_map(|_| {
             let (object, kind) = self.zone.pick_random_object();
             is_suitable(object, Kind::from_name(kind)?).then_some(object)
         })

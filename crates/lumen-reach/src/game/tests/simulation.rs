@@ -102,6 +102,15 @@ fn every_rate_is_reached_and_no_character_changes() {
 }
 
 #[test]
+fn the_message_rate_is_reached_in_a_world_of_almost_only_characters() {
+    let world = json!({"objects": 1_600, "kind_mix": {"character": 0.98, "chest": 0.04}});
+    let mut fixture = Fixture::with_parameters(create_parameters(world), 0);
+    fixture.set_load(json!({"simulation_messages_per_s": 1_600}));
+    fixture.world.run_ticks(20);
+    assert!(fixture.sum_counter("simulation_messages").abs_diff(1_600) <= 2);
+}
+
+#[test]
 fn transfers_leave_their_server_and_follow_bursts_and_the_hot_set() {
     let mut fixture = Fixture::new(0);
     let hotspot = json!({"servers": [2], "kind": "shop", "objects": 1, "message_fraction": 1});

@@ -1,0 +1,54 @@
+# Views and replicas across borders
+
+## The problem
+
+A player near a border must see objects of the next zone, which may be on another server, without a gap
+or a duplicate when one crosses, and must not keep seeing what a rollback undid. Handlers need the same
+for `find_nearby`. The transport between servers, and from a server to a gateway, may lose any packet.
+
+## Whole states, not changes
+
+| Option | Why not, or why |
+|---|---|
+| Enter, change and leave events | Not built. Each lost packet, migration of the observer, shard move and rollback needs a resynchronization protocol, and the per-player "already sent" set has to migrate. |
+| Counted messages | Not built. They would be logged as in flight and replayed after a rollback, for data that is stale by then. |
+| **Whole sets and whole frames** | Each replaces the one before, so all four cases need no code. |
+
+The price is bandwidth: a frame has 242 bytes at 10 players in a zone, 391 at 20, and 940 at the reference
+game's cap of 16 objects, although few objects move between two frames. If gateways become the limit, the
+gateway is the place to send differences, because its connection to the client is reliable.
+
+## The gap
+
+An emigrant is in neither zone while its message is in flight, and the new zone reports it only in its next
+round. So the old zone keeps a copy, at the new position and with the old migration count, until a copy
+with a higher count arrives or a second has passed. The highest count also settles duplicates. A zone sends
+no frames in its first round after a rollback or a shard move, because it may have no neighbor's set yet.
+
+On 9 server processes, a monster followed a player over four borders while another server was killed:
+445 frames, in two generations, each with exactly the two objects.
+
+## Replicas are a causal channel
+
+A handler that reads a replica from after a cut must not be in that snapshot, so sets carry a color. The
+simulator's game now records which steps each handler saw in replicas, and the recount demands that the
+snapshot holds them. I expected random seeds to catch the removal of the color. 1,000 seeds did not: the
+cut's announcement or some counted message nearly always arrives first. It took a scenario that withholds
+the announcement. Keeping replicas through a rollback is caught by random seeds.
+
+## Finding the nearest
+
+The first version sorted replicas into cells of 25 units and searched the full radius. In a crowd that is
+quadratic. The second sorts them into strips of 10 units by `x`, and first tries a radius that should hold
+three times the frame's objects; the two changes were measured only together. Thread CPU time of one
+refresh of one zone, radius 30, 16 objects a frame; three alternating runs on an AMD EPYC machine with a
+load average above 200:
+
+| Players in the zone | Cells (ms) | Strips and a small first radius (ms) |
+|---|---|---|
+| 20 | 0.121, 0.062, 0.095 | 0.067, 0.080, 0.084 |
+| 300 | 2.3, 1.7, 2.5 | 1.3, 2.1, 1.8 |
+| 2,000 | 42, 47, 58 | 8.8, 14.2, 9.3 |
+
+Below 300 the difference is within the noise. A refresh is still one step of the tick, and copies every
+positioned object even if none moved. A crowded zone cannot be split.
