@@ -15,7 +15,7 @@ would have to be handed over when shards move; rates for each zone need nothing.
 multiples of the golden ratio, because at 160 migrations a minute over 128 zones, equal remainders would
 fire all at once every 48 s, and Poisson draws would miss 98% by chance.
 
-Three things were wrong in the first design:
+Three simpler designs fail:
 
 - With independent random destinations and an equal rate of departures, each zone's population is a random
   walk, and in a long run small zones empty and stop sending. Now every zone adds the same offset for its
