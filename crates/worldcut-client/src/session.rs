@@ -276,7 +276,7 @@ impl Session {
     }
 
     fn handle_durable(&mut self, Durable { snapshot, seqs }: Durable) -> Result<(), ProtocolError> {
-        self.earliest_epoch = self.earliest_epoch.max(snapshot + 1);
+        self.earliest_epoch = self.earliest_epoch.max(snapshot.saturating_add(1));
         for seq in seqs {
             let Some(action) = self.find_unfinished(seq)? else { continue };
             let Progress::Provisional(result) = &action.progress else {

@@ -1,0 +1,271 @@
+//! Bad input and bad clients, against the gateway of a real cluster.
+
+use std::time::Duration;
+
+use futures_util::{SinkExt, StreamExt};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
+use worldcut::cluster::{Cluster, Config};
+use worldcut::token::TokenKey;
+use worldcut_core::ids::{ObjectId, ShardId};
+use worldcut_core::protocol::session::Principal;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+const WORKLOAD: &str = r#"
+name = "gateway"
+seed = 1
+warmup_s = 0
+duration_s = 1
+cluster = { machines = 1, servers = 2 }
+load = { view_updates_per_s = 10 }
+
+[world]
+objects = 320
+kind_mix = { character = 1.0 }
+payload_mean_bytes = 100
+payload_sigma = 1.0
+payload_max_bytes = 4_096
+payload_compression_ratio = 2.0
+items_per_object = 200
+"#;
+
+struct World {
+    cluster: Cluster,
+    directory: TempDir,
+}
+
+impl World {
+    async fn start() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let cluster = Cluster::create(directory.path(), &Config::parse(WORKLOAD).unwrap()).unwrap();
+        let cluster = cluster.with_executable(env!("CARGO_BIN_EXE_worldcut"));
+        cluster.tie_nodes_to_process().unwrap();
+        cluster.start_all().unwrap();
+        cluster.wait_until_running(&cluster.connect_admin().await.unwrap()).await.unwrap();
+        Self { cluster, directory }
+    }
+
+    fn build_hello(&self, actor: ObjectId) -> Value {
+        let token = self.cluster.issue_token(actor, Principal::Player).unwrap();
+        json!({"type": "hello", "token": token, "session": "s", "ack_seq": 0})
+    }
+
+    async fn open_socket(&self) -> Socket {
+        let url = &self.cluster.list_gateway_urls()[0];
+        Socket { stream: tokio_tungstenite::connect_async(url).await.unwrap().0, next_seq: 1 }
+    }
+
+    async fn log_in(&self, actor: ObjectId) -> Socket {
+        let mut socket = self.open_socket().await;
+        socket.send_frame(self.build_hello(actor)).await;
+        socket.next_seq = socket.receive_frame("sync").await["next_seq"].as_u64().unwrap();
+        socket
+    }
+}
+
+impl Drop for World {
+    fn drop(&mut self) {
+        self.cluster.stop_all().unwrap();
+    }
+}
+
+struct Socket {
+    stream: WebSocketStream<MaybeTlsStream<TcpStream>>,
+    next_seq: u64,
+}
+
+impl Socket {
+    async fn send_frame(&mut self, frame: Value) {
+        self.stream.send(frame.to_string().into()).await.unwrap();
+    }
+
+    /// Returns `None` once the gateway has closed the connection.
+    async fn receive_any_frame(&mut self) -> Option<Value> {
+        match tokio::time::timeout(TIMEOUT, self.stream.next()).await.unwrap()?.unwrap() {
+            Message::Text(text) => Some(serde_json::from_str(&text).unwrap()),
+            Message::Close(_) => None,
+            _ => Some(Value::Null),
+        }
+    }
+
+    /// Skips the frames of other types.
+    async fn receive_frame(&mut self, frame_type: &str) -> Value {
+        loop {
+            let frame = self.receive_any_frame().await.expect("the connection is open");
+            if frame["type"] == frame_type {
+                return frame;
+            }
+        }
+    }
+
+    async fn expect_error(mut self, code: &str, cause: &str) {
+        let error = self.receive_frame("error").await;
+        let has_cause = error["message"].as_str().unwrap().contains(cause);
+        assert!(error["code"] == code && has_cause, "expected {code} ({cause}), found {error}");
+        assert_eq!(self.receive_any_frame().await, None);
+    }
+
+    async fn submit_action(&mut self, action: Value) {
+        self.send_frame(build_action(self.next_seq, action)).await;
+        self.next_seq += 1;
+    }
+
+    /// Returns the actor's gold, once the result is durable.
+    async fn inspect_gold(&mut self) -> u64 {
+        let seq = self.next_seq;
+        self.submit_action(json!({"kind": "inspect"})).await;
+        let mut result = self.receive_frame("result").await;
+        while result["seq"] != seq {
+            result = self.receive_frame("result").await;
+        }
+        while !self.receive_frame("durable").await["seqs"].as_array().unwrap().contains(&seq.into())
+        {
+        }
+        result["value"]["gold"].as_u64().unwrap()
+    }
+}
+
+fn get_character(index: u32) -> ObjectId {
+    ObjectId::from_genesis(ShardId(0), index)
+}
+
+fn build_action(seq: u64, action: Value) -> Value {
+    json!({"type": "action", "generation": 1, "seq": seq, "ack_seq": 0, "action": action})
+}
+
+fn build_payment() -> Value {
+    json!({"kind": "pay", "to": get_character(1), "amount": 1})
+}
+
+fn set_field(mut object: Value, field: &str, value: impl Into<Value>) -> Value {
+    object[field] = value.into();
+    object
+}
+
+#[tokio::test]
+async fn a_bad_first_frame_gets_an_error_that_names_the_cause() {
+    let world = World::start().await;
+    let (actor, player) = (get_character(0), Principal::Player);
+    let foreign_key = TokenKey::generate(world.directory.path()).unwrap();
+    let expired = world.cluster.issue_token_with_lifetime(actor, player, Duration::ZERO).unwrap();
+    let alter_hello = |field, value: Value| set_field(world.build_hello(actor), field, value);
+    let forged = foreign_key.issue_token(actor, player, TIMEOUT);
+
+    for (frame, code, cause) in [
+        (alter_hello("token", forged.into()), "unauthorized", "InvalidSignature"),
+        (alter_hello("token", expired.into()), "unauthorized", "expired"),
+        (alter_hello("token", json!("")), "unauthorized", "invalid"),
+        (world.build_hello(get_character(1_000_000)), "unauthorized", "does not exist"),
+        (world.build_hello(ObjectId(u64::MAX)), "unauthorized", "does not exist"),
+        (build_action(1, build_payment()), "unauthorized", "hello"),
+        (alter_hello("session", "s".repeat(129).into()), "malformed", "session"),
+        (alter_hello("resume", json!("1.2.3")), "malformed", "resume"),
+        (alter_hello("ack_seq", json!(-1)), "malformed", "-1"),
+        (alter_hello("ack_seq", u64::MAX.into()), "session_expired", "unknown"),
+        (alter_hello("resume", json!("1.1.999999.1.1")), "overloaded", "resume"),
+    ] {
+        let mut socket = world.open_socket().await;
+        socket.send_frame(frame).await;
+        socket.expect_error(code, cause).await;
+    }
+    assert!(world.log_in(actor).await.inspect_gold().await >= 1_000);
+}
+
+#[tokio::test]
+async fn a_malformed_frame_closes_the_connection_and_changes_nothing() {
+    let world = World::start().await;
+    let actor = get_character(0);
+    let gold = world.log_in(actor).await.inspect_gold().await;
+    let alter_action = |field, value: Value| -> Message {
+        set_field(build_action(2, build_payment()), field, value).to_string().into()
+    };
+    let nested = (0..40).fold(Value::Null, |inner, _| json!([inner]));
+
+    for (message, cause) in [
+        ("{".into(), "EOF"),
+        ("7".into(), "an object"),
+        (r#"{"type":"teleport"}"#.into(), "teleport"),
+        (Message::binary(vec![1, 2, 3]), "text"),
+        (world.build_hello(get_character(1)).to_string().into(), "only once"),
+        (alter_action("seq", json!(3)), "expected generation 1 and seq 2"),
+        (alter_action("seq", json!(0)), "seq 0"),
+        (alter_action("generation", json!(2)), "generation 2"),
+        (alter_action("extra", nested), "nested"),
+        (alter_action("extra", "x".repeat(1 << 20).into()), "too long"),
+    ] {
+        let mut socket = world.log_in(actor).await;
+        socket.stream.send(message).await.unwrap();
+        socket.expect_error("malformed", cause).await;
+    }
+    let mut socket = world.log_in(actor).await;
+    let invalid_utf8_frame = [0x81, 0x81, 0, 0, 0, 0, 0xff];
+    socket.stream.get_mut().write_all(&invalid_utf8_frame).await.unwrap();
+    socket.expect_error("malformed", "UTF-8").await;
+
+    assert_eq!(world.log_in(actor).await.inspect_gold().await, gold);
+}
+
+#[tokio::test]
+async fn a_client_acts_only_as_the_actor_and_principal_of_its_token() {
+    let world = World::start().await;
+    let (mut socket, mut other) =
+        (world.log_in(get_character(0)).await, world.log_in(get_character(2)).await);
+    let (gold, other_gold) = (socket.inspect_gold().await, other.inspect_gold().await);
+
+    let payment = build_action(socket.next_seq, build_payment());
+    socket.send_frame(set_field(payment, "actor", get_character(2).to_string())).await;
+    socket.next_seq += 1;
+    assert_eq!(socket.receive_frame("result").await["ok"], true);
+    let migration = json!({"kind": "migrate_object", "object": get_character(2), "shard": 1});
+    socket.submit_action(migration).await;
+    assert_eq!(socket.receive_frame("result").await["error"]["code"], "forbidden");
+    assert_eq!((socket.inspect_gold().await, other.inspect_gold().await), (gold - 1, other_gold));
+}
+
+#[tokio::test]
+async fn a_late_hello_on_an_older_socket_never_replaces_a_newer_one() {
+    let world = World::start().await;
+    let mut older = world.open_socket().await;
+    let mut newer = world.log_in(get_character(0)).await;
+    older.send_frame(world.build_hello(get_character(0))).await;
+    older.expect_error("replaced", "newer connection").await;
+    assert!(newer.inspect_gold().await >= 1_000);
+
+    world.log_in(get_character(0)).await;
+    newer.expect_error("replaced", "newer connection").await;
+}
+
+#[tokio::test]
+async fn a_flood_that_is_never_acknowledged_is_overloaded() {
+    let world = World::start().await;
+    let mut flooder = world.log_in(get_character(0)).await;
+    let mut bystander = world.log_in(get_character(2)).await;
+    let flood = async {
+        for _ in 0..17_000 {
+            flooder.submit_action(json!({"kind": "no_such_action"})).await;
+        }
+        flooder.expect_error("overloaded", "16384 actions").await;
+    };
+    assert!(tokio::join!(flood, bystander.inspect_gold()).1 >= 1_000);
+}
+
+#[tokio::test]
+async fn a_client_that_stops_reading_is_dropped_while_others_are_served() {
+    let world = World::start().await;
+    let mut stalled = world.log_in(get_character(0)).await;
+    let mut bystander = world.log_in(get_character(2)).await;
+    let gold = stalled.inspect_gold().await;
+    // Each repeat of the action is answered with its result again: a list of about 200 items.
+    let repeat = Message::from(build_action(1, json!({"kind": "inspect"})).to_string());
+    let fill_buffers = async { while stalled.stream.send(repeat.clone()).await.is_ok() {} };
+    let (filled, _) =
+        tokio::join!(tokio::time::timeout(TIMEOUT, fill_buffers), bystander.inspect_gold());
+    filled.expect("the gateway closes the connection");
+
+    assert!(bystander.inspect_gold().await >= 1_000);
+    assert_eq!(world.log_in(get_character(0)).await.inspect_gold().await, gold);
+}

@@ -1,0 +1,35 @@
+// Runs the TypeScript SDK under the conformance suite; see ../harness.py.
+
+import { createInterface } from "node:readline";
+
+import { Client } from "../../typescript/dist/client.js";
+
+const report = (event, fields) => console.log(JSON.stringify({ event, ...fields }));
+const describeResult = (result) =>
+  result ? { value: result.value ?? null, error: result.error?.code ?? null } : null;
+
+async function followAction(id, handle) {
+  report("result", { id, result: describeResult(await handle.result) });
+  const { status, result } = await handle.outcome;
+  report("outcome", { id, status, result: describeResult(result) });
+}
+
+const { gateways, token, resubmit_lost } = JSON.parse(process.argv[2]);
+try {
+  const client = await Client.connect({
+    gateways,
+    token,
+    resubmitLost: resubmit_lost,
+    onSync: ({ generation, restored }) =>
+      report("sync", { generation, restored: restored ?? null }),
+    onUpdate: (update) => report("update", { update }),
+  });
+  client.closed.then(({ code }) => report("closed", { code }));
+  let id = 0;
+  for await (const line of createInterface({ input: process.stdin })) {
+    followAction(id++, client.submit(JSON.parse(line)));
+  }
+  client.close();
+} catch (error) {
+  report("closed", { code: error.code ?? `${error}` });
+}

@@ -1,0 +1,168 @@
+"""Controls a real cluster, and one SDK through its driver program.
+
+A driver takes `{"gateways", "token", "resubmit_lost"}` as its argument, and submits each line of
+its standard input as an action, numbered from 0. It prints one JSON object a line:
+
+    {"event": "sync", "generation": 1, "restored": null}
+    {"event": "update", "update": {...}}
+    {"event": "result", "id": 0, "result": {"value": ..., "error": null}}
+    {"event": "outcome", "id": 0, "status": "durable", "result": {...}}
+    {"event": "closed", "code": "replaced"}
+"""
+
+import json
+import os
+import queue
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+TIMEOUT_S = 60
+SDK_DIRECTORY = Path(__file__).resolve().parent.parent
+DRIVER_DIRECTORY = SDK_DIRECTORY / "conformance/drivers"
+TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", SDK_DIRECTORY.parent / "target"))
+DRIVER_COMMANDS: dict[str, list[str | Path]] = {
+    "rust": [TARGET_DIRECTORY / "debug/examples/conformance"],
+    "typescript": ["node", "--experimental-websocket", DRIVER_DIRECTORY / "driver.mjs"],
+    "python": [sys.executable, DRIVER_DIRECTORY / "driver.py"],
+    "csharp": ["dotnet", TARGET_DIRECTORY / "sdk/csharp/Driver.dll"],
+}
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_S
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition was false for {TIMEOUT_S} s"
+        time.sleep(0.02)
+
+
+class Cluster:
+    """A cluster of local processes, whose crashed nodes stay down."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+
+    @contextmanager
+    def run_nodes(self, *settings: str) -> Iterator[None]:
+        workload = SDK_DIRECTORY / "conformance/world.toml"
+        overrides = [f"--set={setting}" for setting in settings]
+        try:
+            self.run_command("up", f"--workload={workload}", "--detach", "--no-restart", *overrides)
+            self.gateways: list[str] = self.get_status()["gateways"]
+            self._unused_characters = self._list_characters()
+            yield
+        finally:
+            self.kill_nodes(*(node["name"] for node in self.get_status()["nodes"] if node["up"]))
+
+    def run_command(self, *arguments: str) -> str:
+        command = [f"{TARGET_DIRECTORY}/debug/worldcut", f"--dir={self._directory}", *arguments]
+        return subprocess.check_output(command, text=True, timeout=TIMEOUT_S)
+
+    def get_status(self) -> Any:
+        return json.loads(self.run_command("status", "--json"))
+
+    def find_largest_server(self) -> str:
+        """A restarted server has no shards, and losing it would cause no rollback."""
+        nodes = self.get_status()["nodes"]
+        return str(max(nodes, key=lambda node: node.get("object_count") or 0)["name"])
+
+    def create_snapshot(self) -> int:
+        return int(json.loads(self.run_command("snapshot", "create", "--json"))["id"])
+
+    def take_character(self) -> str:
+        """Returns a character that no other test uses."""
+        return self._unused_characters.pop()
+
+    def issue_token(self, actor: str) -> str:
+        return self.run_command("token", f"--actor={actor}").strip()
+
+    def start_nodes(self) -> None:
+        """Starts the nodes that are down, and waits until the world takes actions."""
+        self.run_command("up", "--detach", "--no-restart")
+
+    def kill_nodes(self, *names: str) -> None:
+        for pid in self._find_pids(names):
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not self._find_pids(names))
+
+    @contextmanager
+    def pause_nodes(self, *names: str) -> Iterator[None]:
+        pids = self._find_pids(names)
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            yield
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+
+    @contextmanager
+    def pause_snapshots(self) -> Iterator[None]:
+        """Pauses every store, so that actions get results but do not become durable."""
+        with self.pause_nodes("store-0", "store-1", "store-2"):
+            yield
+
+    def _find_pids(self, names: Sequence[str]) -> list[int]:
+        nodes = self.get_status()["nodes"]
+        return [node["pid"] for node in nodes if node["name"] in names and node.get("pid")]
+
+    def _list_characters(self) -> list[str]:
+        export = self.run_command("snapshot", "export", str(self.create_snapshot()), "--no-payload")
+        records = map(json.loads, export.splitlines())
+        return [record["id"] for record in records if record.get("kind") == "character"]
+
+
+class Driver:
+    """One client of one SDK."""
+
+    def __init__(self, language: str, config: dict[str, Any]) -> None:
+        command = [*DRIVER_COMMANDS[language], json.dumps(config)]
+        pipe = subprocess.PIPE
+        self._process = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
+        self._lines: queue.Queue[str] = queue.Queue()
+        self._action_count = 0
+        self._events: list[dict[str, Any]] = []
+        threading.Thread(target=self._read_lines, daemon=True).start()
+
+    def _read_lines(self) -> None:
+        assert self._process.stdout
+        for line in self._process.stdout:
+            self._lines.put(line)
+
+    def kill_process(self) -> None:
+        self._process.kill()
+        self._process.wait()
+
+    def submit_action(self, **action: object) -> int:
+        print(json.dumps(action), file=self._process.stdin, flush=True)
+        self._action_count += 1
+        return self._action_count - 1
+
+    def wait_for_event(self, event: str, **fields: object) -> dict[str, Any]:
+        """Takes the oldest event that has these fields."""
+        expected = {"event": event, **fields}.items()
+        deadline = time.monotonic() + TIMEOUT_S
+        index = 0
+        while True:
+            if index == len(self._events):
+                line = self._lines.get(timeout=max(0, deadline - time.monotonic()))
+                self._events.append(json.loads(line))
+            if expected <= self._events[index].items():
+                return self._events.pop(index)
+            index += 1
+
+    def wait_for_result(self, action_id: int) -> Any:
+        return self.wait_for_event("result", id=action_id)["result"]
+
+    def wait_for_status(self, action_id: int) -> str:
+        return str(self.wait_for_event("outcome", id=action_id)["status"])
+
+    def inspect_gold(self) -> int:
+        outcome = self.wait_for_event("outcome", id=self.submit_action(kind="inspect"))
+        return int(outcome["result"]["value"]["gold"])

@@ -1,0 +1,175 @@
+"""What every SDK must do, checked against a real cluster."""
+
+import json
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import pytest
+import trustme
+from websockets.sync.client import connect
+
+from harness import DRIVER_COMMANDS, TIMEOUT_S, Cluster, Driver, wait_until
+
+# The number of newer sessions of an actor that evict its oldest one.
+EVICTING_SESSION_COUNT = 8
+
+
+class Player:
+    """A fresh character that pays another fresh one, through one SDK."""
+
+    def __init__(self, cluster: Cluster, language: str, cleanup: ExitStack) -> None:
+        self._cluster, self._language, self._cleanup = cluster, language, cleanup
+        self.token = cluster.issue_token(cluster.take_character())
+        self.payee = cluster.take_character()
+
+    def start_driver(self, **overrides: Any) -> Driver:
+        config = {"gateways": self._cluster.gateways, "token": self.token, "resubmit_lost": False}
+        driver = Driver(self._language, config | overrides)
+        self._cleanup.callback(driver.kill_process)
+        return driver
+
+    def start_on_first_gateway(self) -> Driver:
+        """Returns a driver that is connected to gateway-0, and also knows gateway-1."""
+        self._cluster.kill_nodes("gateway-1")
+        driver = self.start_driver(gateways=self._cluster.gateways[:2])
+        driver.wait_for_event("sync")
+        self._cluster.start_nodes()
+        return driver
+
+    def submit_payments(self, driver: Driver, count: int) -> list[int]:
+        """Pipelines payments of 1 gold, and waits for their provisional results."""
+        action_ids = [
+            driver.submit_action(kind="pay", to=self.payee, amount=1) for _ in range(count)
+        ]
+        for action_id in action_ids:
+            assert driver.wait_for_result(action_id) == {"value": {"amount": 1}, "error": None}
+        return action_ids
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    cluster = Cluster(tmp_path_factory.mktemp("cluster"))
+    with cluster.run_nodes():
+        yield cluster
+
+
+@pytest.fixture(params=DRIVER_COMMANDS)
+def player(request: pytest.FixtureRequest, cluster: Cluster) -> Iterator[Player]:
+    cluster.start_nodes()
+    with ExitStack() as cleanup:
+        yield Player(cluster, request.param, cleanup)
+
+
+def list_statuses(driver: Driver, action_ids: list[int]) -> list[str]:
+    return [driver.wait_for_status(action_id) for action_id in action_ids]
+
+
+def test_pipelined_actions_take_effect_once(player: Player) -> None:
+    driver = player.start_driver()
+    gold = driver.inspect_gold()
+    assert list_statuses(driver, player.submit_payments(driver, 500)) == ["durable"] * 500
+    assert driver.inspect_gold() == gold - 500
+    assert driver.wait_for_event("update")["update"]["type"] == "update"
+
+
+def test_a_failure_is_a_durable_result(player: Player) -> None:
+    driver = player.start_driver()
+    action_id = driver.submit_action(kind="pay", to=player.payee, amount=10**15)
+    outcome = driver.wait_for_event("outcome", id=action_id, status="durable")
+    assert outcome["result"] == {"value": None, "error": "insufficient_funds"}
+
+
+def test_a_forged_token_stops_the_client(player: Player) -> None:
+    driver = player.start_driver(token=player.token[:-8] + "AAAAAAAA")
+    assert driver.wait_for_event("closed")["code"] == "unauthorized"
+
+
+def test_a_replaced_client_stops_with_unknown_outcomes(cluster: Cluster, player: Player) -> None:
+    first = player.start_driver()
+    first.wait_for_event("sync")
+    with cluster.pause_snapshots():
+        action_ids = player.submit_payments(first, 1)
+        player.start_driver()
+        assert first.wait_for_event("closed")["code"] == "replaced"
+    assert list_statuses(first, action_ids) == ["unknown"]
+
+
+@pytest.mark.parametrize(("resubmit_lost", "status"), [(False, "lost"), (True, "durable")])
+def test_a_killed_server_undoes_provisional_results(
+    cluster: Cluster, player: Player, resubmit_lost: bool, status: str
+) -> None:
+    driver = player.start_driver(resubmit_lost=resubmit_lost)
+    gold = driver.inspect_gold()
+    generation = driver.wait_for_event("sync")["generation"]
+    with cluster.pause_snapshots():
+        action_ids = player.submit_payments(driver, 10)
+        cluster.kill_nodes(cluster.find_largest_server())
+        wait_until(lambda: cluster.get_status()["generation"] > generation)
+    assert list_statuses(driver, action_ids) == [status] * 10
+    assert driver.inspect_gold() == gold - (10 if resubmit_lost else 0)
+
+
+def test_a_killed_gateway_loses_no_started_action(cluster: Cluster, player: Player) -> None:
+    driver = player.start_on_first_gateway()
+    gold = driver.inspect_gold()
+    with cluster.pause_snapshots():
+        action_ids = player.submit_payments(driver, 10)
+        cluster.kill_nodes("gateway-0")
+    assert list_statuses(driver, action_ids) == ["durable"] * 10
+    assert driver.inspect_gold() == gold - 10
+
+
+def test_a_paused_gateway_is_abandoned_and_fenced(cluster: Cluster, player: Player) -> None:
+    driver = player.start_on_first_gateway()
+    gold = driver.inspect_gold()
+    with cluster.pause_nodes("gateway-0"):
+        status = driver.wait_for_status(driver.submit_action(kind="pay", to=player.payee, amount=1))
+    # A client that had already left the gateway sends the action to the next one.
+    paid = {"lost": 0, "durable": 1}[status]
+    assert [driver.inspect_gold(), driver.inspect_gold()] == [gold - paid] * 2
+
+
+def test_an_evicted_session_is_never_resubmitted(cluster: Cluster, player: Player) -> None:
+    driver = player.start_driver(gateways=cluster.gateways[:1], resubmit_lost=True)
+    gold = driver.inspect_gold()
+    with cluster.pause_snapshots():
+        action_ids = player.submit_payments(driver, 1)
+        cluster.kill_nodes("gateway-0")
+    for index in range(EVICTING_SESSION_COUNT):
+        with connect(cluster.gateways[1]) as socket:
+            socket.send(json.dumps({"type": "hello", "token": player.token, "session": str(index)}))
+            assert json.loads(socket.recv(TIMEOUT_S))["type"] == "sync"
+    cluster.start_nodes()
+    assert list_statuses(driver, action_ids) == ["unknown"]
+    assert driver.inspect_gold() == gold - 1
+
+
+def test_a_restore_revokes_later_actions(cluster: Cluster, player: Player) -> None:
+    driver = player.start_driver(gateways=cluster.gateways[:1], resubmit_lost=True)
+    gold = driver.inspect_gold()
+    snapshot = cluster.create_snapshot()
+    assert list_statuses(driver, player.submit_payments(driver, 1)) == ["durable"]
+    with cluster.pause_snapshots():
+        action_ids = player.submit_payments(driver, 1)
+        cluster.kill_nodes("gateway-0")
+    cluster.run_command("snapshot", "restore", str(snapshot), "--yes")
+    cluster.start_nodes()
+    driver.wait_for_event("sync", restored=snapshot)
+    assert list_statuses(driver, action_ids) == ["revoked"]
+    assert driver.inspect_gold() == gold
+
+
+def test_every_sdk_connects_over_tls(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    authority, pem = trustme.CA(), tmp_path / "gateway.pem"
+    authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(pem)
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    for variable in ["SSL_CERT_FILE", "NODE_EXTRA_CA_CERTS"]:
+        monkeypatch.setenv(variable, str(tmp_path / "ca.pem"))
+    cluster = Cluster(tmp_path / "cluster")
+    settings = [f"gateway.tls_certificate={pem}", f"gateway.tls_key={pem}"]
+    with cluster.run_nodes(*settings), ExitStack() as cleanup:
+        assert cluster.gateways[0].startswith("wss://")
+        for language in DRIVER_COMMANDS:
+            assert Player(cluster, language, cleanup).start_driver().inspect_gold() >= 1_000

@@ -1,0 +1,135 @@
+#nullable enable
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Xml.Linq;
+
+namespace Worldcut
+{
+    /// <summary>
+    /// The client's side of the protocol, without I/O. It numbers one actor's actions and tracks
+    /// each to its outcome, across connections. It is not thread-safe.
+    /// </summary>
+    internal sealed class Session
+    {
+        /// <summary>Half the gateway's limit on unacknowledged actions.</summary>
+        private const int MaxSentActions = 8_192;
+        private const int MaxUnfinishedActions = 16_384;
+
+        private readonly bool resubmitLost;
+        /// <summary>By seq, from ackSeq + 1 on.</summary>
+        private readonly Dictionary<long, ActionHandle> sent = new();
+        private readonly LinkedList<ActionHandle> unsent = new();
+        private Guid id = Guid.NewGuid();
+        private string? resume;
+        /// <summary>The generation of the last sync, while its connection is usable.</summary>
+        private long? generation;
+        private long ackSeq;
+        /// <summary>The lowest epoch that the cluster can be in, given the frames so far.</summary>
+        private long earliestEpoch;
+
+        public Session(bool resubmitLost) => this.resubmitLost = resubmitLost;
+
+        public ActionHandle Submit(string json)
+        {
+            if (sent.Count + unsent.Count >= MaxUnfinishedActions)
+            {
+                throw new InvalidOperationException(
+                    $"the session has {MaxUnfinishedActions} unfinished actions");
+            }
+            return unsent.AddLast(new ActionHandle(json)).Value;
+        }
+
+        /// <summary>Holds actions back until the next sync, and returns the hello frame.</summary>
+        public string StartConnection(string token)
+        {
+            generation = null;
+            var resumeField = resume == null ? "" : $",\"resume\":{Json.Quote(resume)}";
+            return $"{{\"type\":\"hello\",\"token\":{Json.Quote(token)},\"session\":\"{id}\","
+                + $"\"ack_seq\":{ackSeq}{resumeField}}}";
+        }
+
+        /// <summary>Returns the next action frame, if one may be sent now.</summary>
+        public string? PollFrame()
+        {
+            if (generation == null || unsent.Count == 0 || sent.Count >= MaxSentActions) return null;
+            var (action, seq) = (unsent.First!.Value, ackSeq + sent.Count + 1);
+            unsent.RemoveFirst();
+            sent.Add(seq, action);
+            action.EarliestEpoch = earliestEpoch;
+            return $"{{\"type\":\"action\",\"generation\":{generation},\"seq\":{seq},"
+                + $"\"ack_seq\":{ackSeq},\"action\":{action.Json}}}";
+        }
+
+        public Sync HandleSync(XElement frame)
+        {
+            var restored = (long?)frame.Element("restored");
+            if (restored != null) FinishSent(action => action.EarliestEpoch > restored);
+            var nextSeq = (long)frame.Element("next_seq")!;
+            for (var seq = ackSeq + sent.Count; seq >= nextSeq; seq--)
+            {
+                if (resubmitLost) unsent.AddFirst(sent[seq]);
+                else sent[seq].Finish(Status.Lost);
+                sent.Remove(seq);
+            }
+            generation = (long)frame.Element("generation")!;
+            resume = (string?)frame.Element("resume");
+            var actor = (string)frame.Element("actor")!;
+            return new Sync { Generation = generation.Value, Actor = actor, Restored = restored };
+        }
+
+        public void HandleResult(XElement frame)
+        {
+            var (value, error) = (frame.Element("value"), frame.Element("error"));
+            var result = new ActionResult
+            {
+                Epoch = (long)frame.Element("epoch")!,
+                IsOk = (bool)frame.Element("ok")!,
+                ValueJson = value == null ? null : Json.Format(value),
+                ErrorCode = (string?)error?.Element("code"),
+                ErrorMessage = (string?)error?.Element("message"),
+            };
+            earliestEpoch = Math.Max(earliestEpoch, result.Epoch);
+            var seq = (long)frame.Element("seq")!;
+            if (sent.TryGetValue(seq, out var action)) action.SetResult(result);
+        }
+
+        public void HandleDurable(XElement frame)
+        {
+            earliestEpoch = Math.Max(earliestEpoch, (long)frame.Element("snapshot")! + 1);
+            foreach (var seq in frame.Element("seqs")!.Elements().Select(item => (long)item))
+            {
+                if (sent.TryGetValue(seq, out var action)) action.Finish(Status.Durable);
+            }
+            while (sent.TryGetValue(ackSeq + 1, out var oldest) && oldest.Outcome.IsCompleted)
+            {
+                sent.Remove(++ackSeq);
+            }
+        }
+
+        /// <summary>Continues under a new id, because the cluster has evicted the session.</summary>
+        public void Restart()
+        {
+            FinishSent(_ => false);
+            (id, generation, resume) = (Guid.NewGuid(), null, null);
+        }
+
+        /// <summary>Finishes the sent actions as unknown, and the others as lost.</summary>
+        public void Close()
+        {
+            Restart();
+            foreach (var action in unsent) action.Finish(Status.Lost);
+            unsent.Clear();
+        }
+
+        private void FinishSent(Func<ActionHandle, bool> isRevoked)
+        {
+            foreach (var action in sent.Values)
+            {
+                action.Finish(isRevoked(action) ? Status.Revoked : Status.Unknown);
+            }
+            sent.Clear();
+            ackSeq = 0;
+        }
+    }
+}

@@ -1,0 +1,190 @@
+"""Drives a session over one WebSocket at a time."""
+
+import asyncio
+import itertools
+import json
+import logging
+import random
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, Self
+
+from websockets.asyncio.client import ClientConnection, connect
+from websockets.exceptions import WebSocketException
+from websockets.uri import parse_uri
+
+from ._session import ActionHandle, Session, Sync
+
+FIRST_RECONNECT_DELAY_S = 0.02
+MAX_RECONNECT_DELAY_S = 1.0
+# After these, a reconnect would fail again or displace the actor's newer client.
+FATAL_CODES = frozenset({"unauthorized", "malformed", "replaced"})
+
+logger = logging.getLogger("worldcut")
+
+
+class ClientError(Exception):
+    """Why a client stopped. `code` is the gateway's, or `unreachable`, or `closed`."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(f"{code}: {message}")
+        self.code = code
+
+
+class Client:
+    """A session of one actor, used with `async with`. It reconnects until closed or refused.
+
+    Args:
+        gateways: `ws://` or `wss://` URLs, tried in turn from a random one.
+        token: The actor's token. Replace the attribute `token` before it expires.
+        resubmit_lost: Whether a lost action is sent again instead of finishing as LOST.
+        silence_timeout_s: A gateway that is silent for this long, despite a ping, is abandoned.
+        connect_timeout_s: How long the first connect tries. Later ones have no limit.
+        on_sync: Called after each connect and each rollback.
+        on_update: Called with each `update` frame.
+    """
+
+    def __init__(
+        self,
+        gateways: Sequence[str],
+        token: str,
+        *,
+        resubmit_lost: bool = False,
+        silence_timeout_s: float = 2.0,
+        connect_timeout_s: float = 30.0,
+        on_sync: Callable[[Sync], object] | None = None,
+        on_update: Callable[[dict[str, Any]], object] | None = None,
+    ) -> None:
+        if not gateways:
+            raise ValueError("`gateways` is empty")
+        for url in gateways:
+            parse_uri(url)
+        self.token = token
+        self._gateways = random.sample(gateways, len(gateways))
+        self._silence_timeout_s = silence_timeout_s
+        self._connect_timeout_s = connect_timeout_s
+        self._on_sync = on_sync
+        self._on_update = on_update
+        self._session = Session(resubmit_lost)
+        self._reconnect_delay_s = FIRST_RECONNECT_DELAY_S
+        self._has_output = asyncio.Event()
+        self._is_ping_due = False
+        self._has_started = asyncio.Event()
+        self._has_stopped = asyncio.Event()
+        self._error = ClientError("closed", "the client was closed")
+
+    async def __aenter__(self) -> Self:
+        """Starts a new session, and waits until a gateway has accepted it."""
+        self._task = asyncio.create_task(self._reconnect_forever())
+        self._task.add_done_callback(self._handle_stop)
+        try:
+            async with asyncio.timeout(self._connect_timeout_s):
+                await self._has_started.wait()
+        except BaseException as error:
+            self._task.cancel()
+            if isinstance(error, TimeoutError):
+                message = f"no gateway accepted the session within {self._connect_timeout_s} s"
+                raise ClientError("unreachable", message) from None
+            raise
+        if self._has_stopped.is_set():
+            raise self._error
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        """Ends the session. Actions that were sent and are not yet durable finish as UNKNOWN."""
+        self._task.cancel()
+        await self.wait_closed()
+
+    def submit(self, action: Mapping[str, Any]) -> ActionHandle:
+        """Queues an action. Actions start in the order of submission.
+
+        Raises:
+            ClientError: The client has stopped.
+            asyncio.QueueFull: 16,384 actions have no outcome yet.
+        """
+        if self._has_stopped.is_set():
+            raise self._error
+        self._has_output.set()
+        return self._session.submit(action)
+
+    async def wait_closed(self) -> ClientError:
+        """Returns the reason once the client has stopped and every action has its outcome."""
+        await self._has_stopped.wait()
+        return self._error
+
+    def _handle_stop(self, task: asyncio.Task[None]) -> None:
+        self._session.close()
+        self._has_started.set()
+        self._has_stopped.set()
+        if not task.cancelled():
+            # The event loop reports an unexpected exception.
+            task.result()
+
+    async def _reconnect_forever(self) -> None:
+        for url in itertools.cycle(self._gateways):
+            try:
+                await self._run_connection(url)
+            except (ClientError, OSError, WebSocketException) as error:
+                if isinstance(error, ClientError) and error.code in FATAL_CODES:
+                    self._error = error
+                    return
+                logger.info("the connection to %s ended: %r", url, error)
+            # The jitter spreads out the clients of a gateway that failed.
+            await asyncio.sleep(self._reconnect_delay_s * random.uniform(0.5, 1))
+            self._reconnect_delay_s = min(self._reconnect_delay_s * 2, MAX_RECONNECT_DELAY_S)
+
+    async def _run_connection(self, url: str) -> None:
+        socket = await connect(
+            url, open_timeout=self._silence_timeout_s, ping_interval=None, max_size=None
+        )
+        writer = asyncio.create_task(self._write_frames(socket))
+        try:
+            while True:
+                self._handle_frame(json.loads(await self._receive_text(socket)))
+        finally:
+            writer.cancel()
+            # A closing handshake would wait for a silent gateway.
+            socket.transport.abort()
+            await asyncio.gather(writer, return_exceptions=True)
+
+    async def _write_frames(self, socket: ClientConnection) -> None:
+        await socket.send(self._session.start_connection(self.token))
+        while await self._has_output.wait():
+            self._has_output.clear()
+            if self._is_ping_due:
+                self._is_ping_due = False
+                await socket.send('{"type":"ping"}')
+            while frame := self._session.poll_frame():
+                await socket.send(frame)
+
+    async def _receive_text(self, socket: ClientConnection) -> str | bytes:
+        try:
+            async with asyncio.timeout(self._silence_timeout_s / 2):
+                return await socket.recv()
+        except TimeoutError:
+            self._is_ping_due = True
+            self._has_output.set()
+        async with asyncio.timeout(self._silence_timeout_s / 2):
+            return await socket.recv()
+
+    def _handle_frame(self, frame: dict[str, Any]) -> None:
+        # Callbacks run through the event loop, so that their exceptions do not stop the client.
+        call_soon = asyncio.get_running_loop().call_soon
+        match frame["type"]:
+            case "sync":
+                sync = self._session.handle_sync(frame)
+                self._reconnect_delay_s = FIRST_RECONNECT_DELAY_S
+                self._has_output.set()
+                self._has_started.set()
+                if self._on_sync:
+                    call_soon(self._on_sync, sync)
+            case "result":
+                self._session.handle_result(frame)
+            case "durable":
+                self._session.handle_durable(frame)
+                self._has_output.set()
+            case "update" if self._on_update:
+                call_soon(self._on_update, frame)
+            case "error":
+                if frame["code"] == "session_expired":
+                    self._session.restart()
+                raise ClientError(frame["code"], frame["message"])

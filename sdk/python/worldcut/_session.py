@@ -1,0 +1,182 @@
+"""The client's side of the protocol, without I/O."""
+
+import asyncio
+import enum
+import json
+import uuid
+from collections import deque
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+# The most actions sent ahead of the acknowledgement: half the gateway's limit.
+MAX_SENT_ACTIONS = 8_192
+MAX_UNFINISHED_ACTIONS = 16_384
+
+
+@dataclass(frozen=True)
+class ActionError:
+    """The failure of one action, such as `insufficient_funds`."""
+
+    code: str
+    message: str
+
+
+@dataclass(frozen=True)
+class ActionResult:
+    """What an action returned, and the epoch in which it finished. `error` is None on success."""
+
+    epoch: int
+    value: Any
+    error: ActionError | None
+
+
+class Status(enum.StrEnum):
+    DURABLE = "durable"
+    """A complete snapshot holds the result, which may be a failure."""
+    LOST = "lost"
+    """The action has no effect, now or later. It is safe to submit it again."""
+    REVOKED = "revoked"
+    """An operator restored a snapshot from before the action, so it has no effect."""
+    UNKNOWN = "unknown"
+    """The action may have taken effect, at most once."""
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """How an action ended. `result` is present if `status` is DURABLE."""
+
+    status: Status
+    result: ActionResult | None = None
+
+
+@dataclass(frozen=True)
+class Sync:
+    """With `restored`, durable results whose epoch is above that snapshot are revoked."""
+
+    generation: int
+    actor: str
+    restored: int | None
+
+
+class _Action:
+    def __init__(self, text: str) -> None:
+        loop = asyncio.get_running_loop()
+        self.text = text
+        # The action cannot have started in an earlier epoch.
+        self.earliest_epoch = 0
+        self.provisional: ActionResult | None = None
+        self.first_result: asyncio.Future[ActionResult | None] = loop.create_future()
+        self.outcome: asyncio.Future[Outcome] = loop.create_future()
+
+    def set_result(self, result: ActionResult | None) -> None:
+        self.provisional = result
+        if not self.first_result.done():
+            self.first_result.set_result(result)
+
+    def finish(self, status: Status) -> None:
+        """Only the first outcome counts."""
+        self.set_result(self.provisional if status is Status.DURABLE else None)
+        if not self.outcome.done():
+            self.outcome.set_result(Outcome(status, self.provisional))
+
+
+class ActionHandle:
+    """Follows one action. Cancelling a wait does not cancel the action."""
+
+    def __init__(self, action: _Action) -> None:
+        self._action = action
+
+    async def wait_for_result(self) -> ActionResult | None:
+        """Returns the first result, which a rollback can still undo, or None if it had none."""
+        return await asyncio.shield(self._action.first_result)
+
+    async def wait_for_outcome(self) -> Outcome:
+        return await asyncio.shield(self._action.outcome)
+
+
+class Session:
+    """Numbers one actor's actions and tracks each to its outcome, across connections."""
+
+    def __init__(self, resubmit_lost: bool) -> None:
+        self._resubmit_lost = resubmit_lost
+        self._id = uuid.uuid4().hex
+        self._resume: str | None = None
+        # The generation of the last `sync`, while its connection is usable.
+        self._generation: int | None = None
+        self._ack_seq = 0
+        # The lowest epoch that the cluster can be in, given the frames so far.
+        self._earliest_epoch = 0
+        # By `seq`, from `_ack_seq + 1` on.
+        self._sent: dict[int, _Action] = {}
+        self._unsent: deque[_Action] = deque()
+
+    def submit(self, action: Mapping[str, Any]) -> ActionHandle:
+        if len(self._sent) + len(self._unsent) >= MAX_UNFINISHED_ACTIONS:
+            raise asyncio.QueueFull(f"the session has {MAX_UNFINISHED_ACTIONS} unfinished actions")
+        self._unsent.append(_Action(json.dumps(dict(action), allow_nan=False)))
+        return ActionHandle(self._unsent[-1])
+
+    def start_connection(self, token: str) -> str:
+        """Holds actions back until the next `sync`, and returns the `hello` frame."""
+        self._generation = None
+        hello = {"type": "hello", "token": token, "session": self._id, "ack_seq": self._ack_seq}
+        return json.dumps(hello | ({"resume": self._resume} if self._resume else {}))
+
+    def poll_frame(self) -> str | None:
+        """Returns the next action frame, if one may be sent now."""
+        if self._generation is None or not self._unsent or len(self._sent) >= MAX_SENT_ACTIONS:
+            return None
+        seq = self._ack_seq + len(self._sent) + 1
+        action = self._sent[seq] = self._unsent.popleft()
+        action.earliest_epoch = self._earliest_epoch
+        numbers = f'"generation":{self._generation},"seq":{seq},"ack_seq":{self._ack_seq}'
+        return f'{{"type":"action",{numbers},"action":{action.text}}}'
+
+    def handle_sync(self, frame: Mapping[str, Any]) -> Sync:
+        restored = frame.get("restored")
+        if restored is not None:
+            self._finish_sent(lambda action: action.earliest_epoch > restored)
+        lost = [self._sent.pop(seq) for seq in list(self._sent) if seq >= frame["next_seq"]]
+        if self._resubmit_lost:
+            self._unsent.extendleft(reversed(lost))
+        else:
+            for action in lost:
+                action.finish(Status.LOST)
+        self._generation, self._resume = frame["generation"], frame["resume"]
+        return Sync(frame["generation"], frame["actor"], restored)
+
+    def handle_result(self, frame: Mapping[str, Any]) -> None:
+        self._earliest_epoch = max(self._earliest_epoch, frame["epoch"])
+        if action := self._sent.get(frame["seq"]):
+            error = None
+            if not frame["ok"]:
+                error = ActionError(frame["error"]["code"], frame["error"]["message"])
+            action.set_result(ActionResult(frame["epoch"], frame.get("value"), error))
+
+    def handle_durable(self, frame: Mapping[str, Any]) -> None:
+        self._earliest_epoch = max(self._earliest_epoch, frame["snapshot"] + 1)
+        for seq in frame["seqs"]:
+            if action := self._sent.get(seq):
+                action.finish(Status.DURABLE)
+        while (oldest := self._sent.get(self._ack_seq + 1)) and oldest.outcome.done():
+            self._ack_seq += 1
+            del self._sent[self._ack_seq]
+
+    def restart(self) -> None:
+        """Continues under a new id, because the cluster has evicted the session."""
+        self._finish_sent(lambda _: False)
+        self._id = uuid.uuid4().hex
+        self._generation = self._resume = None
+
+    def close(self) -> None:
+        """Finishes every action: the sent ones as unknown, and the others as lost."""
+        self.restart()
+        while self._unsent:
+            self._unsent.popleft().finish(Status.LOST)
+
+    def _finish_sent(self, is_revoked: Callable[[_Action], bool]) -> None:
+        for action in self._sent.values():
+            action.finish(Status.REVOKED if is_revoked(action) else Status.UNKNOWN)
+        self._sent.clear()
+        self._ack_seq = 0

@@ -1,0 +1,185 @@
+/** The worldcut client SDK for browsers and Node.js. */
+
+import { type ActionHandle, type ActionResult, Session, type Sync } from "./session.js";
+
+export type { ActionHandle, ActionResult, Outcome, Sync } from "./session.js";
+
+const FIRST_RECONNECT_DELAY_MS = 20;
+const MAX_RECONNECT_DELAY_MS = 1_000;
+/** After these, a reconnect would fail again or displace the actor's newer client. */
+const FATAL_CODES = ["unauthorized", "malformed", "replaced"];
+
+export interface ClientOptions {
+  /** `ws://` or `wss://` URLs. The client starts at a random one and tries them in turn. */
+  gateways: readonly string[];
+  token: string;
+  /** Whether a lost action is sent again instead of finishing as `lost`. Default: false. */
+  resubmitLost?: boolean;
+  /** A gateway that is silent for this long, despite a ping, is abandoned. Default: 2,000. */
+  silenceTimeoutMs?: number;
+  /** How long `connect` tries. Later reconnects have no limit. Default: 30,000. */
+  connectTimeoutMs?: number;
+  /** Called after each connect and each rollback. */
+  onSync?: (sync: Sync) => void;
+  onUpdate?: (update: Record<string, unknown>) => void;
+}
+
+/** Why a client stopped. `code` is the gateway's, or `unreachable`, or `closed`. */
+export class ClientError extends Error {
+  override readonly name = "ClientError";
+
+  constructor(
+    readonly code: string,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+type Frame =
+  | ({ type: "sync" } & Sync)
+  | ({ type: "result"; seq: number } & ActionResult)
+  | { type: "durable"; snapshot: number; seqs: number[] }
+  | { type: "update" }
+  | { type: "error"; code: string; message: string };
+
+/** A session of one actor. It reconnects by itself until it is closed or refused. */
+export class Client {
+  /** The token for later reconnects. Replace it before it expires. */
+  token: string;
+  /** Resolves with the reason once the client has stopped and every action has its outcome. */
+  readonly closed: Promise<ClientError>;
+
+  readonly #options: ClientOptions;
+  readonly #session: Session;
+  #resolveClosed!: (error: ClientError) => void;
+  #resolveStarted: (() => void) | undefined;
+  #error: ClientError | undefined;
+  #socket: WebSocket | undefined;
+  #gatewayIndex: number;
+  #reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
+  /** The next reconnect, ping or silence timeout. */
+  #timer: ReturnType<typeof setTimeout> | undefined;
+
+  /** Starts a new session, and resolves once a gateway has accepted it. */
+  static async connect(options: ClientOptions): Promise<Client> {
+    const client = new Client(options);
+    const timeoutMs = options.connectTimeoutMs ?? 30_000;
+    const message = `no gateway accepted the session within ${timeoutMs} ms`;
+    const timer = setTimeout(() => client.#stop("unreachable", message), timeoutMs);
+    const started = new Promise<void>((resolve) => (client.#resolveStarted = resolve));
+    client.#openSocket();
+    const error = await Promise.race([started, client.closed]);
+    clearTimeout(timer);
+    if (error) throw error;
+    return client;
+  }
+
+  private constructor(options: ClientOptions) {
+    if (options.gateways.length === 0) throw new RangeError("`gateways` is empty");
+    for (const url of options.gateways) new URL(url);
+    this.token = options.token;
+    this.closed = new Promise((resolve) => (this.#resolveClosed = resolve));
+    this.#options = options;
+    this.#session = new Session(options.resubmitLost ?? false);
+    this.#gatewayIndex = Math.floor(Math.random() * options.gateways.length);
+  }
+
+  /**
+   * Queues an action. Actions start in the order of submission.
+   * Throws if the client has stopped, or if 16,384 actions have no outcome yet.
+   */
+  submit<T = unknown>(action: { kind: string; [field: string]: unknown }): ActionHandle<T> {
+    if (this.#error) throw this.#error;
+    const handle = this.#session.submit(action);
+    this.#sendActions();
+    return handle as ActionHandle<T>;
+  }
+
+  /** Ends the session. Actions that were sent and are not yet durable finish as `unknown`. */
+  close(): void {
+    this.#stop("closed", "the client was closed");
+  }
+
+  get #silenceTimeoutMs(): number {
+    return this.#options.silenceTimeoutMs ?? 2_000;
+  }
+
+  #openSocket(): void {
+    const { gateways } = this.#options;
+    const socket = new WebSocket(gateways[this.#gatewayIndex++ % gateways.length]!);
+    this.#socket = socket;
+    this.#setTimer(this.#silenceTimeoutMs, () => this.#reconnect());
+    socket.onerror = socket.onclose = () => this.#reconnect();
+    socket.onopen = () => {
+      socket.send(this.#session.buildHello(this.token));
+      this.#restartSilenceTimer(socket);
+    };
+    socket.onmessage = (message: MessageEvent<string>) => {
+      this.#restartSilenceTimer(socket);
+      this.#handleFrame(JSON.parse(message.data) as Frame);
+    };
+  }
+
+  #restartSilenceTimer(socket: WebSocket): void {
+    this.#setTimer(this.#silenceTimeoutMs / 2, () => {
+      socket.send('{"type":"ping"}');
+      this.#setTimer(this.#silenceTimeoutMs / 2, () => this.#reconnect());
+    });
+  }
+
+  #handleFrame(frame: Frame): void {
+    switch (frame.type) {
+      case "sync":
+        this.#session.handleSync(frame);
+        this.#sendActions();
+        this.#reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
+        this.#resolveStarted?.();
+        return this.#options.onSync?.(frame);
+      case "result":
+        return this.#session.handleResult(frame.seq, frame);
+      case "durable":
+        this.#session.handleDurable(frame.snapshot, frame.seqs);
+        return this.#sendActions();
+      case "update":
+        return this.#options.onUpdate?.(frame);
+      case "error":
+        if (FATAL_CODES.includes(frame.code)) return this.#stop(frame.code, frame.message);
+        if (frame.code === "session_expired") this.#session.restart();
+        return this.#reconnect();
+    }
+  }
+
+  #sendActions(): void {
+    for (const frame of this.#session.takeFrames()) this.#socket?.send(frame);
+  }
+
+  #reconnect(): void {
+    this.#closeSocket();
+    // The jitter spreads out the clients of a gateway that failed.
+    this.#setTimer(this.#reconnectDelayMs * (0.5 + Math.random() / 2), () => this.#openSocket());
+    this.#reconnectDelayMs = Math.min(this.#reconnectDelayMs * 2, MAX_RECONNECT_DELAY_MS);
+  }
+
+  #stop(code: string, message: string): void {
+    this.#error ??= new ClientError(code, message);
+    clearTimeout(this.#timer);
+    this.#closeSocket();
+    this.#session.close();
+    this.#resolveClosed(this.#error);
+  }
+
+  #closeSocket(): void {
+    const socket = this.#socket;
+    this.#socket = undefined;
+    this.#session.handleDisconnect();
+    if (socket === undefined) return;
+    socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
+    socket.close();
+  }
+
+  #setTimer(delayMs: number, callback: () => void): void {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(callback, delayMs);
+  }
+}
