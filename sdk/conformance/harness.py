@@ -165,4 +165,6 @@ class Driver:
 
     def inspect_gold(self) -> int:
         outcome = self.wait_for_event("outcome", id=self.submit_action(kind="inspect"))
+        assert outcome["status"] == "durable", self._events
+        assert outcome["result"]["error"] is None
         return int(outcome["result"]["value"]["gold"])

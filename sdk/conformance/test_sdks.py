@@ -1,6 +1,7 @@
 """What every SDK must do, checked against a real cluster."""
 
 import json
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -14,6 +15,8 @@ from harness import DRIVER_COMMANDS, TIMEOUT_S, Cluster, Driver, wait_until
 
 # The number of newer sessions of an actor that evict its oldest one.
 EVICTING_SESSION_COUNT = 8
+# The default of every SDK.
+SILENCE_TIMEOUT_S = 2
 
 
 class Player:
@@ -81,6 +84,13 @@ def test_a_failure_is_a_durable_result(player: Player) -> None:
     assert outcome["result"] == {"value": None, "error": "insufficient_funds"}
 
 
+def test_any_json_can_be_submitted(player: Player) -> None:
+    driver = player.start_driver()
+    note = {"0": None, "a b": [[], {}, "", " ", None, -1.5e-9, True], 'é"\\/\n😀': "é\"\\/\n😀"}
+    action_id = driver.submit_action(kind="no_such_action", note=note)
+    assert driver.wait_for_result(action_id)["error"] == "unknown_action"
+
+
 def test_a_forged_token_stops_the_client(player: Player) -> None:
     driver = player.start_driver(token=player.token[:-8] + "AAAAAAAA")
     assert driver.wait_for_event("closed")["code"] == "unauthorized"
@@ -129,6 +139,15 @@ def test_a_paused_gateway_is_abandoned_and_fenced(cluster: Cluster, player: Play
     # A client that had already left the gateway sends the action to the next one.
     paid = {"lost": 0, "durable": 1}[status]
     assert [driver.inspect_gold(), driver.inspect_gold()] == [gold - paid] * 2
+
+
+def test_updates_do_not_hide_a_gateway_without_a_leader(cluster: Cluster, player: Player) -> None:
+    driver = player.start_driver()
+    generation = driver.wait_for_event("sync")["generation"]
+    with cluster.pause_nodes("manager-0", "manager-1", "manager-2"):
+        time.sleep(2 * SILENCE_TIMEOUT_S)
+    assert driver.wait_for_event("sync")["generation"] == generation
+    assert driver.inspect_gold() >= 1_000
 
 
 def test_an_evicted_session_is_never_resubmitted(cluster: Cluster, player: Player) -> None:

@@ -110,8 +110,8 @@ namespace Worldcut
         {
             // A reconnect would fail again, or displace the actor's newer client.
             ClientException { Code: "unauthorized" or "malformed" or "replaced" } => false,
-            _ => error is ClientException or WebSocketException or IOException or TimeoutException
-                or OperationCanceledException,
+            _ => error is ClientException or WebSocketException or IOException
+                or OperationCanceledException or ObjectDisposedException,
         };
 
         private async Task RunConnectionAsync(Uri gateway)
@@ -124,7 +124,7 @@ namespace Worldcut
             var writer = WriteFramesAsync(socket, ending.Token);
             try
             {
-                while (true) HandleFrame(await ReceiveOrPingAsync(socket, ending.Token));
+                while (true) await WaitForLivenessAsync(socket, ending.Token);
             }
             finally
             {
@@ -157,18 +157,31 @@ namespace Worldcut
             if (hasOutput.CurrentCount == 0) hasOutput.Release();
         }
 
-        private async Task<string> ReceiveOrPingAsync(WebSocket socket, CancellationToken token)
+        private async Task WaitForLivenessAsync(WebSocket socket, CancellationToken token)
         {
-            var receive = ReceiveTextAsync(socket, token);
+            var reader = ReadUntilLivenessAsync(socket, token);
             var halfTimeout = TimeSpan.FromTicks(options.SilenceTimeout.Ticks / 2);
-            if (await WaitForAsync(receive, halfTimeout)) return await receive;
-            lock (session)
+            if (!await WaitForAsync(reader, halfTimeout))
             {
-                isPingDue = true;
-                SignalOutput();
+                lock (session)
+                {
+                    isPingDue = true;
+                    SignalOutput();
+                }
+                // The reader must end before the next connection's begins.
+                if (!await WaitForAsync(reader, halfTimeout)) socket.Abort();
             }
-            if (await WaitForAsync(receive, halfTimeout)) return await receive;
-            throw new TimeoutException("the gateway is silent");
+            await reader;
+        }
+
+        /// <summary>A gateway that lost the archive manager may still send other frames.</summary>
+        private async Task ReadUntilLivenessAsync(WebSocket socket, CancellationToken token)
+        {
+            while (true)
+            {
+                var type = HandleFrame(await ReceiveTextAsync(socket, token));
+                if (type is "sync" or "durable" or "pong") return;
+            }
         }
 
         private async Task<string> ReceiveTextAsync(WebSocket socket, CancellationToken token)
@@ -193,7 +206,8 @@ namespace Worldcut
             return task.IsCompleted;
         }
 
-        private void HandleFrame(string text)
+        /// <summary>Returns the frame's type.</summary>
+        private string? HandleFrame(string text)
         {
             var frame = Json.Parse(text);
             var type = (string?)frame.Element("type");
@@ -224,6 +238,7 @@ namespace Worldcut
             }
             if (sync != null) options.OnSync?.Invoke(sync);
             if (type == "update") options.OnUpdate?.Invoke(text);
+            return type;
         }
     }
 }

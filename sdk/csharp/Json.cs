@@ -1,5 +1,6 @@
 #nullable enable
 using System.IO;
+using System.Linq;
 using System.Runtime.Serialization.Json;
 using System.Text;
 using System.Xml;
@@ -18,7 +19,11 @@ namespace Worldcut
             var bytes = Encoding.UTF8.GetBytes(text);
             using var reader =
                 JsonReaderWriterFactory.CreateJsonReader(bytes, XmlDictionaryReaderQuotas.Max);
-            return XElement.Load(reader);
+            var root = XElement.Load(reader);
+            // A null loads as an empty string, which the writer rejects.
+            var nulls = root.DescendantsAndSelf().Where(e => (string?)e.Attribute("type") == "null");
+            foreach (var element in nulls.ToList()) element.RemoveNodes();
+            return root;
         }
 
         public static string Format(XElement value)
@@ -26,7 +31,7 @@ namespace Worldcut
             using var stream = new MemoryStream();
             using (var writer = JsonReaderWriterFactory.CreateJsonWriter(stream))
             {
-                new XElement("root", value.Attribute("type"), value.Nodes()).WriteTo(writer);
+                new XElement("root", value.Attributes(), value.Nodes()).WriteTo(writer);
             }
             return Encoding.UTF8.GetString(stream.ToArray());
         }

@@ -212,6 +212,12 @@ impl GatewayFrame {
         }
     }
 
+    /// Returns whether the frame shows that the gateway is in contact with the archive manager.
+    /// Results and updates do not: a partition may leave a gateway with some of the servers.
+    pub fn proves_liveness(&self) -> bool {
+        matches!(self, Self::Sync(_) | Self::Durable(_) | Self::Pong)
+    }
+
     /// Ignores unknown fields, and returns `None` for an unknown type.
     pub fn decode(frame: Bytes) -> serde_json::Result<Option<Self>> {
         // Most frames are updates, which are passed on without being parsed.

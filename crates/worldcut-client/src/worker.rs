@@ -147,9 +147,12 @@ impl Worker {
             tokio::select! {
                 biased;
                 message = socket.next() => {
-                    self.handle_message(message.transpose()?)?;
-                    is_ping_unanswered = false;
-                    timer.as_mut().reset(Instant::now() + silence_timeout / 2);
+                    let Some(frame) = decode_message(message.transpose()?)? else { continue };
+                    if frame.proves_liveness() {
+                        is_ping_unanswered = false;
+                        timer.as_mut().reset(Instant::now() + silence_timeout / 2);
+                    }
+                    self.handle_frame(frame)?;
                 }
                 () = &mut timer => {
                     if std::mem::replace(&mut is_ping_unanswered, true) {
@@ -188,16 +191,9 @@ impl Worker {
         self.actions.insert(self.session.submit_action(action), progress);
     }
 
-    fn handle_message(&mut self, message: Option<Message>) -> Result<(), Interruption> {
-        let text = match message {
-            Some(Message::Text(text)) => text,
-            Some(_) => return Ok(()),
-            None => return Err(Interruption::Retry("the gateway closed the connection".into())),
-        };
-        if let Some(frame) = GatewayFrame::decode(text.into())? {
-            let result = self.session.handle_frame(frame);
-            result.map_err(|error| Interruption::Stop(ClientError::Protocol(error)))?;
-        }
+    fn handle_frame(&mut self, frame: GatewayFrame) -> Result<(), Interruption> {
+        let result = self.session.handle_frame(frame);
+        result.map_err(|error| Interruption::Stop(ClientError::Protocol(error)))?;
         self.dispatch_events()
     }
 
@@ -234,5 +230,14 @@ impl Worker {
 
     fn set_progress(&self, id: ActionId, progress: Progress) {
         self.actions[&id].send_replace(progress);
+    }
+}
+
+/// Returns `None` for a message that the client ignores.
+fn decode_message(message: Option<Message>) -> Result<Option<GatewayFrame>, Interruption> {
+    match message {
+        Some(Message::Text(text)) => Ok(GatewayFrame::decode(text.into())?),
+        Some(_) => Ok(None),
+        None => Err(Interruption::Retry("the gateway closed the connection".into())),
     }
 }

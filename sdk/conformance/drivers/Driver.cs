@@ -21,7 +21,7 @@ var options = new ClientOptions
 try
 {
     using var client = await Client.ConnectAsync(options);
-    _ = client.Closed.ContinueWith(task => Report(new { @event = "closed", code = task.Result.Code }));
+    _ = client.Closed.ContinueWith(task => ReportClosure(task.Result));
     for (var id = 0; Console.ReadLine() is string line; id++)
     {
         _ = FollowActionAsync(id, client.Submit(line));
@@ -29,10 +29,16 @@ try
 }
 catch (ClientException error)
 {
-    Report(new { @event = "closed", code = error.Code });
+    ReportClosure(error);
 }
 
 static void Report(object line) => Console.WriteLine(JsonSerializer.Serialize(line));
+
+static void ReportClosure(ClientException error)
+{
+    Console.Error.WriteLine(error);
+    Report(new { @event = "closed", code = error.Code });
+}
 
 static object? DescribeResult(ActionResult? result) => result == null
     ? null

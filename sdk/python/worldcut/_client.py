@@ -18,6 +18,8 @@ FIRST_RECONNECT_DELAY_S = 0.02
 MAX_RECONNECT_DELAY_S = 1.0
 # After these, a reconnect would fail again or displace the actor's newer client.
 FATAL_CODES = frozenset({"unauthorized", "malformed", "replaced"})
+# A gateway that has lost the archive manager may still send results and updates.
+LIVENESS_TYPES = frozenset({"sync", "durable", "pong"})
 
 logger = logging.getLogger("worldcut")
 
@@ -139,7 +141,7 @@ class Client:
         writer = asyncio.create_task(self._write_frames(socket))
         try:
             while True:
-                self._handle_frame(json.loads(await self._receive_text(socket)))
+                await self._wait_for_liveness(socket)
         finally:
             writer.cancel()
             # A closing handshake would wait for a silent gateway.
@@ -156,15 +158,22 @@ class Client:
             while frame := self._session.poll_frame():
                 await socket.send(frame)
 
-    async def _receive_text(self, socket: ClientConnection) -> str | bytes:
+    async def _wait_for_liveness(self, socket: ClientConnection) -> None:
+        """Pings after half the silence timeout, and raises TimeoutError after all of it."""
         try:
-            async with asyncio.timeout(self._silence_timeout_s / 2):
-                return await socket.recv()
+            await self._read_until_liveness(socket)
         except TimeoutError:
             self._is_ping_due = True
             self._has_output.set()
+            await self._read_until_liveness(socket)
+
+    async def _read_until_liveness(self, socket: ClientConnection) -> None:
         async with asyncio.timeout(self._silence_timeout_s / 2):
-            return await socket.recv()
+            while True:
+                frame = json.loads(await socket.recv())
+                self._handle_frame(frame)
+                if frame["type"] in LIVENESS_TYPES:
+                    return
 
     def _handle_frame(self, frame: dict[str, Any]) -> None:
         # Callbacks run through the event loop, so that their exceptions do not stop the client.

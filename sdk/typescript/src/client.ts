@@ -8,6 +8,8 @@ const FIRST_RECONNECT_DELAY_MS = 20;
 const MAX_RECONNECT_DELAY_MS = 1_000;
 /** After these, a reconnect would fail again or displace the actor's newer client. */
 const FATAL_CODES = ["unauthorized", "malformed", "replaced"];
+/** A gateway that has lost the archive manager may still send results and updates. */
+const LIVENESS_TYPES = ["sync", "durable", "pong"];
 
 export interface ClientOptions {
   /** `ws://` or `wss://` URLs. The client starts at a random one and tries them in turn. */
@@ -116,8 +118,9 @@ export class Client {
       this.#restartSilenceTimer(socket);
     };
     socket.onmessage = (message: MessageEvent<string>) => {
-      this.#restartSilenceTimer(socket);
-      this.#handleFrame(JSON.parse(message.data) as Frame);
+      const frame = JSON.parse(message.data) as Frame;
+      if (LIVENESS_TYPES.includes(frame.type)) this.#restartSilenceTimer(socket);
+      this.#handleFrame(frame);
     };
   }
 

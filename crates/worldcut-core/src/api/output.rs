@@ -124,7 +124,8 @@ impl Context<'_> {
         let Some(connection) = self.shard.table.indexes.connections.get(&self.id) else { return };
         let (generation, tick) = (self.executor.generation, self.executor.tick);
         let json = serde_json::to_vec(&NotificationFrame { generation, tick, event });
-        let kind = EventKind::Update { json: json.expect("the event is valid JSON").into() };
+        let json = json.expect("the event is valid JSON").into();
+        let kind = EventKind::Update { actor: self.id, json };
         let event = connection.build_event(self.executor, self.shard.id, kind);
         self.executor.staging.events.extend(event);
     }

@@ -302,7 +302,7 @@ impl Session {
             EventKind::Result { seq, epoch, is_ok, json } => {
                 self.handle_result(seq, decode_result(epoch, is_ok, &json), context);
             }
-            EventKind::Update { json } if self.window.is_some() => {
+            EventKind::Update { json, .. } if self.window.is_some() => {
                 context.send_frame(GatewayFrame::Update(json));
             }
             EventKind::Update { .. } => {}

@@ -35,7 +35,9 @@ use crate::ids::{Incarnation, NodeId, ObjectId};
 use crate::node::{Effects, Node, NodeConfig, Time};
 use crate::protocol::Message;
 use crate::protocol::control::GatewayStatus;
-use crate::protocol::session::{ConnectionId, Principal, SessionEvents, Ticket};
+use crate::protocol::session::{
+    ConnectionId, EventKind, Principal, RequestKind, SessionEvents, SessionRequest, Ticket,
+};
 use crate::settings::HEARTBEAT_PERIOD;
 
 /// The most results that one poll reports as durable.
@@ -83,6 +85,7 @@ pub struct Gateway {
     sockets_by_connection: IndexMap<ConnectionId, SocketId, FixedState>,
     /// The connections that may have requests to send.
     dirty: IndexSet<SocketId, FixedState>,
+    unanswered_pings: BTreeSet<SocketId>,
     /// Each connection's [`Connection::get_deadline`].
     deadlines: BTreeSet<(Time, SocketId)>,
     outbox: Outbox,
@@ -98,6 +101,7 @@ impl Gateway {
             connections: IndexMap::default(),
             sockets_by_connection: IndexMap::default(),
             dirty: IndexSet::default(),
+            unanswered_pings: BTreeSet::new(),
             deadlines: BTreeSet::new(),
             outbox: Outbox::default(),
             next_heartbeat: Time::ZERO,
@@ -150,6 +154,7 @@ impl Gateway {
     }
 
     fn remove_connection(&mut self, socket: SocketId) {
+        self.unanswered_pings.remove(&socket);
         let Some(connection) = self.connections.swap_remove(&socket) else { return };
         connection.get_id().map(|id| self.sockets_by_connection.swap_remove(&id));
         connection.get_deadline().map(|deadline| self.deadlines.remove(&(deadline, socket)));
@@ -192,6 +197,11 @@ impl Gateway {
                 self.update_connection(now, socket, |connection, context| {
                     connection.handle_session_event(event, context)
                 });
+            } else if let EventKind::Update { actor, .. } = event.kind {
+                // The first `Detach` was lost, or the connection ended with an earlier process.
+                let (shard, connection, kind) =
+                    (event.shard, event.connection, RequestKind::Detach);
+                self.outbox.send_request(SessionRequest { shard, actor, connection, kind });
             }
         }
     }
@@ -209,6 +219,16 @@ impl Gateway {
             let message = "this gateway cannot reach the archive manager; use another one";
             let error = GatewayError::new(ErrorCode::Overloaded, message);
             self.update_all_connections(now, |_, _| Err(error.clone()));
+        }
+    }
+
+    /// Without a leader nothing becomes durable, so pings wait for one. The client's own timeout
+    /// then outlasts an election, and moves it off a gateway that is partitioned.
+    fn answer_pings(&mut self) {
+        if !self.view.is_leader_silent() {
+            for socket in std::mem::take(&mut self.unanswered_pings) {
+                self.outbox.send_frame(socket, GatewayFrame::Pong);
+            }
         }
     }
 
@@ -282,9 +302,7 @@ impl Node for Gateway {
             Input::Action(action) => self.update_connection(now, socket, |connection, context| {
                 connection.handle_action(action, context)
             }),
-            // Without the leader nothing becomes durable, so the client should try elsewhere.
-            Input::Ping if self.view.is_leader_silent() => {}
-            Input::Ping => self.outbox.send_frame(socket, GatewayFrame::Pong),
+            Input::Ping => _ = self.unanswered_pings.insert(socket),
             Input::Closed => self.remove_connection(socket),
         }
     }
@@ -297,6 +315,7 @@ impl Node for Gateway {
             self.view.send_to_leader(request, effects);
         }
         self.send_requests(now, effects);
+        self.answer_pings();
         if self.send_durable_notices(now) {
             return now;
         }

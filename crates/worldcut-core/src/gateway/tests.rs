@@ -10,9 +10,7 @@ use super::*;
 use crate::ids::{Epoch, Generation, Role, ShardId};
 use crate::placement::{Placement, ShardPlacement};
 use crate::protocol::control::Directive;
-use crate::protocol::session::{
-    EventKind, MAX_UNACKNOWLEDGED_ACTIONS, RequestKind, Resume, SessionEvent,
-};
+use crate::protocol::session::{MAX_UNACKNOWLEDGED_ACTIONS, Resume, SessionEvent};
 use crate::topology::{Machine, Topology, WorldMap};
 
 const LEADER: NodeId = NodeId::new(Role::Manager, 0);
@@ -334,13 +332,29 @@ fn an_unreachable_server_closes_the_connection_but_a_slow_action_does_not() {
 }
 
 #[test]
-fn a_silent_leader_stops_pongs_and_closes_connections_only_if_epochs_advance() {
-    let mut fixture = Fixture::with_actions(1);
+fn an_update_for_an_unknown_connection_detaches_it() {
+    let mut fixture = Fixture::new();
+    fixture.deliver_event(1, 5, 1, EventKind::Update { actor: ObjectId(7), json: "{}".into() });
+    assert_eq!(fixture.take_requests(), ["1@5 detach"]);
+}
+
+#[test]
+fn a_pong_waits_for_the_leader() {
+    let mut fixture = Fixture::with_actions(0);
+    fixture.directive = None;
+    fixture.advance_time(500);
     fixture.deliver_input(Input::Ping);
+    assert_eq!(fixture.take_outputs(), NOTHING);
+    fixture.announce_completion(1, 4);
+    assert_eq!(fixture.take_outputs(), ["Pong"]);
+}
+
+#[test]
+fn a_silent_leader_closes_connections_only_if_epochs_advance() {
+    let mut fixture = Fixture::with_actions(1);
     fixture.directive = None;
     fixture.advance_time(20_000);
-    fixture.deliver_input(Input::Ping);
-    assert_eq!(fixture.take_outputs(), ["Pong"]);
+    assert_eq!(fixture.take_outputs(), NOTHING);
     fixture.answer_action(1, 1, 20);
     fixture.advance_time(100);
     assert_eq!(fixture.take_outputs(), ["result 1 in 20", "Overloaded"]);

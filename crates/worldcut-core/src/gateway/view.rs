@@ -13,8 +13,8 @@ use crate::protocol::session::Ticket;
 use crate::settings::HEARTBEAT_PERIOD;
 use crate::topology::Topology;
 
-/// After this many heartbeats without a directive, messages for the leader go to every manager.
-const LEADER_SEARCH_HEARTBEATS: u32 = 3;
+/// After this many heartbeats without a directive, the leader counts as silent.
+const SILENT_HEARTBEAT_COUNT: u32 = 4;
 /// Servers that are this many epochs past the last directive prove that a leader is active.
 const CUT_OFF_EPOCH_COUNT: u64 = 3;
 
@@ -150,17 +150,18 @@ impl ClusterView {
     }
 
     pub fn is_leader_silent(&self) -> bool {
-        HEARTBEAT_PERIOD * self.silent_heartbeat_count > self.failure_timeout
+        self.silent_heartbeat_count >= SILENT_HEARTBEAT_COUNT
     }
 
     /// Returns whether a leader is cutting snapshots that this gateway does not hear of. Its
     /// clients would get results, and so see no fault, but never `durable`.
     pub fn is_cut_off_from_leader(&self) -> bool {
-        self.is_leader_silent() && self.epochs.color >= self.epochs.announced + CUT_OFF_EPOCH_COUNT
+        HEARTBEAT_PERIOD * self.silent_heartbeat_count > self.failure_timeout
+            && self.epochs.color >= self.epochs.announced + CUT_OFF_EPOCH_COUNT
     }
 
     pub fn send_to_leader<E>(&self, message: Message, effects: &mut Effects<E>) {
-        match self.leader.filter(|_| self.silent_heartbeat_count < LEADER_SEARCH_HEARTBEATS) {
+        match self.leader.filter(|_| !self.is_leader_silent()) {
             Some(leader) => effects.send(leader, message),
             None => {
                 for manager in self.topology.list_nodes(Role::Manager) {

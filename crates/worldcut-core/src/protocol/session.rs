@@ -120,8 +120,9 @@ pub enum EventKind {
     /// The result is durable once a snapshot of this generation, or its base, reaches `epoch`.
     /// `json` is the `value` if `is_ok`, and otherwise the `error` object.
     Result { seq: u64, epoch: Epoch, is_ok: bool, json: Bytes },
-    /// A whole `update` frame for the client.
-    Update { json: Bytes },
+    /// A whole `update` frame for the client. A gateway that does not have the connection answers
+    /// with `Detach`, for which it needs `actor`.
+    Update { actor: ObjectId, json: Bytes },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

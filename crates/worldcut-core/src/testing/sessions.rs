@@ -159,7 +159,7 @@ impl Client {
                 action.expect("only a submitted action has a result").result =
                     Some((epoch, if is_ok { Ok(json) } else { Err(error) }));
             }
-            EventKind::Update { json } => self.updates.push(parse(&json)),
+            EventKind::Update { json, .. } => self.updates.push(parse(&json)),
             EventKind::Moved => {}
             event => panic!("a test client got {event:?}"),
         }

@@ -78,7 +78,8 @@ impl Zone<'_> {
             let objects = nearest.iter().map(|(_, replica)| &*encoded[&replica.id]).collect();
             let update = Update { generation: executor.generation, tick: executor.tick, objects };
             let json = serde_json::to_vec(&update).expect("an update is plain data").into();
-            let event = connection.build_event(executor, self.shard.id, EventKind::Update { json });
+            let kind = EventKind::Update { actor: *player, json };
+            let event = connection.build_event(executor, self.shard.id, kind);
             executor.events.extend(event);
         }
     }
