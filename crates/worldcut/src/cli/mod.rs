@@ -55,7 +55,7 @@ impl Cli {
         Self { default_workload, ..self }
     }
 
-    /// Parses this process's arguments and runs the command.
+    /// Parses this process's arguments, runs the command, and exits the process.
     pub fn run(self) -> ExitCode {
         self.run_with(|_, command: NoCommand| match command {})
     }
@@ -73,14 +73,14 @@ impl Cli {
             }
             Invocation::Game(command) => run_command(&options, command),
         });
-        result.unwrap_or_else(|error| {
+        exit_process(result.unwrap_or_else(|error| {
             let kind = error.downcast_ref().map(io::Error::kind);
             if kind == Some(io::ErrorKind::BrokenPipe) {
                 return ExitCode::SUCCESS;
             }
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
-        })
+        }))
     }
 
     fn run_command(&self, options: &Options, command: Command) -> Result<()> {
@@ -136,10 +136,18 @@ fn prepare_process(exit_on_eof: bool) -> Result<()> {
     if exit_on_eof {
         std::thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
-            std::process::exit(0);
+            exit_process(ExitCode::SUCCESS);
         });
     }
     Ok(())
+}
+
+/// Exits without running C destructors. The TLS library's destructor frees its random number
+/// generator, and a handshake that is in progress on another thread then aborts the process.
+fn exit_process(code: ExitCode) -> ! {
+    let _ = io::Write::flush(&mut io::stdout());
+    let status = (0..=u8::MAX).find(|status| ExitCode::from(*status) == code);
+    signal_hook::low_level::exit(status.map_or(1, i32::from))
 }
 
 fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
