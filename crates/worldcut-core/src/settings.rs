@@ -107,6 +107,8 @@ define_section!(GatewaySettings {
     max_frames_per_s: NonZeroU32 = NonZeroU32::new(20_000).unwrap(),
     /// The most client sockets of one gateway. Further ones wait in the listen backlog.
     max_connections: u32 = 16_384,
+    /// The longest that a busy gateway lets input accumulate before it handles it in one pass.
+    max_linger_us: u64 = 5_000,
     /// A PEM certificate chain. With it and `tls_key`, gateways serve `wss://` instead of `ws://`.
     tls_certificate: Option<PathBuf> = None,
     /// The PEM private key of `tls_certificate`.

@@ -108,6 +108,10 @@ impl Gateway {
         }
     }
 
+    pub fn get_connection_count(&self) -> u32 {
+        self.connections.len() as u32
+    }
+
     /// Takes the instructions for client sockets, in order.
     pub fn drain_outputs(&mut self) -> impl Iterator<Item = (SocketId, Output)> + '_ {
         self.outbox.drain_outputs()
@@ -212,7 +216,7 @@ impl Gateway {
         let status = GatewayStatus {
             incarnation: self.incarnation,
             placement_version: self.view.get_placement_version(),
-            connection_count: self.connections.len() as u32,
+            connection_count: self.get_connection_count(),
         };
         self.view.send_to_leader(Message::GatewayStatus(status), effects);
         if self.view.is_cut_off_from_leader() {

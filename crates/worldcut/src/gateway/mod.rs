@@ -1,6 +1,7 @@
 //! Runs a gateway: its state machine, and one task for each client socket, all on one thread.
 
 mod mailbox;
+mod pacer;
 mod socket;
 mod tls;
 
@@ -18,7 +19,10 @@ use worldcut_core::node::NodeConfig;
 use worldcut_core::settings::GatewaySettings;
 
 use self::mailbox::Mailboxes;
-use crate::runtime::{Credentials, Driver, FaultHooks, bind_public_listener, block_on};
+use self::pacer::Pacer;
+use crate::runtime::{
+    Credentials, Driver, FaultHooks, bind_public_listener, block_on_with_idle_hook,
+};
 use crate::token::TokenKey;
 
 /// The pause after `accept` failed, for example for lack of descriptors.
@@ -41,7 +45,10 @@ pub fn run_gateway(
     hooks: &FaultHooks,
     token_key: TokenKey,
 ) -> Result<()> {
-    block_on(async {
+    let pacer = Arc::new(Pacer::new(&config.settings.gateway));
+    let idle_pacer = Arc::clone(&pacer);
+    let on_idle = move || idle_pacer.wait_for_next_pass();
+    block_on_with_idle_hook(on_idle, async {
         let settings = config.settings.gateway.clone();
         let tls = tls::load_acceptor(&settings)?;
         let listener = bind_public_listener(config).await?;
@@ -56,6 +63,7 @@ pub fn run_gateway(
         });
         spawn_local(accept_sockets(listener, Rc::clone(&shared)));
         let deliver_outputs = move |gateway: &mut Gateway| {
+            pacer.set_connection_count(gateway.get_connection_count());
             for (socket, output) in gateway.drain_outputs() {
                 shared.mailboxes.deliver_output(socket, output);
             }

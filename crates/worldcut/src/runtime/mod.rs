@@ -14,6 +14,7 @@ pub use disk::FileDisk;
 pub use driver::{Driver, run_node};
 pub use faults::{FaultHooks, Faults, Partition, SlowNet};
 pub use threads::block_on;
+pub(crate) use threads::block_on_with_idle_hook;
 pub use tool::ToolClient;
 pub use transport::Delivery;
 pub(crate) use transport::bind_public_listener;

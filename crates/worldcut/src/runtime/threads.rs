@@ -15,7 +15,16 @@ const BACKGROUND_NICE_VALUE: i32 = 10;
 
 /// Runs `future`, and every task that it spawns, on the calling thread.
 pub fn block_on<F: Future>(future: F) -> F::Output {
-    let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default());
+    block_on_with_idle_hook(|| {}, future)
+}
+
+/// Like [`block_on`], and calls `on_idle` whenever the thread is about to wait for I/O or a timer.
+pub(crate) fn block_on_with_idle_hook<F: Future>(
+    on_idle: impl Fn() + Send + Sync + 'static,
+    future: F,
+) -> F::Output {
+    let mut builder = Builder::new_current_thread();
+    let runtime = builder.enable_all().on_thread_park(on_idle).build_local(LocalOptions::default());
     runtime.expect("the process can create a runtime").block_on(future)
 }
 

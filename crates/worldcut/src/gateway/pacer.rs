@@ -1,0 +1,45 @@
+//! Limits how often a gateway's thread wakes up.
+//!
+//! A client's frame is tiny, so a wake-up costs more than the frame that causes it: a context
+//! switch, cold caches, and a packet to the servers that carries one action. A thread that sleeps
+//! between passes pays that once for all the frames of a pass.
+
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use worldcut_core::settings::GatewaySettings;
+
+/// The period grows with the clients, so a gateway with few of them adds no latency.
+const PERIOD_PER_CONNECTION: Duration = Duration::from_micros(4);
+
+pub(super) struct Pacer {
+    max_period: Duration,
+    /// Only one thread uses it, but the runtime's hooks must be `Sync`.
+    state: Mutex<State>,
+}
+
+struct State {
+    period: Duration,
+    pass_start: Instant,
+}
+
+impl Pacer {
+    pub fn new(settings: &GatewaySettings) -> Self {
+        let state = Mutex::new(State { period: Duration::ZERO, pass_start: Instant::now() });
+        Self { max_period: Duration::from_micros(settings.max_linger_us), state }
+    }
+
+    pub fn set_connection_count(&self, connection_count: u32) {
+        let period = self.max_period.min(PERIOD_PER_CONNECTION * connection_count);
+        self.state.lock().unwrap().period = period;
+    }
+
+    /// Blocks the thread for the rest of the period. A pass that took longer is not delayed.
+    pub fn wait_for_next_pass(&self) {
+        let mut state = self.state.lock().unwrap();
+        if let Some(delay) = state.period.checked_sub(state.pass_start.elapsed()) {
+            std::thread::sleep(delay);
+        }
+        state.pass_start = Instant::now();
+    }
+}
