@@ -86,7 +86,8 @@ def test_a_failure_is_a_durable_result(player: Player) -> None:
 
 def test_any_json_can_be_submitted(player: Player) -> None:
     driver = player.start_driver()
-    note = {"0": None, "a b": [[], {}, "", " ", None, -1.5e-9, True], 'é"\\/\n😀': 'é"\\/\n😀'}
+    text = 'é"\\/\n😀'
+    note: object = {"0": None, "a b": [[], {}, "", " ", None, -1.5e-9, True], text: text}
     action_id = driver.submit_action(kind="no_such_action", note=note)
     assert driver.wait_for_result(action_id)["error"] == "invalid_action"
 
