@@ -120,8 +120,9 @@ define_section!(TransportSettings {
     mode: TransportMode = TransportMode::Auto,
     /// The number of gateways that relay, or 0 to derive it from the number of servers.
     relay_count: u32 = 0,
-    /// The shortest time between two writes of a relay to one peer.
-    linger_us: u64 = 2_000,
+    /// The shortest time between two writes of a relay to one peer. By default it grows with
+    /// the number of servers.
+    linger_us: Option<u64> = None,
 });
 
 /// How messages travel between servers and gateways.

@@ -28,23 +28,24 @@ pub(crate) fn block_on_with_idle_hook<F: Future>(
     runtime.expect("the process can create a runtime").block_on(future)
 }
 
-/// Returns the runtime for handshakes and the bulk lane. Its blocking pool runs urgent jobs.
+/// Returns the runtime for I/O that would stall a tick: handshakes, the bulk lane and large
+/// writes. Its blocking pool runs urgent jobs.
 pub(super) fn get_io_runtime() -> &'static Handle {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| build_runtime("io", count_cores().min(4)));
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(count_cores().min(4)).thread_name("io").enable_all();
+        builder.build().expect("the process can create a runtime")
+    });
     RUNTIME.handle()
 }
 
-/// Returns the runtime for the archive lane, so that deltas never wait for a restore. It has one
-/// worker, since with more each small message wakes several of them.
-pub(super) fn get_archive_runtime() -> &'static Handle {
-    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| build_runtime("archive", 1));
-    RUNTIME.handle()
-}
-
-fn build_runtime(name: &str, worker_count: usize) -> Runtime {
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(worker_count).thread_name(name).enable_all();
-    builder.build().expect("the process can create a runtime")
+/// Runs `future` in [`get_io_runtime`], and cancels it if the caller is cancelled.
+pub(super) async fn run_on_io_thread<T: Send + 'static>(
+    future: impl Future<Output = T> + Send + 'static,
+) -> T {
+    let (sender, result) = tokio::sync::oneshot::channel();
+    let _task = Task::spawn(get_io_runtime(), async { _ = sender.send(future.await) });
+    result.await.expect("the I/O runtime never shuts down")
 }
 
 /// Runs `work` at once, on an idle thread or a new one.

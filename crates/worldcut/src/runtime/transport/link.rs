@@ -20,10 +20,7 @@ use super::connection::{Stream, adopt_stream, connect_link};
 use super::frame::{FrameReader, Frames, append_frame};
 use super::outbox::{Batch, Outbox};
 use super::{Host, decode_message};
-use crate::runtime::threads::{Task, get_archive_runtime, get_io_runtime};
-
-/// The number of queued inputs at which connections are no longer read.
-pub const INPUT_QUEUE_CAPACITY: usize = 256;
+use crate::runtime::threads::{Task, get_io_runtime, run_on_io_thread};
 
 /// The timeouts of consecutive connection attempts. Short ones find a healed network sooner than
 /// the kernel's one-second SYN retransmission; the long one suits a slow network.
@@ -41,6 +38,9 @@ const PROBE_COUNT: usize = 4;
 
 /// The largest write buffer that a link keeps for reuse.
 const MAX_RETAINED_BUFFER_BYTES: usize = 256 << 10;
+
+/// The most bytes of messages that the owner's thread encodes and encrypts in one batch.
+const MAX_INLINE_BATCH_BYTES: usize = 256 << 10;
 
 /// One end of a link. A relay shares the listener of its gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,11 +76,6 @@ impl LinkId {
         Self { peer: Endpoint::Relay(gateway), lane: Lane::World }
     }
 
-    /// Returns whether the lane carries megabytes, which the owner's thread must not process.
-    fn is_heavy(self) -> bool {
-        matches!(self.lane, Lane::Archive | Lane::Bulk)
-    }
-
     /// Returns the sizes of the link's outbox and read buffer.
     fn get_buffer_bytes(self) -> (usize, usize) {
         match self.lane {
@@ -95,7 +90,7 @@ impl LinkId {
 /// What tasks tell the owner of a set of links.
 pub enum Input {
     Frames(Endpoint, Frames),
-    /// The frames of a heavy lane, decoded by the thread that read them.
+    /// The frames of the bulk lane, decoded by the thread that read them.
     Messages(NodeId, Vec<Message>),
     /// The peer's host refused a connection.
     Refusal(Endpoint),
@@ -109,7 +104,7 @@ pub enum Input {
 pub struct Links {
     host: Arc<Host>,
     endpoint: Endpoint,
-    /// Runs the light lanes.
+    /// Runs every lane but the bulk lane.
     runtime: Handle,
     inputs: mpsc::Sender<Input>,
     links: HashMap<LinkId, Link>,
@@ -129,9 +124,9 @@ impl Links {
 
     pub fn send_message(&mut self, to: NodeId, message: Message) {
         let id = LinkId { peer: Endpoint::Node(to), lane: message.get_lane() };
-        match id.is_heavy() {
-            true => self.get_outbox(id).push_message(message),
-            false => self.get_outbox(id).push_frame(&message, &[]),
+        match id.lane {
+            Lane::Control | Lane::World => self.get_outbox(id).push_frame(&message),
+            Lane::Archive | Lane::Bulk => self.get_outbox(id).push_message(message),
         }
     }
 
@@ -160,11 +155,7 @@ impl Links {
                 inputs: self.inputs.clone(),
                 streams: streams.clone(),
             };
-            let runtime = match id.lane {
-                Lane::Control | Lane::World => &self.runtime,
-                Lane::Archive => get_archive_runtime(),
-                Lane::Bulk => get_io_runtime(),
-            };
+            let runtime = if id.lane == Lane::Bulk { get_io_runtime() } else { &self.runtime };
             Link { outbox, streams, _task: Task::spawn(runtime, worker.run(stream_receiver)) }
         })
     }
@@ -229,31 +220,16 @@ impl Worker {
                 }
                 next_write = Instant::now() + linger;
             }
-            buffer = self.write_batch(&mut writer, self.outbox.take_batch(buffer)).await?;
-        }
-    }
-
-    /// Returns an empty buffer for reuse.
-    async fn write_batch(
-        &self,
-        writer: &mut WriteHalf<Stream>,
-        batch: Batch,
-    ) -> io::Result<Vec<u8>> {
-        let Batch { frames: mut buffer, messages, .. } = batch;
-        if !self.is_partitioned() {
-            for message in messages {
-                append_frame(&mut buffer, |body| codec::encode_into(&message, body));
-                if buffer.len() >= MAX_RETAINED_BUFFER_BYTES {
-                    writer.write_all(&buffer).await?;
-                    buffer.clear();
-                }
+            let batch = self.outbox.take_batch(std::mem::take(&mut buffer));
+            if self.is_partitioned() {
+                continue;
             }
-            writer.write_all(&buffer).await?;
-            writer.flush().await?;
+            let is_inline =
+                batch.message_bytes <= MAX_INLINE_BATCH_BYTES || self.id.lane == Lane::Bulk;
+            let write = write_batch(writer, batch);
+            (writer, buffer) =
+                if is_inline { write.await? } else { run_on_io_thread(write).await? };
         }
-        buffer.clear();
-        buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);
-        Ok(buffer)
     }
 
     fn start_reader(&self, stream: Stream) -> io::Result<(Task, WriteHalf<Stream>)> {
@@ -268,7 +244,7 @@ impl Worker {
         loop {
             let input = match reader.read_frames().await {
                 Ok(_) if self.is_partitioned() => continue,
-                Ok(frames) if self.id.is_heavy() => {
+                Ok(frames) if lane == Lane::Bulk => {
                     let decode = |body| decode_message(peer.get_node(), body);
                     Input::Messages(
                         peer.get_node(),
@@ -343,4 +319,24 @@ impl Worker {
     fn is_partitioned(&self) -> bool {
         self.host.is_partitioned_from(self.id.peer.get_node())
     }
+}
+
+/// Returns `writer`, and an empty buffer for reuse.
+async fn write_batch(
+    mut writer: WriteHalf<Stream>,
+    batch: Batch,
+) -> io::Result<(WriteHalf<Stream>, Vec<u8>)> {
+    let Batch { frames: mut buffer, messages, .. } = batch;
+    for message in messages {
+        append_frame(&mut buffer, |body| codec::encode_into(&message, body));
+        if buffer.len() >= MAX_RETAINED_BUFFER_BYTES {
+            writer.write_all(&buffer).await?;
+            buffer.clear();
+        }
+    }
+    writer.write_all(&buffer).await?;
+    writer.flush().await?;
+    buffer.clear();
+    buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);
+    Ok((writer, buffer))
 }

@@ -31,11 +31,14 @@ use worldcut_core::topology::Topology;
 
 use self::detour::Detours;
 use self::frame::{Frames, RelayFrame};
-use self::link::{Endpoint, INPUT_QUEUE_CAPACITY, Input, Links};
+use self::link::{Endpoint, Input, Links};
 use self::uplink::Uplink;
 use super::faults::convert_delay;
-use super::threads::{Task, get_io_runtime};
+use super::threads::{Task, get_io_runtime, run_on_io_thread};
 use super::{Credentials, FaultHooks};
+
+/// The number of queued inputs at which connections are no longer read.
+const INPUT_QUEUE_CAPACITY: usize = 256;
 
 /// The most messages that the `slow_net` fault holds back.
 const MAX_DELAYED_MESSAGE_COUNT: usize = 1 << 16;
@@ -76,13 +79,15 @@ impl Host {
         peer != self.id && self.hooks.is_partitioned_from(peer)
     }
 
+    fn get_linger(&self) -> Duration {
+        relay::choose_linger(&self.topology.read().unwrap(), &self.settings)
+    }
+
     /// Returns the shortest time between two writes. It is below the relay's own, so that a node
     /// which answers each packet from its relay needs no timer.
     fn get_sender_linger(&self, from: Endpoint, to: Endpoint) -> Duration {
         match (from, to) {
-            (Endpoint::Node(_), Endpoint::Relay(_)) => {
-                Duration::from_micros(self.settings.linger_us / 2)
-            }
+            (Endpoint::Node(_), Endpoint::Relay(_)) => self.get_linger() / 2,
             _ => Duration::ZERO,
         }
     }
@@ -107,7 +112,7 @@ pub(super) struct Transport {
 }
 
 impl Transport {
-    /// Creates a transport whose light lanes run in the current runtime.
+    /// Creates a transport that runs in the current runtime, except for heavy work.
     pub fn new(
         id: NodeId,
         topology: Arc<Topology>,
@@ -147,7 +152,7 @@ impl Transport {
             self.host.find_address(id).with_context(|| format!("{id} is not in the topology"))?;
         let context = format!("{id} cannot listen on {host}:{port}");
         let bind = async move { connection::bind_listener(&host, port).await };
-        let listener = get_io_runtime().spawn(bind).await?.context(context)?;
+        let listener = run_on_io_thread(bind).await.context(context)?;
         let future = listener::run_listener(listener, self.host.clone(), self.input_sender.clone());
         self.listener = Some(Task::spawn(get_io_runtime(), future));
         Ok(())
@@ -187,7 +192,7 @@ impl Transport {
         let relay = self.uplink.as_ref().and_then(Uplink::get_link);
         if let Some(relay) = relay.filter(|_| message.get_lane() == Lane::World) {
             let header = RelayFrame::Data { from: self.host.id, to, hop_count: 0 };
-            self.links.get_outbox(relay).push_frame(&(header, &message), &[]);
+            self.links.get_outbox(relay).push_frame(&(header, &message));
             if !self.detours.record_send(now, to, &message) {
                 return;
             }

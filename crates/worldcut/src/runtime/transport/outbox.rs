@@ -12,9 +12,9 @@ use super::frame::append_frame;
 #[derive(Default)]
 pub struct Batch {
     pub frames: Vec<u8>,
-    /// Large messages, which the writer encodes on its own thread.
+    /// Messages that may be large, which the writer may encode on another thread.
     pub messages: Vec<Message>,
-    message_bytes: usize,
+    pub message_bytes: usize,
 }
 
 impl Batch {
@@ -35,14 +35,18 @@ impl Outbox {
         Self { batch: Mutex::default(), capacity_bytes, has_data: Notify::new() }
     }
 
-    /// Queues a frame whose body is the encoding of `value`, followed by `suffix`.
-    pub fn push_frame(&self, value: &impl serde::Serialize, suffix: &[u8]) {
-        self.push(|batch| {
-            append_frame(&mut batch.frames, |body| {
-                codec::encode_into(value, body);
-                body.extend_from_slice(suffix);
-            });
+    /// Queues a frame whose body is the encoding of `value`.
+    pub fn push_frame(&self, value: &impl serde::Serialize) {
+        self.push(|batch| append_frame(&mut batch.frames, |body| codec::encode_into(value, body)));
+    }
+
+    /// Queues the whole frames in `frames`, and leaves it empty.
+    pub fn push_frames(&self, frames: &mut Vec<u8>) {
+        self.push(|batch| match batch.frames.is_empty() {
+            true => std::mem::swap(&mut batch.frames, frames),
+            false => batch.frames.append(frames),
         });
+        frames.clear();
     }
 
     /// Queues `message` without copying its bytes.
@@ -87,7 +91,7 @@ mod tests {
     fn a_full_outbox_drops_frames_until_it_is_emptied() {
         let outbox = Outbox::new(100);
         for _ in 0..5 {
-            outbox.push_frame(&(), &[0; 56]);
+            outbox.push_frame(&[0.0_f64; 7]);
         }
         outbox.push_message(Message::Stop);
         let batch = outbox.take_batch(Vec::new());

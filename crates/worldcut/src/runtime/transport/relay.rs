@@ -4,27 +4,32 @@
 //! from its sender to that node's relay, to the receiver's relay, and to the receiver. Relays
 //! learn their routes from heartbeats, so they hold no state that matters.
 
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use rand::seq::IteratorRandom;
-use tokio::runtime::Builder;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::MissedTickBehavior;
+use tokio::task::yield_now;
+use tokio::time::{Instant, timeout_at};
+use worldcut_core::codec;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::Lane;
 use worldcut_core::settings::{HEARTBEAT_PERIOD, TransportMode, TransportSettings};
 use worldcut_core::topology::{Topology, order_by_rack};
 
-use super::frame::{Frames, RelayFrame};
-use super::link::{Endpoint, INPUT_QUEUE_CAPACITY, Input, LinkId, Links};
+use super::frame::{Frames, RelayFrame, append_frame};
+use super::link::{Endpoint, Input, LinkId, Links};
 use super::{Host, decode_relay_frame};
-use crate::runtime::threads::Task;
+use crate::runtime::threads::{Task, block_on};
 
 /// A peer is unreachable after this many heartbeat periods of silence. Periods are counted and
 /// not timed, so that a thread that was itself paused blames no one.
 pub const MAX_SILENT_PERIOD_COUNT: u32 = 3;
+
+/// The most reads, of about 16 KiB each, that a relay takes in one half of its cycle.
+const INPUT_QUEUE_CAPACITY: usize = 2048;
 
 /// In `auto` mode, a cluster with at most this many servers uses direct connections.
 const MAX_DIRECT_SERVER_COUNT: usize = 24;
@@ -44,6 +49,14 @@ pub fn list_relays(topology: &Topology, settings: &TransportSettings) -> Vec<Nod
     machines.filter_map(|machine| gateways.get(&machine).copied()).take(relay_count).collect()
 }
 
+/// Returns the length of a relay's cycle. Each cycle wakes every attached node, so the default
+/// trades latency for CPU time as the cluster grows (`journal/transport.md`).
+pub fn choose_linger(topology: &Topology, settings: &TransportSettings) -> Duration {
+    let server_count = topology.map.get_initial_server_count();
+    let default_us = 500 * u64::from(server_count.isqrt());
+    Duration::from_micros(settings.linger_us.unwrap_or(default_us))
+}
+
 /// A running relay, which stops when this value is dropped.
 pub struct RelayThread {
     pub inputs: mpsc::Sender<Input>,
@@ -54,13 +67,12 @@ impl RelayThread {
     pub fn spawn(host: Arc<Host>) -> Self {
         let (inputs, input_receiver) = mpsc::channel(INPUT_QUEUE_CAPACITY);
         let (stop, stopped) = oneshot::channel();
-        let runtime = build_lingering_runtime(Duration::from_micros(host.settings.linger_us));
         let sender = inputs.clone();
         let run = move || {
-            runtime.block_on(async {
+            block_on(async {
                 let links = Links::new(host.clone(), Endpoint::Relay(host.id), sender);
                 let _task =
-                    Task::spawn(runtime.handle(), Relay::new(host, links).run(input_receiver));
+                    Task::spawn(&Handle::current(), Relay::new(host, links).run(input_receiver));
                 _ = stopped.await;
             });
         };
@@ -68,24 +80,6 @@ impl RelayThread {
         thread.expect("the process can create a thread");
         Self { inputs, _stop: stop }
     }
-}
-
-/// Returns a runtime that polls its sockets at most once per `linger`. Each pass then reads all
-/// links before it writes any, and senders do not pay for waking the thread. An idle relay waits
-/// in `epoll`, so it forwards at once.
-fn build_lingering_runtime(linger: Duration) -> tokio::runtime::Runtime {
-    let pass_start = Arc::new(Mutex::new(Instant::now()));
-    let last_pass_start = pass_start.clone();
-    let runtime = Builder::new_current_thread()
-        .enable_all()
-        .event_interval(4096)
-        .on_thread_unpark(move || *pass_start.lock().unwrap() = Instant::now())
-        .on_thread_park(move || {
-            let elapsed = last_pass_start.lock().unwrap().elapsed();
-            std::thread::sleep(linger.saturating_sub(elapsed));
-        })
-        .build();
-    runtime.expect("the process can create a runtime")
 }
 
 #[derive(Clone, Copy)]
@@ -112,35 +106,66 @@ struct Relay {
     neighbors: HashMap<NodeId, Neighbor>,
     /// Whether other relays should learn of a change before the next heartbeat.
     has_changed: bool,
+    next_heartbeat: Instant,
+    /// The frames for each peer, until its half of the cycle.
+    pending: HashMap<Endpoint, Vec<u8>>,
 }
 
 impl Relay {
     fn new(host: Arc<Host>, links: Links) -> Self {
-        let (routes, neighbors) = Default::default();
-        Self { host, links, routes, neighbors, has_changed: false }
+        let (routes, neighbors, pending) = Default::default();
+        let next_heartbeat = Instant::now();
+        Self { host, links, routes, neighbors, has_changed: false, next_heartbeat, pending }
     }
 
-    async fn run(mut self, mut receiver: mpsc::Receiver<Input>) {
-        let mut heartbeats = tokio::time::interval(HEARTBEAT_PERIOD);
-        heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut inputs = Vec::new();
+    /// Writes to each peer once per cycle: first to the nodes, and then, when they have had time
+    /// to answer, to the other relays. In between the thread sleeps instead of waiting in `epoll`,
+    /// so that no sender pays for waking it. An idle relay starts a cycle on its first input.
+    async fn run(mut self, mut inputs: mpsc::Receiver<Input>) {
+        let linger = self.host.get_linger();
         loop {
-            tokio::select! {
-                biased;
-                _ = heartbeats.tick() => self.count_period(),
-                _ = receiver.recv_many(&mut inputs, INPUT_QUEUE_CAPACITY) => {}
+            if self.pending.values().all(Vec::is_empty)
+                && let Ok(Some(input)) = timeout_at(self.next_heartbeat, inputs.recv()).await
+            {
+                self.handle_input(input);
             }
-            for input in inputs.drain(..) {
-                match input {
-                    Input::Frames(peer, frames) => self.handle_frames(peer, &frames),
-                    Input::Accepted(link, stream) => self.links.add_stream(link, stream),
-                    Input::Closed(link) => self.links.remove_link(link),
-                    Input::Refusal(_) | Input::Messages(..) => {}
+            for (is_relay_phase, pause) in [(false, linger / 3), (true, linger * 2 / 3)] {
+                self.read_links(&mut inputs).await;
+                for (&peer, frames) in &mut self.pending {
+                    if matches!(peer, Endpoint::Relay(_)) == is_relay_phase && !frames.is_empty() {
+                        self.links
+                            .get_outbox(LinkId { peer, lane: Lane::World })
+                            .push_frames(frames);
+                    }
                 }
+                // This runs the writers.
+                yield_now().await;
+                std::thread::sleep(pause);
             }
-            if std::mem::take(&mut self.has_changed) {
-                self.send_advertisements();
-            }
+        }
+    }
+
+    async fn read_links(&mut self, inputs: &mut mpsc::Receiver<Input>) {
+        // This polls the sockets and runs the readers.
+        yield_now().await;
+        while let Ok(input) = inputs.try_recv() {
+            self.handle_input(input);
+        }
+        if self.next_heartbeat <= Instant::now() {
+            self.next_heartbeat = Instant::now() + HEARTBEAT_PERIOD;
+            self.count_period();
+        }
+        if std::mem::take(&mut self.has_changed) {
+            self.send_advertisements();
+        }
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        match input {
+            Input::Frames(peer, frames) => self.handle_frames(peer, &frames),
+            Input::Accepted(link, stream) => self.links.add_stream(link, stream),
+            Input::Closed(link) => self.links.remove_link(link),
+            Input::Refusal(_) | Input::Messages(..) => {}
         }
     }
 
@@ -224,7 +249,10 @@ impl Relay {
     }
 
     fn send_frame(&mut self, peer: Endpoint, frame: &RelayFrame, message: &[u8]) {
-        self.links.get_outbox(LinkId { peer, lane: Lane::World }).push_frame(frame, message);
+        append_frame(self.pending.entry(peer).or_default(), |body| {
+            codec::encode_into(frame, body);
+            body.extend_from_slice(message);
+        });
     }
 }
 

@@ -123,6 +123,6 @@ impl Uplink {
     }
 
     fn send_frame(&self, relay_index: usize, frame: &RelayFrame, links: &mut Links) {
-        links.get_outbox(LinkId::from_relay(self.relays[relay_index])).push_frame(frame, &[]);
+        links.get_outbox(LinkId::from_relay(self.relays[relay_index])).push_frame(frame);
     }
 }
