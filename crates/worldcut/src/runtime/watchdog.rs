@@ -8,11 +8,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
+use rustix::time::{ClockId, clock_gettime};
 use worldcut_core::ids::ObjectId;
 use worldcut_core::quarantine::{HandlerId, Probe};
 
 /// The watchdog counts its own checks, so that a pause of the whole process blames no handler.
 const CHECKS_PER_TIMEOUT: u32 = 4;
+
+/// How many timeouts a handler that uses no CPU may take.
+const BLOCKED_TIMEOUT_FACTOR: u32 = 10;
 
 /// The object id and the tag, each as a little-endian `u64`.
 type Record = [[u8; 8]; 2];
@@ -49,7 +53,7 @@ pub(crate) fn start_watchdog(
     let watch = move || {
         let handler = wait_for_hang(&probe, timeout);
         write_record(&file, handler);
-        tracing::error!("aborting, because {handler} has run for {timeout:?}");
+        tracing::error!("aborting, because {handler} has run for at least {timeout:?}");
         std::process::abort();
     };
     std::thread::Builder::new().name("watchdog".into()).spawn(watch)?;
@@ -63,14 +67,24 @@ pub(crate) fn start_watchdog(
     })
 }
 
+/// A starved process sits in one handler too, so the handler must also have used the CPU, or else
+/// have been blocked for much longer.
 fn wait_for_hang(probe: &Probe, timeout: Duration) -> HandlerId {
-    let (mut previous, mut repeat_count) = (None, 0);
+    let (mut previous, mut repeat_count, mut first_cpu_time) = (None, 0_u32, Duration::ZERO);
     loop {
         std::thread::sleep(timeout / CHECKS_PER_TIMEOUT);
         let running = probe.get_running_handler();
-        repeat_count = if running == previous { repeat_count + 1 } else { 0 };
-        previous = running;
-        if let Some((_, handler)) = running.filter(|_| repeat_count >= CHECKS_PER_TIMEOUT) {
+        let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime));
+        let cpu_time = cpu_time.expect("CPU time is not negative");
+        repeat_count = repeat_count.saturating_add(1);
+        if std::mem::replace(&mut previous, running) != running {
+            (repeat_count, first_cpu_time) = (0, cpu_time);
+        }
+        let is_spinning = cpu_time - first_cpu_time >= timeout / 2;
+        let timeout_count = if is_spinning { 1 } else { BLOCKED_TIMEOUT_FACTOR };
+        if let Some((_, handler)) = running
+            && repeat_count >= timeout_count * CHECKS_PER_TIMEOUT
+        {
             return handler;
         }
     }
