@@ -122,7 +122,8 @@ impl Event {
                 (index, cluster.machines.div_ceil(cluster.machines_per_rack.unwrap_or(1)))
             }
             Target::Server(index) => (index, server_count),
-            Target::Manager(index) => (index, cluster.machines.clamp(3, 4)),
+            // The most that any `manager.voter_count` gives; that setting is not a key of the game.
+            Target::Manager(index) => (index, cluster.machines.clamp(5, 6)),
             Target::Leader | Target::All => (0, 1),
         };
         ensure!(index < count, "`target` is {}, but its index must be below {count}", self.target);

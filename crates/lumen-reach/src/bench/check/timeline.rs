@@ -113,9 +113,13 @@ impl<'a> Timeline<'a> {
                 );
                 violations.add_violation("rollback_without_cause", example);
             }
-            let earlier = self.clients.iter().flat_map(|it| it.newest_durable.range(..generation));
-            let durable = earlier.map(|(_, snapshot)| *snapshot).max().unwrap_or(0);
-            if base < durable && !self.cluster.snapshots.restores.contains_key(&generation) {
+            // A restore replaces all earlier promises with the restored snapshot.
+            let restore = self.cluster.snapshots.restores.range(..=generation).next_back();
+            let (first, restored) = restore.map_or((0, 0), |(first, it)| (*first, it.epoch));
+            let notices =
+                self.clients.iter().flat_map(|it| it.newest_durable.range(first..generation));
+            let durable = notices.map(|(_, snapshot)| *snapshot).fold(restored, u64::max);
+            if base < durable {
                 let example = format_args!(
                     "generation {generation} has base {base}, but snapshot {durable} was durable"
                 );

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use tokio::sync::SetOnce;
 use worldcut_core::ids::{NodeId, Role};
@@ -78,6 +78,10 @@ pub struct EventRunner<'a> {
     lost_for_good: RefCell<BTreeSet<NodeId>>,
     /// By event index: what each `full_snapshot` took, or `None` if it failed.
     full_snapshots: Vec<SetOnce<Option<SnapshotId>>>,
+    /// The managers refuse concurrent changes of the topology.
+    topology_lock: tokio::sync::Mutex<()>,
+    /// The status names only the latest restore.
+    restore_lock: tokio::sync::Mutex<()>,
 }
 
 impl<'a> EventRunner<'a> {
@@ -102,6 +106,8 @@ impl<'a> EventRunner<'a> {
             injector: (!plan.is_attached).then(|| Arc::new(Mutex::new(injector))),
             full_snapshots: list_events(&plan.workload).map(|_| SetOnce::new()).collect(),
             lost_for_good: RefCell::default(),
+            topology_lock: Default::default(),
+            restore_lock: Default::default(),
             plan,
             clock,
             fleet,
@@ -142,6 +148,10 @@ impl<'a> EventRunner<'a> {
             (record.nodes, record.interval) = (nodes.clone(), Interval::new(start_s, start_s));
         });
         if is_fault(&event.kind) {
+            let topology = self.plan.cluster.get_topology();
+            if let Some(node) = nodes.iter().find(|node| !topology.nodes.contains_key(node)) {
+                bail!("the cluster has no node {node}");
+            }
             return self.run_fault(index, event, nodes).await;
         }
         self.fleet.send_order(&Order::Event { index, nodes: nodes.clone() }).await;
@@ -192,18 +202,10 @@ impl<'a> EventRunner<'a> {
                 let rewrite = Rewrite { fraction, over_s, size_factor, servers };
                 self.operator.run_action(&Action::Rewrite(rewrite)).await?;
             }
-            EventKind::FullSnapshot { .. } => {
-                let snapshot =
-                    match self.plan.retain_snapshot(&format!("event-{index}"), true).await {
-                        // Whether that rollback had a cause is checked separately.
-                        Err(error) if format!("{error:#}").contains(ABANDONED_BY_ROLLBACK) => None,
-                        result => Some(result?),
-                    };
-                self.summary.borrow_mut().snapshots.under_load.extend(snapshot);
-                self.full_snapshots[index].set(snapshot)?;
-            }
+            EventKind::FullSnapshot { .. } => self.take_full_snapshot(index).await?,
             EventKind::Restore { .. } => self.restore_snapshot(index).await?,
             EventKind::AddServer {} => {
+                let _guard = self.topology_lock.lock().await;
                 let topology = cluster.get_topology();
                 let machine = match (event.target, nodes.first()) {
                     (Target::Server(index), _) => Some(index % topology.machines.len() as u32),
@@ -220,6 +222,25 @@ impl<'a> EventRunner<'a> {
         Ok(())
     }
 
+    /// A rollback may abandon it; whether that had a cause is checked separately. It is then taken
+    /// again only if a `restore` needs it.
+    async fn take_full_snapshot(&self, index: usize) -> Result<()> {
+        let workload = &self.plan.workload;
+        let is_restored = list_events(workload)
+            .any(|(other, _)| find_restored_event(workload, other).ok() == Some(Some(index)));
+        let snapshot = loop {
+            match self.plan.retain_snapshot(&format!("event-{index}"), true).await {
+                Err(error) if !format!("{error:#}").contains(ABANDONED_BY_ROLLBACK) => {
+                    return Err(error);
+                }
+                Err(_) if is_restored => {}
+                result => break result.ok(),
+            }
+        };
+        self.summary.borrow_mut().snapshots.under_load.extend(snapshot);
+        Ok(self.full_snapshots[index].set(snapshot)?)
+    }
+
     async fn restore_snapshot(&self, index: usize) -> Result<()> {
         let snapshot = match find_restored_event(&self.plan.workload, index)? {
             Some(index) => {
@@ -227,6 +248,7 @@ impl<'a> EventRunner<'a> {
             }
             None => self.summary.borrow().snapshots.initial,
         };
+        let _guard = self.restore_lock.lock().await;
         self.plan.admin.restore_snapshot(snapshot.epoch).await?;
         let placement = self.plan.admin.get_status().await?.placement;
         let restore = placement.and_then(|it| it.restore).context("the status has no restore")?;

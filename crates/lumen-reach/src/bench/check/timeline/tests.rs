@@ -76,6 +76,22 @@ fn only_a_restore_may_go_behind_a_durable_notice() {
     assert_rules(&cluster, &clients, &[]);
 }
 
+#[test]
+fn a_rollback_after_a_restore_keeps_what_was_restored_or_became_durable_since() {
+    let restore = create_event(Impact::Restores, &[], 0.0);
+    let mut cluster = create_run(restore, &[(10.2, &[]), (10.3, &[1])]);
+    cluster.events.push(create_event(Impact::Terminates, &[1], 5.0));
+    for (restored, durable, expected) in [
+        (100, (1, 101), &[][..]),
+        (100, (2, 101), &["stale_base"]),
+        (101, (1, 50), &["stale_base"]),
+    ] {
+        cluster.snapshots.restores.insert(2, SnapshotId { epoch: restored, generation: 1 });
+        let clients = [ClientSummary { newest_durable: [durable].into(), ..Default::default() }];
+        assert_rules(&cluster, &clients, expected);
+    }
+}
+
 /// Returns 1,000 players who stall at 9.9 s and resume one each millisecond from 11 s on.
 fn create_recovering_clients() -> [ClientSummary; 1] {
     let list_times = |first_s| (0..1000).map(|index| first_s + f64::from(index) / 1e3).collect();
