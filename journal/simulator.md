@@ -1,0 +1,81 @@
+# The simulator
+
+## The problem
+
+The promises must hold for every interleaving of a cut, a migration, a compaction and a failure. A run on
+real processes takes tens of seconds, meets a window of one millisecond by luck, and cannot be repeated.
+Every role is a state machine without I/O, so one thread can run them all under a seeded schedule.
+`docs/testing.md` describes the result.
+
+## Decisions
+
+**The checkers trust no node.** They watch messages, disks and client frames. Three ways to learn what a
+store holds durably were considered:
+
+| Option | Outcome |
+|---|---|
+| Keep a copy of each `Write` message | Not built: it shows what was sent, not what was synced, compacted or removed. |
+| Open the store's own reader on a copy of the disk at each completion | Not built: it costs the whole log each time, and shares the index whose bugs it should find. |
+| A second reader of the frame format, over synced bytes, read incrementally | Chosen. It must change with the format. Bug 8 was in the store's index. |
+
+**The game carries the evidence.** Each step of an action writes a receipt, and each result lists what moved.
+Totals alone cannot show a lost action that took effect, a step that ran twice, or an effect without its cause.
+
+**A seed drops most kinds of faults and actions**, so that the others meet more often, and three faults in ten
+wait for a protocol message. Their separate yield was not measured.
+
+**Scenarios, not seeds, are the regression tests.** A seed stops reproducing its bug with the next change of any
+timer. Each scenario was run with its fix reverted. Three of the first five passed anyway: two missed the
+window and were rewritten, and the third showed that its fix had become redundant (bug 2).
+
+**Random seeds are not enough.** Of 200 seeds, this many caught each deliberate defect:
+
+| Defect | Seeds | Defect | Seeds |
+|---|---|---|---|
+| `SkipFsync` | 200 | `KeepMessageCounts` | 34 |
+| `EarlyDurable` | 198 | `CoalesceUndo` | 23 |
+| `CountBrokenChain` | 149 | `KeepReplicas` | 14 |
+| `SkipInFlightLog` | 126 | `AcceptStaleHello` | 8 |
+| `SkipLateMessages` | 123 | `SkipReplicaColor` | 0 |
+| `ParkStaleBounce` | 64 | `SkipActionColor` | 0 |
+| `SkipColorCheck` | 38 | `SkipRestartRule` | 0 |
+
+The last three need several conditions at once, and only their scenarios catch them. So a clean run of random
+seeds says little about real bugs of those kinds.
+
+## Bugs found
+
+No seed has shown an inconsistent snapshot or a false `durable`. The bugs were in the archive's housekeeping and in
+liveness.
+
+| # | Seen as | How often | Cause | Fix |
+|---|---|---|---|---|
+| 1 | A drain blocked the cluster, or rolled it back | 9 in 10,000 seeds by symptom | A handoff's target asked only for the layers after its preload. Compaction had folded them into a newer base on every store. | The fetch also offers epoch 0 as an origin. |
+| 2 | World creation never finished | 3 in 10,000 | A store lost a base before the first snapshot, and stores repaired only complete snapshots. | First a second rewrite by the server. Stores then learned to repair open epochs, and that rewrite was removed. |
+| 3 | A rollback without a cause during a handoff | 1 in 100,000 | Messages for the arriving shard filled the target's inbox, so it refused the late batch that the handoff's snapshot waited for. | Late batches are always accepted. Their senders have cut, so they are bounded. |
+| 4 | A retained snapshot lost a shard | 1 in 100,000 | A restart reads only directories, so it indexed a block that had been found corrupt. Garbage collection could then keep that one and drop the repaired copy. The other replica's disk was lost later. | A marker file makes the next start verify that file. |
+| 5 | A manager panicked inside the Raft library | 4 in 10,000, once machines were replaced | It was elected with its own demotion in its log, applied it, led on as a standby, and removed itself. | A leader that stops being a voter steps down. |
+| 6 | A rollback of nearly every server without a cause | 2 in 100,000 | Two managers were cut off together, and so had a quorum. At the repair, the first heartbeat to arrive made all other servers look silent. | Time in which the leader hears no node at all counts as no node's silence. |
+| 7 | A flipped bit was never repaired | 2 in about 130,000 | A scrub pass followed new files for as long as they appeared faster than it read them, and never returned to the old ones. | A pass ends at the files that existed when it began. |
+| 8 | A complete snapshot had one copy | 1 in 80,000 | A compaction's sync failed and the store crashed. The restart indexed that copy, from the page cache, in place of the original, and removed the original's file. | The original is held until the unconfirmed copy has been written again. |
+
+Bug 8 was caught by luck: a new leader announced the snapshot only after the loss. Repair would otherwise have
+hidden it. The `Replication` check now also runs whenever a store has removed a file.
+
+## False alarms
+
+Each was a fault of the simulator, and was fixed there.
+
+- Resuming a paused server merged several polls, so a tick from before a rollback counted as one after it.
+- A store acknowledged a layer, found a flipped bit in it and discarded it, all before the snapshot completed.
+  That is the loss of one replica, not a miscount. The check now credits a damaged store with what it wrote.
+- Twice the generator wiped a second disk too early. The first store's disk had an intact path, but made of
+  layers that the store had already discarded. The generator now waits for the store to report its repair.
+- A topology change before the world existed altered the configuration from which it was created.
+
+## Cost
+
+The aim was 10 ms for a seed. It was missed: a seed takes 15 to 20 ms of CPU on a busy machine, for about 2.7
+simulated seconds and 5,300 events. The profile is flat: about 72% in the nodes and their driver, and about 13% in
+the checkers. Half of the time is the final phase, in which everything must finish. Shorter runs would be cheaper,
+but would check less.
