@@ -84,7 +84,9 @@ impl<N: Node> Driver<N> {
             let next_poll = self.node.poll(now, &mut self.effects);
             after_poll(&mut self.node);
             let has_handled_event = self.perform_effects();
-            if has_handled_event || next_poll <= now {
+            let is_busy = has_handled_event || next_poll <= now;
+            self.transport.flush_relayed(is_busy);
+            if is_busy {
                 if last_yield.elapsed() >= YIELD_PERIOD {
                     // This runs the ready tasks and polls the sockets.
                     tokio::task::yield_now().await;

@@ -11,7 +11,7 @@ use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 use worldcut_core::codec;
 use worldcut_core::ids::NodeId;
 use worldcut_core::protocol::{Lane, Message};
@@ -200,8 +200,7 @@ impl Worker {
     ) -> io::Result<()> {
         let (mut reader, mut writer) = self.start_reader(*stream)?;
         let mut _previous_reader = None;
-        let linger = self.host.get_sender_linger(self.endpoint, self.id.peer);
-        let (mut buffer, mut next_write) = (Vec::new(), Instant::now());
+        let mut buffer = Vec::new();
         loop {
             tokio::select! {
                 biased;
@@ -213,12 +212,6 @@ impl Worker {
                 }
                 () = reader.join() => return Ok(()),
                 () = self.outbox.wait_for_data() => {}
-            }
-            if !linger.is_zero() {
-                if Instant::now() < next_write {
-                    sleep_until(next_write).await;
-                }
-                next_write = Instant::now() + linger;
             }
             let batch = self.outbox.take_batch(std::mem::take(&mut buffer));
             if self.is_partitioned() {

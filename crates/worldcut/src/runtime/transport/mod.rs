@@ -30,8 +30,8 @@ use worldcut_core::settings::TransportSettings;
 use worldcut_core::topology::Topology;
 
 use self::detour::Detours;
-use self::frame::{Frames, RelayFrame};
-use self::link::{Endpoint, Input, Links};
+use self::frame::{Frames, RelayFrame, append_frame};
+use self::link::{Endpoint, Input, LinkId, Links};
 use self::uplink::Uplink;
 use super::faults::convert_delay;
 use super::threads::{Task, get_io_runtime, run_on_io_thread};
@@ -82,15 +82,6 @@ impl Host {
     fn get_linger(&self) -> Duration {
         relay::choose_linger(&self.topology.read().unwrap(), &self.settings)
     }
-
-    /// Returns the shortest time between two writes. It is below the relay's own, so that a node
-    /// which answers each packet from its relay needs no timer.
-    fn get_sender_linger(&self, from: Endpoint, to: Endpoint) -> Duration {
-        match (from, to) {
-            (Endpoint::Node(_), Endpoint::Relay(_)) => self.get_linger() / 2,
-            _ => Duration::ZERO,
-        }
-    }
 }
 
 /// A node's end of the network.
@@ -107,6 +98,10 @@ pub(super) struct Transport {
     delayed: VecDeque<(Instant, NodeId, Message)>,
     /// Present if the world lane is relayed.
     uplink: Option<Uplink>,
+    /// Frames for the relay, and the time at which the first was sent.
+    relayed_frames: Vec<u8>,
+    relayed_since: Instant,
+    linger: Duration,
     detours: Detours,
     listener: Option<Task>,
 }
@@ -131,6 +126,7 @@ impl Transport {
         let (input_sender, input_receiver) = mpsc::channel(INPUT_QUEUE_CAPACITY);
         let mut transport = Self {
             links: Links::new(host.clone(), Endpoint::Node(id), input_sender.clone()),
+            linger: host.get_linger(),
             host,
             input_sender,
             input_receiver,
@@ -138,6 +134,8 @@ impl Transport {
             loopback: Vec::new(),
             delayed: VecDeque::new(),
             uplink: None,
+            relayed_frames: Vec::new(),
+            relayed_since: Instant::now(),
             detours: Detours::default(),
             listener: None,
         };
@@ -170,7 +168,8 @@ impl Transport {
         *self.host.topology.write().unwrap() = topology;
     }
 
-    /// Queues `message`. Its link writes it once the caller yields to the runtime.
+    /// Queues `message`. Its link writes it once the caller yields to the runtime, and a relayed
+    /// one after [`Transport::flush_relayed`].
     pub fn send(&mut self, now: Instant, to: NodeId, message: Message) {
         if to == self.host.id {
             return self.loopback.push(message);
@@ -189,15 +188,35 @@ impl Transport {
         if self.host.is_partitioned_from(to) {
             return;
         }
-        let relay = self.uplink.as_ref().and_then(Uplink::get_link);
-        if let Some(relay) = relay.filter(|_| message.get_lane() == Lane::World) {
-            let header = RelayFrame::Data { from: self.host.id, to, hop_count: 0 };
-            self.links.get_outbox(relay).push_frame(&(header, &message));
+        if message.get_lane() == Lane::World && self.get_relay_link().is_some() {
+            if self.relayed_frames.is_empty() {
+                self.relayed_since = now;
+            }
+            let frame = (RelayFrame::Data { from: self.host.id, to, hop_count: 0 }, &message);
+            append_frame(&mut self.relayed_frames, |body| codec::encode_into(&frame, body));
             if !self.detours.record_send(now, to, &message) {
                 return;
             }
         }
         self.links.send_message(to, message);
+    }
+
+    fn get_relay_link(&self) -> Option<LinkId> {
+        self.uplink.as_ref()?.get_link()
+    }
+
+    /// Passes the relayed messages to their link. A busy node's messages wait for a part of the
+    /// relay's cycle, so that a short tick costs one packet and no timer.
+    pub fn flush_relayed(&mut self, is_busy: bool) {
+        if self.relayed_frames.is_empty()
+            || is_busy && self.relayed_since.elapsed() < self.linger / 3
+        {
+            return;
+        }
+        match self.get_relay_link() {
+            Some(link) => self.links.get_outbox(link).push_frames(&mut self.relayed_frames),
+            None => self.relayed_frames.clear(),
+        }
     }
 
     /// Returns `deadline`, or the earlier time at which [`Transport::receive_all`] has work.
