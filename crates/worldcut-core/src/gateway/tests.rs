@@ -82,7 +82,7 @@ impl Fixture {
             generation,
             base,
             first_epoch,
-            restore: None,
+            restores: Vec::new(),
             topology: Arc::clone(&self.topology),
             members: Default::default(),
             shards: shards.map(|server| ShardPlacement { server, group: 0 }).collect(),

@@ -124,7 +124,8 @@ impl Recovery {
         let roster = self.build_roster(view, true);
         let mut placement = build_next_generation(view, &roster)?;
         placement.base = base.id;
-        placement.restore = Some(Restore { snapshot: base.id, generation: placement.generation });
+        let Placement { generation, first_epoch, .. } = placement;
+        placement.restores.push(Restore { snapshot: base.id, generation, first_epoch });
         let cause = format!("an operator restored snapshot {}", base.id);
         let mut changes =
             start_generation(view.catalog, view.unix_time_ms, placement, &roster, cause);
@@ -221,7 +222,7 @@ fn build_initial_placement(topology: &Arc<Topology>) -> Placement {
         generation: 1,
         base: 0,
         first_epoch: 1,
-        restore: None,
+        restores: Vec::new(),
         topology: topology.clone(),
         members: BTreeMap::new(),
         shards: shards.collect(),

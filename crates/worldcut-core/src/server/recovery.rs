@@ -55,7 +55,7 @@ impl Server {
         executor.complete = placement.base;
         executor.generation = placement.generation;
         executor.epoch = placement.first_epoch;
-        executor.restore = placement.restore;
+        executor.restores.clone_from(&placement.restores);
         executor.owners_version = 0;
         executor.tick = 0;
         executor.pressure = Pressure::Normal;

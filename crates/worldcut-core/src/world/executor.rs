@@ -40,7 +40,7 @@ pub(crate) struct Executor {
     /// The newest complete snapshot.
     pub complete: Epoch,
     pub tick: Tick,
-    pub restore: Option<Restore>,
+    pub restores: Vec<Restore>,
     pub quarantined: BTreeSet<HandlerId>,
     pub probe: Arc<Probe>,
     pub pressure: Pressure,
@@ -75,7 +75,7 @@ impl Executor {
             epoch: 0,
             complete: 0,
             tick: 0,
-            restore: None,
+            restores: Vec::new(),
             quarantined: BTreeSet::new(),
             probe: Arc::default(),
             pressure: Pressure::Normal,

@@ -10,6 +10,7 @@ use crate::api::{Context, Error, MAX_OBJECT_BYTES, Origin, Result, Sender, Zone}
 use crate::codec::{self, Slice};
 use crate::defect::Defect;
 use crate::ids::{Epoch, Generation, NodeId, ShardId};
+use crate::placement::find_surviving_snapshot;
 use crate::protocol::session::{ConnectionId, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, Principal};
 use crate::protocol::session::{Refusal, RequestKind, Resume, SessionEvent, SessionRequest};
 use crate::rows::{Cargo, RowKey, Typed, tag};
@@ -163,10 +164,10 @@ impl Context<'_> {
         hello: Hello,
     ) -> Result<EventKind> {
         let generation = self.executor.generation;
-        let restore = self.executor.restore;
-        let restored = restore.filter(|restore| {
-            hello.resume.is_some_and(|resume| resume.generation < restore.generation)
-        });
+        let restores = &self.executor.restores;
+        let restored =
+            hello.resume.and_then(|resume| find_surviving_snapshot(restores, resume.generation));
+        let first_generation = restores.last().map_or(0, |restore| restore.generation);
         // What the client knew before a restore no longer applies.
         let (resume, ack_seq) =
             if restored.is_some() { (None, 0) } else { (hello.resume, hello.ack_seq) };
@@ -183,7 +184,6 @@ impl Context<'_> {
 
         let id_hash = xxh3_64(hello.session.as_bytes());
         let sessions = self.list_sessions()?;
-        let first_generation = restore.map_or(0, |restore| restore.generation);
         let found = sessions.iter().find(|(_, session)| {
             session.id_hash == id_hash && session.generation >= first_generation
         });
@@ -228,7 +228,7 @@ impl Context<'_> {
             next_seq: session.next_seq,
             ack_seq: session.ack_seq,
             resume: Resume { created: session.created, connection: caller.connection, generation },
-            restored: restored.map(|restore| restore.snapshot),
+            restored,
         })
     }
 

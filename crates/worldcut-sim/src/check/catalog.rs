@@ -73,7 +73,8 @@ impl Catalog {
 
     /// Returns whether `placement` starts a generation.
     pub(super) fn add_placement(&mut self, placement: &Arc<Placement>) -> Result<bool, Violation> {
-        let Placement { generation, base, first_epoch, restore, .. } = **placement;
+        let Placement { generation, base, first_epoch, .. } = **placement;
+        let restore = placement.restores.last();
         let is_new_generation = generation > self.get_generation();
         self.placements.insert(placement.version, Arc::clone(placement));
         if !is_new_generation {

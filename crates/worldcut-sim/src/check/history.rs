@@ -165,7 +165,7 @@ impl History {
             Outcome::Lost => self.actions[index].is_void = true,
             Outcome::Revoked => self.revoked.push(index),
             Outcome::Unknown => ensure!(
-                catalog.get_placement().is_some_and(|placement| placement.restore.is_some()),
+                catalog.get_placement().is_some_and(|placement| !placement.restores.is_empty()),
                 ClientProtocol,
                 "the outcome of action {index} is unknown, although nothing was restored"
             ),

@@ -251,7 +251,9 @@ impl<'a> EventRunner<'a> {
         let _guard = self.restore_lock.lock().await;
         self.plan.admin.restore_snapshot(snapshot.epoch).await?;
         let placement = self.plan.admin.get_status().await?.placement;
-        let restore = placement.and_then(|it| it.restore).context("the status has no restore")?;
+        let restore = placement
+            .and_then(|it| it.restores.last().copied())
+            .context("the status has no restore")?;
         self.summary.borrow_mut().snapshots.restores.insert(restore.generation, snapshot);
         Ok(())
     }

@@ -387,7 +387,7 @@ impl Cluster {
             self.placements.values().next_back().filter(|last| last.version < placement.version);
         if let Some(previous) = previous {
             let is_restore =
-                placement.restore.is_some_and(|restore| restore.snapshot == placement.base);
+                placement.restores.last().is_some_and(|restore| restore.snapshot == placement.base);
             if placement.generation > previous.generation && !is_restore {
                 assert!(placement.base >= self.newest.complete, "a complete snapshot is lost");
             }

@@ -76,7 +76,7 @@ impl Cluster {
             generation: 1,
             base: 0,
             first_epoch: 1,
-            restore: None,
+            restores: Vec::new(),
             topology: Arc::new(Topology::new(machines, WorldMap::new(1, 2), |_| 0)),
             members: BTreeMap::new(),
             shards: vec![ShardPlacement { server: DRIVER, group: 0 }; SHARDS.len()],
