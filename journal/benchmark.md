@@ -64,3 +64,28 @@ events only 1,000 do, since 40,000 probes are half a second's load in a window t
   shows only stalls of the whole machine.
 - An absolute `move` would have taken a bot back after each background migration, which cancels a
   hotspot's `inbound_fraction`. Moves are relative.
+
+## What the fault scenarios found
+
+The 132 scenarios ran four times on a shared 32-core machine, and nine to sixteen seeded random
+sequences of events, 50 s each, ran beside the last three passes. No run broke a rule about assets, outcomes or `durable`.
+
+| Pass | Conditions | Not valid |
+|---|---|---|
+| 1 | load average about 130 | 19: 16 on speed only, the second finding below, and 2 because a killed node's port or directory was still held when its lock was free |
+| 2 | up to 235, beside a benchmark with a higher priority | 56: 52 on speed only, the first three findings below, and one rollback for a server that was silent for 2 s in a run with 172 long tick gaps |
+| 3 | up to 330, the same | 85, on speed only |
+| 4 | a scheduler group with priority, 16 at a time | 1: the last finding below. The nine random sequences were valid |
+
+- The watchdog aborted three servers that were only waiting for a CPU, which caused two rollbacks. It
+  now counts the process's CPU time.
+- The checker called a rollback just after a restore stale, because it compared the base with notices
+  that the restore had revoked. It now compares it with the restored snapshot and the notices since.
+- A `full_snapshot` that a rollback abandoned counted as a failed event. It is a legitimate outcome.
+- A background rate was 97.7% in a run that had only 2 s of readings outside faults: 46 ms short, which
+  is one tick. The allowance of two ticks was computed from the run's quiet time, and not from the time
+  that the readings covered.
+
+One random sequence in pass 3 stalled some players for 23 s after a `stale_disk`. With priority the
+same sequence was valid, and its longest resume time was 6.9 s, while two of the three racks were down. I did not
+establish that starvation alone explains the 23 s.

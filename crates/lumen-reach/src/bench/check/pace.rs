@@ -1,6 +1,6 @@
 //! Checks that the servers kept ticking, and that the load reached the workload's rates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use worldcut_core::ids::NodeId;
 use worldcut_core::settings::TICK_PERIOD;
@@ -120,18 +120,19 @@ pub fn check_rates<'a>(
     violations: &mut Violations,
 ) -> BTreeMap<Rate, f64> {
     let mut totals = BTreeMap::<Rate, Attainment>::new();
+    let mut seconds = BTreeMap::<Rate, BTreeSet<u32>>::new();
     for ((rate, start_s, end_s), attainment) in logs.flat_map(|log| &log.0) {
         if quiet_time.contains(Interval::new(f64::from(*start_s), f64::from(*end_s))) {
             let total = totals.entry(*rate).or_default();
             total.expected += attainment.expected;
             total.actual += attainment.actual;
+            seconds.entry(*rate).or_default().extend(*start_s..*end_s);
         }
     }
     totals.retain(|_, total| total.expected > 0.0);
-    let seconds = (0..quiet_time.duration_s as u32).map(f64::from);
-    let quiet_s = seconds.filter(|it| quiet_time.contains(Interval::new(*it, it + 1.0))).count();
-    let min_fraction = MIN_RATE_FRACTION.min(1.0 - COUNTER_RESOLUTION_S / quiet_s as f64);
     for (rate, Attainment { expected, actual }) in &totals {
+        let measured_s = seconds[rate].len() as f64;
+        let min_fraction = MIN_RATE_FRACTION.min(1.0 - COUNTER_RESOLUTION_S / measured_s);
         if *actual < (expected * min_fraction).floor() {
             let example = format_args!("{rate:?} reached {actual:.0} of {expected:.0}");
             violations.add_violation("rate", example);
@@ -187,6 +188,17 @@ mod tests {
             let rates = check_server_rates(&samples, &create_quiet_time(), &mut violations);
             assert_eq!(violations.list_rules(), expected_rules);
             assert_eq!(rates.cross_server_messages_per_s, 200.0);
+        }
+    }
+
+    #[test]
+    fn a_short_measurement_may_miss_one_tick_but_not_three() {
+        for (missed_count, expected_rules) in [(1.0, vec![]), (3.0, vec!["rate"])] {
+            let (mut log, mut violations) = (RateLog::default(), Violations::default());
+            let actual = 6000.0 - 150.0 * missed_count;
+            log.add_span(Rate::SimulationMessages, Interval::new(0.7, 2.7), 6000.0, actual);
+            check_rates([&log].into_iter(), &create_quiet_time(), &mut violations);
+            assert_eq!(violations.list_rules(), expected_rules);
         }
     }
 
