@@ -11,6 +11,7 @@ mod loading;
 mod meter;
 mod part;
 mod recovery;
+mod reserve;
 mod rewrite;
 mod status;
 mod ticks;
@@ -24,6 +25,7 @@ use self::cut::{Cuts, OwnedShard};
 use self::inbox::Inbox;
 use self::loading::Loader;
 use self::meter::Meter;
+use self::reserve::Reserve;
 use self::rewrite::Rewrite;
 use self::status::Reporter;
 use self::ticks::{MAX_LATE_TICKS, Ticker};
@@ -50,6 +52,7 @@ enum JobResult {
         part: part::EncodedPart,
     },
     BaseEncoded(rewrite::EncodedRows),
+    Reserved(Vec<u8>),
     Freed,
 }
 
@@ -62,6 +65,7 @@ pub struct Server {
     placement: Option<Arc<Placement>>,
     shards: BTreeMap<ShardId, OwnedShard>,
     loaders: BTreeMap<ShardId, Loader>,
+    reserve: Reserve,
     executor: Executor,
     run: Run,
     meter: Meter,
@@ -99,6 +103,7 @@ impl Server {
             placement: None,
             shards: BTreeMap::new(),
             loaders: BTreeMap::new(),
+            reserve: Reserve::default(),
             run: Run::default(),
             meter: Meter::default(),
             reporter: Reporter::default(),
@@ -195,6 +200,7 @@ impl Node for Server {
                 self.handle_encoded_part(part, effects);
             }
             JobResult::BaseEncoded(rows) => self.run.rewrite.handle_encoded_rows(rows),
+            JobResult::Reserved(buffer) => self.reserve.add_buffer(buffer),
             JobResult::PartEncoded { .. } | JobResult::Freed => {}
         }
     }
@@ -206,6 +212,7 @@ impl Node for Server {
     fn poll(&mut self, now: Time, effects: &mut Effects) -> Time {
         self.meter.stop_interval(now);
         let mut deadline = Time::MAX;
+        self.poll_reserve(now, effects);
         if let Some(placement) = self.get_placement() {
             deadline = self.poll_loaders(now, &placement, effects);
             deadline = deadline.min(self.run_world(now));
