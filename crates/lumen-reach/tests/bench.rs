@@ -166,7 +166,15 @@ fn attached_workers_merge_into_one_checked_history() {
     }
     let partial = run_bench(directory, &["--attach", "--merge", &paths[0]]);
     assert!(get_error(&partial).contains("all workers"), "{}", get_error(&partial));
-    assert_correct(&run_bench(directory, &["--attach", "--merge", &paths[0], &paths[1]]));
+    let counts = [0, 1].map(|index| format!("{}/{index}.recount", directory.display()));
+    for (share, path) in [("0/2", &counts[0]), ("1/2", &counts[1])] {
+        let output = run_bench(directory, &["--attach", "--recount", share, "--output", path]);
+        assert!(output.status.success(), "{}", get_error(&output));
+    }
+    let arguments = ["--attach", "--merge", &paths[0], &paths[1], &counts[0], &counts[1]];
+    let (_, violations) = list_violations(&run_bench(directory, &arguments[..5]));
+    assert!(violations.iter().any(|it| it.contains("must be all N")), "{violations:?}");
+    assert_correct(&run_bench(directory, &arguments));
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod load;
 mod monitor;
 mod operator;
 mod recording;
+mod recounts;
 mod report;
 mod run;
 mod scratch;
@@ -73,6 +74,9 @@ pub struct BenchArguments {
     /// Generate share I of N of the load; the run starts when all N are ready
     #[arg(long, value_name = "I/N", requires = "output")]
     worker: Option<Share>,
+    /// After all workers have ended, read share I of N of the run's snapshots, for --merge
+    #[arg(long, value_name = "I/N", requires = "output", conflicts_with = "worker")]
+    recount: Option<Share>,
     /// Write the recording to FILE, for --merge, instead of checking it
     #[arg(long, value_name = "FILE", requires = "attach")]
     output: Option<PathBuf>,
@@ -119,13 +123,18 @@ impl Plan {
         Ok((&self.admin.create_snapshot(is_full, true, Some(name)).await?).into())
     }
 
+    /// Lists the run's snapshots whose names continue with one of `name_suffixes`, oldest first.
+    async fn list_snapshots(&self, name_suffixes: &[&str]) -> Result<Vec<SnapshotId>> {
+        let prefixes = Vec::from_iter(name_suffixes.iter().map(|it| self.format_snapshot_name(it)));
+        let is_match = |name: &String| prefixes.iter().any(|prefix| name.starts_with(prefix));
+        let snapshots = self.admin.list_snapshots().await?;
+        let matches = snapshots.iter().filter(|it| it.name.as_ref().is_some_and(is_match));
+        Ok(matches.map(SnapshotId::from).collect())
+    }
+
     async fn delete_snapshots(&self) -> Result<()> {
-        let prefixes =
-            ["start-", "load-", "event-", "final"].map(|it| self.format_snapshot_name(it));
-        for snapshot in self.admin.list_snapshots().await? {
-            if snapshot.name.is_some_and(|name| prefixes.iter().any(|it| name.starts_with(it))) {
-                self.admin.delete_snapshot(snapshot.id).await?;
-            }
+        for snapshot in self.list_snapshots(&["start-", "load-", "event-", "final"]).await? {
+            self.admin.delete_snapshot(snapshot.epoch).await?;
         }
         Ok(())
     }
@@ -202,6 +211,9 @@ async fn execute_plan(
     arguments: &BenchArguments,
     scratch_directory: &Path,
 ) -> Result<Option<Report>> {
+    if let (Some(share), Some(path)) = (arguments.recount, &arguments.output) {
+        return recounts::write_recounts(plan, share, path).await.map(|()| None);
+    }
     let mut paths = arguments.merge.clone();
     if paths.is_empty() {
         let output = arguments.output.as_deref().map(RecordingWriter::create).transpose()?;

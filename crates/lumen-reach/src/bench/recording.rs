@@ -15,6 +15,7 @@ use worldcut_core::ids::{Epoch, Generation, ItemId, NodeId, ObjectId};
 use worldcut_core::protocol::admin::{RollbackInfo, SnapshotInfo};
 
 use super::check::Violations;
+use super::check::recount::Recount;
 use super::latency::Window;
 use super::load::Share;
 
@@ -23,6 +24,8 @@ pub enum Entry {
     Action(ActionRecord),
     Clients(Share, Box<ClientSummary>),
     Cluster(Box<ClusterSummary>),
+    /// The recount of a share of one snapshot's shards.
+    Recount(Share, Box<Recount>),
 }
 
 /// One economic action that became durable, or whose outcome a restore made unknown.

@@ -45,6 +45,9 @@ pub async fn record_run(
     let clock = RunClock::new(start_time, plan.workload.warmup_s);
     fleet.send_order(&Order::Start(start_time)).await;
     drop(progress);
+    if plan.is_attached {
+        eprintln!("note: the warm-up starts now, and ends in {} s", plan.workload.warmup_s);
+    }
 
     let mut paths = fleet.output_paths.clone();
     let run = async {

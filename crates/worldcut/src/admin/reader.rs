@@ -33,6 +33,7 @@ pub struct SnapshotReader {
     pub(super) placement: Arc<Placement>,
     snapshot: SnapshotInfo,
     owners: Arc<[NodeId]>,
+    shards: Arc<[ShardId]>,
     _pin_renewal: Arc<AbortOnDropHandle<()>>,
 }
 
@@ -47,6 +48,7 @@ impl AdminClient {
         let renewal = tokio::spawn(renew_pin(self.clone(), snapshot.id));
         Ok(SnapshotReader {
             admin: self.clone(),
+            shards: placement.topology.map.list_shards().collect(),
             placement,
             snapshot,
             owners: owners.into(),
@@ -66,6 +68,13 @@ async fn renew_pin(admin: AdminClient, id: Epoch) {
 impl SnapshotReader {
     pub fn get_snapshot(&self) -> &SnapshotInfo {
         &self.snapshot
+    }
+
+    /// Limits the reader to some shards. Its ledger is then the sum of theirs, which need not
+    /// balance their objects.
+    pub fn select_shards(self, is_selected: impl Fn(ShardId) -> bool) -> Self {
+        let shards = self.shards.iter().copied().filter(|shard| is_selected(*shard)).collect();
+        Self { shards, ..self }
     }
 
     /// Calls `visit` for each object and message, without payloads, and last for the ledger.
@@ -125,11 +134,11 @@ impl SnapshotReader {
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let map = self.placement.topology.map;
+        let shards = self.shards.to_vec();
         let concurrency = std::thread::available_parallelism()?.get().min(MAX_CONCURRENT_SHARDS);
         let spawn = |shard| AbortOnDropHandle::new(tokio::spawn(process(self.clone(), shard)));
-        let mut results = stream::iter(map.list_shards()).map(spawn).buffered(concurrency + 1);
-        self.admin.progress.set_length(map.get_shard_count() as u64);
+        let mut results = stream::iter(shards).map(spawn).buffered(concurrency + 1);
+        self.admin.progress.set_length(self.shards.len() as u64);
         self.admin.progress.set_position(0);
         while let Some(result) = results.next().await {
             consume(result??)?;

@@ -1,23 +1,24 @@
 //! Predicts each character's assets in a snapshot from the clients' history.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
+use serde::{Deserialize, Serialize};
 use worldcut_core::ids::{Generation, ItemId, ObjectId};
 
 use super::Violations;
 use crate::bench::recording::{ActionRecord, SnapshotId};
 
 /// Gold and a digest of a set of items, or a change of them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assets {
     gold: i64,
     item_count: i64,
     item_digest: u64,
 }
 
-pub type AssetsByObject = HashMap<ObjectId, Assets>;
+pub type AssetsByObject = foldhash::HashMap<ObjectId, Assets>;
 
 impl Assets {
     pub fn new(gold: i64, items: &[ItemId]) -> Self {
@@ -58,7 +59,7 @@ impl Prediction {
             last = *restored;
         }
         lineage.push((0, last));
-        Self { snapshot, lineage, changes: HashMap::new(), indeterminate: HashSet::new() }
+        Self { snapshot, lineage, changes: Default::default(), indeterminate: HashSet::new() }
     }
 
     pub fn add_action(&mut self, action: &ActionRecord) {
@@ -144,7 +145,7 @@ mod tests {
     }
 
     fn create_world(payer: Assets, payee: Assets) -> AssetsByObject {
-        HashMap::from([(PAYER, payer), (PAYEE, payee)])
+        AssetsByObject::from_iter([(PAYER, payer), (PAYEE, payee)])
     }
 
     /// Returns a world in which the payer has paid `gold` of its initial 100.

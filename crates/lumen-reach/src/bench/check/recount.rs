@@ -1,15 +1,15 @@
 //! Recounts a snapshot's export. It shares no code with the engine's audit.
 
 use roaring::RoaringTreemap;
-use serde::Serialize;
-use worldcut::admin::{self, LedgerRecord, Record};
+use serde::{Deserialize, Serialize};
+use worldcut::admin::{self, Record};
 use worldcut_core::ids::{Epoch, MAX_SHARD_COUNT};
 
 use super::Violations;
 use super::assets::{Assets, AssetsByObject};
 use crate::workload::Kind;
 
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SnapshotReport {
     pub id: Epoch,
     pub objects: u64,
@@ -21,22 +21,33 @@ pub struct SnapshotReport {
 
 /// A set of ids, in well under a byte each: the ids of one shard are nearly consecutive once the
 /// shard's bits have moved to the top.
-#[derive(Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct IdSet(RoaringTreemap);
 
 impl IdSet {
     fn insert_id(&mut self, id: u64) -> bool {
         self.0.insert(id.rotate_right(MAX_SHARD_COUNT.ilog2()))
     }
+
+    /// Returns an id that both sets had, if there is one.
+    fn insert_set(&mut self, other: Self) -> Option<u64> {
+        let common = (&other.0 & &self.0).min();
+        self.0 |= other.0;
+        common.map(|id| id.rotate_left(MAX_SHARD_COUNT.ilog2()))
+    }
 }
 
-#[derive(Default)]
+/// The totals of a snapshot, or of some of its shards.
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Recount {
     report: SnapshotReport,
     gold: u128,
     objects: IdSet,
     items: IdSet,
-    ledgers: Vec<LedgerRecord>,
+    /// Each ledger's additions and removals of gold, items and objects.
+    ledgers: Vec<[(u128, u128); 3]>,
+    /// The recounts that were merged into this one. Each brings one more ledger.
+    merged_count: usize,
     characters: AssetsByObject,
     /// What messages carry to each object.
     deliveries: AssetsByObject,
@@ -67,8 +78,40 @@ impl Recount {
                 let assets = self.add_assets(&message.assets);
                 *self.deliveries.entry(message.to).or_default() += assets;
             }
-            Record::Ledger(ledger) => self.ledgers.push(ledger),
+            Record::Ledger(ledger) => self.ledgers.push([
+                (ledger.gold_minted, ledger.gold_destroyed),
+                (ledger.items_minted, ledger.items_destroyed),
+                (ledger.objects_created, ledger.objects_destroyed),
+            ]),
         }
+    }
+
+    pub fn get_snapshot(&self) -> Epoch {
+        self.report.id
+    }
+
+    /// Adds the recount of other shards of the same snapshot.
+    pub fn add_recount(&mut self, other: Self) {
+        self.report.objects += other.report.objects;
+        self.report.migrating_objects += other.report.migrating_objects;
+        self.report.in_flight_messages += other.report.in_flight_messages;
+        self.gold += other.gold;
+        for (rule, duplicate) in [
+            ("duplicate_object", self.objects.insert_set(other.objects)),
+            ("duplicate_item", self.items.insert_set(other.items)),
+        ] {
+            if let Some(id) = duplicate {
+                let example = format_args!("{id} in snapshot {}", self.report.id);
+                self.violations.add_violation(rule, example);
+            }
+        }
+        self.ledgers.extend(other.ledgers);
+        self.merged_count += other.merged_count + 1;
+        self.characters.extend(other.characters);
+        for (target, delivery) in other.deliveries {
+            *self.deliveries.entry(target).or_default() += delivery;
+        }
+        self.violations.add_violations(&other.violations);
     }
 
     fn add_assets(&mut self, assets: &admin::Assets) -> Assets {
@@ -87,13 +130,16 @@ impl Recount {
     pub fn finish(mut self, violations: &mut Violations) -> (SnapshotReport, AssetsByObject) {
         violations.add_violations(&self.violations);
         let id = self.report.id;
-        if let [ledger] = &self.ledgers[..] {
+        if self.ledgers.len() == self.merged_count + 1 {
             let (item_count, object_count) = (self.items.0.len(), self.objects.0.len());
-            for (name, found, added, removed) in [
-                ("gold", self.gold, ledger.gold_minted, ledger.gold_destroyed),
-                ("items", item_count.into(), ledger.items_minted, ledger.items_destroyed),
-                ("objects", object_count.into(), ledger.objects_created, ledger.objects_destroyed),
-            ] {
+            let totals = [
+                ("gold", self.gold),
+                ("items", item_count.into()),
+                ("objects", object_count.into()),
+            ];
+            for (index, (name, found)) in totals.into_iter().enumerate() {
+                let added: u128 = self.ledgers.iter().map(|ledger| ledger[index].0).sum();
+                let removed: u128 = self.ledgers.iter().map(|ledger| ledger[index].1).sum();
                 if found + removed != added {
                     let example = format_args!(
                         "snapshot {id} holds {found} {name}, but its ledger has {added} - {removed}"
@@ -114,7 +160,7 @@ impl Recount {
 
 #[cfg(test)]
 mod tests {
-    use worldcut::admin::{MessageRecord, ObjectRecord};
+    use worldcut::admin::{LedgerRecord, MessageRecord, ObjectRecord};
     use worldcut_core::ids::{ItemId, NodeId, ObjectId, Role, ShardId};
 
     use super::*;
@@ -174,6 +220,31 @@ mod tests {
             longer.push(shorter.remove(index));
             assert_eq!(recount_export(shorter).0.list_rules(), ["conservation"]);
             assert!(!recount_export(longer).0.list_rules().is_empty());
+        }
+    }
+
+    #[test]
+    fn merged_recounts_find_what_one_recount_finds() {
+        let merge_exports = |mut records: Vec<Record>| {
+            let mut others = records.split_off(2);
+            records.push(Record::Ledger(LedgerRecord::default()));
+            let [mut first, mut second] = [Recount::new(1), Recount::new(1)];
+            records.drain(..).for_each(|record| first.add_record(record));
+            others.drain(..).for_each(|record| second.add_record(record));
+            first.add_recount(second);
+            let mut violations = Violations::default();
+            let (_, characters) = first.finish(&mut violations);
+            (violations, characters)
+        };
+        let replacements =
+            [(3, 0, &[][..]), (3, 1, &[]), (3, 0, &[7]), (1, 0, &[])].into_iter().enumerate();
+        for (index, (id, gold, items)) in replacements {
+            let mut records = create_export();
+            records[2] = create_object(id, gold, items);
+            let (merged, whole) = (merge_exports(records.clone()), recount_export(records));
+            assert_eq!(merged.0.list_descriptions(), whole.0.list_descriptions());
+            assert_eq!(merged.0.list_rules().is_empty(), index == 0);
+            assert_eq!(merged.1, whole.1);
         }
     }
 

@@ -48,6 +48,12 @@ impl Share {
     }
 }
 
+/// Returns whether `shares` has each share of one division exactly once.
+pub fn is_whole(shares: &[Share]) -> bool {
+    let indices: std::collections::BTreeSet<_> = shares.iter().map(|share| share.index).collect();
+    shares.iter().all(|share| [shares.len(), indices.len()] == [share.count as usize; 2])
+}
+
 impl FromStr for Share {
     type Err = &'static str;
 
