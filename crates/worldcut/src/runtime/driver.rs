@@ -54,7 +54,7 @@ impl<N: Node> Driver<N> {
         credentials: &Credentials,
         hooks: &FaultHooks,
     ) -> Result<Self> {
-        let (topology, settings) = (config.topology.clone(), &config.settings.transport);
+        let (topology, settings) = (config.topology.clone(), &config.settings);
         let mut transport = Transport::new(config.id, topology, settings, credentials, hooks);
         if config.id.role != Role::Tool {
             transport.listen().await?;
@@ -155,6 +155,7 @@ impl<N: Node> Driver<N> {
             self.transport.set_topology(topology);
         }
         let now = Instant::now();
+        self.transport.multicast_placements(now, &mut self.effects.sends);
         for (to, message) in self.effects.sends.drain(..) {
             self.transport.send(now, to, message);
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::Message;
-use worldcut_core::settings::TransportSettings;
+use worldcut_core::settings::Settings;
 use worldcut_core::topology::Topology;
 
 use super::transport::{Delivery, Transport};
@@ -22,7 +22,7 @@ impl ToolClient {
     /// Creates a client whose tasks run in the current tokio runtime. It connects on demand.
     pub fn new(topology: Arc<Topology>, credentials: &Credentials) -> Self {
         let id = NodeId::new(Role::Tool, rand::random());
-        let (settings, hooks) = (TransportSettings::default(), FaultHooks::default());
+        let (settings, hooks) = (Settings::default(), FaultHooks::default());
         let transport = Transport::new(id, topology, &settings, credentials, &hooks);
         Self { transport, deliveries: VecDeque::new() }
     }

@@ -105,6 +105,11 @@ pub enum RelayFrame {
         to: NodeId,
         hop_count: u8,
     },
+    /// Manager to relay: like one `Data` for each node in `to`.
+    Multicast {
+        from: NodeId,
+        to: Vec<NodeId>,
+    },
     /// Node to relay, on each heartbeat: deliver my messages, and send a `Reply`.
     Attach,
     /// Node to relay: only send a `Reply`.

@@ -1,9 +1,10 @@
 //! Lossy delivery of messages between nodes, over TCP with mutual TLS.
 //!
 //! Each pair of nodes has one [`link`] for each lane, except that a large cluster sends the world
-//! lane through [`relay`]s.
+//! lane, and most [`control`] messages, through [`relay`]s.
 
 mod connection;
+mod control;
 mod detour;
 mod frame;
 mod link;
@@ -14,7 +15,7 @@ mod relay;
 mod tests;
 mod uplink;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
@@ -26,9 +27,10 @@ use worldcut_core::codec;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::node::NodeConfig;
 use worldcut_core::protocol::{Lane, Message};
-use worldcut_core::settings::TransportSettings;
+use worldcut_core::settings::{Settings, TransportSettings};
 use worldcut_core::topology::Topology;
 
+use self::control::{ControlPaths, is_relayable};
 use self::detour::Detours;
 use self::frame::{Frames, RelayFrame, append_frame};
 use self::link::{Endpoint, Input, LinkId, Links};
@@ -103,6 +105,7 @@ pub(super) struct Transport {
     relayed_since: Instant,
     linger: Duration,
     detours: Detours,
+    control_paths: ControlPaths,
     listener: Option<Task>,
 }
 
@@ -111,13 +114,13 @@ impl Transport {
     pub fn new(
         id: NodeId,
         topology: Arc<Topology>,
-        settings: &TransportSettings,
+        settings: &Settings,
         credentials: &Credentials,
         hooks: &FaultHooks,
     ) -> Self {
         let host = Arc::new(Host {
             id,
-            settings: settings.clone(),
+            settings: settings.transport.clone(),
             credentials: credentials.clone(),
             hooks: hooks.clone(),
             topology: RwLock::new(topology.clone()),
@@ -137,6 +140,7 @@ impl Transport {
             relayed_frames: Vec::new(),
             relayed_since: Instant::now(),
             detours: Detours::default(),
+            control_paths: ControlPaths::new(Duration::from_millis(settings.failure.timeout_ms)),
             listener: None,
         };
         transport.set_topology(topology);
@@ -157,7 +161,7 @@ impl Transport {
     }
 
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
-        if matches!(self.host.id.role, Role::Server | Role::Gateway) {
+        if matches!(self.host.id.role, Role::Server | Role::Gateway | Role::Store) {
             let relays = relay::list_relays(&topology, &self.host.settings);
             let relays = uplink::sort_relays(relays, &topology, self.host.id);
             if relays != self.uplink.as_ref().map_or(&[][..], Uplink::get_relays) {
@@ -189,16 +193,22 @@ impl Transport {
             return;
         }
         if message.get_lane() == Lane::World && self.get_relay_link().is_some() {
-            if self.relayed_frames.is_empty() {
-                self.relayed_since = now;
-            }
-            let frame = (RelayFrame::Data { from: self.host.id, to, hop_count: 0 }, &message);
-            append_frame(&mut self.relayed_frames, |body| codec::encode_into(&frame, body));
+            self.queue_relayed(now, to, &message);
             if !self.detours.record_send(now, to, &message) {
                 return;
             }
+        } else if is_relayable(&message) && self.relay_control_message(now, to, &message) {
+            return;
         }
         self.links.send_message(to, message);
+    }
+
+    fn queue_relayed(&mut self, now: Instant, to: NodeId, message: &Message) {
+        if self.relayed_frames.is_empty() {
+            self.relayed_since = now;
+        }
+        let frame = (RelayFrame::Data { from: self.host.id, to, hop_count: 0 }, message);
+        append_frame(&mut self.relayed_frames, |body| codec::encode_into(&frame, body));
     }
 
     fn get_relay_link(&self) -> Option<LinkId> {
@@ -216,6 +226,47 @@ impl Transport {
         match self.get_relay_link() {
             Some(link) => self.links.get_outbox(link).push_frames(&mut self.relayed_frames),
             None => self.relayed_frames.clear(),
+        }
+    }
+
+    /// Sends `message` through a relay if there is one, and returns whether that is enough.
+    fn relay_control_message(&mut self, now: Instant, to: NodeId, message: &Message) -> bool {
+        if self.get_relay_link().is_some() {
+            self.queue_relayed(now, to, message);
+        } else if self.host.id.role == Role::Manager
+            && let Some(relay) = self.control_paths.find_relay(now, to)
+        {
+            let header = RelayFrame::Data { from: self.host.id, to, hop_count: 0 };
+            self.links.get_outbox(LinkId::from_relay(relay)).push_frame(&(header, message));
+        } else {
+            return false;
+        }
+        !self.control_paths.needs_direct_copy(now, to)
+    }
+
+    /// Takes the placements that relays can deliver out of `sends`, and sends each relay one copy.
+    /// A placement grows with the cluster, so a copy for each node would grow with its square.
+    pub fn multicast_placements(&mut self, now: Instant, sends: &mut Vec<(NodeId, Message)>) {
+        if self.host.id.role != Role::Manager
+            || self.host.hooks.read_faults(|faults| faults.slow_net.is_some())
+        {
+            return;
+        }
+        let mut multicasts = BTreeMap::new();
+        sends.retain(|(to, message)| {
+            let Message::Placement(placement) = message else { return true };
+            let Some(relay) = self.control_paths.find_relay(now, *to) else { return true };
+            if self.control_paths.needs_direct_copy(now, *to) || self.host.is_partitioned_from(*to)
+            {
+                return true;
+            }
+            let multicast = multicasts.entry((placement.version, relay));
+            multicast.or_insert_with(|| (message.clone(), Vec::new())).1.push(*to);
+            false
+        });
+        for ((_, relay), (message, to)) in multicasts {
+            let header = RelayFrame::Multicast { from: self.host.id, to };
+            self.links.get_outbox(LinkId::from_relay(relay)).push_frame(&(header, message));
         }
     }
 
@@ -264,11 +315,14 @@ impl Transport {
                     if self.uplink.is_some() {
                         self.detours.record_direct_arrival(now, from, &message);
                     }
+                    if is_relayable(&message) {
+                        self.control_paths.record_direct_arrival(now, from);
+                    }
                     deliver(Delivery::Message { from, message });
                 }
             }
             Input::Frames(Endpoint::Relay(relay), frames) => {
-                self.handle_relay_frames(relay, &frames, deliver);
+                self.handle_relay_frames(now, relay, &frames, deliver);
             }
             Input::Messages(from, messages) => {
                 for message in messages {
@@ -288,6 +342,7 @@ impl Transport {
 
     fn handle_relay_frames(
         &mut self,
+        now: Instant,
         relay: NodeId,
         frames: &Frames,
         deliver: &mut impl FnMut(Delivery),
@@ -302,6 +357,9 @@ impl Transport {
                 && let Some(message) = decode_message(from, message)
             {
                 self.detours.record_relayed_arrival(from, &message);
+                if is_relayable(&message) {
+                    self.control_paths.record_relayed_arrival(now, from, relay);
+                }
                 deliver(Delivery::Message { from, message });
             }
         }

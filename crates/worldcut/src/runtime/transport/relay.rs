@@ -1,6 +1,6 @@
-//! A relay: a thread in a gateway process that aggregates the world lane.
+//! A relay: a thread in a gateway process that aggregates the world lane and heartbeats.
 //!
-//! Each server and gateway attaches to one relay, and relays form a full mesh. A message travels
+//! Each node but a manager attaches to one relay, and relays form a full mesh. A message travels
 //! from its sender to that node's relay, to the receiver's relay, and to the receiver. Relays
 //! learn their routes from heartbeats, so they hold no state that matters.
 
@@ -132,7 +132,10 @@ impl Relay {
             for (is_relay_phase, pause) in [(false, linger / 3), (true, linger * 2 / 3)] {
                 self.read_links(&mut inputs).await;
                 for (&peer, frames) in &mut self.pending {
-                    if matches!(peer, Endpoint::Relay(_)) == is_relay_phase && !frames.is_empty() {
+                    // A snapshot waits for the leader several times, so it is served in both.
+                    let is_due = matches!(peer, Endpoint::Relay(_)) == is_relay_phase
+                        || peer.get_node().role == Role::Manager;
+                    if is_due && !frames.is_empty() {
                         self.links
                             .get_outbox(LinkId { peer, lane: Lane::World })
                             .push_frames(frames);
@@ -189,10 +192,10 @@ impl Relay {
         {
             match frame {
                 RelayFrame::Data { from, to, hop_count } => {
-                    if let Some(next) = self.find_next_hop(to, hop_count) {
-                        let hop_count = hop_count.saturating_add(1);
-                        self.send_frame(next, &RelayFrame::Data { from, to, hop_count }, message);
-                    }
+                    self.forward_message(from, to, hop_count, message);
+                }
+                RelayFrame::Multicast { from, to } => {
+                    to.into_iter().for_each(|to| self.forward_message(from, to, 0, message));
                 }
                 RelayFrame::Attach => {
                     let old_route =
@@ -216,9 +219,17 @@ impl Relay {
         }
     }
 
+    fn forward_message(&mut self, from: NodeId, to: NodeId, hop_count: u8, message: &[u8]) {
+        if let Some(next) = self.find_next_hop(to, hop_count) {
+            let hop_count = hop_count.saturating_add(1);
+            self.send_frame(next, &RelayFrame::Data { from, to, hop_count }, message);
+        }
+    }
+
     /// If the receiver's relay is unknown or unreachable, the first relay tries a third one.
     fn find_next_hop(&self, to: NodeId, hop_count: u8) -> Option<Endpoint> {
         let relay = match self.routes.get(&to) {
+            _ if to.role == Role::Manager => return Some(Endpoint::Node(to)),
             Some(Route::Attached { .. }) => return Some(Endpoint::Node(to)),
             Some(Route::Relay(relay)) if hop_count < 2 => Some(relay),
             _ => None,
