@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use rand::seq::IteratorRandom;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -42,11 +42,20 @@ pub fn list_relays(topology: &Topology, settings: &TransportSettings) -> Vec<Nod
     let relay_count = match (settings.mode, settings.relay_count) {
         (TransportMode::Direct, _) => 0,
         (TransportMode::Auto, _) if server_count <= MAX_DIRECT_SERVER_COUNT => 0,
-        (_, 0) => (server_count + gateways.len()).isqrt().max(2),
+        (_, 0) => choose_relay_count(topology, server_count, gateways.len()),
         (_, relay_count) => relay_count as usize,
     };
     let machines = order_by_rack(&topology.machines).into_iter();
     machines.filter_map(|machine| gateways.get(&machine).copied()).take(relay_count).collect()
+}
+
+/// The square root of the node count minimizes the links of one relay. A relay on every host has
+/// about as many that leave the host if there are few hosts, and saves two network hops.
+fn choose_relay_count(topology: &Topology, server_count: usize, gateway_count: usize) -> usize {
+    let root = (server_count + gateway_count).isqrt().max(2);
+    let hosts: HashSet<_> = topology.machines.values().map(|machine| &machine.host).collect();
+    let has_own_hosts = hosts.len() == topology.machines.len();
+    if has_own_hosts && gateway_count <= 2 * root { gateway_count } else { root }
 }
 
 /// Returns the length of a relay's cycle. Each cycle wakes every attached node, so the default

@@ -1,11 +1,14 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::Message;
+use worldcut_core::protocol::control::{Directive, ServerStatus};
 use worldcut_core::settings::TransportMode;
+use worldcut_core::topology::{Machine, Topology, WorldMap};
 
 use super::harness::*;
 use crate::runtime::transport::relay::list_relays;
-use crate::runtime::{Faults, Partition};
+use crate::runtime::{Delivery, Faults, Partition};
 
 /// Starts three machines. Server `k` attaches to the relay of gateway `k`.
 fn start_cluster() -> (TestCluster, [TestNode; 3], [TestNode; 3]) {
@@ -38,6 +41,68 @@ fn auto_mode_relays_only_in_a_large_cluster() {
     };
     assert_eq!(count_relays(8), 0);
     assert_eq!(count_relays(32), 8);
+}
+
+#[test]
+fn every_gateway_relays_on_a_few_hosts_with_many_servers() {
+    let count_relays = |machine_count, format_host: fn(u32) -> String| {
+        let machines = (0..machine_count).map(|rack| Machine { host: format_host(rack), rack });
+        let topology = Topology::new(machines.collect(), WorldMap::new(250, 1), |_| 0);
+        list_relays(&topology, &Default::default()).len()
+    };
+    assert_eq!(count_relays(32, |index| format!("host-{index}")), 32);
+    assert_eq!(count_relays(250, |index| format!("host-{index}")), 22);
+    assert_eq!(count_relays(32, |_| "127.0.0.1".to_owned()), 16);
+}
+
+/// Exchanges statuses and directives until one of each has arrived.
+fn assert_control_contact(manager: &TestNode, node: &TestNode) {
+    let (term, deadline) = (rand::random(), Instant::now() + TIMEOUT);
+    let (mut has_status, mut has_directive) = (false, false);
+    while !(has_status && has_directive) {
+        assert!(Instant::now() < deadline, "status: {has_status}, directive: {has_directive}");
+        node.send(
+            manager.id,
+            Message::ServerStatus(Box::new(ServerStatus { term, ..Default::default() })),
+        );
+        manager.send(node.id, Message::Directive(Directive { term, ..Default::default() }));
+        std::thread::sleep(Duration::from_millis(20));
+        for delivery in manager.deliveries.try_iter().chain(node.deliveries.try_iter()) {
+            match delivery {
+                Delivery::Message { message: Message::ServerStatus(status), .. } => {
+                    has_status |= status.term == term
+                }
+                Delivery::Message { message: Message::Directive(directive), .. } => {
+                    has_directive |= directive.term == term
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn statuses_and_directives_need_no_direct_route() {
+    let (mut cluster, servers, _gateways) = start_cluster_without_direct_routes();
+    let topology = std::sync::Arc::make_mut(&mut cluster.topology);
+    topology.nodes.retain(|node, _| node.role != Role::Server);
+    let [manager] = cluster.start_nodes(Role::Manager);
+    for server in &servers {
+        // The server forgets the manager's address too.
+        let mut view = (*cluster.topology).clone();
+        view.nodes.remove(&manager.id);
+        server.run_command(|effects| effects.topology = Some(view.into()));
+        assert_control_contact(&manager, server);
+    }
+}
+
+#[test]
+fn statuses_and_directives_bypass_relays_that_cannot_reach_the_manager() {
+    let (cluster, servers, gateways) = start_cluster();
+    let [manager] = cluster.start_nodes(Role::Manager);
+    assert_control_contact(&manager, &servers[1]);
+    manager.set_partition(&gateways.each_ref().map(|gateway| gateway.id));
+    assert_control_contact(&manager, &servers[1]);
 }
 
 #[test]
