@@ -58,6 +58,8 @@ impl Cluster {
             tracing::info!(node = %id, "already running");
             return Ok(());
         }
+        #[cfg(target_os = "linux")]
+        crate::runtime::tuning::tune_process(id, &self.get_topology())?;
         create_directory(&self.get_data_directory(id))?;
         let hooks = match self.directory.join(FAULT_HOOKS_MARKER_FILE).exists() {
             true => FaultHooks::watch_file(self.get_faults_path(id))?,

@@ -7,6 +7,8 @@ mod faults;
 mod threads;
 mod tool;
 mod transport;
+#[cfg(target_os = "linux")]
+pub(crate) mod tuning;
 mod watchdog;
 
 pub use credentials::Credentials;

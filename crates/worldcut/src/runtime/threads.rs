@@ -70,7 +70,7 @@ pub(super) fn abort_on_panic<T>(work: impl FnOnce() -> T) -> T {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| std::process::abort())
 }
 
-fn count_cores() -> usize {
+pub(super) fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
