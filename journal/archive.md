@@ -1,0 +1,127 @@
+# The archive
+
+## The problem
+
+A store has to acknowledge a snapshot's deltas within a few milliseconds, take bases of gigabytes at
+the same time, keep hundreds of retained snapshots, serve restores, and rebuild itself after any
+disk fault. At 250 servers it holds about 190 shard replicas and gets ten deltas a second for each.
+History is not a line: rollbacks abandon epochs, `snapshot restore` branches, and a full snapshot
+adds a second route to the same epoch.
+
+Every figure is from one 32-core virtual machine with ext4 that other jobs were saturating (load
+average 60 to 300), so byte counts are reliable and times are noisy. "Scaled" means local-250's load
+per server, on three stores.
+
+## Structure
+
+**A graph of immutable layers, not a chain with a head.** Chains would need a head pointer, a
+truncation rule for rollbacks and a manifest that changes atomically. An edge `(from, to)` is true
+forever, so there is no manifest and no tombstone: quorum is reachability, garbage collection keeps
+shortest paths, compaction adds a shortcut, and repair fetches an edge.
+
+**One frame format for every file.** A footer index for bases was the first idea. A directory at the
+front of each 2 MiB frame costs two small reads per frame at a start, also works for a file that was
+never closed, and leaves one parser to fuzz.
+
+**A merged delta applies to its interior epochs.** A store that was down for ten seconds ends at an
+epoch that its peers have merged away. Aligning merges on multiples of an epoch number would usually
+leave a common epoch, but not after a rollback. A merged delta holds the final value of everything
+that changed in its span, so it is also valid from any epoch that it passed through. It records them
+(`covers`), since after a restore a numeric range does not imply ancestry.
+
+**Merging newest first.** Oldest first needs every delta in memory before the base streams past.
+Newest first writes each row when it first sees it, and holds only keys and waiting patches.
+
+**Kept paths have the fewest layers, not the fewest bytes.** By bytes, a merge that compresses
+slightly worse than its inputs would be collected and redone forever.
+
+**No timeout for a lost chunk.** Every fetch request is answered at once with the chunks that are
+still being read, behind those already sent. Whatever is in neither set was lost. A timer would
+duplicate megabytes exactly when a cold start has filled the queues.
+
+## Bytes written
+
+The target is three times the changed bytes per replica. One 64.8 MB log of the scaled workload,
+without players, held 31.5 MB of values, 26.7 MB of row keys and framing, and 5.8 MB of tails; it
+merged to 15.3 MB.
+
+| Change | Effect |
+|---|---|
+| First version: no compression under 16 KiB, a new base when deltas reach half of it | 3.0 times, over 2 minutes |
+| Compress from 512 bytes. The guess that small deltas are incompressible varints was wrong. | That log's blocks: 64.3 to 51.7 MB, at 3.2 µs each |
+| A new base at 100%, and merging again at 16 times instead of 8 | Computed, not measured alone: lowers the factor by about 0.4 |
+| Both, with players, in 30 s runs that end before the first new base | 1.8 to 2.1 times |
+| A rewrite of every object of a 4 GB world in 20 s, new bases included | 1.26 times (payloads compress 2:1) |
+
+## CPU and syncs
+
+A profile of a store with 384 shards showed 8% of a core, a fifth of it in path searches for garbage
+collection, which ran every second and nearly always found nothing. It now runs four times in a log
+file's life, and after each compaction.
+
+The first group commit started a sync whenever the previous one returned: 379 for 112 snapshots. But a
+snapshot needs its last delta, so syncing early ones gains nothing. A store now waits until every
+assigned shard's delta has arrived, or `store.commit_delay_ms`.
+
+| Three alternating runs, scaled to 192 shards a store | Cores of three stores |
+|---|---|
+| B-tree index, a sync whenever possible | 0.196, 0.227, 0.230 |
+| Sorted vectors searched from the end, and smaller compaction plans | 0.204, 0.202, 0.185 |
+| The same, with one sync for each snapshot | 0.141, 0.181, 0.186 |
+
+With scheduling priority, which removes most of the noise, the last change alone took the stores from
+0.108, 0.104 and 0.108 cores to 0.093, 0.093 and 0.088. The p99 until `durable` was 116, 112 and
+112 ms before and 115, 111 and 110 ms after.
+
+Replicas get the same writes, so their logs filled and compacted at the same moment, where a quorum
+cannot hide it. Each file now closes at a random 50 to 100% of the limit. This was not measured alone.
+
+## Disk use during a rewrite
+
+Rewriting every object of a 2.0 GB replica, whose first base was retained, ends at 4.0 GB. It peaked
+at 6.1 GB, because each pack held deltas of every shard, so none could be removed until the last shard
+had its new base. Plans now stop at 16 MiB of input instead of 256 MiB, so a pack holds a narrow range
+of shards, and their inputs are collected at once. The peak is 4.6 GB, with about twice the files (one
+run each). Staggering the threshold between shards would also lower the peak, but leaves half-dead
+packs that must be copied; it was not built.
+
+## Restore after a silent machine loss
+
+On slice.toml a restore took 1.7 s after the 2 s timeout. The first suspects were the fetch window and
+the stores' TLS. A profile cleared both: the stores used 0.5 cores, and 77% of the servers' time was
+the kernel's first touch of fresh pages, at about 0.2 GB/s for each thread. A crash probably
+recovers faster because the killed server's pages are reused at once.
+
+Survivors now touch their share of memory while the timeout runs (`server/reserve.rs`), and free it
+when the loaders start.
+
+| From SIGSTOP of a machine until `running`, alternating | Without | With |
+|---|---|---|
+| 1 GB a server | 3.09, 3.03, 3.04 s | 2.47, 2.53, 2.55 s |
+| 2 GB a server, one run each | 3.85 s | 3.24 s |
+| 2 GB a server, suspecting after 0.5 s instead of 1.05 s | | 2.80, 3.01 s |
+
+Memory after the restore was the same. A false suspicion holds the reserve until the server answers.
+With only three cores to spare no gain was visible. Loading the suspect's shards speculatively would
+also hide the fetch, but needs the manager to choose their owners before it commits; it was not built.
+
+Re-replication of 2 GB to each of three stores took 35 s, at the default rate limit.
+
+## Mistakes
+
+- **A second `fsync` proves nothing.** After a failed sync and a restart, the bytes read back and the
+  next sync succeeds. A start therefore rewrites each unclosed file's last frame. The first version
+  stopped garbage collection until then, so a store that restarted on a full disk could never free
+  space. The second let an unconfirmed copy displace its durable original; the simulator caught it.
+- **"A layer that reappears is harmless" is false for a corrupt one.** The window looked too small to
+  matter. The simulator found a restart that indexed the bad block again and collected its repaired
+  copy. Hence the `.damaged` marker.
+- **Repairing only complete snapshots can deadlock.** A store that missed a new world's base could not
+  count toward the first snapshot, and nothing was complete to repair. Gaps in open epochs are
+  repaired too.
+- **A plan that always starts at shard 0 starves the rest** once writes outrun it, and then no log is
+  ever emptied. A pass now resumes where it stopped.
+- **Fuzzing with recomputed checksums** produced `covers` outside a layer's span, and a wrong image.
+  Directories are validated.
+- **A test that could not fail.** Removing the stale-catalog check left its test green, because
+  another rule also protected that scenario. The test now fails without the check.
