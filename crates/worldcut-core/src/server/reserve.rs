@@ -11,7 +11,7 @@ use crate::settings::HEARTBEAT_PERIOD;
 
 const BUFFER_BYTES: usize = 32 << 20;
 const MAX_JOB_COUNT: usize = 4;
-/// A server is suspected after the failure timeout divided by this, and three retransmissions.
+/// A server is suspected after the failure timeout divided by this.
 const SUSPICION_DIVISOR: u32 = 4;
 
 #[derive(Default)]
@@ -57,7 +57,7 @@ impl Server {
         } else if now >= self.reserve.next_check {
             self.reserve.next_check = now + HEARTBEAT_PERIOD;
             let timeout = Duration::from_millis(self.config.settings.failure.timeout_ms);
-            let suspects = self.run.channels.list_unreachable(timeout / SUSPICION_DIVISOR);
+            let suspects = self.run.channels.list_silent(timeout / SUSPICION_DIVISOR);
             let own_bytes = self.shards.values().map(|owned| owned.shard.table.get_byte_count());
             let member_count = self.placement.as_ref().map_or(0, |p| p.members.len());
             let share = estimate_share(own_bytes.sum(), suspects.len(), member_count);
