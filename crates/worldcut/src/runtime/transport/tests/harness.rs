@@ -23,7 +23,9 @@ pub const TIMEOUT: Duration = Duration::from_secs(30);
 const RESEND_PERIOD: Duration = Duration::from_millis(20);
 
 /// The events of a [`Puppet`] are closures that produce its effects.
-pub struct Command(pub Box<dyn FnOnce(&mut Effects<Command>) + Send>);
+pub struct Command(pub Box<ProduceEffects>);
+
+type ProduceEffects = dyn FnOnce(&mut Effects<Command>) + Send;
 
 /// Reports its inputs to the test, and has no behaviour of its own.
 struct Puppet(mpsc::Sender<Delivery>);
