@@ -47,7 +47,7 @@ linger at 7.5 ms unless stated. Every run was valid.
 | Linger 15 ms | 5.5 | 73 | |
 | Transparent huge pages off: 3.2 GB instead of 7.0 GB | 6.6 | 50 | on crowded hosts |
 
-The second row also includes the gateway's own pacing, which landed between the two builds, so its
+The second row also includes the other commits that landed between the two builds, so its
 gain is not the transport's alone. In the transport benchmark the two-phase cycle by itself took
 10.5 cores to 9.4 and p50 from 50 to 46 ms; with 36 servers, p50 from 46 to 39 ms. I had expected it
 to halve the latency. The default linger is 500 µs × √servers: at 250 servers most of the saving is
