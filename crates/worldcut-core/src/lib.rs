@@ -6,10 +6,12 @@
 pub mod archive;
 pub mod audit;
 pub mod codec;
+pub mod compatibility;
 pub mod defect;
 pub mod disk;
 pub mod ids;
 pub mod node;
+pub mod origin;
 pub mod placement;
 pub mod protocol;
 pub mod quarantine;

@@ -37,6 +37,8 @@ pub mod tag {
     pub const EVENT: u32 = 11;
     /// Key 0, the number of escrow pockets that the object has created.
     pub const ESCROW_COUNT: u32 = 12;
+    /// Key 0, in a zone object: the [`crate::compatibility::Build`] that last ran the shard.
+    pub const BUILD: u32 = 13;
     /// The tag of the game's component 0.
     pub const FIRST_COMPONENT: u32 = 16;
 }

@@ -368,6 +368,7 @@ impl Cluster {
                     may_create_world: self.may_create_world,
                     unix_time_ms: self.random.draw_between(0, 10_000) + now.as_millis() as u64,
                     forced_voters: None,
+                    origin: None,
                 };
                 build_program(Manager::open(config, disk.clone(), options)?)
             }

@@ -28,6 +28,7 @@
 //! ```
 
 pub mod admin;
+pub mod backup;
 pub mod cli;
 pub mod cluster;
 pub mod gateway;

@@ -1,8 +1,10 @@
 //! Drives the `worldcut` binary as an operator does: real processes, sockets and disks.
 
+mod backup;
 mod http;
 mod lifecycle;
 mod membership;
+mod repair;
 mod snapshots;
 mod support;
 

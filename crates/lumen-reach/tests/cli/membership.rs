@@ -73,3 +73,24 @@ fn machines_run_from_their_own_copies_and_one_down_stops_all() {
         wait_until(|| copy.list_nodes().iter().all(|node| node["pid"].is_null()));
     }
 }
+
+#[test]
+fn a_rolling_restart_replaces_every_process_without_a_rollback() {
+    let cluster = TestCluster::start("--set cluster.machines=3");
+    let [payer, payee] = cluster.find_characters();
+    let player = cluster.connect_player(&payer);
+    let before = cluster.list_nodes();
+    for machine in 0..3 {
+        cluster.run_command(&format!("machine restart machine-{machine}"));
+        player.pay_durably(&payee, 1);
+    }
+    for (old, new) in before.iter().zip(cluster.list_nodes()) {
+        assert!(new["up"] == true && new["pid"] != old["pid"] && new["drained"] != true, "{new}");
+    }
+    assert_eq!(cluster.run_json("status")["generation"], 1);
+    assert_eq!(cluster.get_gold_gain(&payee), 3);
+
+    cluster.run_command("node stop store-1");
+    crate::support::wait_until(|| cluster.run_command("status").contains("out of service"));
+    cluster.expect_error("machine restart machine-0 --timeout 1s", "store-1");
+}

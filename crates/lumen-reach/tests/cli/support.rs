@@ -146,6 +146,20 @@ impl Player {
         );
     }
 
+    /// Returns the value of an action that must succeed, once it is durable.
+    pub fn run_action(&self, action: &Value) -> Value {
+        let submit = async { self.client.submit(action).await.unwrap().wait_for_outcome().await };
+        match self.run_with_timeout(submit) {
+            Outcome::Durable(result) => json!(result.value.unwrap()),
+            outcome => panic!("{action} ended as {outcome:?}"),
+        }
+    }
+
+    /// Mints an item and some gold, and returns the item's id.
+    pub fn mint_item(&self) -> String {
+        self.run_action(&json!({"kind": "loot"}))["items"][0].as_str().unwrap().into()
+    }
+
     fn run_with_timeout<T>(&self, future: impl Future<Output = T>) -> T {
         self.runtime.block_on(async { tokio::time::timeout(TIMEOUT, future).await.unwrap() })
     }

@@ -127,7 +127,8 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// Creates currency in the main pocket. The ledger keeps a total for each `reason`.
+    /// Creates currency in the main pocket. The ledger keeps a total for each `reason`;
+    /// [`super::REPAIR_REASON`] is reserved.
     pub fn mint_currency(&mut self, currency: Currency, amount: u64, reason: u16) -> Result<()> {
         let staged = self.executor.staging.mints.iter().map(|(holding, _)| match holding {
             Holding::Amount(minted, amount) if *minted == currency => i128::from(*amount),

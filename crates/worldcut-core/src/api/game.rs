@@ -5,9 +5,12 @@ use std::collections::{BTreeSet, HashMap};
 
 use foldhash::fast::FixedState;
 use serde_json::Value as Json;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::MAX_VIEW_RADIUS;
 use super::{Blob, Component, Context, Error, Message, Outcome, Result, Sender, Stored, Zone};
+use crate::codec;
+use crate::compatibility::Build;
 use crate::quarantine::HandlerId;
 use crate::rows::Typed;
 
@@ -25,6 +28,9 @@ type System = Box<dyn Fn(&mut Zone) + Send + Sync>;
 pub(crate) struct TypeEntry {
     id: TypeId,
     pub name: &'static str,
+    pub version: u16,
+    /// Fails unless the value decodes or upgrades.
+    pub check_value: fn(Typed) -> Result<()>,
     pub convert_to_json: fn(Typed) -> Result<Vec<u8>>,
 }
 
@@ -43,6 +49,8 @@ pub struct Game {
     tick_handlers: Map<&'static str, TickHandler>,
     pub(crate) systems: Vec<System>,
     pub(crate) genesis: Option<System>,
+    /// `None` turns the check of stored values off, as in a simulation.
+    build: Option<Build>,
 }
 
 impl Game {
@@ -58,7 +66,10 @@ impl Game {
             tick_handlers: Map::default(),
             systems: Vec::new(),
             genesis: None,
+            build: None,
         };
+        super::stored::register_primitives(&mut game);
+        super::repair::register_repairs(&mut game);
         super::builtin::register_builtins(&mut game);
         super::output::register_output(&mut game);
         game
@@ -71,7 +82,8 @@ impl Game {
 
     /// Registers a stored type that no other registration names, such as an item's data.
     pub fn add_type<T: Stored>(&mut self) {
-        self.claim_tag::<T>(T::TAG, |value| {
+        let check_value = |value: Typed| value.decode::<T>().map(drop);
+        self.claim_tag::<T>(T::TAG, T::VERSION, check_value, |value| {
             serde_json::to_vec(&value.decode::<T>()?)
                 .map_err(|error| Error::new(Error::INTERNAL, error.to_string()))
         });
@@ -83,7 +95,8 @@ impl Game {
     }
 
     pub fn add_blob<B: Blob>(&mut self) {
-        self.claim_tag::<B>(B::TAG, |value| Ok(Json::from(value.bytes.0).to_string().into()));
+        let convert_to_json = |value: Typed| Ok(Json::from(value.bytes.0).to_string().into());
+        self.claim_tag::<B>(B::TAG, 0, |_| Ok(()), convert_to_json);
     }
 
     /// Registers an action that any client can send as `{"kind": name, ...}`. The other fields
@@ -195,9 +208,51 @@ impl Game {
         self.genesis = Some(Box::new(genesis));
     }
 
-    fn claim_tag<T: 'static>(&mut self, tag: u32, convert_to_json: fn(Typed) -> Result<Vec<u8>>) {
+    /// Identifies the program, after every type is registered. The command line calls it.
+    #[doc(hidden)]
+    pub fn set_build(&mut self, executable_hash: u64) {
+        let types = BTreeSet::from_iter(self.types.iter().map(|(tag, entry)| (tag, entry.version)));
+        self.build = Some(Build {
+            program_hash: xxh3_64_with_seed(
+                self.parameters.to_string().as_bytes(),
+                executable_hash,
+            ),
+            type_hash: xxh3_64(&codec::encode(&types)),
+        });
+    }
+
+    #[doc(hidden)]
+    pub fn get_build(&self) -> Option<Build> {
+        self.build
+    }
+
+    /// Returns the type's name and the JSON form of a stored row of the component with `tag`.
+    #[doc(hidden)]
+    pub fn decode_component(&self, tag: u32, row: &[u8]) -> Result<(&'static str, Vec<u8>)> {
+        let json = self.convert_to_json(Typed::from_row(tag, row)?)?;
+        Ok((super::shorten_type_name(self.types[&tag].name), json))
+    }
+
+    /// Returns whether objects of `kind`, or of some kind if that is `None`, handle message `tag`.
+    pub(crate) fn has_handler(&self, tag: u32, kind: Option<&str>) -> bool {
+        let mut handlers = self.handlers.get(&tag).into_iter().flatten();
+        handlers.any(|(handled, _)| handled.zip(kind).is_none_or(|(handled, kind)| handled == kind))
+    }
+
+    pub(crate) fn has_continuation(&self, tag: u32) -> bool {
+        self.continuations.contains_key(&tag)
+    }
+
+    fn claim_tag<T: 'static>(
+        &mut self,
+        tag: u32,
+        version: u16,
+        check_value: fn(Typed) -> Result<()>,
+        convert_to_json: fn(Typed) -> Result<Vec<u8>>,
+    ) {
         let (id, name) = (TypeId::of::<T>(), type_name::<T>());
-        let entry = self.types.entry(tag).or_insert(TypeEntry { id, name, convert_to_json });
+        let entry = TypeEntry { id, name, version, check_value, convert_to_json };
+        let entry = self.types.entry(tag).or_insert(entry);
         assert!(entry.id == id, "{name} and {} both have tag {tag}", entry.name);
     }
 

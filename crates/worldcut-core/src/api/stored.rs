@@ -6,7 +6,7 @@ use std::any::type_name;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Error, Result};
+use super::{Error, Game, Result};
 use crate::codec::{self, Slice};
 use crate::ids::{ItemId, ObjectId, UniqueId};
 use crate::rows::Typed;
@@ -89,15 +89,28 @@ implement_key! {
 }
 
 macro_rules! implement_stored {
-    ($($type:ty = $number:literal),*) => {$(
-        impl Stored for $type {
+    ($($type:ty = $number:literal),*) => {
+        $(impl Stored for $type {
             const TAG: u32 = MAX_TAG + $number;
+        })*
+
+        pub(super) fn register_primitives(game: &mut Game) {
+            $(game.add_type::<$type>();)*
         }
-    )*};
+    };
 }
 
-implement_stored!(() = 1, bool = 2, u32 = 3, u64 = 4, i64 = 5, String = 6);
-implement_stored!(ObjectId = 7, ItemId = 8, UniqueId = 9);
+implement_stored!(
+    () = 1,
+    bool = 2,
+    u32 = 3,
+    u64 = 4,
+    i64 = 5,
+    String = 6,
+    ObjectId = 7,
+    ItemId = 8,
+    UniqueId = 9
+);
 
 impl<'a> Typed<'a> {
     /// Encodes `value` into `buffer`, replacing its contents.

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use super::{Block, BlockError, Change, Operation, Tail};
 use crate::audit::Totals;
-use crate::codec::DecodeError;
-use crate::ids::ObjectId;
-use crate::rows::{RowKey, visit_row_holdings};
+use crate::codec::{self, DecodeError};
+use crate::ids::{ObjectId, ShardId};
+use crate::rows::{RowKey, tag, visit_row_holdings};
+use crate::world::Location;
 
 /// One shard as of the last layer that was applied.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -48,6 +49,12 @@ impl ShardImage {
             }
         }
         Ok(())
+    }
+
+    /// In the home of an absent `object`, returns the shard at which it last reported its arrival.
+    pub fn find_location(&self, object: ObjectId) -> Result<Option<ShardId>, DecodeError> {
+        let row = self.rows.get(&(object, RowKey::new(tag::LOCATION, 0)));
+        row.map(|row| codec::decode::<Location>(row).map(|location| location.shard)).transpose()
     }
 
     /// Recounts what the rows hold. In an intact snapshot this equals [`Tail::held`].

@@ -316,7 +316,9 @@ impl Leader {
             deadline = deadline.min(self.cut_if_due(now));
         }
         let rounds = self.observed.rounds.as_ref().filter(|_| is_authoritative);
-        self.tickets.serve_requests(self.term, rounds, replica, effects);
+        let first_term =
+            self.options.origin.as_ref().map_or(0, |origin| origin.restore.first_epoch);
+        self.tickets.serve_requests(first_term + self.term, rounds, replica, effects);
         let directive = build_directive(self.term, rounds, &replica.catalog);
         let placement = rounds.map(|rounds| &rounds.placement);
         deadline.min(self.broadcaster.poll(now, directive, placement, &self.observed, effects))

@@ -41,6 +41,7 @@ use self::leader::Leader;
 use crate::disk::Disk;
 use crate::ids::{NodeId, Role};
 use crate::node::{Effects, Node, NodeConfig, Time};
+use crate::origin::Origin;
 use crate::protocol::Message;
 use crate::protocol::admin::AdminReply;
 use crate::topology::Topology;
@@ -56,6 +57,8 @@ pub struct ManagerOptions {
     /// complete of their logs. Each of them is started once with the same set, while every other
     /// manager is stopped.
     pub forced_voters: Option<BTreeSet<NodeId>>,
+    /// The snapshot of another cluster that this one continues.
+    pub origin: Option<Origin>,
 }
 
 /// The result of a write to a manager's log.

@@ -11,6 +11,7 @@ use super::health::Health;
 use super::leader::{Observations, View};
 use super::{ManagerOptions, groups, join_names};
 use crate::ids::{Generation, NodeId, Role, ShardId};
+use crate::origin::Origin;
 use crate::placement::{Member, Placement, Restore, ShardPlacement};
 use crate::protocol::admin::{ABANDONED_BY_ROLLBACK, RollbackInfo, SnapshotInfo};
 use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
@@ -92,7 +93,9 @@ impl Recovery {
                  directory, or run `manager recover`"
                     .into(),
             )),
-            None => plan_first_generation(&observed.config.topology, health),
+            None => {
+                plan_first_generation(&observed.config.topology, health, options.origin.as_ref())
+            }
             Some(view) => {
                 self.obstacle = None;
                 if let Some(change) = quarantine_handlers(view) {
@@ -197,8 +200,13 @@ fn update_members(view: View, roster: &Roster) -> Option<Change> {
 fn plan_first_generation(
     topology: &Arc<Topology>,
     health: &Health,
+    origin: Option<&Origin>,
 ) -> Result<Vec<Change>, Obstacle> {
     let mut placement = build_initial_placement(topology);
+    if let Some(Origin { restore, earlier_restores }) = origin {
+        (placement.generation, placement.first_epoch) = (restore.generation, restore.first_epoch);
+        placement.restores = earlier_restores.iter().chain([restore]).copied().collect();
+    }
     let mut missing =
         topology.list_nodes(Role::Server).filter(|server| !health.is_up(*server)).peekable();
     if missing.peek().is_some() {
@@ -213,8 +221,10 @@ fn plan_first_generation(
 /// Returns the placement of a new world, without members.
 fn build_initial_placement(topology: &Arc<Topology>) -> Placement {
     let groups = groups::build_initial_groups(topology);
+    let servers: Vec<_> = topology.list_nodes(Role::Server).collect();
     let shards = topology.map.list_shards().map(|shard| {
-        let server = topology.map.get_initial_server(shard);
+        // This is the map's initial server, unless the map comes from a cluster of another size.
+        let server = servers[shard.to_index() * servers.len() / topology.map.get_shard_count()];
         ShardPlacement { server, group: groups::choose_initial_group(topology, &groups, server) }
     });
     Placement {

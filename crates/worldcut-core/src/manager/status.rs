@@ -106,6 +106,12 @@ pub fn find_blockage(
     let View { placement, health, .. } = observed.get_view(catalog)?;
     let servers = placement.members.keys().filter(|server| health.is_up(**server));
     let statuses = servers.filter_map(|server| health.get_member_status(placement, *server));
+    // The target of a handoff is not loading a shard of its own, and so blocks nothing.
+    if let Some(error) =
+        statuses.clone().find_map(|status| status.load_error.clone().filter(|_| !status.is_loaded))
+    {
+        return Some(error);
+    }
     let shards: BTreeSet<_> = statuses.flat_map(|status| &status.missing_shards).collect();
     let holders = shards.iter().flat_map(|shard| placement.get_group(**shard).list_holders());
     let holders = join_names(holders.collect::<BTreeSet<_>>());
@@ -145,6 +151,10 @@ fn list_node_warnings(
     for (node, status) in nodes {
         if let Some(cause) = recovery.evictions.get_cause(*node, &observed.health) {
             warnings.push(format!("{node} is banned for now: {cause}"));
+        }
+        let server = observed.health.servers.get(node).map(|record| &record.status);
+        if let Some(error) = server.filter(|s| s.is_loaded).and_then(|s| s.load_error.as_ref()) {
+            warnings.push(format!("{node} cannot take shards: {error}"));
         }
         let Some(store) = &status.store else { continue };
         if let Some(error) = &store.disk_error {

@@ -13,6 +13,9 @@ use crate::topology::Topology;
 /// Starts the failure of a full snapshot that a rollback interrupted.
 pub const ABANDONED_BY_ROLLBACK: &str = "the full snapshot was abandoned by a rollback";
 
+/// Starts the reason of a cluster that is blocked because a server's game is the wrong one.
+pub const INCOMPATIBLE_BUILD: &str = "the build cannot read the stored world";
+
 /// A tool repeats a request, with the same id, until it has a reply other than `Pending` or
 /// `NotLeader`. A repeat has no second effect, even at a new leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]

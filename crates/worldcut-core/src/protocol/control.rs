@@ -64,6 +64,8 @@ pub struct ServerStatus {
     pub is_preloaded: bool,
     /// Shards that the server must load and that no store can supply.
     pub missing_shards: Vec<ShardId>,
+    /// Why the server cannot load a shard, if the stores are not the cause.
+    pub load_error: Option<String>,
     /// Rows changed, or messages were sent, in the current epoch.
     pub has_changes: bool,
     /// The server needs a cut now, to start a base or to bound its journal.

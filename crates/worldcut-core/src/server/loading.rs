@@ -1,13 +1,17 @@
-//! Brings shards into memory, many at once: from the archive, or by creating them.
+//! Brings shards into memory, many at once: from the archive, from an origin, or by creating them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::cut::OwnedShard;
 use super::{Effects, Event, JobResult, Server, free_value};
+use crate::api::Game;
 use crate::archive::{Block, Fetch, FetchEvent, Tail};
+use crate::compatibility::CompatibilityReport;
 use crate::ids::{Epoch, NodeId, ShardId};
 use crate::node::{JobClass, Time};
 use crate::placement::Placement;
+use crate::protocol::admin::INCOMPATIBLE_BUILD;
 use crate::protocol::storage::FetchReply;
 use crate::world::{Executor, Shard};
 
@@ -26,6 +30,8 @@ pub(super) struct Loader {
     fetch: Option<(Fetch, Epoch)>,
     failure_count: usize,
     retry_at: Time,
+    /// The last failure, if no other replica can repair it.
+    pub blockage: Option<String>,
 }
 
 struct Image {
@@ -61,18 +67,52 @@ impl Image {
         self.epoch = Some(epoch);
         Ok(())
     }
+
+    /// Checks that `game` can read every stored value, unless its own build wrote the shard.
+    fn check_compatibility(&self, game: &Game) -> Result<(), LoadError> {
+        if self.shard.find_new_build(game).is_none() {
+            return Ok(());
+        }
+        let rows = self.shard.table.list_rows().map(|(object, key, row)| (object, key, &row[..]));
+        let report = CompatibilityReport::check_shard(game, rows, &self.tail.in_flight);
+        let failure = report.map_err(|error| error.to_string())?.describe_failure();
+        failure.map_or(Ok(()), |cause| Err(LoadError::Incompatible(cause)))
+    }
+}
+
+enum LoadError {
+    /// The stored bytes do not add up. Another replica's may.
+    Damaged(String),
+    /// The origin's snapshot is unreachable or damaged.
+    Origin(String),
+    /// This build cannot read the shard, so another try is useless.
+    Incompatible(String),
+}
+
+impl From<String> for LoadError {
+    fn from(cause: String) -> Self {
+        Self::Damaged(cause)
+    }
 }
 
 pub(super) struct Loaded {
     loader_id: u64,
     shard: ShardId,
-    result: Result<Box<Image>, String>,
+    result: Result<Box<Image>, LoadError>,
 }
 
 impl Loader {
     pub fn new(shard: ShardId, origin: Epoch) -> Self {
         let image = Some(Image::new(shard));
-        Self { id: 0, origin, image, fetch: None, failure_count: 0, retry_at: Time::ZERO }
+        Self {
+            id: 0,
+            origin,
+            image,
+            fetch: None,
+            failure_count: 0,
+            retry_at: Time::ZERO,
+            blockage: None,
+        }
     }
 
     /// Returns whether the loader holds the whole of some snapshot, and is fetching no other.
@@ -100,7 +140,7 @@ impl Loader {
         &mut self,
         class: JobClass,
         effects: &mut Effects,
-        work: impl FnOnce(&mut Image) -> Result<(), String> + Send + 'static,
+        work: impl FnOnce(&mut Image) -> Result<(), LoadError> + Send + 'static,
     ) {
         let (loader_id, Some(mut image)) = (self.id, self.image.take()) else { return };
         effects.spawn(class, move || {
@@ -110,14 +150,20 @@ impl Loader {
     }
 
     /// Passes what the fetch has received to a job, unless one is running.
-    fn poll_fetch(&mut self, now: Time, class: JobClass, effects: &mut Effects) -> Time {
+    fn poll_fetch(
+        &mut self,
+        now: Time,
+        game: &Arc<Game>,
+        class: JobClass,
+        effects: &mut Effects,
+    ) -> Time {
         let Some((fetch, goal)) = &mut self.fetch else { return Time::MAX };
         let event = self.image.as_ref().and_then(|_| fetch.take_event());
         let (deadline, goal) = (fetch.poll(now, &mut effects.sends), *goal);
         match event {
             None => {}
             Some(FetchEvent::Blocks(blocks)) => {
-                self.spawn_job(class, effects, move |image| image.apply_blocks(&blocks));
+                self.spawn_job(class, effects, move |image| Ok(image.apply_blocks(&blocks)?));
             }
             Some(FetchEvent::Restart) => {
                 // Rows of an earlier snapshot have been overwritten too, so their fetch is void.
@@ -131,7 +177,11 @@ impl Loader {
             }
             Some(FetchEvent::Done) => {
                 self.fetch = None;
-                self.spawn_job(class, effects, move |image| image.verify(goal));
+                let game = game.clone();
+                self.spawn_job(class, effects, move |image| {
+                    image.verify(goal)?;
+                    image.check_compatibility(&game)
+                });
             }
         }
         deadline
@@ -153,14 +203,28 @@ impl Server {
         };
         match result {
             Ok(image) => loader.image = Some(image),
-            Err(cause) => {
-                tracing::error!(%shard, cause, "cannot load a shard from the archive");
-                let (failure_count, retry_at) = (loader.failure_count + 1, now + RETRY_DELAY);
-                *loader = Loader { failure_count, retry_at, ..Loader::new(shard, loader.origin) };
+            Err(error) => {
+                let (failure_count, mut retry_at) = (loader.failure_count + 1, now + RETRY_DELAY);
+                let blockage = match error {
+                    LoadError::Damaged(cause) => {
+                        tracing::error!(%shard, cause, "cannot load a shard from the archive");
+                        None
+                    }
+                    LoadError::Origin(cause) => {
+                        Some(format!("cannot import shard {shard}: {cause}"))
+                    }
+                    LoadError::Incompatible(cause) => {
+                        retry_at = Time::MAX;
+                        Some(format!("{INCOMPATIBLE_BUILD}: shard {shard} has {cause}"))
+                    }
+                };
+                blockage.iter().for_each(|blockage| tracing::error!("{blockage}"));
+                let reset = Loader::new(shard, loader.origin);
+                *loader = Loader { failure_count, retry_at, blockage, ..reset };
             }
         }
         if loader.is_ready() {
-            loader.failure_count = 0;
+            (loader.failure_count, loader.blockage) = (0, None);
             self.reporter.request_status();
         }
     }
@@ -194,7 +258,7 @@ impl Server {
             }
             fetch_count += usize::from(loader.fetch.is_some());
             let class = if is_owned { JobClass::Urgent } else { JobClass::Background };
-            deadline = deadline.min(loader.poll_fetch(now, class, effects));
+            deadline = deadline.min(loader.poll_fetch(now, &self.game, class, effects));
             self.loaders.insert(shard, loader);
         }
         deadline
@@ -218,6 +282,13 @@ impl Server {
             return;
         }
         let (game, owners) = (self.game.clone(), self.executor.owners.clone());
+        if let Some(read_origin) = self.origin_reader.clone() {
+            return loader.spawn_job(JobClass::Background, effects, move |image| {
+                let read = read_origin(shard, &mut |blocks| image.apply_blocks(blocks));
+                read.and_then(|()| image.verify(0)).map_err(LoadError::Origin)?;
+                image.check_compatibility(&game)
+            });
+        }
         let executor =
             Executor::new(self.config.id, self.executor.map, shard.0.into(), self.config.defects);
         let executor = Executor { owners, ..executor };

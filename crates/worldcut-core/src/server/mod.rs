@@ -33,6 +33,7 @@ use self::upload::Uploader;
 use crate::api::Game;
 use crate::ids::{NodeId, ShardId};
 use crate::node::{JobClass, Node, NodeConfig, Time};
+use crate::origin::OriginReader;
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::control::Directive;
@@ -71,6 +72,7 @@ pub struct Server {
     meter: Meter,
     reporter: Reporter,
     fatal_handler: Option<HandlerId>,
+    origin_reader: Option<OriginReader>,
     /// The last id given to a run, a loader, a fetch or a rewrite.
     last_id: u64,
 }
@@ -108,6 +110,7 @@ impl Server {
             meter: Meter::default(),
             reporter: Reporter::default(),
             fatal_handler: None,
+            origin_reader: None,
             last_id: incarnation >> 1,
         }
     }
@@ -120,6 +123,11 @@ impl Server {
     /// Asks the managers to quarantine `handler`, which ended this server's previous process.
     pub fn report_fatal_handler(&mut self, handler: HandlerId) {
         self.fatal_handler = Some(handler);
+    }
+
+    /// Makes world creation read each shard with `reader`, instead of running the game's genesis.
+    pub fn set_origin_reader(&mut self, reader: OriginReader) {
+        self.origin_reader = Some(reader);
     }
 
     /// Returns the placement if this server is a member of it.

@@ -96,6 +96,7 @@ impl Server {
             is_preloaded: self.run.is_member
                 && self.loaders.values().all(|loader| loader.is_ready()),
             missing_shards: missing.map(|(shard, _)| *shard).collect(),
+            load_error: self.loaders.values().find_map(|loader| loader.blockage.clone()),
             has_changes: self.has_changes(),
             needs_cut: self.needs_cut(),
             balance: self.run.cuts.balance,

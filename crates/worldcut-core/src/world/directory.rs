@@ -22,9 +22,9 @@ const HINT_COUNT: usize = 4096;
 
 /// The newest report that a home has of its object.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Location {
+pub(crate) struct Location {
     /// The home itself, from the object's departure until its first arrival elsewhere.
-    shard: ShardId,
+    pub shard: ShardId,
     migration_count: u32,
 }
 

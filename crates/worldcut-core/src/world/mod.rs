@@ -17,6 +17,7 @@ mod ticking;
 mod value;
 mod view;
 
+pub(crate) use directory::Location;
 pub(crate) use dispatch::Invocation;
 pub(crate) use executor::Executor;
 pub(crate) use mail::{list_messages, peek_destination, peek_shard, push_message, split_message};

@@ -8,6 +8,7 @@ use crate::api::{Game, ZONE_KIND, Zone};
 use crate::archive::{Block, BlockError, Operation, Summary, Tail};
 use crate::audit::Totals;
 use crate::codec::DecodeError;
+use crate::compatibility::BUILD_KEY;
 use crate::ids::{ObjectId, ShardId};
 use crate::rows::{Holding, Meta, RowKey, visit_row_holdings};
 
@@ -63,6 +64,20 @@ impl Shard {
             self.table.write_row(change.object, change.key, value);
         }
         Ok(contents.tail)
+    }
+
+    /// Returns the [`BUILD_KEY`] row for `game`, unless the shard already has it.
+    pub fn find_new_build(&self, game: &Game) -> Option<Value> {
+        let row = Value::encode(&game.get_build()?, &mut Vec::new());
+        let stored = self.table.get_row(ObjectId::from_zone(self.id), BUILD_KEY);
+        stored.is_none_or(|stored| stored[..] != row[..]).then_some(row)
+    }
+
+    /// Records that `game` runs this shard, in the same epoch as anything that it writes.
+    pub fn record_build(&mut self, game: &Game) {
+        if let Some(row) = self.find_new_build(game) {
+            self.table.write_row(ObjectId::from_zone(self.id), BUILD_KEY, Some(row));
+        }
     }
 
     /// Counts the objects and assets in every row.

@@ -1,8 +1,11 @@
 //! What operators and their tools ask of a running cluster.
 
+mod check;
 mod client;
 mod connection;
+mod diff;
 mod http;
+mod lookup;
 mod metrics;
 mod overview;
 mod reader;
@@ -11,8 +14,10 @@ mod reports;
 mod verify;
 
 pub use client::AdminClient;
+pub use diff::{ChangeKind, LedgerLine, ObjectChange, ObjectState, subtract_ledgers};
 pub(crate) use http::build_router;
 pub use reader::SnapshotReader;
 pub use records::{Assets, ComponentRow, LedgerRecord, MessageRecord, ObjectRecord, Record};
 pub use reports::SnapshotReport;
+pub(crate) use verify::Recount;
 pub use verify::Verification;

@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
-use worldcut_core::archive::{Fetch, FetchEvent, ShardImage};
+use worldcut_core::archive::{Block, Fetch, FetchEvent, ShardImage};
 use worldcut_core::audit::Ledger;
 use worldcut_core::ids::{Epoch, NodeId, ShardId};
 use worldcut_core::placement::Placement;
@@ -17,7 +17,7 @@ use worldcut_core::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
 
 use super::client::{AdminClient, describe_unexpected};
 use super::connection::Incoming;
-use super::records::{Record, RecordDecoder};
+use super::records::{ObjectRecord, Record, RecordDecoder};
 
 /// A pin lasts a minute, so several renewals in a row may fail.
 const PIN_RENEWAL_PERIOD: Duration = Duration::from_secs(10);
@@ -30,11 +30,29 @@ const MAX_CONCURRENT_SHARDS: usize = 12;
 #[derive(Clone)]
 pub struct SnapshotReader {
     pub(super) admin: AdminClient,
-    pub(super) placement: Arc<Placement>,
+    pub(crate) placement: Arc<Placement>,
     snapshot: SnapshotInfo,
     owners: Arc<[NodeId]>,
     shards: Arc<[ShardId]>,
     _pin_renewal: Arc<AbortOnDropHandle<()>>,
+}
+
+/// Accumulates the blocks of a fetch.
+trait BlockSink: Default + Send + 'static {
+    fn add_blocks(&mut self, blocks: Vec<Block>) -> Result<()>;
+}
+
+impl BlockSink for ShardImage {
+    fn add_blocks(&mut self, blocks: Vec<Block>) -> Result<()> {
+        Ok(blocks.iter().try_for_each(|block| self.apply_block(block))?)
+    }
+}
+
+impl BlockSink for Vec<Block> {
+    fn add_blocks(&mut self, blocks: Vec<Block>) -> Result<()> {
+        self.extend(blocks);
+        Ok(())
+    }
 }
 
 impl AdminClient {
@@ -125,8 +143,23 @@ impl SnapshotReader {
         consume(batch)
     }
 
+    /// Calls `visit` for each object of `image`, with its payload.
+    pub(super) fn visit_objects(
+        &self,
+        shard: ShardId,
+        image: &ShardImage,
+        mut visit: impl FnMut(ObjectRecord),
+    ) -> Result<()> {
+        let visit = |record| {
+            if let Record::Object(object) = record {
+                visit(object);
+            }
+        };
+        RecordDecoder { owners: &self.owners, has_payload: true, visit }.decode_shard(shard, image)
+    }
+
     /// Runs `process` for several shards at once, and passes the results on in shard order.
-    pub(super) async fn map_shards<T: Send + 'static, F>(
+    pub(crate) async fn map_shards<T: Send + 'static, F>(
         &self,
         process: impl Fn(Self, ShardId) -> F,
         mut consume: impl FnMut(T) -> Result<()>,
@@ -149,12 +182,25 @@ impl SnapshotReader {
 
     /// Reads `shard` from whichever replica can supply it.
     pub async fn read_shard(&self, shard: ShardId) -> Result<ShardImage> {
+        self.read_path(shard, vec![0]).await
+    }
+
+    /// Returns the blocks of the smallest path that leads `shard` here from one of `origins`.
+    pub(crate) async fn read_blocks(
+        &self,
+        shard: ShardId,
+        origins: Vec<Epoch>,
+    ) -> Result<Vec<Block>> {
+        self.read_path(shard, origins).await
+    }
+
+    async fn read_path<S: BlockSink>(&self, shard: ShardId, origins: Vec<Epoch>) -> Result<S> {
         let mut stores: Vec<_> = self.placement.get_group(shard).list_holders().collect();
         let first_index = shard.to_index() % stores.len();
         stores.rotate_left(first_index);
-        let image = self.fetch_shard(shard, stores.clone(), UNAVAILABLE_TIMEOUT).await?;
+        let sink = self.fetch_path(shard, origins, stores.clone(), UNAVAILABLE_TIMEOUT).await?;
         let id = self.snapshot.id;
-        image.with_context(|| format!("none of {stores:?} supplies shard {shard} of snapshot {id}"))
+        sink.with_context(|| format!("none of {stores:?} supplies shard {shard} of snapshot {id}"))
     }
 
     /// Returns `None` if all of `stores` have been unable to supply `shard` for `timeout`.
@@ -164,10 +210,20 @@ impl SnapshotReader {
         stores: Vec<NodeId>,
         timeout: Duration,
     ) -> Result<Option<ShardImage>> {
+        self.fetch_path(shard, vec![0], stores, timeout).await
+    }
+
+    async fn fetch_path<S: BlockSink>(
+        &self,
+        shard: ShardId,
+        origins: Vec<Epoch>,
+        stores: Vec<NodeId>,
+        timeout: Duration,
+    ) -> Result<Option<S>> {
         let connection = &self.admin.connection;
         let mut mailbox = connection.open_mailbox();
-        let mut fetch = Fetch::new(mailbox.id, shard, 0, self.snapshot.id, stores);
-        let mut image = ShardImage::default();
+        let mut fetch = Fetch::from_origins(mailbox.id, shard, origins, self.snapshot.id, stores);
+        let mut sink = S::default();
         let start = Instant::now();
         let mut progressed_at = start;
         loop {
@@ -176,14 +232,12 @@ impl SnapshotReader {
             let next_poll = start + fetch.poll(start.elapsed(), &mut sends);
             sends.into_iter().for_each(|(store, message)| connection.send(store, message));
             match event {
-                Some(FetchEvent::Done) => return Ok(Some(image)),
-                Some(FetchEvent::Restart) => image = ShardImage::default(),
+                Some(FetchEvent::Done) => return Ok(Some(sink)),
+                Some(FetchEvent::Restart) => sink = S::default(),
                 Some(FetchEvent::Blocks(blocks)) => {
-                    let apply_blocks = move || {
-                        blocks.iter().try_for_each(|block| image.apply_block(block)).map(|()| image)
-                    };
+                    let apply_blocks = move || sink.add_blocks(blocks).map(|()| sink);
                     let applied = spawn_blocking(apply_blocks).await?;
-                    image = applied.with_context(|| format!("shard {shard} is malformed"))?;
+                    sink = applied.with_context(|| format!("shard {shard} is malformed"))?;
                     progressed_at = Instant::now();
                 }
                 None if fetch.is_unavailable() && progressed_at.elapsed() >= timeout => {

@@ -44,6 +44,12 @@ pub struct ComponentRow {
     pub base64: String,
 }
 
+impl ComponentRow {
+    pub fn decode_bytes(&self) -> Vec<u8> {
+        base64::engine::general_purpose::STANDARD.decode(&self.base64).expect("the row is base64")
+    }
+}
+
 /// A message that is in flight, or parked until its target arrives.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct MessageRecord {

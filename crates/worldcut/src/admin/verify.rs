@@ -38,11 +38,11 @@ pub struct Verification {
 
 /// What some shards hold.
 #[derive(Default)]
-struct Recount {
+pub(crate) struct Recount {
     audit: Audit,
     object_ids: Vec<u64>,
     item_ids: Vec<u64>,
-    intact_replica_count: usize,
+    pub intact_replica_count: usize,
     unavailable_replicas: Vec<(NodeId, ShardId)>,
     violations: Vec<String>,
 }
@@ -66,11 +66,9 @@ impl SnapshotReader {
             Ok(())
         };
         self.map_shards(check_shard, add_shard).await?;
-        let shard_count = self.placement.shards.len();
-        total.check_world(shard_count);
 
         let mut shards_by_store = BTreeMap::<_, Vec<_>>::new();
-        for (store, shard) in total.unavailable_replicas {
+        for (store, shard) in total.unavailable_replicas.drain(..) {
             shards_by_store.entry(store).or_default().push(shard);
         }
         let mut warnings = Vec::new();
@@ -81,18 +79,8 @@ impl SnapshotReader {
                 false => warnings.push(format!("{store} is down and holds {shards}")),
             }
         }
-        Ok(Verification {
-            id: self.get_snapshot().id,
-            valid: total.violations.is_empty(),
-            object_count: total.object_ids.len(),
-            item_count: total.item_ids.len(),
-            gold_supply: total.audit.actual.get_amount(Currency::GOLD),
-            in_flight_count: total.audit.in_flight.count,
-            shard_count,
-            intact_replica_count: total.intact_replica_count,
-            violations: total.violations,
-            warnings,
-        })
+        let (id, shard_count) = (self.get_snapshot().id, self.placement.shards.len());
+        Ok(Verification { warnings, ..total.build_verification(id, shard_count) })
     }
 
     async fn check_replicas(self, shard: ShardId, timeouts: Arc<StoreTimeouts>) -> Result<Recount> {
@@ -134,7 +122,7 @@ impl SnapshotReader {
 }
 
 impl Recount {
-    fn add_image(&mut self, shard: ShardId, image: &ShardImage) -> Result<()> {
+    pub fn add_image(&mut self, shard: ShardId, image: &ShardImage) -> Result<()> {
         let mut held = Totals::default();
         for ((object, key), value) in &image.rows {
             visit_row_holdings(*object, *key, value, &mut |holding| {
@@ -160,13 +148,30 @@ impl Recount {
         }
     }
 
-    fn add_recount(&mut self, other: Self) {
+    pub fn add_recount(&mut self, other: Self) {
         self.audit.add_audit(&other.audit);
         self.object_ids.extend(other.object_ids);
         self.item_ids.extend(other.item_ids);
         self.intact_replica_count += other.intact_replica_count;
         self.unavailable_replicas.extend(other.unavailable_replicas);
         self.violations.extend(other.violations);
+    }
+
+    /// Concludes the recount of every shard of snapshot `id`.
+    pub fn build_verification(mut self, id: Epoch, shard_count: usize) -> Verification {
+        self.check_world(shard_count);
+        Verification {
+            id,
+            valid: self.violations.is_empty(),
+            object_count: self.object_ids.len(),
+            item_count: self.item_ids.len(),
+            gold_supply: self.audit.actual.get_amount(Currency::GOLD),
+            in_flight_count: self.audit.in_flight.count,
+            shard_count,
+            intact_replica_count: self.intact_replica_count,
+            violations: self.violations,
+            warnings: Vec::new(),
+        }
     }
 
     /// Checks the laws that hold only for the sum of all shards.

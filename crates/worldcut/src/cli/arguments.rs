@@ -6,7 +6,9 @@ use clap::{Args, Parser, Subcommand};
 use worldcut_core::ids::{Epoch, NodeId, ObjectId};
 use worldcut_core::topology::MachineIndex;
 
+use super::backup::BackupCommand;
 use super::nodes::SHUTDOWN_TIMEOUT;
+use super::repair::RepairCommand;
 use crate::cluster::{DEFAULT_TOKEN_LIFETIME, NodeOptions};
 
 /// A multi-server game world that saves consistent snapshots many times a second
@@ -52,6 +54,9 @@ pub(super) enum Command {
     Init(InitArguments),
     #[command(flatten)]
     Admin(AdminCommand),
+    /// Keep off-site copies of snapshots, and start a cluster from one
+    #[command(subcommand)]
+    Backup(BackupCommand),
     /// Print a client token
     Token(TokenArguments),
     /// Start or stop one node on this machine
@@ -89,10 +94,13 @@ pub(super) enum AdminCommand {
         #[arg(long, value_name = "NAME")]
         to_server: NodeId,
     },
+    /// Change one object's assets or components, and wait until that is durable
+    #[command(subcommand)]
+    Repair(RepairCommand),
     /// Add or drain a server, without a rollback
     #[command(subcommand)]
     Server(ServerCommand),
-    /// Add, remove or replace a machine, without a rollback
+    /// Add, restart, remove or replace a machine, without a rollback
     #[command(subcommand)]
     Machine(MachineCommand),
     /// Repair the managers
@@ -123,6 +131,9 @@ pub(super) struct UpArguments {
     /// Start only the nodes of this machine, such as machine-2
     #[arg(long, value_name = "NAME")]
     pub machine: Option<String>,
+    /// Roll the world back to this snapshot, even if this binary cannot read the newest one
+    #[arg(long, value_name = "ID", requires = "detach")]
+    pub restore: Option<Epoch>,
 }
 
 #[derive(Args)]
@@ -176,6 +187,38 @@ pub(super) enum SnapshotCommand {
     List,
     /// Recount objects, assets and messages from the stored bytes, and check every replica
     Verify { id: Epoch },
+    /// Check that this binary can read every stored value and message
+    Check {
+        /// [default: the newest]
+        id: Option<Epoch>,
+    },
+    /// List the objects that differ between two snapshots, the largest change first
+    Diff {
+        from: Epoch,
+        /// [default: the newest]
+        to: Option<Epoch>,
+        /// The currency to sort by; 0 is gold
+        #[arg(long, value_name = "NUMBER", default_value_t = 0)]
+        currency: u16,
+        /// The most objects to list
+        #[arg(long, value_name = "COUNT", default_value_t = 20)]
+        limit: usize,
+    },
+    /// Show what was minted and destroyed for each reason
+    Ledger {
+        /// [default: the newest]
+        id: Option<Epoch>,
+        /// Subtract the totals of this snapshot
+        #[arg(long, value_name = "ID")]
+        since: Option<Epoch>,
+    },
+    /// Show how one object changed across the retained snapshots
+    History {
+        object: ObjectId,
+        /// Skip the snapshots before this one
+        #[arg(long, value_name = "ID")]
+        since: Option<Epoch>,
+    },
     /// Write what a restart would load, as JSON Lines
     Export {
         id: Epoch,
@@ -223,6 +266,24 @@ pub(super) enum MachineCommand {
         /// Also run a standby manager
         #[arg(long)]
         manager: bool,
+    },
+    /// Restart this machine's nodes without a rollback; run it on each machine in turn
+    Restart {
+        #[arg(value_parser = parse_machine)]
+        name: MachineIndex,
+        /// How long each step waits for every node and replica to be in service
+        #[arg(long, default_value = "2m")]
+        timeout: humantime::Duration,
+    },
+    /// Move every shard off a machine's servers, so that it can stop without a rollback
+    Drain {
+        #[arg(value_parser = parse_machine)]
+        name: MachineIndex,
+    },
+    /// Let a machine's servers take shards again
+    Undrain {
+        #[arg(value_parser = parse_machine)]
+        name: MachineIndex,
     },
     /// Move all shards, replicas and votes off a machine, and stop its nodes
     Remove {

@@ -1,15 +1,19 @@
 //! The command line that every game's binary gets.
 
 mod arguments;
+mod backup;
+mod inspect;
 mod nodes;
 mod output;
+mod repair;
 mod snapshots;
 mod up;
 
+use std::fs::File;
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use arguments::{Arguments, Command, Invocation, NodeCommand};
 pub use arguments::{DEFAULT_DIRECTORY, Options};
 use clap::{Parser, Subcommand};
@@ -18,6 +22,7 @@ use rustix::process::{Resource, Rlimit};
 use tracing_subscriber::EnvFilter;
 pub use up::{UpOptions, run_foreground};
 use worldcut_core::api::Game;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::cluster::supervisor::{CHECK_PERIOD, Supervisor};
 use crate::cluster::{Cluster, Config};
@@ -107,8 +112,11 @@ impl Cli {
                 Ok(())
             }
             Command::Admin(command) => {
-                block_on(nodes::run_admin_command(&open_cluster()?, options, command))
+                let cluster = open_cluster()?;
+                let build_game = || self.build_game(cluster.get_config());
+                block_on(nodes::run_admin_command(&cluster, options, command, build_game))
             }
+            Command::Backup(command) => block_on(backup::run_command(self, options, command)),
         }
     }
 
@@ -117,8 +125,15 @@ impl Cli {
         (self.validator)(&parameters)?;
         let mut game = Game::new(parameters);
         (self.register)(&mut game);
+        game.set_build(hash_executable().context("cannot read this program's executable")?);
         Ok(game)
     }
+}
+
+fn hash_executable() -> io::Result<u64> {
+    let mut hasher = Xxh3Default::new();
+    io::copy(&mut File::open(std::env::current_exe()?)?, &mut hasher)?;
+    Ok(hasher.digest())
 }
 
 fn prepare_process(exit_on_eof: bool) -> Result<()> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
 use serde_json::json;
+use worldcut_core::api::Game;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::session::Principal;
 use worldcut_core::topology::MachineIndex;
@@ -13,7 +14,7 @@ use super::arguments::{
     AdminCommand, MachineCommand, ManagerCommand, ServerCommand, TokenArguments,
 };
 use super::output::{format_table, print_result, start_progress};
-use super::{Options, snapshots};
+use super::{Options, inspect, repair, snapshots};
 use crate::admin::AdminClient;
 use crate::cluster::{Cluster, NodeDetails, NodeReport, Status, format_machine};
 
@@ -25,13 +26,14 @@ pub(super) async fn run_admin_command(
     cluster: &Cluster,
     options: &Options,
     command: AdminCommand,
+    build_game: impl FnOnce() -> Result<Game>,
 ) -> Result<()> {
     let admin = &cluster.connect_admin().await?;
     if !matches!(
         command,
         AdminCommand::Down { .. } | AdminCommand::Status | AdminCommand::Manager(_)
     ) {
-        ensure!(!cluster.is_stopped()?, "no node is running; start them with `up`");
+        cluster.check_started()?;
     }
     match command {
         AdminCommand::Down { machine, timeout } => {
@@ -43,7 +45,12 @@ pub(super) async fn run_admin_command(
             let table = format_table(header, status.nodes.iter().map(format_node));
             print_result(options, &status, format!("{}\n\n{table}", format_summary(&status)))
         }
-        AdminCommand::Snapshot(command) => snapshots::run_command(admin, options, command).await,
+        AdminCommand::Snapshot(command) => {
+            snapshots::run_command(admin, options, command, build_game).await
+        }
+        AdminCommand::Repair(command) => {
+            repair::run_command(cluster, admin, options, command).await
+        }
         AdminCommand::Migrate { object, to_server } => {
             let snapshot = cluster.migrate_object(admin, object, to_server).await?;
             let value =
@@ -52,7 +59,7 @@ pub(super) async fn run_admin_command(
         }
         AdminCommand::Server(command) => run_server_command(cluster, admin, options, command).await,
         AdminCommand::Machine(command) => {
-            run_machine_command(cluster, admin, options, command).await
+            run_machine_command(cluster, admin, options, command, build_game).await
         }
         AdminCommand::Manager(ManagerCommand::Recover { survivors }) => {
             recover_managers(cluster, admin, options, survivors).await
@@ -163,6 +170,7 @@ async fn run_machine_command(
     admin: &AdminClient,
     options: &Options,
     command: MachineCommand,
+    build_game: impl FnOnce() -> Result<Game>,
 ) -> Result<()> {
     let add_machine = async |host: Option<String>, rack, roles: Vec<Role>| {
         let machine = cluster.add_machine(admin, host.as_deref(), rack, &roles).await?;
@@ -185,6 +193,26 @@ async fn run_machine_command(
             roles.extend(std::iter::repeat_n(Role::Server, servers.into()));
             roles.extend(manager.then_some(Role::Manager));
             (add_machine(host, rack, roles).await?, "Added".to_owned())
+        }
+        MachineCommand::Restart { name, timeout } => {
+            inspect::check_rolling_upgrade(admin, build_game()?).await?;
+            let admin = admin.with_progress(start_progress("restarting"));
+            cluster.restart_machine(&admin, name, *timeout).await?;
+            (name, "Restarted".to_owned())
+        }
+        MachineCommand::Drain { name } => {
+            cluster.refresh_topology(admin).await?;
+            cluster
+                .drain_machine(&admin.with_progress(start_progress("moving shards")), name)
+                .await?;
+            (name, "Drained".to_owned())
+        }
+        MachineCommand::Undrain { name } => {
+            cluster.refresh_topology(admin).await?;
+            for server in cluster.list_servers(name)? {
+                admin.undrain_server(server).await?;
+            }
+            (name, "Undrained".to_owned())
         }
         MachineCommand::Remove { name } => {
             remove_machine(name).await?;

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use comfy_table::{Table, presets};
@@ -38,6 +38,11 @@ pub(super) fn format_table<const N: usize>(
     table.load_style(presets::NOTHING).set_header(header).add_rows(rows);
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
     table.trim_fmt()
+}
+
+pub(super) fn format_time(unix_time_ms: u64) -> String {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_time_ms);
+    humantime::format_rfc3339_seconds(time).to_string()
 }
 
 /// Returns a progress bar that is drawn only on a terminal, and is cleared when it is dropped.

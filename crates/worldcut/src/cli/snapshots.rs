@@ -1,17 +1,18 @@
 //! The `snapshot` commands.
 
 use std::io::{self, IsTerminal};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
 use serde_json::json;
-use worldcut_core::ids::Epoch;
+use worldcut_core::api::Game;
+use worldcut_core::ids::{Currency, Epoch};
 use worldcut_core::protocol::admin::SnapshotInfo;
 
-use super::Options;
 use super::arguments::SnapshotCommand;
-use super::output::{format_table, print_result, start_progress};
+use super::output::{format_table, format_time, print_result, start_progress};
+use super::{Options, inspect};
 use crate::admin::{AdminClient, SnapshotReport, Verification};
 
 /// A blocked cluster may be unable to pin a snapshot, and must still list them.
@@ -21,6 +22,7 @@ pub(super) async fn run_command(
     admin: &AdminClient,
     options: &Options,
     command: SnapshotCommand,
+    build_game: impl FnOnce() -> Result<Game>,
 ) -> Result<()> {
     let track = |message| admin.with_progress(start_progress(message));
     match command {
@@ -43,10 +45,19 @@ pub(super) async fn run_command(
         }
         SnapshotCommand::Verify { id } => {
             let verification = track("verifying").open_snapshot(Some(id)).await?.verify().await?;
-            print_result(options, &verification, format_verification(&verification))?;
-            let violations = verification.violations.join("; ");
-            ensure!(verification.valid, "snapshot {id} fails verification: {violations}");
-            Ok(())
+            report_verification(options, &verification)
+        }
+        SnapshotCommand::Check { id } => {
+            inspect::check_snapshot(admin, options, build_game()?, id).await
+        }
+        SnapshotCommand::Diff { from, to, currency, limit } => {
+            inspect::print_diff(admin, options, (from, to), Currency(currency), limit).await
+        }
+        SnapshotCommand::Ledger { id, since } => {
+            inspect::print_ledger(admin, options, id, since).await
+        }
+        SnapshotCommand::History { object, since } => {
+            inspect::print_history(admin, options, &build_game()?, object, since.unwrap_or(0)).await
         }
         SnapshotCommand::Export { id, no_payload } => {
             // A progress bar would garble records that go to the same terminal.
@@ -83,6 +94,13 @@ async fn list_readable_snapshots(admin: &AdminClient) -> Result<Vec<SnapshotInfo
     Ok(snapshots)
 }
 
+pub(super) fn report_verification(options: &Options, verification: &Verification) -> Result<()> {
+    print_result(options, verification, format_verification(verification))?;
+    let (id, violations) = (verification.id, verification.violations.join("; "));
+    ensure!(verification.valid, "snapshot {id} fails verification: {violations}");
+    Ok(())
+}
+
 fn confirm_restore(id: Epoch) -> Result<()> {
     eprint!("This revokes every action after snapshot {id}, for all players. Type {id} to go on: ");
     let mut answer = String::new();
@@ -92,10 +110,9 @@ fn confirm_restore(id: Epoch) -> Result<()> {
 }
 
 fn format_snapshot(snapshot: &SnapshotReport) -> [String; 8] {
-    let time = SystemTime::UNIX_EPOCH + Duration::from_millis(snapshot.unix_time_ms);
     [
         snapshot.id.to_string(),
-        humantime::format_rfc3339_seconds(time).to_string(),
+        format_time(snapshot.unix_time_ms),
         if snapshot.retained { "yes" } else { "no" }.into(),
         snapshot.object_count.to_string(),
         snapshot.in_flight_count.to_string(),

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
+use worldcut_core::ids::Epoch;
+use worldcut_core::protocol::admin::INCOMPATIBLE_BUILD;
 use worldcut_core::topology::MachineIndex;
 
 use super::arguments::{InitArguments, UpArguments, WorkloadArguments, parse_machine};
@@ -61,7 +63,7 @@ pub(super) fn run_up(cli: &Cli, options: &Options, arguments: UpArguments) -> Re
     cluster.disable_demo_controls()?;
     let up = UpOptions { machine, restarts_nodes: !arguments.no_restart };
     match arguments.detach {
-        true => block_on(run_detached(&cluster, options, up)),
+        true => block_on(run_detached(&cluster, options, up, arguments.restore)),
         false => block_on(run_foreground(&cluster, options, up, std::future::pending())),
     }
 }
@@ -102,12 +104,22 @@ fn find_machine(cluster: &Cluster, name: &str) -> Result<MachineIndex> {
     }
 }
 
-async fn run_detached(cluster: &Cluster, options: &Options, up: UpOptions) -> Result<()> {
+async fn run_detached(
+    cluster: &Cluster,
+    options: &Options,
+    up: UpOptions,
+    restore: Option<Epoch>,
+) -> Result<()> {
     start_nodes(cluster, up)?;
     if up.restarts_nodes {
         cluster.start_supervisor(up.machine)?;
     }
     let admin = cluster.connect_admin().await?;
+    if let Some(id) = restore {
+        // The leader refuses a restore until it has heard from the servers and stores.
+        cluster.wait_for_readiness(&admin).await?;
+        admin.with_progress(start_progress("restoring")).restore_snapshot(id).await?;
+    }
     if let Readiness::Blocked { reason } = wait_for_world(cluster, &admin, up).await? {
         // The operator may be starting the machines one after another.
         let status = cluster.get_status(&admin).await?;
@@ -178,6 +190,14 @@ async fn wait_for_world(
 ) -> Result<Readiness> {
     let admin = admin.with_progress(start_progress("loading shards"));
     let readiness = cluster.wait_for_readiness(&admin).await?;
+    if let Readiness::Blocked { reason } = &readiness
+        && reason.starts_with(INCOMPATIBLE_BUILD)
+    {
+        // No handler has run, so the stored world is as the previous build left it.
+        cluster.stop_supervisor(up.machine)?;
+        cluster.stop_nodes(&cluster.list_nodes(up.machine)?)?;
+        bail!("{reason}; the nodes were stopped, and the world is unchanged");
+    }
     let known_topology = cluster.get_topology();
     if readiness == Readiness::Running
         && cluster.refresh_topology(&admin).await?.topology != known_topology

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use tokio::time::sleep;
 use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, SnapshotInfo};
+use worldcut_core::protocol::admin::{
+    ClusterState, ClusterStatus, INCOMPATIBLE_BUILD, SnapshotInfo,
+};
 use worldcut_core::settings::HEARTBEAT_PERIOD;
 
 use super::Cluster;
@@ -50,7 +52,10 @@ impl Cluster {
                 Err(error) => Some(format!("{error:#}")),
             };
             match blocking_reason {
-                Some(reason) if unblocked_at.elapsed() > blocked_timeout => {
+                Some(reason)
+                    if unblocked_at.elapsed() > blocked_timeout
+                        || reason.starts_with(INCOMPATIBLE_BUILD) =>
+                {
                     return Ok(Readiness::Blocked { reason });
                 }
                 Some(_) => {}
@@ -87,7 +92,7 @@ impl Cluster {
     }
 
     /// Returns whether the leader knows each process that runs here, and not just its predecessor.
-    fn has_every_node_joined(&self, status: &ClusterStatus) -> Result<bool> {
+    pub(super) fn has_every_node_joined(&self, status: &ClusterStatus) -> Result<bool> {
         let Some(placement) = &status.placement else { return Ok(false) };
         for (node, reported) in &status.nodes {
             let Some(pid) = self.get_pid(*node)? else { continue };

@@ -18,7 +18,7 @@ use super::{Cluster, LOOPBACK_HOST, check_host, format_machine};
 use crate::admin::AdminClient;
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
-const MIGRATION_TIMEOUT: Duration = Duration::from_secs(60);
+const ACTION_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the managers have to show that they still have a quorum.
 const QUORUM_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -175,12 +175,19 @@ impl Cluster {
         ensure!(!shards.is_empty(), "{server} has no shard to which an object can migrate");
         let shard = shards[rand::random_range(0..shards.len())];
         let action = json!({"kind": "migrate_object", "object": object, "shard": shard});
-        let outcome = timeout(MIGRATION_TIMEOUT, self.run_operator_action(action)).await;
-        let outcome = outcome.unwrap_or_else(|_| bail!("not durable after {MIGRATION_TIMEOUT:?}"));
+        let outcome = self.run_operator_action(action).await;
         outcome.with_context(|| format!("cannot migrate object {object} to {server}"))
     }
 
-    async fn run_operator_action(&self, action: serde_json::Value) -> Result<Epoch> {
+    /// Runs `action` exactly once, and returns a snapshot in which it is durable.
+    pub async fn run_operator_action(&self, action: serde_json::Value) -> Result<Epoch> {
+        let outcome = timeout(ACTION_TIMEOUT, self.submit_operator_action(action)).await;
+        outcome.unwrap_or_else(|_| {
+            bail!("not durable after {ACTION_TIMEOUT:?}; it may still take effect")
+        })
+    }
+
+    async fn submit_operator_action(&self, action: serde_json::Value) -> Result<Epoch> {
         // An actor has one connection at a time, so concurrent commands use different zones.
         let shard = rand::random_range(0..self.get_topology().map.get_shard_count()) as u16;
         let token = self.issue_token(ObjectId::from_zone(ShardId(shard)), Principal::Operator)?;

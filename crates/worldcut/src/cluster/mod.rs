@@ -6,6 +6,7 @@
 //! | `topology.json` | Machines, nodes and ports. It is written last, so it marks a whole directory. |
 //! | `credentials/` | TLS credentials, the token key and the admin token, for the owner only. |
 //! | `world-created` | Present once a snapshot has completed: empty disks now mean lost data. |
+//! | `origin.json` | Present if the world came from a backup. |
 //! | `data/NODE/` | What a store or manager keeps, and nothing else. |
 //! | `logs/NODE.log` | Standard output and standard error. |
 //! | `run/` | Lock files, and markers of the nodes that an operator has stopped. |
@@ -15,8 +16,10 @@ mod lifecycle;
 mod lock;
 mod membership;
 mod node;
+mod origin;
 mod ports;
 mod processes;
+mod restart;
 mod status;
 pub(crate) mod supervisor;
 mod topology_file;
@@ -36,11 +39,11 @@ pub use rustix::process::Signal;
 pub use status::{NodeDetails, NodeReport, State, Status};
 use worldcut_core::ids::{NodeId, ObjectId, Role};
 use worldcut_core::protocol::session::Principal;
-use worldcut_core::topology::{Machine, MachineIndex, Topology};
+use worldcut_core::topology::{Machine, MachineIndex, Topology, WorldMap};
 
 use self::ports::PortAllocator;
 use crate::admin::AdminClient;
-use crate::runtime::Credentials;
+use crate::runtime::{AUTHORITY_FILE, Credentials};
 use crate::token::TokenKey;
 
 const CONFIG_FILE: &str = "worldcut.toml";
@@ -50,7 +53,7 @@ const FAULT_HOOKS_MARKER_FILE: &str = "run/fault-hooks";
 const DEMO_MARKER_FILE: &str = "run/demo";
 const CREDENTIALS_DIRECTORY: &str = "credentials";
 const ADMIN_TOKEN_FILE: &str = "admin-token";
-const LOOPBACK_HOST: &str = "127.0.0.1";
+pub(crate) const LOOPBACK_HOST: &str = "127.0.0.1";
 pub(crate) const DEFAULT_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// An open cluster directory. Clones share their state.
@@ -83,17 +86,29 @@ impl Cluster {
         config: &Config,
         hosts: &[String],
     ) -> Result<Self> {
+        let server_count = config.get_shape().servers;
+        Self::create_with_files(directory.as_ref(), config, hosts, server_count, |_| Ok(()))
+    }
+
+    /// `write_files` adds to the directory before it counts as a cluster.
+    fn create_with_files(
+        directory: &Path,
+        config: &Config,
+        hosts: &[String],
+        server_count: u32,
+        write_files: impl FnOnce(&Path) -> Result<()>,
+    ) -> Result<Self> {
         hosts.iter().try_for_each(|host| check_host(host))?;
-        let directory = create_directory(directory.as_ref())?;
+        let directory = create_directory(directory)?;
         let lock = File::open(&directory)?;
         lock.lock()?;
         for name in [TOPOLOGY_FILE, WORLD_MARKER_FILE, CREDENTIALS_DIRECTORY, "data"] {
             let path = directory.join(name);
             ensure!(!path.exists(), "cannot create a cluster, because {} exists", path.display());
         }
-        let voter_count = config.get_settings().manager.voter_count;
-        let topology = build_topology(&directory, config.get_shape(), voter_count, hosts)?;
+        let topology = build_topology(&directory, config, server_count, hosts)?;
         generate_credentials(&directory.join(CREDENTIALS_DIRECTORY))?;
+        write_files(&directory)?;
         write_durably(&directory.join(CONFIG_FILE), &config.to_toml())?;
         write_durably(&directory.join(TOPOLOGY_FILE), &topology_file::encode_topology(&topology)?)?;
         Self::open(directory)
@@ -222,6 +237,17 @@ impl Cluster {
         read_file(&self.directory.join(CREDENTIALS_DIRECTORY).join(ADMIN_TOKEN_FILE))
     }
 
+    /// Returns a public name that no other cluster has.
+    pub(crate) fn read_id(&self) -> Result<String> {
+        let path = self.directory.join(CREDENTIALS_DIRECTORY).join(AUTHORITY_FILE);
+        Ok(format!("{:016x}", xxhash_rust::xxh3::xxh3_64(read_file(&path)?.as_bytes())))
+    }
+
+    pub(crate) fn check_started(&self) -> Result<()> {
+        ensure!(!self.is_stopped()?, "no node is running; start them with `up`");
+        Ok(())
+    }
+
     /// Returns a client token that is valid for a day.
     pub fn issue_token(&self, actor: ObjectId, principal: Principal) -> Result<String> {
         self.issue_token_with_lifetime(actor, principal, DEFAULT_TOKEN_LIFETIME)
@@ -288,15 +314,18 @@ fn check_host(host: &str) -> Result<()> {
 
 fn build_topology(
     directory: &Path,
-    shape: Shape,
-    voter_count: usize,
+    config: &Config,
+    server_count: u32,
     hosts: &[String],
 ) -> Result<Topology> {
+    let (shape, voter_count) = (config.get_shape(), config.get_settings().manager.voter_count);
     let build_machine =
         |(index, host): (_, &String)| Machine { host: host.clone(), rack: shape.get_rack(index) };
     let machines = (0..).zip(hosts).map(build_machine).collect();
-    let mut topology =
-        Topology::with_voter_count(machines, shape.get_map(), voter_count as u32, |_| 0);
+    // A world from a backup has the map of a cluster with another number of servers.
+    let layout = WorldMap::new(server_count, 1);
+    let mut topology = Topology::with_voter_count(machines, layout, voter_count as u32, |_| 0);
+    topology.map = shape.get_map();
     let mut ports = PortAllocator::new(directory);
     for address in topology.nodes.values_mut() {
         for port in address.public_port.iter_mut().chain([&mut address.port]) {

@@ -78,6 +78,9 @@ impl Cluster {
         match id.role {
             Role::Server => {
                 let mut server = Server::new(config.clone(), Arc::new(build_game()?));
+                if self.read_origin()?.is_some() {
+                    server.set_origin_reader(self.build_origin_reader());
+                }
                 // Just under the failure timeout, so that few servers replay a handler that hangs.
                 let timeout = Duration::from_millis(config.settings.failure.timeout_ms) * 3 / 4;
                 let path = self.get_data_directory(id).join(FATAL_HANDLER_FILE);
@@ -118,6 +121,7 @@ impl Cluster {
             unix_time_ms: hooks.get_wall_time().duration_since(SystemTime::UNIX_EPOCH)?.as_millis()
                 as u64,
             forced_voters: options.forced_voters.map(FromIterator::from_iter),
+            origin: self.read_origin()?,
         };
         Manager::open(config, disk, options).context("cannot open the catalog")
     }

@@ -17,7 +17,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 /// The name in the certificate. It proves membership; the handshake names the node.
 pub(super) const MEMBER_NAME: &str = "member.worldcut.invalid";
 
-const AUTHORITY_FILE: &str = "ca.pem";
+pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
 const CERTIFICATE_FILE: &str = "member.pem";
 const KEY_FILE: &str = "member.key";
 

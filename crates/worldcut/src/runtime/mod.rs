@@ -11,6 +11,7 @@ mod transport;
 pub(crate) mod tuning;
 mod watchdog;
 
+pub(crate) use credentials::AUTHORITY_FILE;
 pub use credentials::Credentials;
 pub use disk::FileDisk;
 pub use driver::{Driver, run_node};

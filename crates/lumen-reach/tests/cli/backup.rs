@@ -1,0 +1,131 @@
+//! `backup`: off-site copies, and new clusters that start from them.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use serde_json::Value;
+
+use crate::support::TestCluster;
+
+/// Pushes twice, deletes the cluster, and continues the world in clusters of other sizes.
+fn check_disaster_recovery(location: &str) {
+    let original = TestCluster::start("");
+    let [payer, payee] = original.find_characters();
+    let player = original.connect_player(&payer);
+    player.pay_durably(&payee, 3);
+    original.run_command("snapshot create");
+    let first = original.run_json(&format!("backup push {location}"));
+    player.pay_durably(&payee, 4);
+    let id = original.run_json("snapshot create --name last")["id"].take();
+    let second = original.run_json(&format!("backup push {location}"));
+    assert_eq!(second["snapshots"], Value::from(vec![id.clone()]));
+    assert!(first["uploaded_bytes"].as_u64() > Some(0), "{first}");
+    assert_eq!(original.run_json(&format!("backup push {location}"))["uploaded_bytes"], 0);
+    let expected = original.run_json(&format!("snapshot verify {id}"));
+    player.pay_durably(&payee, 5);
+    let lost_item = player.mint_item();
+    drop((player, original));
+
+    let actual = get_totals(&TestCluster::new().run_json(&format!("backup verify {location}")));
+    assert_eq!(actual, get_totals(&expected));
+
+    let (mut items, mut generations) = (BTreeSet::from([lost_item]), BTreeSet::new());
+    let mut newest_id = id.as_u64().unwrap();
+    for (server_count, machine_count) in [(2, 3), (7, 5)] {
+        let cluster = TestCluster::new();
+        let options = format!("--servers {server_count} --set cluster.machines={machine_count}");
+        cluster.run_command(&format!("backup restore {location} --snapshot {id} {options}"));
+        cluster.run_command("up --detach");
+        let world = cluster.export_world();
+        let servers: BTreeSet<_> = world.iter().filter_map(|r| r["server"].as_str()).collect();
+        assert_eq!(servers.len(), server_count);
+        assert_eq!((cluster.get_gold_gain(&payer), cluster.get_gold_gain(&payee)), (-7, 7));
+
+        let player = cluster.connect_player(&payer);
+        player.pay_durably(&payee, 1);
+        assert!(items.insert(player.mint_item()), "an item id was reused");
+        let snapshot = cluster.run_json("snapshot create");
+        assert!(generations.insert(snapshot["generation"].as_u64()), "{snapshot}");
+        assert!(snapshot["id"].as_u64().unwrap() > newest_id + (1 << 31), "{snapshot}");
+        newest_id = snapshot["id"].as_u64().unwrap();
+
+        cluster.run_command("down");
+        cluster.run_command("up --detach");
+        assert_eq!(cluster.get_gold_gain(&payee), 8);
+        cluster.run_command(&format!("snapshot verify {newest_id}"));
+        if server_count == 7 {
+            cluster.run_command(&format!("backup push {location}"));
+            cluster.run_command(&format!("backup prune {location} --keep 1 --keep-daily 0"));
+            let copies = cluster.run_json(&format!("backup list {location}"));
+            assert_eq!((copies.as_array().unwrap().len(), &copies[0]["id"]), (2, &id));
+            cluster.run_command(&format!("backup verify {location} --snapshot {id}"));
+            cluster.run_command(&format!("backup verify {location}"));
+        }
+    }
+}
+
+fn get_totals(verification: &Value) -> [Value; 5] {
+    ["id", "object_count", "item_count", "gold_supply", "in_flight_count"]
+        .map(|key| verification[key].clone())
+}
+
+#[test]
+fn a_world_is_rebuilt_from_a_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    check_disaster_recovery(directory.path().to_str().unwrap());
+}
+
+#[test]
+#[ignore = "needs an S3-compatible server; scripts/test-s3 starts one"]
+fn a_world_is_rebuilt_from_s3() {
+    let credentials = std::env::var("WORLDCUT_TEST_S3_CREDENTIALS").unwrap();
+    check_disaster_recovery(&format!("s3://worldcut/test --s3-credentials {credentials}"));
+}
+
+/// Lists the layer files that end at snapshot `id`.
+fn list_layers(backup: &Path, id: &Value) -> Vec<PathBuf> {
+    let list = |path: PathBuf| path.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let layers = list(backup.join("layers")).flat_map(list).flat_map(list);
+    layers.filter(|path| path.to_str().unwrap().ends_with(&format!("-{id}"))).collect()
+}
+
+#[test]
+fn a_push_is_incremental_and_resumes_and_damage_is_found() {
+    let cluster = TestCluster::start(
+        "--set load.simulation_messages_per_s=0 --set load.migrations_per_min=0",
+    );
+    let directory = tempfile::tempdir().unwrap();
+    let (backup, location) = (directory.path(), directory.path().display());
+    let push = || cluster.run_json(&format!("backup push {location}"))["uploaded_bytes"].as_u64();
+    let base_bytes = push().unwrap();
+    let id = cluster.run_json("snapshot create")["id"].take();
+    let delta_bytes = push().unwrap();
+    let layers = list_layers(backup, &id);
+    let is_base = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with("0-");
+    assert!(
+        layers.len() == 16 && !layers.iter().any(is_base),
+        "{base_bytes}, {delta_bytes}: {layers:?}"
+    );
+
+    // An interrupted push has written some layers and no manifest.
+    let missing_bytes = layers[0].metadata().unwrap().len();
+    std::fs::remove_file(&layers[0]).unwrap();
+    std::fs::remove_file(backup.join(format!("snapshots/{id}.json"))).unwrap();
+    assert_eq!(push(), Some(missing_bytes));
+    cluster.run_command(&format!("backup verify {location} --snapshot {id}"));
+
+    let mut bytes = std::fs::read(&layers[1]).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(&layers[1], bytes).unwrap();
+    cluster.expect_error(&format!("backup verify {location}"), "checksum");
+    let restored = TestCluster::new();
+    restored
+        .expect_error(&format!("backup restore {location} --set cluster.servers=2"), "--servers");
+    restored.expect_error(&format!("backup restore {location} --servers 17"), "16 shards");
+    restored.run_command(&format!("backup restore {location}"));
+    restored.expect_error("up --detach", "cannot import shard");
+
+    cluster.expect_error(&format!("backup restore {location}"), "has a cluster");
+    cluster.expect_error("backup push s3://bucket/world", "--s3-credentials");
+    TestCluster::start("").expect_error(&format!("backup push {location}"), "another cluster's");
+}

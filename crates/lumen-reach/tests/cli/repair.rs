@@ -1,0 +1,78 @@
+//! Finding an exploit with `snapshot diff`, `ledger` and `history`, and undoing it with `repair`.
+
+use serde_json::{Value, json};
+
+use crate::support::TestCluster;
+
+const NO_TRANSFERS: &str = "--set load.simulation_messages_per_s=0";
+
+fn get_id(record: &Value) -> &str {
+    record["id"].as_str().unwrap()
+}
+
+/// Omits the zone objects, whose counters change on every tick.
+fn list_changes(cluster: &TestCluster, since: &Value) -> Vec<Value> {
+    let diff = cluster.run_json(&format!("snapshot diff {since} --limit 1000"));
+    let changes = diff["objects"].as_array().unwrap().iter();
+    changes.filter(|change| change["kind"] != "zone").cloned().collect()
+}
+
+#[test]
+fn an_exploit_is_found_and_undone() {
+    let cluster = TestCluster::start(NO_TRANSFERS);
+    let [exploiter, accomplice] = cluster.find_characters();
+    let (exploiter_id, accomplice_id) = (get_id(&exploiter), get_id(&accomplice));
+    let before = cluster.run_json("snapshot create")["id"].take();
+    let player = cluster.connect_player(&exploiter);
+    let items = [player.mint_item(), player.mint_item()];
+    let minted = cluster.get_gold_gain(&exploiter);
+    player.pay_durably(&accomplice, 1);
+    cluster.run_command(&format!("migrate --object {exploiter_id} --to-server server-3"));
+
+    let ledger = cluster.run_json(&format!("snapshot ledger --since {before}"));
+    let expected = json!([
+        {"currency": null, "reason": 2, "minted": 2, "destroyed": 0},
+        {"currency": 0, "reason": 2, "minted": minted, "destroyed": 0},
+    ]);
+    assert_eq!(ledger, expected);
+    let changes = list_changes(&cluster, &before);
+    assert_eq!(Vec::from_iter(changes.iter().map(get_id)), [exploiter_id, accomplice_id]);
+    let first = &changes[0];
+    assert_eq!(first["gold_change"], minted - 1);
+    assert_eq!(first["items_gained"].as_array().unwrap().len(), 2);
+    let history = cluster.run_json(&format!("snapshot history {exploiter_id} --since {before}"));
+    let changes = history.as_array().unwrap().iter().map(|entry| &entry["change"]["gold_change"]);
+    assert_eq!(Vec::from_iter(changes)[1..], [&json!(minted), &json!(-1)]);
+
+    let repair = |arguments: String| cluster.run_command(&format!("repair {arguments}"));
+    cluster
+        .expect_error(&format!("repair destroy {exploiter_id} --amount 99999999"), "not 99999999");
+    cluster.expect_error(&format!("repair move {exploiter_id} --amount 1 --to 999424"), "999424");
+    repair(format!("move {accomplice_id} --amount 1 --to {exploiter_id}"));
+    repair(format!("destroy {exploiter_id} --amount {} --items {}", minted + 1, items.join(",")));
+    repair(format!("mint {exploiter_id} --amount 1"));
+    assert_eq!(list_changes(&cluster, &before), [] as [Value; 0]);
+    let ledger = cluster.run_json(&format!("snapshot ledger --since {before}"));
+    let expected = json!({"currency": 0, "reason": 65535, "minted": 2, "destroyed": minted + 2});
+    assert_eq!(ledger[3], expected);
+    cluster.run_command(&format!("snapshot verify {}", cluster.run_json("snapshot create")["id"]));
+}
+
+#[test]
+fn a_component_returns_to_its_rows_in_an_older_snapshot() {
+    let cluster = TestCluster::start(NO_TRANSFERS);
+    let [offerer, other] = cluster.find_characters();
+    let before = cluster.run_json("snapshot create")["id"].take();
+    let offer = json!({"kind": "trade_offer", "to": other["id"], "give": {"gold": 1}});
+    cluster.connect_player(&offerer).run_action(&offer);
+    let after = cluster.run_json("snapshot create")["id"].take();
+    let list_changed_tags = |since| list_changes(&cluster, since)[0]["changed_tags"].take();
+    assert_eq!(list_changed_tags(&before), json!([60, 61]));
+    let command = format!("repair component {} --tag 61 --from-snapshot", get_id(&offerer));
+    cluster.run_command(&format!("{command} {before}"));
+    assert_eq!(list_changed_tags(&before), json!([60]));
+    cluster.run_command(&format!("{command} {after}"));
+    assert_eq!(list_changed_tags(&before), json!([60, 61]));
+    cluster
+        .expect_error(&format!("{} {before}", command.replace("--tag 61", "--tag 999")), "tag 999");
+}

@@ -1,0 +1,110 @@
+//! The built-in operator action that repairs one object.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Asset, Context, Currency, Error, Game, ItemId, MAX_TAG, Message, ObjectId};
+use super::{Outcome, Pocket, Result};
+use crate::rows::{Holding, RowKey, Typed, tag};
+use crate::world::Value;
+
+/// The ledger's reason for operators' repairs. A game must not use it.
+pub const REPAIR_REASON: u16 = u16::MAX;
+
+/// The fields of the operator action `repair_object`.
+#[derive(Clone, Debug, Serialize, Deserialize, Message)]
+#[worldcut(tag = MAX_TAG + 101, crate = super)]
+pub struct RepairObject {
+    pub object: ObjectId,
+    pub repair: Repair,
+}
+
+/// One atomic change to an object. Assets enter and leave its main pocket.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Repair {
+    Mint {
+        currency: Currency,
+        amount: u64,
+    },
+    Destroy {
+        currency: Currency,
+        amount: u64,
+        items: Vec<ItemId>,
+    },
+    /// The ledger records the assets as destroyed and minted. Items keep their ids.
+    Move {
+        currency: Currency,
+        amount: u64,
+        items: Vec<ItemId>,
+        to: ObjectId,
+    },
+    /// Replaces every row of one component by keys and stored bytes.
+    SetComponent {
+        tag: u32,
+        rows: Vec<(u64, Vec<u8>)>,
+    },
+}
+
+/// Carries the assets of a [`Repair::Move`]. Unlike a credit, it fails if its target is missing.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = MAX_TAG + 102, crate = super)]
+struct AcceptAssets {
+    currency: Currency,
+}
+
+pub(super) fn register_repairs(game: &mut Game) {
+    game.add_operator_action("repair_object", |context, action: RepairObject| {
+        context.call(action.object, action, &[])
+    });
+    game.add_default_handler(apply_repair);
+    game.add_default_handler(accept_assets);
+}
+
+fn apply_repair(context: &mut Context, request: RepairObject) -> Outcome<RepairObject> {
+    let select_assets = |currency, amount, items: Vec<ItemId>| -> Vec<Asset> {
+        items.into_iter().map(Asset::Item).chain([Asset::Amount(currency, amount)]).collect()
+    };
+    match request.repair {
+        Repair::Mint { currency, amount } => {
+            context.mint_currency(currency, amount, REPAIR_REASON)?;
+        }
+        Repair::Destroy { currency, amount, items } => {
+            let assets = select_assets(currency, amount, items);
+            context.destroy_assets(Pocket::Main, &assets, REPAIR_REASON)?;
+        }
+        Repair::Move { currency, amount, items, to } => {
+            let assets = select_assets(currency, amount, items);
+            return context.call(to, AcceptAssets { currency }, &assets);
+        }
+        Repair::SetComponent { tag, rows } => replace_component(context, tag, &rows)?,
+    }
+    context.reply(())
+}
+
+fn accept_assets(context: &mut Context, request: AcceptAssets) -> Outcome<AcceptAssets> {
+    let amount = context.get_balance(Pocket::Attached, request.currency);
+    let mut holdings: Vec<_> = context.list_items(Pocket::Attached).map(Holding::Item).collect();
+    holdings.extend((amount > 0).then_some(Holding::Amount(request.currency, amount)));
+    for holding in holdings {
+        context.executor.staging.destructions.push((holding, REPAIR_REASON));
+        context.executor.staging.mints.push((holding, REPAIR_REASON));
+    }
+    context.move_assets(Pocket::Attached, Pocket::Main, &[Asset::All])?;
+    context.reply(())
+}
+
+fn replace_component(context: &mut Context, type_tag: u32, rows: &[(u64, Vec<u8>)]) -> Result<()> {
+    let entry = context.game.types.get(&type_tag).filter(|_| type_tag <= MAX_TAG);
+    let entry = entry.ok_or_else(|| {
+        Error::new(Error::INVALID_ACTION, format!("the game has no type with tag {type_tag}"))
+    })?;
+    let row_tag = tag::FIRST_COMPONENT + type_tag;
+    let old_keys: Vec<_> = context.list_rows(row_tag).map(|(key, _)| key).collect();
+    old_keys.into_iter().for_each(|key| context.remove_row(RowKey::new(row_tag, key)));
+    for (key, row) in rows {
+        (entry.check_value)(Typed::from_row(type_tag, row)?)?;
+        let value = Some(Value::from(&row[..]));
+        context.executor.staging.stage_row(RowKey::new(row_tag, *key), value);
+    }
+    Ok(())
+}

@@ -1,0 +1,267 @@
+//! Whether a build of a game can read a stored world.
+//!
+//! Each shard records the [`Build`] that last ran it. A server checks every stored value of a shard
+//! that another build ran, so recovery without a patch costs one comparison per shard.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::api::{CallRow, Game, Result, TimerRow};
+use crate::codec;
+use crate::ids::ObjectId;
+use crate::rows::{Body, Envelope, ItemRow, Meta, RowKey, Typed, tag};
+
+/// The zone object's row that holds its shard's [`Build`].
+pub const BUILD_KEY: RowKey = RowKey::new(tag::BUILD, 0);
+
+/// Identifies the program that runs a game.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Build {
+    /// A hash of the executable and the game's parameters. Unlike `type_hash`, it also changes when
+    /// a type's fields change without a new version.
+    pub program_hash: u64,
+    /// A hash of the tags and versions of the stored types.
+    pub type_hash: u64,
+}
+
+/// Where a stored value is, which decides the handler that it needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Usage {
+    Component,
+    Item,
+    Timer,
+    Continuation,
+    Request,
+    Reply,
+}
+
+/// The unreadable values of one type, version and usage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Incompatibility {
+    pub tag: u32,
+    pub version: u16,
+    pub usage: Usage,
+    /// `None` if the game has no type with `tag`.
+    pub type_name: Option<&'static str>,
+    pub count: u64,
+    /// The object of the first such value, and why that value is unreadable.
+    pub object: ObjectId,
+    pub cause: String,
+}
+
+impl fmt::Display for Incompatibility {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { tag, version, usage, count, object, cause, .. } = self;
+        let name = self.type_name.unwrap_or("an unknown type");
+        write!(
+            formatter,
+            "{name} (tag {tag}, stored version {version}) as {usage:?}, count {count}, first on \
+             object {object}: {cause}"
+        )
+    }
+}
+
+/// The result of checking some shards against a game.
+#[derive(Clone, Debug, Default)]
+pub struct CompatibilityReport {
+    pub value_count: u64,
+    incompatibilities: BTreeMap<(u32, u16, Usage), Incompatibility>,
+}
+
+impl CompatibilityReport {
+    /// Decodes or upgrades every value of one shard, and looks up the handlers that they need. The
+    /// rows of each object must be in key order. An error means that an engine row is malformed.
+    pub fn check_shard<'a>(
+        game: &Game,
+        rows: impl Iterator<Item = (ObjectId, RowKey, &'a [u8])>,
+        in_flight: &[Bytes],
+    ) -> Result<Self> {
+        let mut checker = Checker { game, report: Self::default() };
+        checker.check_rows(rows)?;
+        in_flight.iter().try_for_each(|message| checker.check_message(message))?;
+        Ok(checker.report)
+    }
+
+    pub fn add_report(&mut self, other: Self) {
+        self.value_count += other.value_count;
+        other.incompatibilities.into_values().for_each(|found| self.add_incompatibility(found));
+    }
+
+    pub fn list_incompatibilities(&self) -> impl Iterator<Item = &Incompatibility> {
+        self.incompatibilities.values()
+    }
+
+    /// Describes the first few incompatibilities, if there are any.
+    pub fn describe_failure(&self) -> Option<String> {
+        let listed: Vec<_> = self.list_incompatibilities().take(8).map(|i| i.to_string()).collect();
+        (!listed.is_empty()).then(|| listed.join("; "))
+    }
+
+    fn add_incompatibility(&mut self, found: Incompatibility) {
+        let entry = self.incompatibilities.entry((found.tag, found.version, found.usage));
+        entry.and_modify(|known| known.count += found.count).or_insert(found);
+    }
+}
+
+struct Checker<'a> {
+    game: &'a Game,
+    report: CompatibilityReport,
+}
+
+impl Checker<'_> {
+    fn check_rows<'a>(
+        &mut self,
+        rows: impl Iterator<Item = (ObjectId, RowKey, &'a [u8])>,
+    ) -> Result<()> {
+        // An object's first row sets it.
+        let mut kind = "";
+        for (object, key, row) in rows {
+            let (usage, value) = match key.tag {
+                tag::META => {
+                    kind = codec::decode::<Meta>(row)?.kind;
+                    continue;
+                }
+                tag::PARKED => {
+                    self.check_message(row)?;
+                    continue;
+                }
+                tag::ITEM => (Usage::Item, codec::decode::<ItemRow>(row)?.data),
+                tag::TIMER => (Usage::Timer, codec::decode::<TimerRow>(row)?.message),
+                tag::CALL => match codec::decode::<CallRow>(row)?.continuation {
+                    Some(continuation) => (Usage::Continuation, continuation),
+                    None => continue,
+                },
+                tag::FIRST_COMPONENT.. => {
+                    (Usage::Component, Typed::from_row(key.tag - tag::FIRST_COMPONENT, row)?)
+                }
+                _ => continue,
+            };
+            self.check_value(object, Some(kind), usage, value);
+        }
+        Ok(())
+    }
+
+    /// The kind of a message's target is in another shard, so any kind's handler suffices.
+    fn check_message(&mut self, message: &[u8]) -> Result<()> {
+        let Envelope { to, cargo, body, .. } = codec::decode(message)?;
+        cargo.items.iter().for_each(|(_, data)| self.check_value(to, None, Usage::Item, *data));
+        match body {
+            Body::Request { message, .. } => self.check_value(to, None, Usage::Request, message),
+            Body::Reply { outcome: Ok(value), .. } => {
+                self.check_value(to, None, Usage::Reply, value);
+            }
+            Body::Migration { rows } => {
+                self.check_rows(rows.into_iter().map(|(key, row)| (to, key, row.0)))?;
+            }
+            Body::Reply { .. } | Body::Credit | Body::Arrival { .. } | Body::Tombstone => {}
+        }
+        Ok(())
+    }
+
+    fn check_value(&mut self, object: ObjectId, kind: Option<&str>, usage: Usage, value: Typed) {
+        self.report.value_count += 1;
+        let Err(cause) = self.decode_value(kind, usage, value) else { return };
+        let Typed { tag, version, .. } = value;
+        let type_name = self.game.types.get(&tag).map(|entry| entry.name);
+        let found = Incompatibility { tag, version, usage, type_name, count: 1, object, cause };
+        self.report.add_incompatibility(found);
+    }
+
+    fn decode_value(&self, kind: Option<&str>, usage: Usage, value: Typed) -> Result<(), String> {
+        let entry = self.game.types.get(&value.tag).ok_or("no registered type has this tag")?;
+        if value.version > entry.version {
+            return Err(format!("this build has only version {}", entry.version));
+        }
+        let decoded = catch_unwind(AssertUnwindSafe(|| (entry.check_value)(value)));
+        decoded.map_err(|_| "decoding it panicked")?.map_err(|error| error.message)?;
+        match usage {
+            Usage::Timer | Usage::Request if !self.game.has_handler(value.tag, kind) => {
+                Err(format!("{} has no handler for it", kind.unwrap_or("the game")))
+            }
+            Usage::Continuation if !self.game.has_continuation(value.tag) => {
+                Err("it is not registered as a continuation".into())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::{Message, Origin, Sender};
+    use crate::codec::Slice;
+    use crate::ids::{ItemId, ShardId};
+    use crate::rows::Cargo;
+
+    const OBJECT: ObjectId = ObjectId(7);
+    const VALUE: Typed = Typed { tag: 1, version: 0, bytes: Slice(&[5]) };
+
+    #[derive(Serialize, Deserialize, Message)]
+    #[worldcut(tag = 1, crate = crate::api)]
+    struct Original(u8);
+
+    #[derive(Serialize, Deserialize, Message)]
+    #[worldcut(tag = 1, crate = crate::api)]
+    struct Unversioned(u8, u8);
+
+    fn encode_message(items: Vec<(ItemId, Typed)>, body: Body) -> Vec<u8> {
+        let cargo = Cargo { items, ..Cargo::default() };
+        codec::encode(&Envelope { shard: ShardId(0), to: OBJECT, stamp: None, cargo, body })
+    }
+
+    /// Checks a shard that has `VALUE` everywhere that a value can be, and counts the failures.
+    fn count_failures(register: fn(&mut Game)) -> Vec<(Usage, u64)> {
+        let request = || Body::Request { from: OBJECT, call: None, message: VALUE };
+        let call =
+            CallRow { origin: Origin::Discard, sender: Sender::Timer, continuation: Some(VALUE) };
+        let rows = [
+            (tag::META, codec::encode(&Meta { kind: "chest", migration_count: 0 })),
+            (tag::ITEM, codec::encode(&ItemRow { pocket: 0, data: VALUE })),
+            (tag::TIMER, codec::encode(&TimerRow { due: 1, message: VALUE })),
+            (tag::CALL, codec::encode(&call)),
+            (tag::PARKED, encode_message(Vec::new(), request())),
+            (tag::FIRST_COMPONENT + 1, vec![0, 5]),
+        ]
+        .map(|(tag, row)| (RowKey::new(tag, 0), row));
+        let migrating_rows = rows.iter().map(|(key, row)| (*key, Slice(row))).collect();
+        let reply = Body::Reply { call_id: 0, from: (OBJECT, ShardId(0)), outcome: Ok(VALUE) };
+        let in_flight = [
+            encode_message(vec![(ItemId(1), VALUE)], request()),
+            encode_message(Vec::new(), reply),
+            encode_message(Vec::new(), Body::Migration { rows: migrating_rows }),
+        ];
+        let mut game = Game::new(serde_json::Value::Null);
+        register(&mut game);
+        let rows = rows.iter().map(|(key, row)| (OBJECT, *key, &row[..]));
+        let report = CompatibilityReport::check_shard(&game, rows, &in_flight.map(Bytes::from));
+        report.unwrap().list_incompatibilities().map(|found| (found.usage, found.count)).collect()
+    }
+
+    #[test]
+    fn a_missing_or_changed_type_is_found_in_every_usage() {
+        use Usage::*;
+        let expected =
+            [(Component, 2), (Item, 3), (Timer, 2), (Continuation, 2), (Request, 3), (Reply, 1)];
+        assert_eq!(count_failures(|_| {}), expected);
+        assert_eq!(count_failures(Game::add_type::<Unversioned>), expected);
+    }
+
+    #[test]
+    fn timers_requests_and_continuations_need_handlers() {
+        let expected = [(Usage::Timer, 2), (Usage::Continuation, 2), (Usage::Request, 3)];
+        assert_eq!(count_failures(Game::add_type::<Original>), expected);
+        let other_kind = |game: &mut Game| game.add_handler("shop", |cx, _: Original| cx.reply(()));
+        assert_eq!(count_failures(other_kind), expected[..2]);
+        let complete = |game: &mut Game| {
+            game.add_handler("chest", |cx, _: Original| cx.reply(()));
+            game.add_continuation(|cx, _: Original, _: Result<()>| cx.reply(()));
+        };
+        assert_eq!(count_failures(complete), []);
+    }
+}

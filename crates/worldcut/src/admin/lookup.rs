@@ -1,0 +1,44 @@
+//! Finds one object in a snapshot, usually by reading one or two shards.
+
+use anyhow::{Result, ensure};
+use worldcut_core::ids::{ObjectId, ShardId};
+
+use super::{ObjectRecord, SnapshotReader};
+
+impl SnapshotReader {
+    /// Returns the object with its payload, or `None` if it does not exist in this snapshot.
+    pub async fn find_object(&self, id: ObjectId) -> Result<Option<ObjectRecord>> {
+        let home = id.get_home();
+        ensure!(home.to_index() < self.placement.shards.len(), "{id} is not an id of this world");
+        let location = match self.search_shard(home, id).await? {
+            (None, Some(location)) => location,
+            (found, _) => return Ok(found),
+        };
+        let mut found = self.search_shard(location, id).await?.0;
+        if found.is_none() {
+            // The object was migrating at the cut, or its home had not heard of its arrival.
+            let search = |reader: Self, shard| async move { reader.search_shard(shard, id).await };
+            self.map_shards(search, |(record, _)| {
+                found = found.take().or(record);
+                Ok(())
+            })
+            .await?;
+        }
+        Ok(found)
+    }
+
+    /// Returns the object if `shard` holds it, and its location if `shard` is its home.
+    async fn search_shard(
+        &self,
+        shard: ShardId,
+        id: ObjectId,
+    ) -> Result<(Option<ObjectRecord>, Option<ShardId>)> {
+        let mut image = self.read_shard(shard).await?;
+        image.rows.retain(|(object, _), _| *object == id);
+        let mut found = None;
+        self.visit_objects(shard, &image, |record| {
+            found = found.take().or(Some(record).filter(|record| record.id == id));
+        })?;
+        Ok((found, image.find_location(id)?))
+    }
+}

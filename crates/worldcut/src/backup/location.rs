@@ -1,0 +1,121 @@
+//! Where a backup is, and the credentials for it.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientOptions, StaticCredentialProvider};
+use serde::{Deserialize, Serialize};
+
+use super::Backup;
+
+/// One request carries a whole shard.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+
+/// The file that `--s3-credentials` names. Nothing is taken from the environment or the host.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct S3Credentials {
+    endpoint: String,
+    region: String,
+    access_key_id: String,
+    secret_access_key: String,
+    session_token: Option<String>,
+}
+
+impl S3Credentials {
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path);
+        let text = text.with_context(|| format!("cannot read {}", path.display()))?;
+        // The error's own display would quote a line, which may hold the secret.
+        toml::from_str(&text)
+            .map_err(|error| anyhow!("invalid {}: {}", path.display(), error.message()))
+    }
+}
+
+/// A bucket cannot be named without credentials.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Location {
+    Directory(PathBuf),
+    S3 { bucket: String, prefix: String, credentials: S3Credentials },
+}
+
+impl Location {
+    /// Parses `s3://BUCKET[/PREFIX]`, or the path of an existing directory.
+    pub fn parse(text: &str, credentials: Option<S3Credentials>) -> Result<Self> {
+        match (text.strip_prefix("s3://"), credentials) {
+            (Some(path), Some(credentials)) => {
+                let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+                ensure!(!bucket.is_empty(), "{text} names no bucket");
+                Ok(Self::S3 { bucket: bucket.into(), prefix: prefix.into(), credentials })
+            }
+            (Some(_), None) => bail!("{text} needs --s3-credentials FILE"),
+            (None, Some(_)) => bail!("--s3-credentials needs s3://BUCKET/PREFIX, not {text}"),
+            // Creating the directory would hide that a remote file system is not mounted.
+            (None, None) => {
+                Ok(Self::Directory(Path::new(text).canonicalize().with_context(|| {
+                    format!("{text} is neither an existing directory nor s3://BUCKET/PREFIX")
+                })?))
+            }
+        }
+    }
+
+    pub fn open_backup(&self) -> Result<Backup> {
+        let (bucket, prefix, credentials) = match self.clone() {
+            Self::Directory(path) => {
+                let store = LocalFileSystem::new_with_prefix(path)?.with_fsync(true);
+                return Ok(Backup { store: Arc::new(store) });
+            }
+            Self::S3 { bucket, prefix, credentials } => (bucket, prefix, credentials),
+        };
+        let S3Credentials { endpoint, region, access_key_id, secret_access_key, session_token } =
+            credentials;
+        let is_plain_http = endpoint.starts_with("http://");
+        ensure!(
+            is_plain_http || endpoint.starts_with("https://"),
+            "endpoint {endpoint:?} does not start with https:// or http://"
+        );
+        let credential = AwsCredential {
+            key_id: access_key_id,
+            secret_key: secret_access_key,
+            token: session_token,
+        };
+        let options =
+            ClientOptions::new().with_allow_http(is_plain_http).with_timeout(REQUEST_TIMEOUT);
+        // Without a provider, the builder would ask the host's instance metadata service.
+        let store = AmazonS3Builder::new()
+            .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
+            .with_client_options(options)
+            .with_endpoint(endpoint)
+            .with_region(region)
+            .with_bucket_name(bucket)
+            .build()?;
+        Ok(Backup { store: Arc::new(PrefixStore::new(store, prefix)) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bucket_needs_every_credential_and_errors_omit_the_secret() {
+        let error = Location::parse("s3://bucket/world", None).err().unwrap();
+        assert!(error.to_string().contains("--s3-credentials"), "{error}");
+
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (text, expected) in [
+            ("endpoint = 'http://127.0.0.1:1'\nregion = 'r'", "access_key_id"),
+            ("secret_access_key = hunter2", "invalid"),
+        ] {
+            std::fs::write(&file, text).unwrap();
+            let error = format!("{:#}", S3Credentials::load(file.path()).err().unwrap());
+            assert!(error.contains(expected) && !error.contains("hunter2"), "{error}");
+        }
+    }
+}

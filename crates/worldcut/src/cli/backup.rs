@@ -1,0 +1,171 @@
+//! The `backup` commands.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use indicatif::HumanBytes;
+use serde_json::json;
+use worldcut_core::ids::Epoch;
+
+use super::output::{format_table, format_time, print_result, start_progress};
+use super::{Cli, Options, snapshots};
+use crate::admin::SnapshotReport;
+use crate::backup::{Backup, Location, Manifest, S3Credentials};
+use crate::cluster::{Cluster, Config, LOOPBACK_HOST};
+
+#[derive(Args)]
+pub(super) struct LocationArguments {
+    /// s3://BUCKET/PREFIX, or an existing directory
+    location: String,
+    /// A TOML file with endpoint, region, access_key_id and secret_access_key
+    #[arg(long, value_name = "FILE")]
+    s3_credentials: Option<PathBuf>,
+}
+
+#[derive(Subcommand)]
+pub(super) enum BackupCommand {
+    /// Copy the retained snapshots that are newer than the backup's newest
+    Push(LocationArguments),
+    /// List the copied snapshots
+    List(LocationArguments),
+    /// Download a copied snapshot and recount it
+    Verify {
+        #[command(flatten)]
+        location: LocationArguments,
+        /// [default: the newest]
+        #[arg(long, value_name = "ID")]
+        snapshot: Option<Epoch>,
+    },
+    /// Delete old snapshots, except named ones
+    Prune {
+        #[command(flatten)]
+        location: LocationArguments,
+        /// Keep this many of the newest snapshots
+        #[arg(long, value_name = "COUNT", default_value = "288")]
+        keep: NonZeroUsize,
+        /// Also keep the last snapshot of each of this many days
+        #[arg(long, value_name = "COUNT", default_value_t = 30)]
+        keep_daily: usize,
+    },
+    /// Create a new cluster directory, whose first `up` loads a copied snapshot
+    Restore(RestoreArguments),
+}
+
+#[derive(Args)]
+pub(super) struct RestoreArguments {
+    #[command(flatten)]
+    location: LocationArguments,
+    /// [default: the newest]
+    #[arg(long, value_name = "ID")]
+    snapshot: Option<Epoch>,
+    /// The number of servers [default: as many as the world was created with]
+    #[arg(long, value_name = "COUNT")]
+    servers: Option<u32>,
+    /// One real machine for each host [default: cluster.machines, simulated on this one]
+    #[arg(long, value_name = "H1,H2,...", value_delimiter = ',')]
+    hosts: Vec<String>,
+    /// Override a key of the copied configuration, as in cluster.machines=5
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<String>,
+}
+
+impl LocationArguments {
+    fn parse_location(&self) -> Result<Location> {
+        let credentials = self.s3_credentials.as_deref().map(S3Credentials::load).transpose()?;
+        Location::parse(&self.location, credentials)
+    }
+
+    fn open_backup(&self) -> Result<Backup> {
+        self.parse_location()?.open_backup()
+    }
+}
+
+pub(super) async fn run_command(
+    cli: &Cli,
+    options: &Options,
+    command: BackupCommand,
+) -> Result<()> {
+    match command {
+        BackupCommand::Push(location) => {
+            let (backup, cluster) = (location.open_backup()?, Cluster::open(&options.directory)?);
+            cluster.check_started()?;
+            let admin = cluster.connect_admin().await?.with_progress(start_progress("copying"));
+            let report = backup.push_snapshots(&cluster, &admin).await?;
+            drop(admin);
+            let (count, size) = (report.snapshots.len(), HumanBytes(report.uploaded_bytes));
+            print_result(options, &report, format!("Copied {count} snapshots, uploading {size}."))
+        }
+        BackupCommand::List(location) => {
+            let manifests = location.open_backup()?.list_manifests().await?;
+            let header = ["ID", "TIME", "OBJECTS", "GOLD", "SIZE", "NAME"];
+            let table = format_table(header, manifests.iter().map(format_manifest));
+            let reports = manifests.into_iter().map(|copy| SnapshotReport::from(copy.snapshot));
+            print_result(options, Vec::from_iter(reports), table)
+        }
+        BackupCommand::Verify { location, snapshot } => {
+            let backup = location.open_backup()?;
+            let manifest = backup.find_manifest(snapshot).await?;
+            let verification =
+                backup.verify_snapshot(&manifest, start_progress("verifying")).await?;
+            snapshots::report_verification(options, &verification)
+        }
+        BackupCommand::Prune { location, keep, keep_daily } => {
+            let report = location.open_backup()?.prune_snapshots(keep, keep_daily).await?;
+            let (count, size) = (report.snapshots.len(), HumanBytes(report.deleted_bytes));
+            print_result(options, &report, format!("Deleted {count} snapshots, freeing {size}."))
+        }
+        BackupCommand::Restore(arguments) => restore_cluster(cli, options, arguments).await,
+    }
+}
+
+async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArguments) -> Result<()> {
+    let RestoreArguments { location, snapshot, servers, mut hosts, mut overrides } = arguments;
+    let directory = options.directory.display();
+    ensure!(!Cluster::exists(&options.directory), "{directory} has a cluster; give a new --dir");
+    let location = location.parse_location()?;
+    let backup = location.open_backup()?;
+    let manifest = backup.find_manifest(snapshot).await?;
+
+    let mut config = Config::parse(&manifest.config)?;
+    let next_step = if hosts.is_empty() { "up" } else { "up --machine NAME" };
+    overrides.extend((!hosts.is_empty()).then(|| format!("cluster.machines={}", hosts.len())));
+    config.apply_overrides(&overrides)?;
+    let (shape, shard_count) = (config.get_shape(), manifest.map.get_shard_count() as u32);
+    ensure!(
+        shape.get_map() == manifest.map,
+        "cluster.servers and cluster.shards_per_server define the map and cannot change; use --servers"
+    );
+    let server_count = servers.unwrap_or(shape.servers);
+    ensure!(
+        (1..=shard_count).contains(&server_count),
+        "--servers is {server_count}; expected 1 to the world's {shard_count} shards"
+    );
+    cli.build_game(&config)?;
+    hosts.resize(shape.machines as usize, LOOPBACK_HOST.into());
+
+    let (id, time) = (manifest.snapshot.id, format_time(manifest.snapshot.unix_time_ms));
+    let origin = backup.claim_origin(id).await?;
+    let value = json!(origin.restore);
+    let source = (location, manifest, origin);
+    Cluster::create_from_backup(&options.directory, &config, &hosts, server_count, source)?;
+    let text = format!(
+        "Created {directory} for snapshot {id} of {time}, with {server_count} servers on {} \
+         machines.\nRun `{next_step}` to load it. The cluster has new credentials.",
+        hosts.len()
+    );
+    print_result(options, value, text)
+}
+
+fn format_manifest(manifest: &Manifest) -> [String; 6] {
+    let snapshot = &manifest.snapshot;
+    [
+        snapshot.id.to_string(),
+        format_time(snapshot.unix_time_ms),
+        snapshot.object_count.to_string(),
+        snapshot.gold_supply.to_string(),
+        HumanBytes(manifest.get_byte_count()).to_string(),
+        snapshot.name.clone().unwrap_or_default(),
+    ]
+}

@@ -1,0 +1,104 @@
+//! The `repair` commands.
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use serde_json::json;
+use worldcut_core::api::{Repair, RepairObject};
+use worldcut_core::ids::{Currency, Epoch, ItemId, ObjectId};
+
+use super::Options;
+use super::output::print_result;
+use crate::admin::AdminClient;
+use crate::cluster::Cluster;
+
+/// Room for the fields that a client's frame has beside its action.
+const FRAME_OVERHEAD_BYTES: usize = 256;
+
+#[derive(Subcommand)]
+pub(super) enum RepairCommand {
+    /// Create currency in an object
+    Mint {
+        object: ObjectId,
+        #[arg(long)]
+        amount: u64,
+        /// 0 is gold
+        #[arg(long, value_name = "NUMBER", default_value_t = 0)]
+        currency: u16,
+    },
+    /// Destroy currency and items that an object holds
+    Destroy(AssetArguments),
+    /// Move currency and items from one object to another
+    Move {
+        #[command(flatten)]
+        assets: AssetArguments,
+        #[arg(long, value_name = "ID")]
+        to: ObjectId,
+    },
+    /// Set one component of an object to its rows in an older snapshot
+    Component {
+        object: ObjectId,
+        #[arg(long)]
+        tag: u32,
+        #[arg(long, value_name = "ID")]
+        from_snapshot: Epoch,
+    },
+}
+
+#[derive(Args)]
+pub(super) struct AssetArguments {
+    object: ObjectId,
+    #[arg(long, required_unless_present = "items")]
+    amount: Option<u64>,
+    /// 0 is gold
+    #[arg(long, value_name = "NUMBER", default_value_t = 0)]
+    currency: u16,
+    #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+    items: Vec<ItemId>,
+}
+
+pub(super) async fn run_command(
+    cluster: &Cluster,
+    admin: &AdminClient,
+    options: &Options,
+    command: RepairCommand,
+) -> Result<()> {
+    cluster.refresh_topology(admin).await?;
+    let (object, repair) = build_repair(admin, command).await?;
+    let mut action = serde_json::to_value(RepairObject { object, repair })?;
+    action["kind"] = "repair_object".into();
+    let byte_count = action.to_string().len() + FRAME_OVERHEAD_BYTES;
+    let limit = cluster.get_config().get_settings().gateway.max_frame_bytes;
+    ensure!(
+        byte_count <= limit,
+        "the repair needs {byte_count} bytes, above gateway.max_frame_bytes"
+    );
+    let snapshot = cluster.run_operator_action(action).await;
+    let snapshot = snapshot.with_context(|| format!("cannot repair object {object}"))?;
+    let text = format!("Repaired object {object}; snapshot {snapshot} holds the change.");
+    print_result(options, json!({"object": object, "snapshot": snapshot}), text)
+}
+
+async fn build_repair(admin: &AdminClient, command: RepairCommand) -> Result<(ObjectId, Repair)> {
+    Ok(match command {
+        RepairCommand::Mint { object, amount, currency } => {
+            (object, Repair::Mint { currency: Currency(currency), amount })
+        }
+        RepairCommand::Destroy(AssetArguments { object, amount, currency, items }) => {
+            let (currency, amount) = (Currency(currency), amount.unwrap_or(0));
+            (object, Repair::Destroy { currency, amount, items })
+        }
+        RepairCommand::Move { assets: AssetArguments { object, amount, currency, items }, to } => {
+            let (currency, amount) = (Currency(currency), amount.unwrap_or(0));
+            (object, Repair::Move { currency, amount, items, to })
+        }
+        RepairCommand::Component { object, tag, from_snapshot } => {
+            let record =
+                admin.open_snapshot(Some(from_snapshot)).await?.find_object(object).await?;
+            let record = record
+                .with_context(|| format!("snapshot {from_snapshot} has no object {object}"))?;
+            let rows = record.payload.into_iter().flatten().filter(|row| row.tag == tag);
+            let rows = rows.map(|row| Ok((row.key.parse()?, row.decode_bytes())));
+            (object, Repair::SetComponent { tag, rows: rows.collect::<Result<_>>()? })
+        }
+    })
+}

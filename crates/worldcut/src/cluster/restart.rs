@@ -1,0 +1,127 @@
+//! Restarts the nodes of one machine without a rollback.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
+use tokio::time::sleep;
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::admin::{ClusterState, ClusterStatus};
+use worldcut_core::topology::MachineIndex;
+
+use super::lifecycle::format_nodes;
+use super::supervisor::CHECK_PERIOD;
+use super::{Cluster, format_machine};
+use crate::admin::AdminClient;
+
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// How long a supervisor has to restart a node. Its child stays in the supervisor's service or
+/// container, unlike a child of this command.
+const SUPERVISOR_DELAY: Duration = CHECK_PERIOD.saturating_mul(5);
+
+impl Cluster {
+    /// Moves every shard off `machine`, and returns the servers that were not drained before.
+    pub async fn drain_machine(
+        &self,
+        admin: &AdminClient,
+        machine: MachineIndex,
+    ) -> Result<Vec<NodeId>> {
+        let status = admin.get_status().await?;
+        let mut servers = self.list_servers(machine)?;
+        let mut others = status.nodes.iter().filter(|(node, _)| node.role == Role::Server);
+        ensure!(
+            others.any(|(node, other)| other.is_up && !other.is_drained && !servers.contains(node)),
+            "no server outside {} can take its shards",
+            format_machine(machine)
+        );
+        // All at once, so that no shard moves between two of them.
+        try_join_all(servers.iter().map(|server| admin.drain_server(*server))).await?;
+        servers.retain(|server| status.nodes.get(server).is_some_and(|node| !node.is_drained));
+        Ok(servers)
+    }
+
+    pub fn list_servers(&self, machine: MachineIndex) -> Result<Vec<NodeId>> {
+        let nodes = self.list_nodes(Some(machine))?.into_iter();
+        Ok(nodes.filter(|node| node.role == Role::Server).collect())
+    }
+
+    /// Drains `machine`, restarts its nodes one role at a time, and undrains it. Before each step
+    /// and at the end, it waits up to `timeout` for every node and replica to be in service.
+    pub async fn restart_machine(
+        &self,
+        admin: &AdminClient,
+        machine: MachineIndex,
+        timeout: Duration,
+    ) -> Result<()> {
+        self.refresh_topology(admin).await?;
+        let (name, nodes) = (format_machine(machine), self.list_nodes(Some(machine))?);
+        ensure!(nodes.iter().all(|node| self.is_local(*node)), "run this command on {name}");
+        self.wait_until_healthy(admin, timeout).await.context("nothing was restarted")?;
+        let generation = self.refresh_topology(admin).await?.generation;
+        let drained = self.drain_machine(admin, machine).await?;
+        let restart_nodes = async {
+            // A small cluster can have several voters on one machine, so each restarts by itself.
+            let is_same_step = |a: &NodeId, b: &NodeId| a.role == b.role && a.role != Role::Manager;
+            for step in nodes.chunk_by(is_same_step) {
+                self.replace_processes(step).await?;
+                self.wait_until_healthy(admin, timeout).await?;
+            }
+            try_join_all(drained.iter().map(|server| admin.undrain_server(*server))).await
+        };
+        restart_nodes
+            .await
+            .with_context(|| format!("{name} stays drained until `machine undrain`"))?;
+        let is_same_generation = self.refresh_topology(admin).await?.generation == generation;
+        ensure!(is_same_generation, "{name} was restarted, but the world rolled back meanwhile");
+        Ok(())
+    }
+
+    async fn replace_processes(&self, nodes: &[NodeId]) -> Result<()> {
+        self.kill_nodes(nodes)?;
+        sleep(SUPERVISOR_DELAY).await;
+        self.start_nodes(nodes)?;
+        if nodes[0].role == Role::Manager {
+            // A status does not name a manager's process, so the old one's contact must expire.
+            sleep(Duration::from_millis(self.config.get_settings().failure.timeout_ms)).await;
+        }
+        Ok(())
+    }
+
+    async fn wait_until_healthy(&self, admin: &AdminClient, timeout: Duration) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            self.check_children()?;
+            match self.find_degradation(&admin.get_status().await?)? {
+                None => return Ok(()),
+                Some(cause) if start.elapsed() > timeout => bail!("after {timeout:?}, {cause}"),
+                Some(cause) => admin.progress.set_message(format!("waiting: {cause}")),
+            }
+            sleep(POLL_PERIOD).await;
+        }
+    }
+
+    /// Returns why the cluster cannot spare another node, if it cannot.
+    fn find_degradation(&self, status: &ClusterStatus) -> Result<Option<String>> {
+        let down = status.nodes.iter().filter(|(_, node)| !node.is_up && !node.is_drained);
+        let down = format_nodes(down.map(|(node, _)| *node));
+        let groups = status.placement.iter().flat_map(|placement| &placement.groups);
+        let mut replicas = (0..)
+            .zip(groups)
+            .flat_map(|(index, group)| group.stores.iter().map(move |store| (index, store)));
+        let lagging = replicas.find(|(index, store)| {
+            let reported = status.nodes.get(store).and_then(|node| node.store.as_ref());
+            reported.is_none_or(|reported| !reported.whole_groups.contains(index))
+        });
+        Ok(if status.state != ClusterState::Running {
+            Some(format!("the cluster is {:?}", status.state))
+        } else if !down.is_empty() {
+            Some(format!("these nodes are down: {down}"))
+        } else if status.voters.len() < self.config.get_settings().manager.voter_count {
+            Some(format!("only {} managers vote", status.voters.len()))
+        } else if !self.has_every_node_joined(status)? {
+            Some("a restarted node has not joined".into())
+        } else {
+            lagging.map(|(index, store)| format!("{store} lacks data of replica group {index}"))
+        })
+    }
+}

@@ -1,0 +1,211 @@
+//! A patch changes a component and a message in flight, and loses nothing.
+//!
+//! This binary is both the test and the game. A copy of it runs the release that its file name
+//! gives, and has that name appended, so that each release is a distinct executable.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode};
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use libtest_mimic::{Arguments, Trial};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use worldcut::cluster::Cluster;
+use worldcut::{Asset, Component, Context, Currency, Game, Message, ObjectId, Outcome, Pocket};
+use worldcut::{ShardId, decode_stored};
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(180);
+const GOLD: u64 = 500;
+
+/// Passes all the gold between two objects for ever, so every snapshot has one in flight.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 1)]
+struct OldRelay {
+    label: u8,
+}
+
+#[derive(Serialize, Deserialize, Component)]
+#[worldcut(tag = 2)]
+struct OldHealth(u8);
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 3)]
+struct Start;
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 1, version = 1, upgrade = upgrade_relay)]
+struct Relay {
+    label: String,
+}
+
+#[derive(Serialize, Deserialize, Component)]
+#[worldcut(tag = 2, version = 1, upgrade = upgrade_health)]
+struct Health {
+    current: u64,
+    max: u64,
+}
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 1, version = 1)]
+struct RelayWithoutUpgrade(String);
+
+#[derive(Serialize, Deserialize, Component)]
+#[worldcut(tag = 2)]
+struct HealthWithoutVersion(u64, u64);
+
+/// What the patched game has received.
+#[derive(Serialize, Deserialize, Component)]
+#[worldcut(tag = 4)]
+struct Label(String);
+
+fn upgrade_relay(_version: u16, bytes: &[u8]) -> worldcut::Result<Relay> {
+    Ok(Relay { label: format!("old {}", decode_stored::<OldRelay>(bytes)?.label) })
+}
+
+fn upgrade_health(_version: u16, bytes: &[u8]) -> worldcut::Result<Health> {
+    Ok(Health { current: decode_stored::<OldHealth>(bytes)?.0.into(), max: 100 })
+}
+
+fn get_zone(shard: u16) -> ObjectId {
+    ObjectId::from_zone(ShardId(shard))
+}
+
+fn pass_gold(context: &mut Context, relay: OldRelay) -> Outcome<OldRelay> {
+    context.move_assets(Pocket::Attached, Pocket::Main, &[Asset::All])?;
+    context.send(context.get_sending_object()?, relay, &[Asset::All])?;
+    context.reply(())
+}
+
+fn register_old(game: &mut Game) {
+    game.add_component::<OldHealth>();
+    game.add_default_handler(pass_gold);
+    game.add_operator_action("start", |context, Start| context.call(get_zone(0), Start, &[]));
+    game.add_default_handler(|context, Start| {
+        context.set((), OldHealth(42));
+        context.mint_currency(Currency::GOLD, GOLD, 0)?;
+        context.start_timer(u64::MAX, OldRelay { label: 0 });
+        context.send(get_zone(1), OldRelay { label: 7 }, &[Asset::All])?;
+        context.reply(())
+    });
+}
+
+/// Delivers the gold to zone 2.
+fn register_new(game: &mut Game) {
+    game.add_component::<Health>();
+    game.add_component::<Label>();
+    game.add_default_handler(|context, relay: Relay| {
+        context.move_assets(Pocket::Attached, Pocket::Main, &[Asset::All])?;
+        match context.get_id() == get_zone(2) {
+            true => context.set((), Label(relay.label)),
+            false => context.send(get_zone(2), relay, &[Asset::All])?,
+        }
+        context.reply(())
+    });
+}
+
+fn register_broken(game: &mut Game) {
+    game.add_component::<HealthWithoutVersion>();
+    game.add_default_handler(|context, _: RelayWithoutUpgrade| context.reply(()));
+}
+
+struct Release {
+    executable: PathBuf,
+    directory: PathBuf,
+}
+
+impl Release {
+    fn install(root: &Path, name: &str) -> Result<Self> {
+        let executable = root.join(name);
+        std::fs::copy(std::env::current_exe()?, &executable)?;
+        std::fs::File::options().append(true).open(&executable)?.write_all(name.as_bytes())?;
+        Ok(Self { executable, directory: root.join("cluster") })
+    }
+
+    /// Returns the standard output, and the standard error if the command failed.
+    fn run_command(&self, arguments: &str) -> Result<(String, Option<String>)> {
+        let mut command = Command::new(&self.executable);
+        let output =
+            command.arg("--dir").arg(&self.directory).args(arguments.split(' ')).output()?;
+        let error = (!output.status.success()).then(|| String::from_utf8(output.stderr));
+        Ok((String::from_utf8(output.stdout)?, error.transpose()?))
+    }
+
+    fn run_json(&self, arguments: &str) -> Result<Value> {
+        let (output, error) = self.run_command(&format!("--json {arguments}"))?;
+        ensure!(error.is_none(), "{arguments}: {error:?}");
+        Ok(serde_json::from_str(&output)?)
+    }
+
+    fn expect_error(&self, arguments: &str, expected: &str) -> Result<String> {
+        let (output, error) = self.run_command(arguments)?;
+        ensure!(error.as_ref().is_some_and(|e| e.contains(expected)), "{arguments}: {error:?}");
+        Ok(output)
+    }
+
+    /// Returns the newest entry of a zone object's history.
+    fn get_state(&self, shard: u16) -> Result<Value> {
+        let history = self.run_json(&format!("snapshot history {}", get_zone(shard)))?;
+        history.as_array().and_then(|entries| entries.last()).cloned().context("no history")
+    }
+}
+
+fn check_patch(root: &Path) -> Result<()> {
+    let [old, new, broken] = ["old", "new", "broken"].map(|name| Release::install(root, name));
+    let (old, new, broken) = (old?, new?, broken?);
+    old.run_json("up --detach --set cluster.shards_per_server=1")?;
+    let cluster = Cluster::open(&old.directory)?;
+    let start = cluster.run_operator_action(json!({"kind": "start"}));
+    tokio::runtime::Runtime::new()?.block_on(start)?;
+
+    let findings = broken.expect_error("snapshot check", "cannot read snapshot")?;
+    for expected in [
+        "HealthWithoutVersion (tag 2, stored version 0) as Component",
+        "RelayWithoutUpgrade (tag 1, stored version 0) as Timer",
+        "RelayWithoutUpgrade (tag 1, stored version 0) as Request",
+    ] {
+        ensure!(findings.contains(expected), "{expected} is not in {findings}");
+    }
+    ensure!(old.run_json("snapshot check")?["same_types"] == true);
+    ensure!(new.run_json("snapshot check")?["same_types"] == false);
+    new.expect_error("machine restart machine-0", "changes stored types")?;
+    let before_patch = old.run_json("snapshot create --name before-patch")?["id"].take();
+    old.run_json("down")?;
+
+    broken.expect_error("up --detach", "Without")?;
+    new.run_json("up --detach")?;
+    let deadline = std::time::Instant::now() + TEST_TIMEOUT;
+    while new.get_state(2)?["object"]["gold"] != GOLD {
+        ensure!(std::time::Instant::now() < deadline, "the gold in flight did not arrive");
+    }
+    ensure!(new.get_state(2)?["components"] == json!({"Label": {"0": "old 7"}}));
+    ensure!(
+        new.get_state(0)?["components"] == json!({"Health": {"0": {"current": 42, "max": 100}}})
+    );
+    new.run_json("down")?;
+
+    old.expect_error("up --detach", "an unknown type (tag 4, stored version 0) as Component")?;
+    old.run_json(&format!("up --detach --restore {before_patch}"))?;
+    ensure!(old.get_state(0)?["components"] == json!({"OldHealth": {"0": 42}}));
+    Ok(())
+}
+
+fn run_test() -> Result<()> {
+    let root = tempfile::tempdir()?;
+    let result = check_patch(root.path());
+    Cluster::open(root.path().join("cluster")).and_then(|cluster| cluster.stop_all()).and(result)
+}
+
+fn main() -> ExitCode {
+    match std::env::current_exe().unwrap().file_name().unwrap().to_str() {
+        Some("old") => worldcut::run_cli(register_old),
+        Some("new") => worldcut::run_cli(register_new),
+        Some("broken") => worldcut::run_cli(register_broken),
+        _ => {
+            let test = || run_test().map_err(|error| format!("{error:#}").into());
+            let trial = Trial::test("a_patch_is_checked_and_loses_nothing", test);
+            libtest_mimic::run(&Arguments::from_args(), vec![trial]).exit_code()
+        }
+    }
+}
