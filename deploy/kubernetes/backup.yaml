@@ -1,0 +1,35 @@
+# The secret `worldcut-s3` has the key s3.toml: see docs/backup.md.
+apiVersion: batch/v1
+kind: CronJob
+metadata:
+  name: worldcut-backup
+spec:
+  schedule: "*/5 * * * *"
+  concurrencyPolicy: Forbid
+  jobTemplate:
+    spec:
+      template:
+        spec:
+          restartPolicy: Never
+          securityContext: { runAsUser: 10000, runAsNonRoot: true, fsGroup: 10000 }
+          containers:
+            - name: push
+              image: worldcut:0.1.0
+              workingDir: /var/lib/worldcut
+              env:
+                - { name: LOCATION, value: "s3://BUCKET/world" }
+              command:
+                - sh
+                - -ec
+                - |
+                  tar -xzf /secret/world.tgz
+                  worldcut --dir world backup push "$LOCATION" --s3-credentials /s3/s3.toml
+                  worldcut backup prune "$LOCATION" --s3-credentials /s3/s3.toml
+              volumeMounts:
+                - { name: scratch, mountPath: /var/lib/worldcut }
+                - { name: directory, mountPath: /secret, readOnly: true }
+                - { name: s3, mountPath: /s3, readOnly: true }
+          volumes:
+            - { name: scratch, emptyDir: {} }
+            - { name: directory, secret: { secretName: worldcut-directory } }
+            - { name: s3, secret: { secretName: worldcut-s3 } }

@@ -1,0 +1,74 @@
+# One pod for each machine. docs/runbook.md says how to create the secret `worldcut-directory`.
+apiVersion: v1
+kind: Service
+metadata:
+  name: worldcut
+spec:
+  clusterIP: None
+  # A node listens on its pod's DNS name, and so must resolve it before the pod is ready.
+  publishNotReadyAddresses: true
+  selector: { app: worldcut }
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: worldcut
+spec:
+  serviceName: worldcut
+  replicas: 4 # the number of --hosts
+  podManagementPolicy: Parallel
+  # Deleting a pod rolls the world back, unless `machine drain` came first.
+  updateStrategy: { type: OnDelete }
+  selector:
+    matchLabels: { app: worldcut }
+  template:
+    metadata:
+      labels: { app: worldcut }
+    spec:
+      securityContext: { runAsUser: 10000, runAsNonRoot: true, fsGroup: 10000 }
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: { app: worldcut }
+      initContainers:
+        - name: unpack-directory
+          image: worldcut:0.1.0
+          command: [sh, -c, "test -e topology.json || tar -xzf /secret/world.tgz --strip-components=1"]
+          workingDir: /var/lib/worldcut
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/worldcut }
+            - { name: directory, mountPath: /secret, readOnly: true }
+      containers:
+        - name: worldcut
+          image: worldcut:0.1.0
+          args: [up, --machine, machine-$(POD_INDEX)]
+          env:
+            - name: POD_INDEX
+              valueFrom:
+                fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" }
+          # There is no CPU limit, because throttling delays ticks.
+          resources:
+            requests: { cpu: "4", memory: 8Gi }
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/worldcut }
+      volumes:
+        - name: directory
+          secret: { secretName: worldcut-directory }
+  volumeClaimTemplates:
+    - metadata: { name: data }
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: { storage: 300Gi } # above retention.max_store_bytes
+---
+# An eviction would roll the world back, so it waits for an operator.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: worldcut
+spec:
+  maxUnavailable: 0
+  selector:
+    matchLabels: { app: worldcut }
