@@ -10,6 +10,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 fn main() -> ExitCode {
     worldcut::Cli::new(lumen_reach::game::register)
         .with_validator(|parameters| Workload::parse(parameters).map(drop))
-        .with_default_workload(include_str!("bench/demo.toml"))
+        .with_default_workload(include_str!("bench/demo/world.toml"))
         .run_with(lumen_reach::bench::run)
 }

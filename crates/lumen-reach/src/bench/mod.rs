@@ -45,8 +45,12 @@ const OPERATION_TIMEOUT: Duration = Duration::from_secs(180);
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Run a small world with bots playing, until interrupted
-    Demo,
+    /// Run a small world with bots and a playable page, until interrupted
+    Demo {
+        /// Override a key of the workload or the configuration
+        #[arg(long = "set", value_name = "KEY=VALUE")]
+        overrides: Vec<String>,
+    },
     /// Start a cluster for a workload, run it, check it and remove it
     Bench(BenchArguments),
     #[command(hide = true)]
@@ -96,7 +100,7 @@ pub fn run(options: &Options, command: Command) -> Result<ExitCode> {
                 tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
             return runtime?.block_on(run_bench(options, &arguments));
         }
-        Command::Demo => runtime()?.block_on(demo::run_demo(options))?,
+        Command::Demo { overrides } => runtime()?.block_on(demo::run_demo(options, &overrides))?,
         Command::BenchWorker => runtime()?.block_on(load::serve_standard_input())?,
         Command::BenchCleaner { keep } => scratch::clean_at_end_of_input(&options.directory, keep)?,
     }

@@ -9,7 +9,7 @@ use worldcut_core::topology::{Position, WorldMap};
 use crate::bench::recording::Gain;
 use crate::game::actions::{
     Action, Buy, Consume, Deposit, Exchange, Give, Goods, Inspect, Inventory, Loot, Move, Pay,
-    Payment, Sale, Sell, Steal, TradeOffer, Withdraw,
+    Payment, Sale, Sell, Steal, TradeAccept, TradeOffer, Withdraw,
 };
 use crate::workload::{Kind, Layout, Load, MixedAction, TargetChoice};
 
@@ -167,6 +167,16 @@ pub fn create_offer(
 /// Returns whether the latency figures and the history cover `action`.
 pub fn is_economic(action: &Action) -> bool {
     !matches!(action, Action::Move(_) | Action::Inspect(_))
+}
+
+/// Returns the acceptance of the offer that an `update` frame announces, if it announces one.
+pub fn parse_offer(frame: &[u8]) -> Option<TradeAccept> {
+    // Nearly all frames are views, which end with their array of objects and are costly to parse.
+    if frame.ends_with(b"]}") {
+        return None;
+    }
+    let frame: serde_json::Value = serde_json::from_slice(frame).ok()?;
+    serde::Deserialize::deserialize(&frame["event"]["value"]).ok()
 }
 
 /// Returns the other object whose assets `action` can change.

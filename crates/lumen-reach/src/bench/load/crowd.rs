@@ -227,6 +227,12 @@ impl Crowd {
                     let request = Request::new(action, time_s, Purpose::Acceptance);
                     self.schedule_request(self.indices[&partner], request);
                 }
+                // A bot's offer arrives as `Accept`. Any other is from a person who plays `demo`.
+                FollowUp::Offer(accept) if self.indices.contains_key(&accept.from) => {}
+                FollowUp::Offer(accept) => {
+                    let (action, time_s) = (Action::TradeAccept(accept), self.recorder.time_s);
+                    self.schedule_request(index, Request::new(action, time_s, Purpose::Acceptance));
+                }
                 FollowUp::Reconnect => self.handle_failure(index, now),
             }
         }

@@ -68,6 +68,8 @@ pub enum FollowUp {
     Retry(Box<Request>),
     /// Have this character accept the player's offer.
     Accept(ObjectId, TradeAccept),
+    /// The player has received this offer.
+    Offer(TradeAccept),
     Reconnect,
 }
 
@@ -174,7 +176,10 @@ impl Player {
                     }
                     self.handle_outcome(id, outcome, recorder)?;
                 }
-                Event::Update(_) => recorder.record_view_update(),
+                Event::Update(frame) => {
+                    recorder.record_view_update();
+                    follow_ups.extend(bot::parse_offer(&frame).map(FollowUp::Offer));
+                }
                 Event::Error(error) => {
                     if error.code == ErrorCode::SessionExpired {
                         self.checker = SessionChecker::default();

@@ -1,0 +1,119 @@
+//! Serves the playable page, and does for it what a studio's login service would.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::{Context, Result};
+use axum::extract::{Path, State};
+use axum::http::{StatusCode, header};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+use worldcut::admin::AdminClient;
+use worldcut::cli::{Options, print_json, print_line};
+use worldcut::cluster::{Cluster, Signal};
+use worldcut::{ObjectId, ZONE_SIZE};
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::session::Principal;
+
+use crate::workload::{Layout, Workload};
+
+/// The path, media type and contents of the page's files. `page/sdk` is the compiled TypeScript
+/// SDK: `npm run embed` in `sdk/typescript` writes it, so that cargo needs no Node.js.
+const PAGE_FILES: [(&str, &str, &str); 7] = [
+    ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
+    ("/play.css", "text/css", include_str!("page/play.css")),
+    ("/play.js", "text/javascript", include_str!("page/play.js")),
+    ("/history.js", "text/javascript", include_str!("page/history.js")),
+    ("/scene.js", "text/javascript", include_str!("page/scene.js")),
+    ("/sdk/client.js", "text/javascript", include_str!("page/sdk/client.js")),
+    ("/sdk/session.js", "text/javascript", include_str!("page/sdk/session.js")),
+];
+
+/// Trusted types make the browser refuse any string that would be parsed as markup.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; connect-src 'self' ws: wss:; \
+    img-src data:; frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+struct Service {
+    cluster: Cluster,
+    admin: AdminClient,
+    /// The characters that no bot plays. Logins take them in turn.
+    characters: Vec<ObjectId>,
+    login_count: AtomicUsize,
+}
+
+type ServiceState = State<Arc<Service>>;
+type ApiResult<T> = Result<T, (StatusCode, String)>;
+
+/// Prints the page's address, and serves it until the future is dropped.
+///
+/// Every path starts with a random key, so the machine's other users and the browser's other
+/// pages can neither log in nor kill a server.
+pub async fn serve_page(cluster: &Cluster, options: &Options) -> Result<()> {
+    let workload = Workload::parse(cluster.get_config().get_parameters())?;
+    let layout = Layout::new(&workload, cluster.get_topology().map);
+    let service = Service {
+        cluster: cluster.clone(),
+        admin: cluster.connect_admin().await?,
+        characters: layout.list_players().skip(workload.get_max_player_count() as usize).collect(),
+        login_count: AtomicUsize::new(0),
+    };
+    let mut router = Router::new()
+        .route("/api/login", post(log_in))
+        .route("/api/world", get(get_world))
+        .route("/api/servers/{index}/kill", post(kill_server));
+    for (path, media_type, contents) in PAGE_FILES {
+        let headers = [
+            (header::CONTENT_TYPE, media_type),
+            (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        ];
+        router = router.route(path, get((headers, contents)));
+    }
+    let prefix = format!("/{:032x}/", rand::random::<u128>());
+    let router = Router::new().nest(&prefix, router.with_state(Arc::new(service)));
+
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let url = format!("http://{}{prefix}", listener.local_addr()?);
+    match options.is_json {
+        true => print_json(&json!({"play": url}))?,
+        false => print_line(format_args!("play        {url}"))?,
+    }
+    Ok(axum::serve(listener, router).await?)
+}
+
+fn convert_error(error: anyhow::Error) -> (StatusCode, String) {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}"))
+}
+
+async fn log_in(State(service): ServiceState) -> ApiResult<Json<Value>> {
+    let Service { cluster, characters, login_count, .. } = &*service;
+    let index = login_count.fetch_add(1, Ordering::Relaxed).checked_rem(characters.len());
+    let index = index.context("bots play every character; lower `load.players`");
+    let actor = characters[index.map_err(convert_error)?];
+    let token = cluster.issue_token(actor, Principal::Player).map_err(convert_error)?;
+    Ok(Json(json!({"actor": actor, "token": token, "gateways": cluster.list_gateway_urls()})))
+}
+
+/// Returns the map, with the server that runs each zone.
+async fn get_world(State(service): ServiceState) -> ApiResult<Json<Value>> {
+    let status = service.admin.get_status().await.map_err(convert_error)?;
+    let placement = status.placement.context("the world is starting").map_err(convert_error)?;
+    let map = placement.topology.map;
+    let zones = map.list_shards().map(|shard| {
+        let server = placement.shards[shard.to_index()].server;
+        json!({"shard": shard, "origin": map.get_zone_origin(shard), "server": server.index})
+    });
+    Ok(Json(json!({
+        "size": map.get_size(),
+        "zone_size": ZONE_SIZE,
+        "zones": Vec::from_iter(zones),
+        "snapshot": status.newest_complete_snapshot,
+    })))
+}
+
+async fn kill_server(State(service): ServiceState, Path(index): Path<u32>) -> ApiResult<()> {
+    let server = NodeId::new(Role::Server, index);
+    service.cluster.signal_node(server, Signal::KILL).map_err(convert_error)
+}

@@ -1,0 +1,124 @@
+/** The client's side of the protocol, without I/O. */
+/** The most actions sent ahead of the acknowledgement: half the gateway's limit. */
+const MAX_SENT_ACTIONS = 8_192;
+const MAX_UNFINISHED_ACTIONS = 16_384;
+class Action {
+    json;
+    /** The action cannot have started in an earlier epoch. */
+    earliestEpoch = 0;
+    provisional;
+    isFinished = false;
+    resolveResult;
+    #resolveOutcome;
+    result;
+    outcome;
+    constructor(json) {
+        this.json = json;
+        this.result = new Promise((resolve) => (this.resolveResult = resolve));
+        this.outcome = new Promise((resolve) => (this.#resolveOutcome = resolve));
+    }
+    /** Only the first outcome counts. */
+    finish(outcome) {
+        this.isFinished = true;
+        this.resolveResult(undefined);
+        this.#resolveOutcome(outcome);
+    }
+}
+/** Numbers one actor's actions and tracks each to its outcome, across connections. */
+export class Session {
+    resubmitLost;
+    #id = generateSessionId();
+    #resume;
+    /** The generation of the last `sync`, while its connection is usable. */
+    #generation;
+    #ackSeq = 0;
+    /** The lowest epoch that the cluster can be in, given the frames so far. */
+    #earliestEpoch = 0;
+    /** The actions from `ackSeq + 1` on. */
+    #sent = [];
+    #unsent = [];
+    constructor(resubmitLost) {
+        this.resubmitLost = resubmitLost;
+    }
+    submit(action) {
+        if (this.#sent.length + this.#unsent.length >= MAX_UNFINISHED_ACTIONS) {
+            throw new RangeError(`the session has ${MAX_UNFINISHED_ACTIONS} unfinished actions`);
+        }
+        const entry = new Action(JSON.stringify(action));
+        this.#unsent.push(entry);
+        return entry;
+    }
+    buildHello(token) {
+        const hello = { token, session: this.#id, ack_seq: this.#ackSeq, resume: this.#resume };
+        return JSON.stringify({ type: "hello", ...hello });
+    }
+    /** Returns the action frames that may be sent now. */
+    takeFrames() {
+        if (this.#generation === undefined)
+            return [];
+        return this.#unsent.splice(0, MAX_SENT_ACTIONS - this.#sent.length).map((action) => {
+            action.earliestEpoch = this.#earliestEpoch;
+            const seq = this.#ackSeq + this.#sent.push(action);
+            const numbers = `"generation":${this.#generation},"seq":${seq},"ack_seq":${this.#ackSeq}`;
+            return `{"type":"action",${numbers},"action":${action.json}}`;
+        });
+    }
+    handleSync({ generation, next_seq, resume, restored }) {
+        if (restored !== undefined) {
+            this.#finishSent((action) => (action.earliestEpoch > restored ? "revoked" : "unknown"));
+        }
+        const lost = this.#sent.splice(next_seq - this.#ackSeq - 1);
+        if (this.resubmitLost)
+            this.#unsent.unshift(...lost);
+        else
+            for (const action of lost)
+                action.finish({ status: "lost" });
+        this.#generation = generation;
+        this.#resume = resume;
+    }
+    handleResult(seq, result) {
+        this.#earliestEpoch = Math.max(this.#earliestEpoch, result.epoch);
+        const action = this.#sent[seq - this.#ackSeq - 1];
+        if (action === undefined)
+            return;
+        action.provisional = result;
+        action.resolveResult(result);
+    }
+    handleDurable(snapshot, seqs) {
+        this.#earliestEpoch = Math.max(this.#earliestEpoch, snapshot + 1);
+        for (const seq of seqs) {
+            const action = this.#sent[seq - this.#ackSeq - 1];
+            if (action?.provisional)
+                action.finish({ status: "durable", result: action.provisional });
+        }
+        while (this.#sent[0]?.isFinished) {
+            this.#sent.shift();
+            this.#ackSeq += 1;
+        }
+    }
+    /** Holds further actions back until the next `sync`. */
+    handleDisconnect() {
+        this.#generation = undefined;
+    }
+    /** Continues under a new id, because the cluster has evicted the session. */
+    restart() {
+        this.#finishSent(() => "unknown");
+        this.#id = generateSessionId();
+        this.#generation = this.#resume = undefined;
+    }
+    /** Finishes every action: the sent ones as unknown, and the others as lost. */
+    close() {
+        this.restart();
+        for (const action of this.#unsent.splice(0))
+            action.finish({ status: "lost" });
+    }
+    #finishSent(getStatus) {
+        for (const action of this.#sent.splice(0))
+            action.finish({ status: getStatus(action) });
+        this.#ackSeq = 0;
+    }
+}
+/** `crypto.randomUUID` is missing on pages that are served over plain HTTP. */
+function generateSessionId() {
+    return crypto.getRandomValues(new Uint32Array(4)).join("-");
+}
