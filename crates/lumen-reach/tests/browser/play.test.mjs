@@ -21,11 +21,13 @@ const pageErrors = [];
 before(async () => {
   directory = await mkdtemp(join(tmpdir(), "worldcut-browser-"));
   // Snapshots are taken only on request, so the test decides which actions are saved. The bots
-  // only walk, so the test's actions alone change the player's gold.
+  // only walk, so the test's actions alone change the player's gold. With 600, some are always in sight.
   const overrides = [
     "snapshot.interval_ms=3600000",
     "manager.balance=false",
     "load.action_mix={move=1.0}",
+    "load.players=600",
+    "load.view_updates_per_s=5",
   ];
   const options = ["--json", "--dir", directory, ...overrides.flatMap((it) => ["--set", it])];
   demo = spawn(WORLDCUT_BINARY, ["demo", ...options], { stdio: ["ignore", "pipe", "inherit"] });
@@ -97,6 +99,21 @@ test("a payment, a theft and a trade with a bot go from provisional to saved", a
   }
 });
 
+test("a payment beyond the balance is shown as failed", async () => {
+  await runAction("#pay", 999_999);
+  await waitForAction(page, "Pay 999999 gold", "provisional");
+  await createSnapshot();
+  await waitForAction(page, "Pay 999999 gold", "failed");
+});
+
+test("the character walks to another server", async () => {
+  await page.keyboard.down("ArrowRight");
+  await page.locator("#location", { hasText: "zone 6, on server-1" }).waitFor();
+  await page.keyboard.up("ArrowRight");
+  await createSnapshot();
+  await page.locator("#steps li[data-state=saved]").first().waitFor();
+});
+
 test("a killed server loses the provisional payment and returns its gold", async () => {
   const gold = await readGold();
   await runAction("#pay", 40);
@@ -105,15 +122,6 @@ test("a killed server loses the provisional payment and returns its gold", async
   await waitForAction(page, "Pay 40 gold", "lost");
   await waitForGold(gold);
   await page.locator("#notice", { hasText: "rolled back" }).waitFor();
-});
-
-test("the character walks into the next zone", async () => {
-  await page.keyboard.down("ArrowRight");
-  await page.locator("#location", { hasText: "zone 6, on server-" }).waitFor();
-  await page.keyboard.up("ArrowRight");
-  await createSnapshot();
-  await page.locator("#steps li[data-state=saved]").first().waitFor();
-  await page.click("#scene", { position: { x: 445, y: 400 } });
   await runAction("#pay", 5);
   await waitForAction(page, "Pay 5 gold", "provisional");
   if (SCREENSHOT_PATH) await page.screenshot({ path: SCREENSHOT_PATH });

@@ -116,7 +116,16 @@ impl<'a> Context<'a> {
         Ok(Some((Key::from_u64(key), Typed::from_row(C::TAG, row)?.decode()?)))
     }
 
+    /// Adds or replaces a component's row.
+    ///
+    /// # Panics
+    /// In a debug build, if `C` is not registered: its tag could then be another type's too.
     pub fn set<C: Component>(&mut self, key: C::Key, value: C) {
+        debug_assert!(
+            self.game.is_registered::<C>(),
+            "call `game.add_component::<{}>()` before setting that component",
+            std::any::type_name::<C>()
+        );
         self.write_row(get_component_key(C::TAG, key.to_u64()), &(C::VERSION, value));
     }
 

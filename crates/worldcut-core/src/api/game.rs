@@ -108,10 +108,7 @@ impl Game {
     ) {
         self.add_type::<M::Reply>();
         let handler: ActionHandler = Box::new(move |context, fields| {
-            let has_no_fields = fields.as_object().is_some_and(|fields| fields.is_empty());
-            // A unit struct deserializes from null, not from an empty object.
-            let unit = has_no_fields.then(|| M::deserialize(Json::Null).ok()).flatten();
-            let action = unit.map_or_else(|| M::deserialize(fields), Ok).map_err(|error| {
+            let action = parse_action(&fields).map_err(|error| {
                 Error::new(Error::INVALID_ACTION, format!("invalid {name} action: {error}"))
             })?;
             context.call_game(M::TAG, |context| handler(context, action))
@@ -311,6 +308,10 @@ impl Game {
         handler.map_or(Ok(()), |handler| context.call_game(HandlerId::TICK_TAG, handler))
     }
 
+    pub(crate) fn is_registered<T: Stored>(&self) -> bool {
+        self.types.get(&T::TAG).is_some_and(|entry| entry.id == TypeId::of::<T>())
+    }
+
     pub(crate) fn convert_to_json(&self, value: Typed) -> Result<Vec<u8>> {
         let entry = self.types.get(&value.tag).ok_or_else(|| {
             Error::new(Error::UNREADABLE, format!("no registered type has tag {}", value.tag))
@@ -327,4 +328,15 @@ impl Game {
             format!("object {id} is a {kind}, and does not handle {name}"),
         )
     }
+}
+
+/// Parses an action's `fields`. The error names the field at fault.
+fn parse_action<M: Message>(
+    fields: &Json,
+) -> Result<M, serde_path_to_error::Error<serde_json::Error>> {
+    // A unit struct deserializes from null, not from an object.
+    let unit = (size_of::<M>() == 0).then(|| M::deserialize(Json::Null).ok()).flatten();
+    // Tracking the path allocates, so only a failed parse is repeated with it.
+    let action = unit.or_else(|| M::deserialize(fields).ok());
+    action.map_or_else(|| serde_path_to_error::deserialize(fields), Ok)
 }

@@ -26,7 +26,14 @@ impl Context<'_> {
 
     /// Places this object on the map, which wraps at its edges. If `position` is more than
     /// [`BORDER_HYSTERESIS`] outside its zone, the object migrates when the handler returns.
+    ///
+    /// Fails with `limit_exceeded` if a coordinate is infinite or NaN.
     pub fn set_position(&mut self, position: Position) -> Result<()> {
+        let Position { x, y } = position;
+        if !(x.is_finite() && y.is_finite()) {
+            let message = format!("the position ({x}, {y}) is not finite");
+            return Err(Error::new(Error::LIMIT_EXCEEDED, message));
+        }
         let (map, shard) = (self.get_map(), self.shard.id);
         let position = map.wrap_position(position);
         let stays = map.is_near_zone(position, shard, BORDER_HYSTERESIS);

@@ -1,4 +1,4 @@
-//! Tests of space and of the outbox, which run on a [`TestWorld`] as a game's tests do.
+//! Tests of actions, space and the outbox, which run on a [`TestWorld`] as a game's tests do.
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -273,4 +273,49 @@ fn an_action_is_durable_or_lost_after_a_rollback() {
     world.run_action(player, &announce).unwrap();
     assert!(matches!(world.get_action_state(started), ActionState::Provisional(Ok(_))));
     assert_eq!(world.get_action_state(lost), ActionState::Lost);
+}
+
+#[test]
+fn a_position_that_is_not_finite_is_refused() {
+    let mut world = TestWorld::new(register);
+    let player = create_player(&mut world, 150.0, 50.0);
+    for (x, y) in [(f32::INFINITY, 0.0), (0.0, f32::NAN)] {
+        let result = world.run_handler(player, |context| context.set_position(Position { x, y }));
+        assert_eq!(result.unwrap_err().code, Error::LIMIT_EXCEEDED);
+    }
+    let position = world.run_handler(player, |context| Ok(context.get_position(player)));
+    assert_eq!(position.unwrap(), Some(Position { x: 150.0, y: 50.0 }));
+}
+
+#[test]
+fn an_invalid_field_is_named_and_a_unit_action_ignores_unknown_fields() {
+    #[derive(Serialize, Deserialize, Message)]
+    #[worldcut(tag = 4, crate = crate::api)]
+    struct Wave;
+
+    let mut world = TestWorld::new(|game| {
+        register(game);
+        game.add_action("wave", |context, Wave| context.reply(()));
+    });
+    let player = create_player(&mut world, 0.0, 0.0);
+    let error = world.run_action(player, json!({"kind": "announce", "text": 5})).unwrap_err();
+    assert!(error.message.contains("announce action: text: invalid type"), "{error}");
+    world.run_action(player, json!({"kind": "wave", "hand": "left"})).unwrap();
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn an_unregistered_component_cannot_overwrite_another_with_its_tag() {
+    #[derive(Serialize, Deserialize, Component)]
+    #[worldcut(tag = 1, crate = crate::api)]
+    struct Mana(u32);
+
+    let mut world = TestWorld::new(register);
+    let player = create_player(&mut world, 0.0, 0.0);
+    let result = world.run_handler(player, |context| {
+        context.set((), Mana(1));
+        Ok(())
+    });
+    assert_eq!(result.unwrap_err().code, Error::INTERNAL);
+    assert_eq!(world.run_handler(player, |context| context.get(())).ok(), Some(Health(7)));
 }

@@ -18,7 +18,10 @@ async function trackAction(handle, show) {
   const outcome = await handle.outcome;
   if (outcome.status === "durable") {
     const { error, epoch } = outcome.result;
-    show("saved", error?.message ?? `${latency}, snapshot ${epoch} in ${formatElapsed()}`);
+    show(
+      error ? "failed" : "saved",
+      error?.message ?? `${latency}, snapshot ${epoch} in ${formatElapsed()}`,
+    );
   } else {
     show(outcome.status, outcome.status === "unknown" ? "the session ended" : "it had no effect");
   }

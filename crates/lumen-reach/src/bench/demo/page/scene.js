@@ -127,7 +127,7 @@ export class Scene {
     const clamp = (value, start, margin) =>
       Math.min(Math.max(value, start + margin), start + side - margin);
     const [x, y] = [clamp(0, left, 13), clamp(-12, top, 9)];
-    context.fillStyle = getServerColor(server, 70, 0.6);
+    context.fillStyle = getServerColor(server, 70, 0.45);
     this.#drawText(`server-${server}`, x, y, 2.6);
     this.#drawText(`zone ${shard}`, x, y + 2.4, 1.4);
   }
