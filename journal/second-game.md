@@ -12,8 +12,8 @@ A model that had read no engine source wrote "orchard" in a crate outside the re
 fruit (items) from trees that regrow on a timer, and sell it to a market on another server.
 
 It had one compile error, and then ran on the default 3 servers. A Python client walked through 12 zones and
-sold 12 fruit. Twice, right after a sale's provisional result, it sent SIGKILL to a server: first the market's,
-then its own. The world reached generation 3, the durable sales added up to the farmer's 47 gold, the trees
+sold 12 fruit. Twice, right after a sale's provisional result, it sent SIGKILL to a server: first `server-0`, which ran
+the market, then `server-1`. The world reached generation 3, the durable sales added up to the farmer's 47 gold, the trees
 regrew after each kill, and `snapshot verify` passed.
 
 | What was awkward or wrong | Change |

@@ -122,8 +122,9 @@ test("a killed server loses the provisional payment and returns its gold", async
   await waitForAction(page, "Pay 40 gold", "lost");
   await waitForGold(gold);
   await page.locator("#notice", { hasText: "rolled back" }).waitFor();
+  // The page still plays in the new generation.
   await runAction("#pay", 5);
-  await waitForAction(page, "Pay 5 gold", "provisional");
+  await waitForGold(gold - 5);
   if (SCREENSHOT_PATH) await page.screenshot({ path: SCREENSHOT_PATH });
 });
 
