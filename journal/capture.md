@@ -45,3 +45,20 @@ compiling. The changes were made together, so each row is attributed from the pr
 | One buffer for all outgoing batches, one for the inbox, one retransmission queue | allocation, `Bytes`, channel | 1.44 | 0.66 |
 
 The prefetch is plain loads into `black_box`, which needs no `unsafe`.
+
+## Bulk changes to one object
+
+An object's rows are a sorted `Vec`, so removing `k` of `n` rows one by one moved `k × n` rows. A player could
+exploit that: eight sessions of 16,384 unacknowledged actions, and then a ninth, which evicts the first. That
+one request held the tick thread for 1,177 ms, and undoing it for 1,195 ms (development build, overloaded
+machine, one run).
+
+| Option | Verdict |
+|---|---|
+| A `BTreeMap` for each object | Not built. It would slow and enlarge every object of 12 rows for the sake of a few large ones. |
+| Remove in descending order | Not built. The later sessions' rows would still move each time. |
+| A gap buffer that exists only during a write of over 32 rows; undo sorts each object's entries | **Chosen.** |
+
+Each result also counts 1 KiB toward its object's limit, which leaves at most about 32,000 such rows. With both
+changes the slowest request of that sequence took 7.5 ms, and the undo 5.8 ms; they were not timed apart.
+Loading a delta from the archive still applies one row at a time, off the tick thread.

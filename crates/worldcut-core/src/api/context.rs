@@ -5,7 +5,7 @@ use std::any::type_name;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use super::{Blob, Component, Error, Game, Key, Message, Origin, Result, ZONE_KIND};
+use super::{Blob, Component, Error, Game, Key, MAX_TAG, Message, Origin, Result, ZONE_KIND};
 use crate::codec;
 use crate::ids::{ObjectId, Tick, UniqueId, pack_unique_id};
 use crate::protocol::session::Principal;
@@ -105,13 +105,13 @@ impl<'a> Context<'a> {
 
     /// Returns a copy of a component's row, if it exists.
     pub fn find<C: Component>(&self, key: C::Key) -> Result<Option<C>> {
-        let row = self.read_row(get_component_key(C::TAG, key.to_u64()));
+        let row = self.read_row(get_component_key::<C>(key));
         row.map(|row| Typed::from_row(C::TAG, row)?.decode()).transpose()
     }
 
     /// Returns the row with the lowest key above `after`, or the first row if that is `None`.
     pub fn get_next<C: Component>(&self, after: Option<C::Key>) -> Result<Option<(C::Key, C)>> {
-        let row = self.read_next_row(tag::FIRST_COMPONENT + C::TAG, after.map(Key::to_u64));
+        let row = self.read_next_row(const { get_row_tag(C::TAG) }, after.map(Key::to_u64));
         let Some((key, row)) = row else { return Ok(None) };
         Ok(Some((Key::from_u64(key), Typed::from_row(C::TAG, row)?.decode()?)))
     }
@@ -126,30 +126,30 @@ impl<'a> Context<'a> {
             "call `game.add_component::<{}>()` before setting that component",
             std::any::type_name::<C>()
         );
-        self.write_row(get_component_key(C::TAG, key.to_u64()), &(C::VERSION, value));
+        self.write_row(get_component_key::<C>(key), &(C::VERSION, value));
     }
 
     /// Removes a component's row and returns it, or returns a `not_found` error.
     pub fn remove<C: Component>(&mut self, key: C::Key) -> Result<C> {
         let value = self.get(key)?;
-        self.remove_row(get_component_key(C::TAG, key.to_u64()));
+        self.remove_row(get_component_key::<C>(key));
         Ok(value)
     }
 
     pub fn get_blob<B: Blob>(&self, key: u64) -> Option<&[u8]> {
-        self.read_row(get_component_key(B::TAG, key))?.get(1..)
+        self.read_row(get_blob_key::<B>(key))?.get(1..)
     }
 
     pub fn set_blob<B: Blob>(&mut self, key: u64, bytes: &[u8]) {
         // The leading 0 is the version that starts every component's row.
         let value = Value::from_parts(&[&[0], bytes], &mut self.executor.scratch);
-        self.executor.staging.stage_row(get_component_key(B::TAG, key), Some(value));
+        self.executor.staging.stage_row(get_blob_key::<B>(key), Some(value));
     }
 
     /// Overwrites part of a blob. A snapshot saves only the range that changed.
     pub fn patch_blob<B: Blob>(&mut self, key: u64, offset: usize, bytes: &[u8]) -> Result<()> {
         let range = offset.saturating_add(1)..offset.saturating_add(1 + bytes.len());
-        let row_key = get_component_key(B::TAG, key);
+        let row_key = get_blob_key::<B>(key);
         let row = self.read_row(row_key).filter(|row| range.end <= row.len()).ok_or_else(|| {
             let message = format!("blob {key} has no {} bytes at offset {offset}", bytes.len());
             Error::new(Error::NOT_FOUND, message)
@@ -161,7 +161,7 @@ impl<'a> Context<'a> {
     }
 
     pub fn remove_blob<B: Blob>(&mut self, key: u64) {
-        self.remove_row(get_component_key(B::TAG, key));
+        self.remove_row(get_blob_key::<B>(key));
     }
 
     /// Starts or stops running the kind's tick handler on this object.
@@ -173,8 +173,10 @@ impl<'a> Context<'a> {
     /// Creates an empty object in this zone, and sends it `first`.
     pub fn create_object<M: Message>(&mut self, kind: &'static str, first: M) -> Result<ObjectId> {
         self.check_capacity(self.shard.id)?;
-        let id = self.stage_object(kind)?;
+        // A handler may ignore the error, so the step that can fail comes before the creation.
+        let id = self.allocate_object_id(kind)?;
         self.send(id, first, &[])?;
+        self.stage_object(id, kind);
         Ok(id)
     }
 
@@ -190,11 +192,11 @@ impl<'a> Context<'a> {
         &mut self,
         tag: u32,
         handler: impl FnOnce(&mut Self) -> Result<T>,
-    ) -> Result<()> {
+    ) -> Result<T> {
         self.executor.enter_handler(HandlerId { object: self.id, tag })?;
         let result = handler(self);
         self.executor.probe.leave_handler();
-        result.map(drop)
+        result
     }
 
     pub(crate) fn check_destructible(&self) -> Result<()> {
@@ -211,15 +213,19 @@ impl<'a> Context<'a> {
         Err(Error::new(Error::FORBIDDEN, message))
     }
 
-    /// Allocates an id, and stages the creation of an object with it.
-    pub(crate) fn stage_object(&mut self, kind: &str) -> Result<ObjectId> {
+    pub(crate) fn allocate_object_id(&mut self, kind: &str) -> Result<ObjectId> {
+        if kind == ZONE_KIND {
+            return Err(Error::new(Error::FORBIDDEN, format!("the kind {kind} is the engine's")));
+        }
         // Counter 0 is the zone object's.
         self.executor.staging.counters.objects += 1;
-        let id = ObjectId(self.pack_id(self.executor.staging.counters.objects)?);
+        self.pack_id(self.executor.staging.counters.objects).map(ObjectId)
+    }
+
+    pub(crate) fn stage_object(&mut self, id: ObjectId, kind: &str) {
         let meta = Value::encode(&Meta { kind, migration_count: 0 }, &mut self.executor.scratch);
         self.executor.staging.new_objects.push((id, meta));
         self.executor.staging.mints.push((Holding::Object(id), 0));
-        Ok(id)
     }
 
     fn pack_id(&self, counter: u64) -> Result<u64> {
@@ -264,6 +270,16 @@ impl<'a> Context<'a> {
     }
 }
 
-fn get_component_key(type_tag: u32, key: u64) -> RowKey {
-    RowKey::new(tag::FIRST_COMPONENT + type_tag, key)
+/// A tag above [`MAX_TAG`] could wrap around to one of the engine's rows, such as a balance.
+const fn get_row_tag(type_tag: u32) -> u32 {
+    assert!(type_tag <= MAX_TAG, "the tag of a component or blob is above MAX_TAG");
+    tag::FIRST_COMPONENT + type_tag
+}
+
+fn get_component_key<C: Component>(key: C::Key) -> RowKey {
+    RowKey::new(const { get_row_tag(C::TAG) }, key.to_u64())
+}
+
+fn get_blob_key<B: Blob>(key: u64) -> RowKey {
+    RowKey::new(const { get_row_tag(B::TAG) }, key)
 }

@@ -9,6 +9,9 @@ use crate::codec::DecodeError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// The most bytes of an error's code, and of its message, that reach the caller.
+const MAX_TEXT_BYTES: usize = 1 << 10;
+
 /// Why a handler failed. It travels back to the caller, and to the client if an action failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Error {
@@ -45,6 +48,21 @@ impl Error {
     pub fn new(code: impl Into<Cow<'static, str>>, message: impl Into<Cow<'static, str>>) -> Self {
         Self { code: code.into(), message: message.into() }
     }
+
+    /// Returns the error as it may be sent. Its text can quote input, and cannot be refused.
+    pub(crate) fn truncate(&self) -> Self {
+        let truncate = |text: &str| text[..text.floor_char_boundary(MAX_TEXT_BYTES)].to_owned();
+        Self::new(truncate(&self.code), truncate(&self.message))
+    }
+}
+
+/// Fails with `limit_exceeded` if `byte_count`, the size of `subject`, is above `limit`.
+pub(crate) fn check_size(subject: &str, byte_count: usize, limit: usize) -> Result<()> {
+    if byte_count > limit {
+        let message = format!("the size of {subject} is {byte_count} bytes, above {limit}");
+        return Err(Error::new(Error::LIMIT_EXCEEDED, message));
+    }
+    Ok(())
 }
 
 impl fmt::Display for Error {

@@ -7,8 +7,8 @@ use foldhash::fast::FixedState;
 use serde_json::Value as Json;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::MAX_VIEW_RADIUS;
 use super::{Blob, Component, Context, Error, Message, Outcome, Result, Sender, Stored, Zone};
+use super::{MAX_TAG, MAX_VIEW_RADIUS};
 use crate::codec;
 use crate::compatibility::Build;
 use crate::quarantine::HandlerId;
@@ -39,6 +39,8 @@ pub(crate) struct TypeEntry {
 /// Registration panics on a mistake that no input can cause, such as two types with one tag.
 pub struct Game {
     parameters: Json,
+    /// The engine's own types are registered, so no further one may have a tag above [`MAX_TAG`].
+    has_builtins: bool,
     pub(crate) types: Map<u32, TypeEntry>,
     /// The tags of the components that replicas include.
     pub(crate) visible_tags: BTreeSet<u32>,
@@ -58,6 +60,7 @@ impl Game {
     pub fn new(parameters: Json) -> Self {
         let mut game = Self {
             parameters,
+            has_builtins: false,
             types: Map::default(),
             visible_tags: BTreeSet::new(),
             actions: Map::default(),
@@ -72,6 +75,7 @@ impl Game {
         super::repair::register_repairs(&mut game);
         super::builtin::register_builtins(&mut game);
         super::output::register_output(&mut game);
+        game.has_builtins = true;
         game
     }
 
@@ -82,6 +86,7 @@ impl Game {
 
     /// Registers a stored type that no other registration names, such as an item's data.
     pub fn add_type<T: Stored>(&mut self) {
+        self.check_tag::<T>();
         let check_value = |value: Typed| value.decode::<T>().map(drop);
         self.claim_tag::<T>(T::TAG, T::VERSION, check_value, |value| {
             serde_json::to_vec(&value.decode::<T>()?)
@@ -90,11 +95,13 @@ impl Game {
     }
 
     pub fn add_component<C: Component>(&mut self) {
+        const { assert!(C::TAG <= MAX_TAG, "the tag of a component is above MAX_TAG") };
         self.add_type::<C>();
         self.visible_tags.extend(C::VISIBLE.then_some(C::TAG));
     }
 
     pub fn add_blob<B: Blob>(&mut self) {
+        const { assert!(B::TAG <= MAX_TAG, "the tag of a blob is above MAX_TAG") };
         let convert_to_json = |value: Typed| Ok(Json::from(value.bytes.0).to_string().into());
         self.claim_tag::<B>(B::TAG, 0, |_| Ok(()), convert_to_json);
     }
@@ -106,12 +113,15 @@ impl Game {
         name: &'static str,
         handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
     ) {
+        self.check_tag::<M>();
         self.add_type::<M::Reply>();
         let handler: ActionHandler = Box::new(move |context, fields| {
-            let action = parse_action(&fields).map_err(|error| {
-                Error::new(Error::INVALID_ACTION, format!("invalid {name} action: {error}"))
-            })?;
-            context.call_game(M::TAG, |context| handler(context, action))
+            context.call_game(M::TAG, |context| {
+                let action = parse_action(&fields).map_err(|error| {
+                    Error::new(Error::INVALID_ACTION, format!("invalid {name} action: {error}"))
+                })?;
+                handler(context, action).map(drop)
+            })
         });
         assert!(self.actions.insert(name, handler).is_none(), "action {name} is registered twice");
     }
@@ -165,8 +175,10 @@ impl Game {
         self.add_type::<C>();
         self.add_type::<R>();
         let handler: Continuation = Box::new(move |context, continuation, reply| {
-            let reply = reply.and_then(|reply| reply.decode());
-            context.call_game(C::TAG, |context| handler(context, continuation.decode()?, reply))
+            context.call_game(C::TAG, |context| {
+                let reply = reply.and_then(|reply| reply.decode());
+                handler(context, continuation.decode()?, reply).map(drop)
+            })
         });
         let is_new = self.continuations.insert(C::TAG, handler).is_none();
         assert!(is_new, "continuation {} is registered twice", type_name::<C>());
@@ -253,6 +265,15 @@ impl Game {
         assert!(entry.id == id, "{name} and {} both have tag {tag}", entry.name);
     }
 
+    /// Panics if `T` has a tag that is reserved for the engine, and is not the engine's type.
+    pub(crate) fn check_tag<T: Stored>(&self) {
+        if T::TAG > MAX_TAG && self.has_builtins {
+            let owner = self.types.get(&T::TAG).map(|entry| entry.id);
+            let name = type_name::<T>();
+            assert!(owner == Some(TypeId::of::<T>()), "the tag of {name} is above MAX_TAG");
+        }
+    }
+
     fn insert_handler<M: Message>(
         &mut self,
         kind: Option<&'static str>,
@@ -265,7 +286,9 @@ impl Game {
         assert!(is_new, "the handler of {} for {kind:?} is registered twice", type_name::<M>());
         handlers.push((
             kind,
-            Box::new(move |cx, message| cx.call_game(M::TAG, |cx| handler(cx, message.decode()?))),
+            Box::new(move |cx, message| {
+                cx.call_game(M::TAG, |cx| handler(cx, message.decode()?).map(drop))
+            }),
         ));
         handlers.sort_by_key(|(kind, _)| kind.is_none());
     }

@@ -5,15 +5,20 @@ use std::marker::PhantomData;
 use serde::{Deserialize, Serialize};
 
 use super::{ATTACHED_POCKET, Asset, Context, Error, MAIN_POCKET, Message, Pocket};
-use super::{Result, Sender, Stored};
+use super::{Result, Sender, Stored, check_size};
 use crate::codec::Slice;
 use crate::ids::{ObjectId, ShardId, Tick};
-use crate::rows::{Body, Cargo, Envelope, RowKey, Typed, tag};
-
 use crate::protocol::traffic::Pressure;
+use crate::rows::{Body, Cargo, Envelope, RowKey, Typed, tag};
 
 /// The most bytes in a request or a reply, the data of attached items included.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// The most bytes in all the messages of one handler, credits included.
+pub const MAX_SENT_BYTES: usize = 32 << 20;
+
+/// The most bytes in the JSON form of an action's reply.
+pub const MAX_RESULT_BYTES: usize = 4 << 20;
 
 /// Proof that a handler has arranged a reply of type `R`. Only [`Context::reply`],
 /// [`Context::call`] and [`Context::call_then`] construct one, and a handler may construct one only.
@@ -64,8 +69,10 @@ pub(crate) struct TimerRow<'a> {
 impl Context<'_> {
     /// Answers the request or action with `value`.
     pub fn reply<R: Stored>(&mut self, value: R) -> Result<Step<R>> {
-        let staging = &mut self.executor.staging;
-        check_message_size(Typed::encode(&value, &mut staging.reply_bytes).bytes.0.len())?;
+        // A handler may ignore the error, so failing must leave an earlier reply intact.
+        let (staging, buffer) = (&mut self.executor.staging, &mut self.executor.request_buffer);
+        check_size("a reply", Typed::encode(&value, buffer).bytes.0.len(), MAX_MESSAGE_BYTES)?;
+        std::mem::swap(&mut staging.reply_bytes, buffer);
         staging.reply_type = Some((R::TAG, R::VERSION));
         staging.step_count += 1;
         Ok(Step(PhantomData))
@@ -104,7 +111,11 @@ impl Context<'_> {
 
     /// Like [`Context::credit_object`], for only some of the assets in `from`.
     pub fn credit_assets(&mut self, to: ObjectId, from: Pocket, assets: &[Asset]) -> Result<()> {
-        self.check_destination(to)?;
+        let shard = self.guess_destination(to)?;
+        // A credit ends its chain, and may be a refund that nothing would send again.
+        if self.executor.staging.is_new_work {
+            self.check_capacity(shard)?;
+        }
         let withdrawal = self.withdraw_assets(from.to_number()?, assets)?;
         self.stage_credit(to, withdrawal.to_cargo());
         Ok(())
@@ -113,6 +124,7 @@ impl Context<'_> {
     /// Runs this object's handler for `message` after `delay_ticks`. The timer is saved with the
     /// object and migrates with it.
     pub fn start_timer<M: Message>(&mut self, delay_ticks: u64, message: M) -> TimerId {
+        self.game.check_tag::<M>();
         let id = self.generate_internal_id();
         let due = self.get_tick().saturating_add(delay_ticks.max(1));
         let mut buffer = Vec::new();
@@ -148,27 +160,30 @@ impl Context<'_> {
         attach: &[Asset],
         call_id: Option<u64>,
     ) -> Result<()> {
-        self.check_destination(to)?;
+        self.game.check_tag::<M>();
+        let shard = self.guess_destination(to)?;
+        self.check_capacity(shard)?;
         let mut buffer = std::mem::take(&mut self.executor.request_buffer);
         let message = Typed::encode(request, &mut buffer);
         let result = self.withdraw_assets(MAIN_POCKET, attach).and_then(|withdrawal| {
             let cargo = withdrawal.to_cargo();
-            check_message_size(message.bytes.0.len() + withdrawal.get_byte_count())
+            let byte_count = message.bytes.0.len() + withdrawal.get_byte_count();
+            check_size("a request", byte_count, MAX_MESSAGE_BYTES)
                 .inspect_err(|_| self.deposit_cargo(MAIN_POCKET, &cargo))?;
             let call = call_id.map(|call_id| (self.shard.id, call_id));
             let body = Body::Request { from: self.id, call, message };
-            self.stage_envelope(self.executor.hints.guess_shard(to), to, cargo, body);
+            self.stage_envelope(shard, to, cargo, body);
             Ok(())
         });
         self.executor.request_buffer = buffer;
         result
     }
 
-    fn check_destination(&self, to: ObjectId) -> Result<()> {
+    fn guess_destination(&self, to: ObjectId) -> Result<ShardId> {
         if to.get_home().to_index() >= self.executor.owners.len() {
             return Err(Error::new(Error::NOT_FOUND, format!("object {to} does not exist")));
         }
-        self.check_capacity(self.executor.hints.guess_shard(to))
+        Ok(self.executor.hints.guess_shard(to))
     }
 
     /// Refuses new work while this server or that of `destination` is under pressure. Work that is
@@ -237,12 +252,4 @@ impl Context<'_> {
         }
         Ok(())
     }
-}
-
-fn check_message_size(byte_count: usize) -> Result<()> {
-    if byte_count > MAX_MESSAGE_BYTES {
-        let message = format!("a message of {byte_count} bytes is above {MAX_MESSAGE_BYTES}");
-        return Err(Error::new(Error::LIMIT_EXCEEDED, message));
-    }
-    Ok(())
 }

@@ -19,7 +19,7 @@ pub use assets::{Asset, MAX_ESCROW_KEY, Pocket};
 pub use context::{Context, MAX_OBJECT_BYTES, Sender};
 pub use error::{Error, GameError, Result};
 pub use game::{Game, ZONE_KIND};
-pub use messages::{MAX_MESSAGE_BYTES, Outcome, Step, TimerId};
+pub use messages::{MAX_MESSAGE_BYTES, MAX_RESULT_BYTES, MAX_SENT_BYTES, Outcome, Step, TimerId};
 pub use output::{MAX_EVENT_BYTES, MAX_OUTBOX_BYTES};
 pub use repair::{REPAIR_REASON, Repair, RepairObject};
 pub use space::{BORDER_HYSTERESIS, MAX_VIEW_RADIUS};
@@ -31,5 +31,6 @@ pub use crate::ids::{Currency, ItemId, ObjectId, ShardId, Tick, UniqueId};
 pub use crate::topology::{Position, WorldMap, ZONE_SIZE};
 
 pub(crate) use assets::{ATTACHED_POCKET, MAIN_POCKET};
+pub(crate) use error::check_size;
 pub(crate) use messages::{CallRow, Origin, TimerRow};
 pub(crate) use stored::shorten_type_name;

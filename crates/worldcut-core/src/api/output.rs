@@ -109,7 +109,8 @@ impl Context<'_> {
     /// `overloaded` while the outbox is full.
     pub fn publish_event<E: Serialize>(&mut self, event: E) -> Result<UniqueId> {
         let Notification { name, value } = encode_event(&event)?;
-        if self.shard.table.indexes.event_bytes >= MAX_OUTBOX_BYTES {
+        let staged = self.executor.staging.outbox_rows.iter().map(|(_, row)| row.len());
+        if self.shard.table.indexes.event_bytes + staged.sum::<usize>() >= MAX_OUTBOX_BYTES {
             let message = format!("the outbox of shard {} is full", self.shard.id);
             return Err(Error::new(Error::OVERLOADED, message));
         }

@@ -49,6 +49,23 @@ pub trait Component: Stored {
 }
 
 /// Names rows of raw bytes, which can be read without a copy and overwritten in part.
+///
+/// As with a component, a tag above [`MAX_TAG`] does not compile. This one would name a balance:
+///
+/// ```compile_fail,E0080
+/// use worldcut_core::api::{Blob, ShardId};
+///
+/// struct Gold;
+///
+/// impl Blob for Gold {
+///     const TAG: u32 = u32::MAX - 14;
+/// }
+///
+/// worldcut_core::testing::TestWorld::new(|_| {}).create_object(ShardId(0), "player", |cx| {
+///     cx.set_blob::<Gold>(0, &[100]);
+///     Ok(())
+/// });
+/// ```
 pub trait Blob: 'static {
     /// Shares its range with [`Stored::TAG`].
     const TAG: u32;

@@ -116,7 +116,9 @@ impl Zone<'_> {
         kind: &'static str,
         initialize: impl FnOnce(&mut Context) -> Result<()>,
     ) -> Result<ObjectId> {
-        let id = self.run_handler(self.get_zone_object(), |context| context.stage_object(kind))?;
+        let id = self.run_handler(self.get_zone_object(), |context| {
+            context.allocate_object_id(kind).inspect(|id| context.stage_object(*id, kind))
+        })?;
         if let Err(error) = self.run_handler(id, initialize) {
             self.run_handler(id, |context| context.destroy_object())?;
             return Err(error);

@@ -1,5 +1,7 @@
 //! A whole world in one thread, for unit tests of game logic.
 
+#[cfg(test)]
+mod misuse;
 mod sessions;
 #[cfg(test)]
 mod tests;

@@ -131,7 +131,7 @@ impl TestWorld {
     }
 
     /// Returns whether `actor` exists.
-    fn send_request(&mut self, actor: ObjectId, kind: RequestKind) -> bool {
+    pub(super) fn send_request(&mut self, actor: ObjectId, kind: RequestKind) -> bool {
         let Some(shard) = self.find_shard(actor) else { return false };
         let connection = ConnectionId { term: 1, counter: actor.0 };
         let request = SessionRequest { shard, actor, connection, kind };

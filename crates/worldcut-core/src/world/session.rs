@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Executor, Invocation};
-use crate::api::{Context, Error, MAX_OBJECT_BYTES, Origin, Result, Sender, Zone};
+use crate::api::{Context, Error, MAX_RESULT_BYTES, Origin, Result, Sender, Zone, check_size};
 use crate::codec::{self, Slice};
 use crate::defect::Defect;
 use crate::ids::{Epoch, Generation, NodeId, ShardId};
@@ -20,6 +20,8 @@ pub(super) const CONNECTION_KEY: RowKey = RowKey::new(tag::SESSIONS, 0);
 
 /// A new session evicts the oldest of an object that has this many.
 const MAX_SESSION_COUNT: usize = 8;
+/// An object starts no action while the results of all its sessions cost more than this.
+pub(super) const MAX_RESULT_COST: usize = 32 << 20;
 /// An action row's key is its session's number, followed by this many bits of its `seq`.
 const SEQ_BITS: u32 = 36;
 
@@ -200,11 +202,12 @@ impl Context<'_> {
                 return Ok(EventKind::Refused(Refusal::SessionExpired));
             }
             None => {
-                if let [(number, oldest), ..] = sessions[..]
-                    && sessions.len() >= MAX_SESSION_COUNT
-                {
-                    connection.evicted = connection.evicted.max(oldest.created);
-                    self.remove_results(number, oldest.ack_seq + 1..oldest.next_seq);
+                // Results that no client returns for must not keep a new session from acting.
+                let is_large = self.object.get_result_cost() > MAX_RESULT_COST / 4 * 3;
+                let kept_count = if is_large { 0 } else { MAX_SESSION_COUNT - 1 };
+                for &(number, old) in &sessions[..sessions.len().saturating_sub(kept_count)] {
+                    connection.evicted = connection.evicted.max(old.created);
+                    self.remove_results(number, old.ack_seq + 1..old.next_seq);
                     self.remove_row(RowKey::new(tag::SESSIONS, number));
                 }
                 connection.session_count += 1;
@@ -255,7 +258,7 @@ impl Context<'_> {
         // Results cannot be refused, so only starting fewer actions bounds their size.
         let is_full = seq - session.ack_seq > MAX_UNACKNOWLEDGED_ACTIONS
             || seq >> SEQ_BITS != 0
-            || self.executor.staging.find_excess_size(self.object, 2 * MAX_OBJECT_BYTES).is_some();
+            || self.object.get_result_cost() > MAX_RESULT_COST;
         let action_key = get_action_key(number, seq);
         if is_full {
             self.answer_caller(caller, EventKind::Refused(Refusal::Overloaded));
@@ -276,7 +279,7 @@ impl Context<'_> {
             return Ok(());
         }
         let json = match outcome {
-            Ok(value) => self.game.convert_to_json(value)?,
+            Ok(value) => self.encode_result(value)?,
             Err(error) => serde_json::to_vec(error).expect("an error consists of strings"),
         };
         let (epoch, is_ok) = (self.executor.epoch, outcome.is_ok());
@@ -287,6 +290,12 @@ impl Context<'_> {
             self.notify_connection(&connection, EventKind::Result { seq, epoch, is_ok, json });
         }
         Ok(())
+    }
+
+    fn encode_result(&mut self, value: Typed) -> Result<Vec<u8>> {
+        let game = self.game;
+        let json = self.call_game(value.tag, |_| game.convert_to_json(value))?;
+        check_size("a result's JSON", json.len(), MAX_RESULT_BYTES).map(|()| json)
     }
 
     fn repeat_result(&mut self, caller: Caller, number: u64, seq: u64) -> Result<()> {

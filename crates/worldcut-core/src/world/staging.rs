@@ -6,7 +6,7 @@ use crate::archive::IdCounters;
 use crate::codec;
 use crate::ids::{MAX_SHARD_COUNT, NodeId, ObjectId, ShardId};
 use crate::protocol::session::SessionEvent;
-use crate::rows::{Envelope, Holding, RowKey};
+use crate::rows::{Envelope, Holding, RowKey, tag};
 
 #[derive(Default)]
 pub(crate) struct Staging {
@@ -100,9 +100,10 @@ impl Staging {
 
     /// Returns the size that `object` would have after a commit, if that is above `limit`.
     pub fn find_excess_size(&self, object: &Object, limit: usize) -> Option<usize> {
-        let added: usize = self.rows.iter().map(|(_, value)| get_row_bytes(value.as_deref())).sum();
+        let rows = self.rows.iter().filter(|(key, _)| key.tag != tag::ACTION);
+        let added: usize = rows.clone().map(|(_, value)| get_row_bytes(value.as_deref())).sum();
         let upper_bound = Some(object.get_byte_count() + added).filter(|bound| *bound > limit)?;
-        let replaced = self.rows.iter().filter_map(|(key, _)| object.get_row(*key));
+        let replaced = rows.filter_map(|(key, _)| object.get_row(*key));
         let removed: usize = replaced.map(|value| get_row_bytes(Some(value))).sum();
         Some(upper_bound - removed).filter(|size| *size > limit)
     }

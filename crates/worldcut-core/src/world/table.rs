@@ -12,13 +12,20 @@ use super::Value;
 use super::indexes::Indexes;
 use crate::codec;
 use crate::ids::ObjectId;
-use crate::rows::{Meta, RowKey};
+use crate::rows::{Meta, RowKey, tag};
 
 /// How many objects [`prefetch_objects`] should get at once.
 pub(crate) const PREFETCH_COUNT: usize = 16;
 
 /// The size of a row's object id, tag and key.
 const ROW_KEY_BYTES: usize = 20;
+
+/// What an action's row counts for beside its bytes. It bounds the number of such rows, and with
+/// it the time that inserting one takes.
+const RESULT_ROW_COST: usize = 1 << 10;
+
+/// Above this many rows, a write moves the object's other rows once instead of once for each row.
+const BULK_ROW_COUNT: usize = 32;
 
 /// Returns the size of a row for limits and statistics.
 pub(super) fn get_row_bytes(value: Option<&[u8]>) -> usize {
@@ -44,7 +51,9 @@ impl Row {
 pub(crate) struct Object {
     /// Sorted by key.
     rows: Vec<Row>,
+    /// Without the rows of actions, whose number the client chooses and not the game.
     byte_count: usize,
+    result_cost: usize,
     /// The last scan that has yielded this object, or that started before it existed.
     scan_id: u32,
 }
@@ -67,6 +76,30 @@ impl Object {
 
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    /// Returns the size of the unacknowledged actions' rows, with [`RESULT_ROW_COST`] for each.
+    pub fn get_result_cost(&self) -> usize {
+        self.result_cost
+    }
+
+    /// Accounts for a row with `tag` whose size changes. A row that does not exist has size 0.
+    fn update_size(&mut self, tag: u32, old_bytes: usize, new_bytes: usize) {
+        let get_cost = |bytes| if bytes == 0 { 0 } else { bytes + RESULT_ROW_COST };
+        match tag {
+            tag::ACTION => {
+                self.result_cost = self.result_cost + get_cost(new_bytes) - get_cost(old_bytes);
+            }
+            _ => self.byte_count = self.byte_count + new_bytes - old_bytes,
+        }
+    }
+
+    /// Moves rows to or from `higher_rows`, which is in descending order, until that has exactly
+    /// those above `key`. Inserting or removing the row with `key` then moves no other.
+    fn move_gap(&mut self, key: RowKey, higher_rows: &mut Vec<Row>) {
+        let end = self.rows.partition_point(|row| row.get_key() <= key);
+        higher_rows.extend(self.rows.drain(end..).rev());
+        self.rows.extend(std::iter::from_fn(|| higher_rows.pop_if(|row| row.get_key() <= key)));
     }
 
     fn is_present(&self) -> bool {
@@ -164,6 +197,7 @@ impl Table {
     }
 
     /// Sets or removes rows of one object. Every change to a running shard goes through here.
+    /// It takes linear time if `rows` are sorted, in either direction.
     pub fn write_rows(
         &mut self,
         id: ObjectId,
@@ -172,12 +206,17 @@ impl Table {
         let entry = self.objects.entry(id);
         let slot = entry.index();
         let scan_id = self.scan_id;
-        let object = entry.or_insert(Object { rows: Vec::new(), byte_count: 0, scan_id });
+        let object =
+            entry.or_insert(Object { rows: Vec::new(), byte_count: 0, result_cost: 0, scan_id });
         if let Some(scan) = &mut self.scan {
             capture_object(id, object, scan_id, &mut scan.images);
         }
-        self.byte_count -= object.byte_count;
+        let (rows, mut higher_rows) = (rows.into_iter(), Vec::new());
+        let is_bulk = rows.size_hint().0 > BULK_ROW_COUNT;
         for (key, after) in rows {
+            if is_bulk {
+                object.move_gap(key, &mut higher_rows);
+            }
             let position = object.search_row(key);
             let old_row = position.ok().map(|index| &object.rows[index]);
             let before = old_row.map(|row| &row.value);
@@ -185,11 +224,13 @@ impl Table {
                 continue;
             }
             self.indexes.update(id, key, before, after.as_ref());
-            object.byte_count += get_row_bytes(after.as_deref());
-            object.byte_count -= get_row_bytes(before.map(|value| &**value));
+            let old_bytes = get_row_bytes(before.map(|value| &**value));
+            let new_bytes = get_row_bytes(after.as_deref());
             let journal = self.journal.as_mut();
             let entry_number =
                 journal.map_or(0, |journal| journal.record(id, key, old_row, &after));
+            object.update_size(key.tag, old_bytes, new_bytes);
+            self.byte_count = self.byte_count + new_bytes - old_bytes;
             let new_row =
                 after.map(|value| Row { key: key.key, tag: key.tag, entry_number, value });
             match (position, new_row) {
@@ -204,7 +245,10 @@ impl Table {
                 (Ok(index) | Err(index), None) => drop(object.rows.remove(index)),
             }
         }
-        self.byte_count += object.byte_count;
+        if is_bulk {
+            object.rows.reserve_exact(higher_rows.len());
+            object.rows.extend(higher_rows.into_iter().rev());
+        }
         if object.rows.is_empty() {
             self.objects.swap_remove_index(slot);
         }
@@ -249,8 +293,12 @@ impl Table {
     }
 
     fn undo_journal(&mut self, journal: &Journal) {
-        for entry in journal.entries.iter().rev() {
-            self.write_row(entry.object, entry.key, entry.before.clone());
+        for entries in journal.entries.chunk_by(|left, right| left.object == right.object).rev() {
+            let mut entries: SmallVec<[_; 8]> = entries.iter().rev().collect();
+            // The sort is stable, so a row's oldest image is still written last.
+            entries.sort_by_key(|entry| entry.key);
+            let rows = entries.iter().map(|entry| (entry.key, entry.before.clone()));
+            self.write_rows(entries[0].object, rows);
         }
     }
 
@@ -367,6 +415,32 @@ mod tests {
             write_random_rows(&mut table, &mut random, 50);
             table.undo_journals(journals.iter().rev());
             assert_eq!(read_table(&table), base, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn a_bulk_write_in_any_order_equals_single_writes_and_is_undone() {
+        let (id, mut random) = (ObjectId(1), Pcg64Mcg::seed_from_u64(1));
+        let (mut table, mut expected) = (Table::default(), Table::default());
+        for round in 0..200 {
+            let mut rows = Vec::from_iter((0..4 * BULK_ROW_COUNT).map(|_| {
+                let row_tag = [tag::ACTION, tag::FIRST_COMPONENT][random.random_range(0..2)];
+                let value = Value::from(&vec![round; random.random_range(0..40)][..]);
+                let key = RowKey::new(row_tag, random.random_range(0..100));
+                (key, random.random_bool(0.5).then_some(value))
+            }));
+            if round % 2 == 0 {
+                rows.sort_by_key(|(key, _)| *key);
+            }
+            table.rotate_journal();
+            table.write_rows(id, rows.clone());
+            table.undo_journals(std::iter::empty());
+            assert_eq!(read_table(&table), read_table(&expected), "round {round}");
+            table.write_rows(id, rows.clone());
+            rows.into_iter().for_each(|(key, value)| expected.write_row(id, key, value));
+            assert_eq!(read_table(&table), read_table(&expected), "round {round}");
+            assert!(table.list_rows().is_sorted_by_key(|(_, key, _)| key));
+            assert_eq!(table.get_byte_count(), expected.get_byte_count());
         }
     }
 

@@ -94,7 +94,12 @@ impl Zone<'_> {
             cx.conclude_step()
         });
         let temporary_codes = [Error::OVERLOADED, Error::QUARANTINED];
-        if result.is_err_and(|error| !temporary_codes.contains(&&*error.code)) {
+        if let Some(error) = result.err().filter(|error| !temporary_codes.contains(&&*error.code)) {
+            // A timer has no caller, and these codes mean a mistake in the game, not a decision.
+            let codes = [Error::UNREADABLE, Error::UNSUPPORTED, Error::LIMIT_EXCEEDED];
+            if codes.contains(&&*error.code) {
+                tracing::warn!(%object, tag = timer.message.tag, %error, "dropping a timer");
+            }
             self.shard.table.write_row(object, key, None);
         }
     }
