@@ -3,6 +3,7 @@
 //! A manager is either restarted ([`restart`]) or a running [`Replica`]. A disk error sends it
 //! back to the first state, so one mechanism repairs an old, empty, corrupt or failing disk.
 
+mod election;
 mod image;
 mod membership;
 mod replica;
@@ -48,6 +49,13 @@ enum PeerMessage {
     },
     /// To a late leader. It has no answer, but provokes a refusal if the process has exited.
     Ping,
+    /// See [`election`].
+    ConfirmVote {
+        term: u64,
+    },
+    VoteConfirmed {
+        term: u64,
+    },
 }
 
 fn send_to_peer(to: NodeId, message: &PeerMessage, effects: &mut Effects<Event>) {
@@ -151,8 +159,14 @@ impl Consensus {
             (Ok(PeerMessage::Raft(message)), Phase::Running(replica)) => {
                 match replica.has_lost_entries(&message.0) {
                     true => self.stop_replica(now, "its log lacks acknowledged entries".into()),
-                    false => replica.handle_message(now, message.0),
+                    false => replica.handle_message(now, message.0, effects),
                 }
+            }
+            (Ok(PeerMessage::ConfirmVote { term }), Phase::Running(replica)) => {
+                replica.confirm_vote(from, term, effects);
+            }
+            (Ok(PeerMessage::VoteConfirmed { term }), Phase::Running(replica)) => {
+                replica.count_vote(from, term);
             }
             (Ok(PeerMessage::Probe { nonce, position }), _) => {
                 let (state, image) = self.get_peer_state();

@@ -61,6 +61,8 @@ pub struct Replica {
     /// Replaces the log's prefix once that prefix is on the local disk.
     next_checkpoint: Option<Snapshot>,
     heard_times: BTreeMap<u64, Time>,
+    /// See [`super::election`].
+    pub(super) held_votes: BTreeMap<NodeId, RaftMessage>,
     /// The highest term and number of `request_confirmation` that a quorum has confirmed.
     confirmed: (u64, u64),
 }
@@ -105,6 +107,7 @@ impl Replica {
             max_log_bytes: node_config.settings.manager.max_log_bytes,
             next_checkpoint: None,
             heard_times: BTreeMap::new(),
+            held_votes: BTreeMap::new(),
             confirmed: (0, 0),
         };
         replica.rewrite_file();
@@ -223,11 +226,23 @@ impl Replica {
             && message.commit > self.node.raft.raft_log.last_index()
     }
 
-    pub fn handle_message(&mut self, now: Time, message: RaftMessage) {
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        message: RaftMessage,
+        effects: &mut Effects<Event>,
+    ) {
         self.heard_times.insert(message.from, now);
         if message.get_msg_type() == MessageType::MsgTimeoutNow && !self.can_campaign() {
             return;
         }
+        match self.is_unconfirmed_vote(&message) {
+            true => self.hold_vote(message, effects),
+            false => self.step_message(message),
+        }
+    }
+
+    pub(super) fn step_message(&mut self, message: RaftMessage) {
         if let Err(error) = self.node.step(message) {
             tracing::debug!("dropped a Raft message: {error}");
         }
