@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
+use serde_json::Number;
 use worldcut_core::gateway::Identity;
 use worldcut_core::ids::ObjectId;
 use worldcut_core::protocol::session::Principal;
@@ -21,8 +22,10 @@ const MIN_SECRET_BYTES: usize = 32;
 struct Claims {
     sub: ObjectId,
     principal: Principal,
-    /// Seconds since the Unix epoch.
-    exp: u64,
+    /// Seconds since the Unix epoch. RFC 7519 allows a fraction.
+    exp: Number,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    nbf: Option<f64>,
 }
 
 /// Signs and verifies tokens. The secret is the text of the file `token.secret`, so a studio's
@@ -56,7 +59,7 @@ impl TokenKey {
             path.display()
         );
         let mut validation = Validation::new(Algorithm::HS256);
-        // `verify_token` checks the expiry, against its caller's clock and without leeway.
+        // `verify_token` checks `exp` and `nbf`, against its caller's clock and without leeway.
         validation.validate_exp = false;
         let (encoding, decoding) =
             (EncodingKey::from_secret(secret)?, DecodingKey::from_secret(secret)?);
@@ -66,15 +69,17 @@ impl TokenKey {
     /// Returns a token that opens connections for `actor` during `lifetime`.
     pub fn issue_token(&self, actor: ObjectId, principal: Principal, lifetime: Duration) -> String {
         let exp = get_unix_time(SystemTime::now()).saturating_add(lifetime).as_secs();
-        let claims = Claims { sub: actor, principal, exp };
+        let claims = Claims { sub: actor, principal, exp: exp.into(), nbf: None };
         jsonwebtoken::encode(&Header::new(Algorithm::HS256), &claims, &self.encoding)
             .expect("the key is an HS256 key")
     }
 
     pub fn verify_token(&self, token: &str, now: SystemTime) -> Result<Identity> {
         let token = jsonwebtoken::decode::<Claims>(token, &self.decoding, &self.validation);
-        let Claims { sub, principal, exp } = token.context("the token is invalid")?.claims;
-        ensure!(get_unix_time(now).as_secs() < exp, "the token expired at Unix time {exp}");
+        let Claims { sub, principal, exp, nbf } = token.context("the token is invalid")?.claims;
+        let (now, start) = (get_unix_time(now).as_secs_f64(), nbf.unwrap_or(0.0));
+        ensure!(Some(now) < exp.as_f64(), "the token expired at Unix time {exp}");
+        ensure!(now >= start, "the token is not valid before Unix time {start}");
         Ok(Identity { actor: sub, principal })
     }
 }
@@ -101,6 +106,19 @@ mod tests {
         assert_eq!(key.verify_token(&token, SystemTime::now()).unwrap(), identity);
         let error = key.verify_token(&token, SystemTime::now() + LIFETIME).unwrap_err();
         assert!(error.to_string().contains("expired"), "{error}");
+    }
+
+    #[test]
+    fn another_issuers_token_is_valid_from_nbf_until_a_fractional_exp() {
+        let key = generate_key();
+        let claims =
+            serde_json::json!({"sub": "7", "principal": "player", "nbf": 100, "exp": 200.5});
+        let token =
+            jsonwebtoken::encode(&Header::new(Algorithm::HS256), &claims, &key.encoding).unwrap();
+        let is_valid = [99, 100, 200, 201].map(|seconds| {
+            key.verify_token(&token, SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)).is_ok()
+        });
+        assert_eq!(is_valid, [false, true, true, false]);
     }
 
     #[test]
