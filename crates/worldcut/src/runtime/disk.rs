@@ -3,11 +3,11 @@
 use std::collections::HashMap;
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, IoSlice, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+use rustix::fs::{Access, XattrFlags, access, fgetxattr, fsetxattr};
 use worldcut_core::disk::Disk;
 
 use super::faults::{FaultHooks, convert_delay};
@@ -181,8 +181,7 @@ impl Disk for FileDisk {
 
 fn lock_directory(path: &Path) -> io::Result<File> {
     fs::create_dir_all(path)?;
-    // A power loss must not undo the creation of the directory itself.
-    File::open(path.join(".."))?.sync_all()?;
+    sync_ancestors(path)?;
     let directory = File::open(path)?;
     directory.try_lock().map_err(|error| match error {
         TryLockError::WouldBlock => {
@@ -191,6 +190,21 @@ fn lock_directory(path: &Path) -> io::Result<File> {
         TryLockError::Error(error) => error,
     })?;
     Ok(directory)
+}
+
+/// Keeps a power loss from undoing the creation of `path`, or of a directory that contains it.
+fn sync_ancestors(path: &Path) -> io::Result<()> {
+    let path = path.canonicalize()?;
+    // A directory that this user cannot write has no entry that a node has just created.
+    let is_writable =
+        |directory: &&Path| access(*directory, Access::READ_OK | Access::WRITE_OK).is_ok();
+    let device = path.metadata()?.dev();
+    for directory in path.ancestors().skip(1).take_while(is_writable) {
+        if directory.metadata()?.dev() == device {
+            File::open(directory)?.sync_all()?;
+        }
+    }
+    Ok(())
 }
 
 fn read_synced_length(file: &File) -> Option<u64> {
