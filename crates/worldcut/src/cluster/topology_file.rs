@@ -6,9 +6,20 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use worldcut_core::topology::{Machine, MachineIndex, NodeAddress, Topology, WorldMap};
 
+/// The version of the whole cluster directory's layout.
+const FORMAT_VERSION: u32 = 1;
+
+/// The one field that every version has.
+#[derive(Deserialize)]
+struct Header {
+    format_version: Option<u32>,
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct TopologyFile {
+    /// Absent means 1.
+    format_version: Option<u32>,
     map: WorldMap,
     machines: BTreeMap<MachineIndex, Machine>,
     nodes: BTreeMap<String, NodeAddress>,
@@ -17,10 +28,20 @@ struct TopologyFile {
 pub(super) fn encode_topology(topology: &Topology) -> Result<String> {
     let Topology { machines, nodes, map } = topology.clone();
     let nodes = nodes.into_iter().map(|(id, address)| (id.to_string(), address)).collect();
-    Ok(serde_json::to_string_pretty(&TopologyFile { map, machines, nodes })?)
+    Ok(serde_json::to_string_pretty(&TopologyFile {
+        format_version: Some(FORMAT_VERSION),
+        map,
+        machines,
+        nodes,
+    })?)
 }
 
 pub(super) fn decode_topology(text: &str) -> Result<Topology> {
+    let version = serde_json::from_str::<Header>(text)?.format_version.unwrap_or(1);
+    ensure!(
+        version == FORMAT_VERSION,
+        "the cluster directory has format version {version}; this build reads {FORMAT_VERSION}"
+    );
     let file: TopologyFile = serde_json::from_str(text)?;
     let mut nodes = BTreeMap::new();
     for (name, address) in file.nodes {
@@ -29,4 +50,15 @@ pub(super) fn decode_topology(text: &str) -> Result<Topology> {
         nodes.insert(name.parse().map_err(anyhow::Error::msg)?, address);
     }
     Ok(Topology { machines: file.machines, nodes, map: file.map })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_format_version_is_refused_before_any_other_field_is_read() {
+        let error = decode_topology(r#"{"format_version": 2, "regions": []}"#).unwrap_err();
+        assert!(error.to_string().contains("format version 2"), "{error}");
+    }
 }
