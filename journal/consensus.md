@@ -27,9 +27,19 @@ disk too: a write error sends the replica back to the restarted state.
 With five voters a majority of replies is not enough. The leader may hold an acknowledgement from before
 the restart, and commit that entry later with one more. So the replies must include the leader.
 
-One case remains, as in the rule's definition: with five voters, a manager that loses its disk could vote
-again in a term whose only other participant is a paused candidate that did not reply. With three voters
-every peer must reply, so it cannot happen.
+That still left one case. With five voters, a manager that loses its disk could vote again in a term whose
+only other participant is a paused candidate that did not reply. It was first accepted as a known limit; a test
+then produced two leaders of one term. With three voters every peer must reply, so it cannot happen.
+
+| Option | Verdict |
+|---|---|
+| Wait for every peer's reply | Not built. One dead and one restarted manager would block five voters as they do three. |
+| Let votes expire, and make a restart wait that long | Not built. Safety would depend on clocks, and an election on slow disks takes seconds. |
+| Votes carry the restarts that each voter has seen | Not built. That set must itself survive restarts, and needs a bound. |
+| The candidate waits for a majority of votes, then asks each voter again, and counts only those that remember | **Chosen.** One more round trip and no write, with five voters only. |
+
+A voter that confirms does so when a majority has the term, so its later restart hears the term from one of
+them. The argument assumes that only one voter loses its disk during one election.
 
 ## Other decisions
 
@@ -51,6 +61,9 @@ every peer must reply, so it cannot happen.
 - `manager recover` from the stores' knowledge alone resumed one snapshot before the last one of a clean
   `down`: a store records a completion with its next write, and there was none. `down` now takes one more
   snapshot, and three stores hear of each completion at once.
+- `manager recover` forgot the snapshots that only the lost managers had retained, so the stores deleted them,
+  named ones included; and it pinned released ones that no store had any more. Each store now saves the pins of
+  its newest placement. Names would have to be in every placement, so they are still lost.
 - The command refused to run in the one state whose message recommends it: a quorum whose catalog is stale.
 
 ## Measured

@@ -107,7 +107,19 @@ pub struct Handoff {
     pub last_epoch: Option<Epoch>,
 }
 
+/// The pinned snapshots of one placement.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pins {
+    /// The placement's generation and version.
+    pub source: (Generation, u64),
+    pub snapshots: BTreeSet<Epoch>,
+}
+
 impl Placement {
+    pub fn get_pins(&self) -> Pins {
+        Pins { source: (self.generation, self.version), snapshots: self.pinned.clone() }
+    }
+
     /// Returns the server that owns `shard` during `epoch`.
     pub fn get_owner(&self, shard: ShardId, epoch: Epoch) -> NodeId {
         let handoff = self.handoff.as_ref();

@@ -1,10 +1,12 @@
 //! The file operations that stores and managers use: one flat directory of append-only files.
 
 mod memory;
+mod records;
 
 use std::io;
 
 pub use memory::MemoryDisk;
+pub(crate) use records::{RecordFile, decode_record, encode_record};
 
 /// A node's data directory. Calls block, so state machines make them in jobs or constructors.
 ///

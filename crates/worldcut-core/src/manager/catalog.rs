@@ -221,7 +221,8 @@ impl Catalog {
 
     /// Returns each shard's server in a kept snapshot or the newest one.
     pub fn get_owners(&self, id: Epoch) -> Vec<NodeId> {
-        let entry = self.owners.range(..=id).next_back();
+        // A snapshot that `manager recover` found can be older than every entry.
+        let entry = self.owners.range(..=id).next_back().or(self.owners.first_key_value());
         entry.map(|(_, owners)| owners.clone()).unwrap_or_default()
     }
 

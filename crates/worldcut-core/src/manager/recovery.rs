@@ -9,7 +9,7 @@ use super::catalog::{Catalog, Change, Fault, Operation, edit_placement};
 use super::eviction::Evictions;
 use super::health::Health;
 use super::leader::{Observations, View};
-use super::{ManagerOptions, groups, join_names};
+use super::{ManagerOptions, groups, join_names, retention};
 use crate::ids::{Generation, NodeId, Role, ShardId};
 use crate::origin::Origin;
 use crate::placement::{Member, Placement, Restore, ShardPlacement};
@@ -442,5 +442,6 @@ fn plan_forced_generation(
     let cause = "an operator ran `manager recover`".to_string();
     let mut changes = start_generation(catalog, observed.unix_time_ms, next, &roster, cause);
     changes.push(Change::SetBase(base));
+    changes.extend(retention::adopt_stored_pins(catalog, health));
     Ok(changes)
 }

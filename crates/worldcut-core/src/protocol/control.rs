@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::{Audit, Tally};
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
+use crate::placement::Pins;
 use crate::quarantine::HandlerId;
 
 /// The leader announces no cut above `max(complete, first_epoch - 1) + MAX_OPEN_SNAPSHOTS`, which
@@ -135,6 +136,8 @@ pub struct StoreStatus {
     /// The highest `(generation, complete)` that the store has seen, even before a restart.
     /// If the catalog is behind it, the managers have lost state and the cluster blocks.
     pub newest_known: (Generation, Epoch),
+    /// Present while the directive names no generation, as during `manager recover`.
+    pub pins: Option<Pins>,
     /// The indices of the groups for which the store holds every pinned snapshot and a recent
     /// complete one, for every shard.
     pub whole_groups: Vec<u32>,

@@ -14,6 +14,7 @@ mod file;
 mod frame;
 mod index;
 mod merge;
+mod pins;
 mod policy;
 mod reader;
 mod recovery;
@@ -38,6 +39,7 @@ use self::compaction::{Compactor, Outcome};
 use self::file::{File, FileKind, FileTable, StoredBlock};
 use self::frame::{LayerKey, Record, Watermark};
 use self::index::Index;
+use self::pins::PinFile;
 pub use self::reader::ArchiveReader;
 use self::recovery::Recovery;
 use self::repair::Repairer;
@@ -70,6 +72,7 @@ enum Event {
     Compacted(Outcome),
     Scrubbed(ScrubStep),
     Rechecked(Vec<Arc<StoredBlock>>),
+    PinsWritten(io::Result<u64>),
     /// A job with no result.
     Finished,
 }
@@ -87,6 +90,7 @@ pub struct Store {
     compactor: Compactor,
     repairer: Repairer,
     scrubber: Scrubber,
+    pin_file: PinFile,
     /// See [`Recovery::unconfirmed`]. They lead every log frame until one succeeds.
     unconfirmed: Vec<Record>,
     /// See [`Recovery::displaced_blocks`]. They keep their files until then.
@@ -118,7 +122,7 @@ impl Store {
     /// # Errors
     /// If the files cannot be listed, or one has a format version that this build cannot read.
     pub fn open(config: NodeConfig, disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let recovery = Recovery::read(disk)?;
+        let recovery = Recovery::read(disk.clone())?;
         let mut random = Pcg64Mcg::seed_from_u64(config.incarnation);
         let mut log = Appender::new(FileKind::Log, &config, Pcg64Mcg::from_rng(&mut random));
         if !recovery.unconfirmed.is_empty() {
@@ -134,6 +138,7 @@ impl Store {
             compactor: Compactor::new(&config.settings.store),
             repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
             scrubber: Scrubber::new(&config.settings.store, recovery.suspect_files),
+            pin_file: PinFile::open(disk)?,
             unconfirmed: recovery.unconfirmed,
             displaced_blocks: recovery.displaced_blocks,
             leader: None,
@@ -291,6 +296,7 @@ impl Store {
         if self.placement.as_ref().is_none_or(|old| old.version < new.version) {
             effects.topology = Some(new.topology.clone());
             self.generation = self.generation.max(new.generation);
+            self.pin_file.follow_placement(&new);
             self.placement = Some(new);
             self.is_status_due = true;
             self.update_view(now);
@@ -330,6 +336,7 @@ impl Store {
         self.sweep_shards(now);
         self.start_compaction(now, effects);
         self.check_log(now);
+        self.pin_file.poll(effects);
         let unused_files = self.files.take_unused_files();
         if !unused_files.is_empty() {
             effects.spawn(JobClass::Background, move || {
@@ -403,12 +410,14 @@ impl Store {
 
     /// Returns what the store reports to the leader.
     pub fn build_status(&self) -> StoreStatus {
+        let has_generation = self.leader.is_some_and(|(_, directive)| directive.generation > 0);
         StoreStatus {
             incarnation: self.config.incarnation,
             placement_version: self.placement.as_ref().map_or(0, |placement| placement.version),
             newest_known: (self.watermark.generation, self.watermark.complete),
+            pins: (!has_generation).then(|| self.pin_file.pins.clone()),
             whole_groups: self.list_whole_groups(),
-            disk_bytes: self.files.get_disk_bytes(),
+            disk_bytes: self.files.get_disk_bytes() + self.pin_file.byte_count,
             written_bytes: self.files.get_written_bytes(),
             corrupt_block_count: self.scrubber.corrupt_block_count,
             disk_error: self.disk_error.clone(),
@@ -450,6 +459,7 @@ impl Node for Store {
             Event::Compacted(outcome) => self.handle_compaction(now, outcome, effects),
             Event::Scrubbed(step) => self.scrubber.handle_step(now, step, &mut self.index),
             Event::Rechecked(blocks) => self.scrubber.handle_recheck(now, &blocks, &mut self.index),
+            Event::PinsWritten(result) => self.pin_file.handle_write(result),
             Event::Finished => {}
         }
     }

@@ -16,13 +16,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{to_node_id, to_raft_id};
 use crate::codec;
-use crate::disk::Disk;
+use crate::disk::{Disk, RecordFile, decode_record};
 use crate::ids::NodeId;
 use crate::manager::catalog::Catalog;
 
-const FILE_NAME: &str = "catalog.log";
-const TEMPORARY_FILE_NAME: &str = "catalog.new";
-const FORMAT_VERSION: u32 = 1;
+/// The version covers [`Catalog`], its changes, and every type that they contain.
+const FILE: RecordFile =
+    RecordFile { name: "catalog.log", temporary_name: "catalog.new", version: 1 };
 
 /// The term and index of a log's last entry. The greater position is the more complete log.
 pub type LogPosition = (u64, u64);
@@ -148,84 +148,32 @@ impl Image {
 
     /// Returns the contents of a log file that holds this image.
     pub fn encode_file(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        encode_record(&FORMAT_VERSION, &mut bytes);
-        encode_record(self, &mut bytes);
-        bytes
+        FILE.encode(self)
     }
 
     /// Reads the log file up to its first damaged record.
     pub fn read_file(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        let files = disk.list_files()?;
-        let Some((_, length)) = files.iter().find(|(name, _)| name == FILE_NAME) else {
-            return Ok(None);
-        };
-        let bytes = disk.read_at(FILE_NAME, 0, *length as usize)?;
-        let rest = &mut bytes.as_slice();
-        let image = match decode_record::<u32>(rest)? {
-            None => None,
-            Some(FORMAT_VERSION) => decode_record::<Self>(rest)?,
-            Some(version) => {
-                return Err(io::Error::other(format!(
-                    "{FILE_NAME} has format version {version}; this build reads {FORMAT_VERSION}"
-                )));
-            }
-        };
-        let Some(mut image) = image else {
-            tracing::warn!("{FILE_NAME} is damaged from its first record on");
-            return Ok(None);
-        };
+        let Some((mut image, appends)) = FILE.read::<Self>(disk)? else { return Ok(None) };
+        let rest = &mut appends.as_slice();
         while let Some(append) = decode_record(rest)? {
             image.apply_append(append);
         }
         if !rest.is_empty() {
-            tracing::warn!("ignoring {} torn or damaged bytes that end {FILE_NAME}", rest.len());
+            tracing::warn!("ignoring {} torn or damaged bytes that end {}", rest.len(), FILE.name);
         }
         Ok(Some(image))
     }
 }
 
-/// Appends a record: the payload's length, a checksum of that length and the payload, the payload.
-pub fn encode_record(value: &impl Serialize, bytes: &mut Vec<u8>) {
-    let payload = codec::encode(value);
-    bytes.extend((payload.len() as u32).to_le_bytes());
-    bytes.extend(compute_checksum(&payload).to_le_bytes());
-    bytes.extend(payload);
-}
-
-/// Includes the length, so that a run of zeros is not a valid empty record.
-fn compute_checksum(payload: &[u8]) -> u32 {
-    crc32c::crc32c_append(crc32c::crc32c(&(payload.len() as u32).to_le_bytes()), payload)
-}
-
-/// Decodes a record and advances `bytes` past it. Returns `None` if it is torn or damaged.
-fn decode_record<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> io::Result<Option<T>> {
-    let split_record = |bytes: &'a [u8]| {
-        let (length, rest) = bytes.split_first_chunk()?;
-        let (checksum, rest) = rest.split_first_chunk()?;
-        let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        (compute_checksum(payload) == u32::from_le_bytes(*checksum)).then_some((payload, rest))
-    };
-    let Some((payload, rest)) = split_record(bytes) else { return Ok(None) };
-    *bytes = rest;
-    codec::decode(payload).map(Some).map_err(io::Error::other)
-}
-
 /// Makes `bytes` durable at the end of the log file.
 pub fn append_to_file(disk: &dyn Disk, bytes: &[u8]) -> io::Result<()> {
-    disk.append(FILE_NAME, &[bytes])?;
-    disk.sync_file(FILE_NAME)
+    disk.append(FILE.name, &[bytes])?;
+    disk.sync_file(FILE.name)
 }
 
 /// Atomically makes `bytes` the durable contents of the log file.
 pub fn replace_file(disk: &dyn Disk, bytes: &[u8]) -> io::Result<()> {
-    if disk.list_files()?.iter().any(|(name, _)| name == TEMPORARY_FILE_NAME) {
-        disk.remove_file(TEMPORARY_FILE_NAME)?;
-    }
-    disk.append(TEMPORARY_FILE_NAME, &[bytes])?;
-    disk.sync_file(TEMPORARY_FILE_NAME)?;
-    disk.rename_file(TEMPORARY_FILE_NAME, FILE_NAME)?;
-    disk.sync_directory()
+    FILE.replace(disk, bytes)
 }
 
 impl raft::Storage for Image {

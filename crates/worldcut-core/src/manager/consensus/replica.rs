@@ -13,7 +13,7 @@ use rand_pcg::Pcg64Mcg;
 use super::image::{self, Append, Image, Protobuf};
 use super::{PeerMessage, apply_entry, send_to_peer, to_node_id, to_raft_id};
 use crate::codec;
-use crate::disk::Disk;
+use crate::disk::{Disk, encode_record};
 use crate::ids::NodeId;
 use crate::manager::Event;
 use crate::manager::catalog::{Catalog, Change};
@@ -312,7 +312,7 @@ impl Replica {
         let append = Append { hard_state: Protobuf(self.node.raft.hard_state()), entries };
         if ready.snapshot().is_empty() {
             if ready.must_sync() {
-                image::encode_record(&append, &mut self.pending.bytes);
+                encode_record(&append, &mut self.pending.bytes);
             }
             self.node.mut_store().apply_append(append);
         } else {

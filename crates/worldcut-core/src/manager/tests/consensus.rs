@@ -12,6 +12,7 @@ use crate::defect::{Defect, Defects};
 use crate::disk::Disk;
 use crate::ids::{NodeId, Role};
 use crate::protocol::Message;
+use crate::protocol::admin::{AdminReply, AdminRequest};
 
 #[test]
 fn losing_the_leader_causes_no_rollback() {
@@ -208,6 +209,30 @@ fn a_catalog_that_is_behind_the_stores_blocks_until_it_is_recovered() {
     force_quorum(&mut cluster, &managers);
     cluster.run_for(SECOND);
     assert_eq!(cluster.get_status().voters, managers);
+}
+
+#[test]
+fn a_recovered_catalog_keeps_exactly_the_snapshots_that_the_lost_one_kept() {
+    let mut cluster = Cluster::launch(3, 3);
+    let create_snapshot = |cluster: &mut Cluster| {
+        let request =
+            AdminRequest::CreateSnapshot { is_full: false, is_retained: true, name: None };
+        match cluster.run_request(request) {
+            AdminReply::Snapshot(info) => info.id,
+            reply => panic!("unexpected {reply:?}"),
+        }
+    };
+    let deleted = create_snapshot(&mut cluster);
+    let managers = [0, 1, 2].map(to_manager);
+    let old_disks = managers.map(|id| (id, cluster.copy_disk(id)));
+    let created = create_snapshot(&mut cluster);
+    cluster.run_request(AdminRequest::DeleteSnapshot { id: deleted });
+    cluster.run_for(62 * SECOND);
+    let expected = cluster.get_placement().pinned.clone();
+    assert!(expected.contains(&created) && !expected.contains(&deleted));
+    cluster.disks.extend(old_disks);
+    force_quorum(&mut cluster, &managers);
+    assert_eq!(cluster.get_placement().pinned, expected);
 }
 
 #[test]

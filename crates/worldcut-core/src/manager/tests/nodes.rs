@@ -83,6 +83,7 @@ impl FakeNode {
                     incarnation,
                     placement_version,
                     newest_known: self.newest_known,
+                    pins: self.placement.as_deref().map(Placement::get_pins),
                     whole_groups: held.map(|(index, _)| index).collect(),
                     ..StoreStatus::default()
                 }))

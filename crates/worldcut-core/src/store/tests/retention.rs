@@ -121,3 +121,19 @@ fn an_idle_store_writes_nothing() {
     cluster.run_for(20 * SECOND);
     assert_eq!(cluster.get_status(0).written_bytes, written_bytes);
 }
+
+#[test]
+fn the_pins_survive_a_power_loss_and_an_older_placement() {
+    let mut cluster = build_cluster(1, 5);
+    let old_placement = cluster.placement.clone();
+    cluster.pin_snapshot();
+    cluster.run_for(SECOND);
+    let expected = cluster.placement.get_pins();
+    cluster.kill_store(0);
+    cluster.placement = old_placement;
+    cluster.start_store(0);
+    cluster.run_for(SECOND);
+    cluster.disks[0].lose_power();
+    cluster.start_store(0);
+    assert_eq!(cluster.get_status(0).pins, Some(expected));
+}

@@ -1,0 +1,105 @@
+//! Small files of checksummed records, of which the first is the format version.
+
+use std::io;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Disk;
+use crate::codec;
+
+pub struct RecordFile {
+    pub name: &'static str,
+    /// Holds the next contents until they are durable.
+    pub temporary_name: &'static str,
+    pub version: u32,
+}
+
+impl RecordFile {
+    /// Returns the contents of a file that holds `value`.
+    pub fn encode(&self, value: &impl Serialize) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        encode_record(&self.version, &mut bytes);
+        encode_record(value, &mut bytes);
+        bytes
+    }
+
+    /// Returns the file's value and the bytes after it, or `None` if it is missing or damaged.
+    /// Another format version is an error.
+    pub fn read<T: DeserializeOwned>(&self, disk: &dyn Disk) -> io::Result<Option<(T, Vec<u8>)>> {
+        let Self { name, version: supported, .. } = *self;
+        let Some((_, length)) = disk.list_files()?.into_iter().find(|file| file.0 == name) else {
+            return Ok(None);
+        };
+        let bytes = disk.read_at(name, 0, length as usize)?;
+        let rest = &mut bytes.as_slice();
+        let value = match decode_record::<u32>(rest)? {
+            None => None,
+            Some(version) if version == supported => decode_record(rest)?,
+            Some(version) => {
+                let message =
+                    format!("{name} has format version {version}; this build reads {supported}");
+                return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+            }
+        };
+        if value.is_none() {
+            tracing::warn!("{name} is damaged from its first record on");
+        }
+        Ok(value.map(|value| (value, rest.to_vec())))
+    }
+
+    /// Atomically makes `bytes` the durable contents of the file.
+    pub fn replace(&self, disk: &dyn Disk, bytes: &[u8]) -> io::Result<()> {
+        if disk.list_files()?.iter().any(|(name, _)| name == self.temporary_name) {
+            disk.remove_file(self.temporary_name)?;
+        }
+        disk.append(self.temporary_name, &[bytes])?;
+        disk.sync_file(self.temporary_name)?;
+        disk.rename_file(self.temporary_name, self.name)?;
+        disk.sync_directory()
+    }
+}
+
+/// Appends a record: the payload's length, a checksum of that length and the payload, the payload.
+pub fn encode_record(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    let payload = codec::encode(value);
+    bytes.extend((payload.len() as u32).to_le_bytes());
+    bytes.extend(compute_checksum(&payload).to_le_bytes());
+    bytes.extend(payload);
+}
+
+/// Includes the length, so that a run of zeros is not a valid empty record.
+fn compute_checksum(payload: &[u8]) -> u32 {
+    crc32c::crc32c_append(crc32c::crc32c(&(payload.len() as u32).to_le_bytes()), payload)
+}
+
+/// Decodes a record and advances `bytes` past it. Returns `None` if it is torn or damaged.
+pub fn decode_record<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> io::Result<Option<T>> {
+    let split_record = |bytes: &'a [u8]| {
+        let (length, rest) = bytes.split_first_chunk()?;
+        let (checksum, rest) = rest.split_first_chunk()?;
+        let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        (compute_checksum(payload) == u32::from_le_bytes(*checksum)).then_some((payload, rest))
+    };
+    let Some((payload, rest)) = split_record(bytes) else { return Ok(None) };
+    *bytes = rest;
+    codec::decode(payload).map(Some).map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::MemoryDisk;
+
+    #[test]
+    fn a_file_of_another_version_is_an_error_and_a_damaged_one_is_absent() {
+        let disk = MemoryDisk::new(1);
+        let file = RecordFile { name: "value", temporary_name: "value.new", version: 2 };
+        file.replace(&disk, &file.encode(&7_u8)).unwrap();
+        assert_eq!(file.read(&disk).unwrap(), Some((7_u8, Vec::new())));
+        let error = RecordFile { version: 1, ..file }.read::<u8>(&disk).unwrap_err();
+        assert_eq!(error.to_string(), "value has format version 2; this build reads 1");
+        disk.corrupt_byte("value", 8);
+        assert_eq!(file.read::<u8>(&disk).unwrap(), None);
+    }
+}
