@@ -1,0 +1,264 @@
+"""Falsifies a correct history in one way at a time, to show that each check can fail."""
+
+import json
+from collections.abc import Callable
+from copy import deepcopy
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from worldcut_checker.checks import check_history
+from worldcut_checker.history import Json, get_export_path
+
+OFFER = {
+    "kind": "trade_offer",
+    "to": "B",
+    "give": {"gold": 3, "items": ["a"]},
+    "take": {"gold": 1, "items": []},
+}
+ACCEPTANCE = {"kind": "trade_accept", "from": "A", "offer": "o"}
+EXCHANGE = {"paid": OFFER["take"], "received": OFFER["give"]}
+
+
+def send_action(connection: int, generation: int, seq: int, action: Json) -> Json:
+    frame = {"type": "action", "generation": generation, "seq": seq, "action": action}
+    return {"event": "send", "connection": connection, "frame": frame}
+
+
+def receive_frame(connection: int, frame_type: str, **fields: Any) -> Json:
+    return {"event": "receive", "connection": connection, "frame": {"type": frame_type, **fields}}
+
+
+def receive_sync(connection: int, generation: int, next_seq: int, **fields: Any) -> Json:
+    fields |= {"generation": generation, "next_seq": next_seq, "resume": "r"}
+    return receive_frame(connection, "sync", actor=" AB"[connection], **fields)
+
+
+def receive_result(connection: int, seq: int, epoch: int, value: Any) -> Json:
+    return receive_frame(connection, "result", seq=seq, epoch=epoch, ok=True, value=value)
+
+
+def receive_durable(connection: int, seq: int, epoch: int) -> Json:
+    return receive_frame(connection, "durable", seqs=[seq], snapshot=epoch)
+
+
+def run_command(arguments: str, output: Json) -> Json:
+    fields = {"exit_status": 0, "output": output, "stderr": ""}
+    return {"event": "command", "arguments": arguments.split(), **fields}
+
+
+def build_status(generation: int, snapshot_id: int) -> Json:
+    node = {"name": "server-0", "role": "server", "machine": "m", "up": True, "pid": 1}
+    node |= {"data_directory": "d", "object_count": 3, "max_tick_gap_ms": 100}
+    status = {"state": "running", "generation": generation, "gateways": [], "dashboard": ""}
+    return run_command(
+        "status", status | {"newest_complete_snapshot": snapshot_id, "nodes": [node]}
+    )
+
+
+def build_export(
+    gold: tuple[int, int], items: tuple[list[str], list[str]], in_flight_gold: int = 0
+) -> list[Json]:
+    """Returns the records of characters A and B, a migrating chest, a message and the ledger."""
+    common = {"type": "object", "kind": "character", "server": "s", "migrating": False}
+    ledger = {"gold_minted": 205, "gold_destroyed": 5, "items_minted": 3, "items_destroyed": 1}
+    return [
+        common | {"id": "A", "gold": gold[0], "items": items[0]},
+        common | {"id": "B", "gold": gold[1], "items": items[1]},
+        common | {"id": "C", "gold": 0, "items": [], "kind": "chest", "migrating": True},
+        {"type": "message", "to": "B", "gold": in_flight_gold, "items": []},
+        {"type": "ledger", **ledger, "objects_created": 4, "objects_destroyed": 1},
+    ]
+
+
+@dataclass
+class Run:
+    """Events by label, in order, and exports by snapshot id."""
+
+    events: dict[str, Json]
+    exports: dict[int, list[Json]]
+
+    def edit_frame(self, label: str, **fields: Any) -> None:
+        self.events[label]["frame"].update(fields)
+
+    def remove_events(self, *labels: str) -> None:
+        for label in labels:
+            del self.events[label]
+
+    def insert_events(self, next_label: str, *events: Json) -> None:
+        items = list(self.events.items())
+        index = list(self.events).index(next_label)
+        items[index:index] = [(f"inserted {i}", event) for i, event in enumerate(events)]
+        self.events = dict(items)
+
+    def move_gold(self, snapshot_id: int, amount: int) -> None:
+        """Moves gold from A to B, which keeps every total."""
+        self.exports[snapshot_id][0]["gold"] -= amount
+        self.exports[snapshot_id][1]["gold"] += amount
+
+    def list_violations(self, directory: Path) -> list[str]:
+        (directory / "exports").mkdir()
+        events = [
+            *self.events.values(),
+            *({"event": "export", "snapshot": i} for i in self.exports),
+        ]
+        events = [{"time": t, "start_time": t, **event} for t, event in enumerate(events, 1)]
+        files = {get_export_path(directory, id_): lines for id_, lines in self.exports.items()}
+        for path, lines in (files | {directory / "history.jsonl": events}).items():
+            path.write_text("".join(json.dumps(line) + "\n" for line in lines))
+        report, _ = check_history(directory, max_tick_gap_ms=100)
+        return [f"{promise}: {description}" for promise, description in report.violations]
+
+
+def build_run() -> Run:
+    """A pays and trades with B. A rollback loses a payment, and a restore revokes a theft."""
+    payment = {"kind": "pay", "to": "B", "amount": 10}
+    events = {
+        "baseline": {"event": "baseline", "snapshot": 1},
+        "attach A": {"event": "attach", "connection": 1, "actor": "A"},
+        "attach B": {"event": "attach", "connection": 2, "actor": "B"},
+        "sync A": receive_sync(1, 1, 1),
+        "sync B": receive_sync(2, 1, 1),
+        "pay": send_action(1, 1, 1, payment),
+        "repeat": send_action(1, 1, 1, payment),
+        "pay result": receive_result(1, 1, 3, {"amount": 10}),
+        "pay durable": receive_durable(1, 1, 3),
+        "offer": send_action(1, 1, 2, OFFER),
+        "offer result": receive_result(1, 2, 4, {"offer": "o"}),
+        "offer durable": receive_durable(1, 2, 4),
+        "accept": send_action(2, 1, 1, ACCEPTANCE),
+        "accept result": receive_result(2, 1, 4, EXCHANGE),
+        "accept durable": receive_durable(2, 1, 4),
+        "status": build_status(1, 4),
+        "lost": send_action(1, 1, 3, payment),
+        "lost result": receive_result(1, 3, 5, {"amount": 10}),
+        "fault": {"event": "fault_start", "name": "kill_server"},
+        "kill": {"event": "disruption", "kind": "kill", "role": "server", "pid": 2},
+        "rollback A": receive_sync(1, 2, 3),
+        "rollback B": receive_sync(2, 2, 2),
+        "steal": send_action(2, 2, 2, {"kind": "steal", "from": "A", "max_amount": 7}),
+        "steal result": receive_result(2, 2, 8, {"amount": 7}),
+        "steal durable": receive_durable(2, 2, 8),
+        "restore start": {"event": "command_start", "arguments": ["snapshot", "restore", "7"]},
+        "restore": run_command("snapshot restore 7", {"id": 10}),
+        "restored A": receive_sync(1, 3, 1, restored=7),
+        "restored B": receive_sync(2, 3, 1, restored=7),
+        "last status": build_status(3, 10),
+        "observation": {"event": "observation", "promise": "P1", "subject": "s", "observed": 1},
+        "settled": {"event": "settled"},
+    }
+    events["observation"]["allowed"] = [1]
+    exports = {
+        1: build_export((100, 100), (["a"], ["b"])),
+        2: build_export((90, 100), (["a"], ["b"]), in_flight_gold=10),
+        7: build_export((88, 112), ([], ["a", "b"])),
+        8: build_export((81, 119), ([], ["a", "b"])),
+        10: build_export((88, 112), ([], ["a", "b"])),
+    }
+    return deepcopy(Run(events, exports))
+
+
+def move_item(run: Run) -> None:
+    run.exports[7][0]["items"].append(run.exports[7][1]["items"].pop(0))
+
+
+def accept_twice(run: Run) -> None:
+    result, durable = receive_result(2, 3, 9, EXCHANGE), receive_durable(2, 3, 9)
+    run.insert_events("restore start", send_action(2, 2, 3, ACCEPTANCE), result, durable)
+
+
+def reuse_offer_id(run: Run) -> None:
+    run.edit_frame("lost", action=OFFER)
+    run.edit_frame("lost result", value={"offer": "o"})
+
+
+def include_later_action(run: Run) -> None:
+    """Snapshot 7 gets a theft that B sent only after it had seen epoch 8."""
+    theft = {"kind": "steal", "from": "A", "max_amount": 20}
+    result, durable = receive_result(2, 3, 9, {"amount": 20}), receive_durable(2, 3, 9)
+    run.insert_events("restore start", send_action(2, 2, 3, theft), result, durable)
+    run.move_gold(7, 20)
+
+
+FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
+    # Snapshots
+    ("P2: snapshot 2 has 190 gold", lambda run: run.exports[2].pop(3)),
+    ("P2: snapshot 2 has 1 items", lambda run: run.exports[2][0]["items"].clear()),
+    ("P2: snapshot 2 repeats the items", lambda run: run.exports[2][3]["items"].append("a")),
+    ("P2: snapshot 2 has 0 ledger", lambda run: run.exports[2].pop()),
+    ("P3: snapshot 2 has 2 objects", lambda run: run.exports[2].pop(2)),
+    ("P3: snapshot 2 repeats the objects", lambda run: run.exports[2][2].update(id="A")),
+    ("P3: character A in snapshot 2 is missing", lambda run: run.exports[2][0].update(id="D")),
+    ("a record of snapshot 2 has the wrong", lambda run: run.exports[2][0].update(gold=-1)),
+    ("no snapshots with assets in flight", lambda run: run.exports.pop(2)),
+    # Holdings: a lost action applied, a durable one undone, half of one, and a revoked one kept.
+    ("A in snapshot 7 has 78 gold", lambda run: run.move_gold(7, 10)),
+    ("A in snapshot 8 has 88 gold", lambda run: run.move_gold(8, -7)),
+    ("A in snapshot 2 has 95 gold", lambda run: run.move_gold(2, -5)),
+    ("A in snapshot 10 has 81 gold", lambda run: run.move_gold(10, 7)),
+    ("A in snapshot 7 has 68 gold", include_later_action),
+    ("A in snapshot 7 has these excess counts", move_item),
+    # Sessions
+    ("precedes `sync`", lambda run: run.remove_events("sync A")),
+    ("names another actor", lambda run: run.edit_frame("sync A", actor="B")),
+    ("a frame has the wrong shape", lambda run: run.edit_frame("sync A", actor=7)),
+    ("follows a newer generation", lambda run: run.edit_frame("restored A", generation=1)),
+    ("counts an action that was not sent", lambda run: run.edit_frame("rollback A", next_seq=5)),
+    ("P5: durable action 2 of A", lambda run: run.edit_frame("rollback A", next_seq=2)),
+    ("lost without a rollback", lambda run: run.edit_frame("rollback A", generation=1)),
+    ("for a lost or unsent", lambda run: run.insert_events("steal", receive_result(1, 3, 8, {}))),
+    ("contradicts durable", lambda run: run.insert_events("steal", receive_result(1, 1, 8, {}))),
+    ("has no preceding result", lambda run: run.remove_events("pay result")),
+    ("has no preceding result", lambda run: run.insert_events("steal", receive_durable(1, 1, 3))),
+    ("is older than", lambda run: run.edit_frame("pay durable", snapshot=2)),
+    ("precedes epoch 3, seen before it", lambda run: run.edit_frame("offer result", epoch=2)),
+    ("has no outcome", lambda run: run.remove_events("steal durable", "restored B")),
+    (
+        "ends a valid connection",
+        lambda run: run.insert_events(
+            "lost", receive_frame(1, "error", code="replaced", message="")
+        ),
+    ),
+    # Results
+    ("is partial", lambda run: run.edit_frame("pay result", value={"amount": 9})),
+    ("is out of range", lambda run: run.edit_frame("steal result", value={"amount": 8})),
+    ("matches no durable offer", lambda run: run.edit_frame("offer", action=OFFER | {"to": "C"})),
+    ("closes its offer a second time", accept_twice),
+    ("both created ('offer', 'o')", reuse_offer_id),
+    # Status and faults
+    ("had 2 rollbacks for 1 causes", lambda run: run.events["kill"].update(role="store")),
+    ("had 2 rollbacks for 1 causes", lambda run: run.events["kill"].update(kind="short_pause")),
+    ("closed without an error", lambda run: run.insert_events("steal", receive_frame(1, "closed"))),
+    ("`down` lost the accepted", lambda run: run.events["fault"].update(name="down_up")),
+    ("snapshot 3, after 4 was saved", lambda run: run.events.update(status=build_status(1, 3))),
+    ("generation 1, after 2", lambda run: run.insert_events("steal", build_status(1, 4))),
+    ("`status` has the wrong", lambda run: run.events["status"]["output"].update(state="blocked")),
+    (
+        "P4: server-0 had a tick gap of 101",
+        lambda run: run.events["status"]["output"]["nodes"][0].update(max_tick_gap_ms=101),
+    ),
+    ("exited with -6", lambda run: run.events["status"].update(exit_status=-6, stderr="abort")),
+    ("P1: s: observed 2", lambda run: run.events["observation"].update(observed=2)),
+]
+
+
+def test_a_correct_history_has_no_violation(tmp_path: Path) -> None:
+    assert build_run().list_violations(tmp_path) == []
+
+
+def test_an_unfinished_payment_may_already_be_credited(tmp_path: Path) -> None:
+    run = build_run()
+    run.exports[2] = build_export((90, 110), (["a"], ["b"]))
+    assert run.list_violations(tmp_path) == []
+
+
+@pytest.mark.parametrize(("expected", "falsify"), FALSIFICATIONS)
+def test_a_falsified_history_is_caught(
+    expected: str, falsify: Callable[[Run], object], tmp_path: Path
+) -> None:
+    run = build_run()
+    falsify(run)
+    violations = run.list_violations(tmp_path)
+    assert any(expected in violation for violation in violations), violations

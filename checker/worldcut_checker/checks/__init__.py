@@ -1,0 +1,92 @@
+"""The offline check. It needs only the files of a history, and no cluster."""
+
+import bisect
+from collections import defaultdict
+from pathlib import Path
+
+from ..history import Json, get_export_path, read_json_lines
+from . import timeline
+from .economy import check_holdings, check_results
+from .report import Report
+from .sessions import Action, replay_sessions
+from .snapshots import audit_snapshot
+
+# A history under load that has none of one of these proves too little.
+REQUIRED_COUNTS = [
+    "successful pay",
+    "successful steal",
+    "successful trade_accept",
+    "snapshots with assets in flight",
+    "snapshots with migrating objects",
+]
+
+
+def check_history(directory: Path, max_tick_gap_ms: float) -> tuple[Report, list[Json]]:
+    """Returns the verdict, and what each fault cost."""
+    events = read_json_lines(directory / "history.jsonl")
+    report = Report()
+    check_observations(events, report)
+    timeline.check_commands(events, report)
+    actions = replay_sessions(events, report)
+    check_results(actions, report)
+    check_exports(directory, events, actions, report)
+    costs = []
+    if any(event["event"] == "baseline" for event in events):
+        timeline.check_statuses(events, report)
+        timeline.check_tick_gaps(events, max_tick_gap_ms, report)
+        costs = check_faults(events, actions, report)
+        for name in REQUIRED_COUNTS:
+            report.require(report.counts[name], "coverage", f"the history has no {name}")
+    return report, costs
+
+
+def check_observations(events: list[Json], report: Report) -> None:
+    for event in events:
+        if event["event"] == "observation":
+            report.counts["observations"] += 1
+            description = "{subject}: observed {observed!r}, allowed {allowed}".format(**event)
+            report.require(event["observed"] in event["allowed"], event["promise"], description)
+
+
+def check_exports(
+    directory: Path, events: list[Json], actions: list[Action], report: Report
+) -> None:
+    # From each of these snapshot ids on, the world descends from the origin that it maps to.
+    origin_ids: dict[int, int] = {}
+    for event in events:
+        if event["event"] == "baseline":
+            origin_ids[event["snapshot"]] = event["snapshot"]
+        elif timeline.is_command(event, ["snapshot", "restore"]) and event.get("output"):
+            origin_ids[event["output"]["id"]] = int(event["arguments"][2])
+    origins: dict[int, dict[str, Json]] = {}
+    for snapshot_id in sorted({e["snapshot"] for e in events if e["event"] == "export"}):
+        records = read_json_lines(get_export_path(directory, snapshot_id))
+        characters = audit_snapshot(snapshot_id, records, report)
+        if snapshot_id in origin_ids.values():
+            origins[snapshot_id] = characters
+        if first_ids := [first_id for first_id in origin_ids if first_id <= snapshot_id]:
+            origin_id = origin_ids[max(first_ids)]
+            descendants = [action for action in actions if action.origin == origin_id]
+            check_holdings(snapshot_id, characters, origins[origin_id], descendants, report)
+
+
+def check_faults(events: list[Json], actions: list[Action], report: Report) -> list[Json]:
+    periods = timeline.split_periods(events)
+    start_times = [period.start_time for period in periods]
+    settled: dict[int, list[Action]] = defaultdict(list)
+    for action in actions:
+        settled[bisect.bisect_right(start_times, action.outcome_time) - 1].append(action)
+    costs = []
+    for index, period in enumerate(periods):
+        timeline.check_period(period, settled[index], report)
+        if period.name != "no fault":
+            report.counts["faults"] += 1
+            waits_s = [action.outcome_time - action.send_time for action in settled[index]]
+            cost = {
+                "fault": period.name,
+                "rollbacks": period.rollback_count,
+                "lost_actions": sum(action.outcome == "lost" for action in settled[index]),
+                "longest_wait_s": round(max(waits_s, default=0), 2),
+            }
+            costs.append(cost)
+    return costs

@@ -1,0 +1,165 @@
+"""Replays the frames of each session, checks the protocol, and derives each action's outcome."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+from ..history import Json
+from .report import Report
+from .shapes import check_frame_shape
+
+# An action is `unknown` if a restore interrupted it.
+Outcome = Literal["open", "durable", "lost", "unknown"]
+
+
+@dataclass
+class Action:
+    actor: str
+    seq: int
+    request: Json
+    send_time: float
+    # The baseline, or the restored snapshot, that the action's world descends from.
+    origin: int
+    # The highest epoch that the client had been told of when it sent the action.
+    seen_epoch: int
+    outcome: Outcome = "open"
+    outcome_time: float = 0
+    # The current result. A `sync` voids one that is not durable.
+    result: Json | None = None
+    result_generation: int = 0
+    # Every distinct result, void ones included.
+    results: list[Json] = field(default_factory=list)
+
+    def __str__(self) -> str:
+        return f"action {self.seq} of {self.actor} (sent at {self.send_time} s: {self.request})"
+
+
+@dataclass
+class SessionReplay:
+    actor: str
+    origin: int
+    report: Report
+    all_actions: list[Action]
+    connection: int = 0
+    has_sync: bool = False
+    generation: int = 0
+    next_seq: int = 1
+    seen_epoch: int = 0
+    actions: dict[int, Action] = field(default_factory=dict)
+    # The seqs with a `result` since the last `sync`.
+    answered_seqs: set[int] = field(default_factory=set)
+
+    def handle_action(self, frame: Json, time: float) -> None:
+        if (frame["generation"], frame["seq"]) != (self.generation, self.next_seq):
+            is_old = frame["generation"] < self.generation
+            self.report.counts["old-generation actions" if is_old else "repeated seqs"] += 1
+            return
+        action = Action(
+            self.actor, frame["seq"], frame["action"], time, self.origin, self.seen_epoch
+        )
+        self.actions[action.seq] = action
+        self.all_actions.append(action)
+        self.next_seq += 1
+
+    def handle_frame(self, frame: Json, time: float) -> None:
+        subject = f"{frame} for {self.actor} at {time} s"
+        if frame["type"] in ("result", "durable"):
+            self.report.require(self.has_sync, "P5", f"{subject} precedes `sync`")
+        match frame["type"]:
+            case "sync":
+                self._handle_sync(frame, time, subject)
+            case "result":
+                self._handle_result(frame, subject)
+            case "durable":
+                for seq in frame["seqs"]:
+                    self._handle_durable(seq, frame["snapshot"], time, subject)
+            case "error":
+                # The session is the actor's only one, and this is its newest connection.
+                is_allowed = frame["code"] == "overloaded"
+                self.report.require(is_allowed, "P6", f"{subject} ends a valid connection")
+
+    def _handle_sync(self, frame: Json, time: float, subject: str) -> None:
+        require = self.report.require
+        generation, next_seq = frame["generation"], frame["next_seq"]
+        require(frame["actor"] == self.actor, "interface", f"{subject} names another actor")
+        require(generation >= self.generation, "P6", f"{subject} follows a newer generation")
+        if self.has_sync and generation > self.generation:
+            self.report.counts["connections kept through a rollback"] += 1
+        if "restored" in frame:
+            for action in self.actions.values():
+                if action.outcome == "open":
+                    action.outcome, action.outcome_time = "unknown", time
+            self.origin, self.actions, self.next_seq = frame["restored"], {}, 1
+        require(next_seq <= self.next_seq, "P5", f"{subject} counts an action that was not sent")
+        for seq in range(next_seq, self.next_seq):
+            self._mark_lost(self.actions.pop(seq), generation, time)
+        for action in self.actions.values():
+            if action.outcome == "open" and action.result_generation != generation:
+                action.result = None
+        self.has_sync, self.generation, self.next_seq = True, generation, next_seq
+        self.answered_seqs.clear()
+
+    def _mark_lost(self, action: Action, generation: int, time: float) -> None:
+        require = self.report.require
+        require(action.outcome != "durable", "P5", f"durable {action} is lost at {time} s")
+        is_undone = action.result is None or action.result_generation < generation
+        require(is_undone, "P5", f"{action} has a result, and is lost without a rollback")
+        action.outcome, action.outcome_time = "lost", time
+
+    def _handle_result(self, frame: Json, subject: str) -> None:
+        require = self.report.require
+        if not (action := self.actions.get(frame["seq"])):
+            require(False, "P5", f"{subject} is for a lost or unsent action")
+            return
+        is_same = action.result in (None, frame)
+        if not require(is_same, "P5", f"{subject} contradicts {action.outcome} {action.result}"):
+            return
+        is_causal = frame["epoch"] >= action.seen_epoch
+        require(is_causal, "P2", f"{subject} precedes epoch {action.seen_epoch}, seen before it")
+        action.result, action.result_generation = frame, self.generation
+        if frame not in action.results:
+            action.results.append(frame)
+        self.answered_seqs.add(action.seq)
+        self.seen_epoch = max(self.seen_epoch, frame["epoch"])
+
+    def _handle_durable(self, seq: int, snapshot_id: int, time: float, subject: str) -> None:
+        action = self.actions.get(seq)
+        if not (action and action.result and seq in self.answered_seqs):
+            self.report.require(False, "P5", f"{subject} has no preceding result for seq {seq}")
+            return
+        is_covered = snapshot_id >= action.result["epoch"]
+        self.report.require(is_covered, "P5", f"{subject} is older than {action.result}")
+        if action.outcome == "open":
+            action.outcome, action.outcome_time = "durable", time
+
+
+def replay_sessions(events: list[Json], report: Report) -> list[Action]:
+    """Returns every action of the players, in the order of sending."""
+    actions: list[Action] = []
+    sessions: dict[str, SessionReplay] = {}
+    owners: dict[int, SessionReplay] = {}
+    baseline_id = 0
+    for event in events:
+        kind, time = event["event"], event["time"]
+        if kind == "baseline":
+            baseline_id = event["snapshot"]
+        elif kind == "attach":
+            actor = event["actor"]
+            session = sessions.setdefault(actor, SessionReplay(actor, baseline_id, report, actions))
+            session.connection, session.has_sync = event["connection"], False
+            owners[session.connection] = session
+            report.counts["connections"] += 1
+        elif kind == "settled":
+            for action in actions:
+                report.require(action.outcome != "open", "P5", f"{action} has no outcome")
+        elif kind in ("send", "receive"):
+            frame, owner = event["frame"], owners.get(event["connection"])
+            is_current = owner is not None and owner.connection == event["connection"]
+            if kind == "receive":
+                if check_frame_shape(frame, report) and owner and is_current:
+                    owner.handle_frame(frame, time)
+            elif owner and is_current and frame["type"] == "action":
+                owner.handle_action(frame, time)
+            elif sessions and not is_current:
+                report.counts[f"late {frame['type']} frames"] += 1
+    report.counts.update(f"actions {action.outcome}" for action in actions)
+    return actions

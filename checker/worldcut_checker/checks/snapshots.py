@@ -1,0 +1,42 @@
+"""The exact audit of one exported snapshot."""
+
+from collections import Counter
+
+from ..history import Json
+from .report import Report
+from .shapes import RECORDS, check_shape
+
+
+def audit_snapshot(snapshot_id: int, records: list[Json], report: Report) -> dict[str, Json]:
+    """Checks P2 and P3 against the ledger, and returns the characters by id."""
+    subject = f"snapshot {snapshot_id}"
+    by_type: dict[str, list[Json]] = {name: [] for name in RECORDS}
+    for record in records:
+        shape = RECORDS.get(record.get("type", ""), {"type": set(RECORDS)})
+        if check_shape(record, shape, f"a record of {subject}", report):
+            by_type[record["type"]].append(record)
+    objects, messages, ledgers = by_type["object"], by_type["message"], by_type["ledger"]
+    holders = objects + messages
+    object_ids = Counter(record["id"] for record in objects)
+    item_ids = Counter(item for record in holders for item in record["items"])
+    for promise, noun, ids in [("P3", "objects", object_ids), ("P2", "items", item_ids)]:
+        repeated = [id_ for id_, count in ids.items() if count > 1]
+        report.require(not repeated, promise, f"{subject} repeats the {noun} {repeated[:5]}")
+
+    if report.require(len(ledgers) == 1, "P2", f"{subject} has {len(ledgers)} ledger records"):
+        totals = [
+            ("P2", "gold", "minted", sum(record["gold"] for record in holders)),
+            ("P2", "items", "minted", item_ids.total()),
+            ("P3", "objects", "created", len(objects)),
+        ]
+        for promise, noun, verb, total in totals:
+            expected = ledgers[0][f"{noun}_{verb}"] - ledgers[0][f"{noun}_destroyed"]
+            description = f"{subject} has {total} {noun}, and its ledger has {expected}"
+            report.require(total == expected, promise, description)
+
+    report.counts["snapshots"] += 1
+    report.counts["snapshots with assets in flight"] += any(
+        message["gold"] or message["items"] for message in messages
+    )
+    report.counts["snapshots with migrating objects"] += any(o["migrating"] for o in objects)
+    return {record["id"]: record for record in objects if record["kind"] == "character"}

@@ -1,0 +1,141 @@
+"""Checks what `status` and the clients saw against the faults that were active at the time."""
+
+import bisect
+import math
+from dataclasses import dataclass, field
+
+from ..history import Json
+from .report import Report
+from .sessions import Action
+from .shapes import ROLES, STATUS, check_shape
+
+# Commands that start a generation.
+ROLLBACK_COMMANDS = [["up"], ["snapshot", "restore"], ["manager", "recover"]]
+# Commands that stop gateways.
+DISCONNECTING_COMMANDS = [["down"], ["machine"]]
+
+
+@dataclass
+class Period:
+    """One fault with its repair, or the time between two faults."""
+
+    name: str
+    start_time: float
+    max_rollback_count: float = 0
+    rollback_count: int = 0
+    can_disconnect: bool = False
+    events: list[Json] = field(default_factory=list)
+
+
+def is_command(event: Json, *prefixes: list[str]) -> bool:
+    arguments = event.get("arguments", [])
+    return any(arguments[: len(prefix)] == prefix for prefix in prefixes)
+
+
+def get_status_output(event: Json) -> Json:
+    """Returns the JSON that `status` printed, or an empty dictionary for any other event."""
+    return (is_command(event, ["status"]) and event.get("output")) or {}
+
+
+def split_periods(events: list[Json]) -> list[Period]:
+    periods = [Period("no fault", 0)]
+    generation = 0
+    for event in events:
+        if event["event"] in ("fault_start", "fault_end"):
+            periods.append(Period(event.get("name", "no fault"), event["time"]))
+        period = periods[-1]
+        period.events.append(event)
+        if period.name == "external":
+            period.max_rollback_count, period.can_disconnect = math.inf, True
+        elif event["event"] == "disruption" and event["kind"] != "short_pause":
+            period.max_rollback_count += event["role"] == "server"
+            period.can_disconnect |= event["role"] == "gateway"
+        elif event["event"] == "command_start":
+            period.max_rollback_count += is_command(event, *ROLLBACK_COMMANDS)
+            period.can_disconnect |= is_command(event, *DISCONNECTING_COMMANDS)
+        source = event["frame"] if event["event"] == "receive" else get_status_output(event)
+        if source.get("generation", 0) > generation:
+            period.rollback_count += source["generation"] - generation if generation else 0
+            generation = source["generation"]
+    return periods
+
+
+def check_period(period: Period, actions: list[Action], report: Report) -> None:
+    """`actions` are those that got their outcome during `period`."""
+    subject = f"`{period.name}` at {period.start_time} s"
+    report.counts["rollbacks"] += period.rollback_count
+    report.require(
+        period.rollback_count <= period.max_rollback_count,
+        "P6",
+        f"{subject} had {period.rollback_count} rollbacks for {period.max_rollback_count} causes",
+    )
+    for event in period.events:
+        if event["event"] == "receive" and event["frame"]["type"] == "closed":
+            description = f"connection {event['connection']} closed without an error in {subject}"
+            report.require(period.can_disconnect, "P5", description)
+    if period.name == "down_up":
+        for action in actions:
+            is_kept = action.outcome != "lost" or not action.results
+            report.require(is_kept, "P5", f"`down` lost the accepted {action}")
+
+
+def check_statuses(events: list[Json], report: Report) -> None:
+    """`status` must report every generation and snapshot that anyone knew of before it ran."""
+    times: list[float] = [0]
+    known = [(0, 0)]
+    # A restore makes an older snapshot the newest until it is republished.
+    restored_ids = {
+        int(e["arguments"][2]) for e in events if is_command(e, ["snapshot", "restore"])
+    }
+    for event in events:
+        generation, snapshot_id = 0, 0
+        if event["event"] == "receive":
+            generation = event["frame"].get("generation", 0)
+            snapshot_id = event["frame"].get("snapshot", 0)
+        elif (status := get_status_output(event)) and check_status_shape(status, report):
+            generation, snapshot_id = status["generation"], status["newest_complete_snapshot"]
+            earlier = known[bisect.bisect_left(times, event["start_time"]) - 1]
+            subject = f"`status` at {event['time']} s"
+            # A blocked cluster may have no leader, or an old catalog.
+            if status["state"] != "blocked":
+                is_current = snapshot_id >= earlier[1] or snapshot_id in restored_ids
+                description = f"{subject} has snapshot {snapshot_id}, after {earlier[1]} was saved"
+                report.require(is_current, "P1", description)
+                description = f"{subject} has generation {generation}, after {earlier[0]}"
+                report.require(generation >= earlier[0], "P6", description)
+        newest = (max(known[-1][0], generation), max(known[-1][1], snapshot_id))
+        if newest != known[-1]:
+            times.append(event["time"])
+            known.append(newest)
+
+
+def check_status_shape(status: Json, report: Report) -> bool:
+    shape = STATUS | ({"reason": str} if status.get("state") == "blocked" else {})
+    return check_shape(status, shape, "`status`", report) and all(
+        check_shape(node, ROLES.get(node["role"], {}), "a node of `status`", report)
+        for node in status["nodes"]
+    )
+
+
+def check_tick_gaps(events: list[Json], limit_ms: float, report: Report) -> None:
+    """`max_tick_gap_ms` covers a process's lifetime, so it counts until the process is paused."""
+    paused_pids: set[int] = set()
+    gaps_ms: dict[str, float] = {}
+    for event in events:
+        if event["event"] == "disruption" and event["kind"] != "kill":
+            paused_pids.add(event["pid"])
+        for node in get_status_output(event).get("nodes", []):
+            if node["role"] == "server" and node["pid"] not in paused_pids:
+                gaps_ms[node["name"]] = max(gaps_ms.get(node["name"], 0), node["max_tick_gap_ms"])
+    for name, gap_ms in gaps_ms.items():
+        report.require(gap_ms <= limit_ms, "P4", f"{name} had a tick gap of {gap_ms} ms")
+    report.counts["max tick gap in ms"] = math.ceil(max(gaps_ms.values(), default=0))
+
+
+def check_commands(events: list[Json], report: Report) -> None:
+    """A command may fail during a fault, but it must say why, and must not crash."""
+    for event in events:
+        if event["event"] == "command" and event["exit_status"] != 0:
+            is_clean = event["exit_status"] in (1, 2) and event["stderr"].strip()
+            description = f"{event['arguments']} exited with {event['exit_status']}"
+            report.require(is_clean, "interface", f"{description}: {event['stderr']!r}")

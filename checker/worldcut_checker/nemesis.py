@@ -1,0 +1,167 @@
+"""The operations from which faults are composed: signals to nodes, and changes to their disks."""
+
+import asyncio
+import os
+import select
+import shutil
+import signal
+from dataclasses import dataclass, field
+from pathlib import Path
+from random import Random
+
+from .cluster import TIMEOUT_S, Cluster, RunError, wait_until
+from .history import Json
+from .players import Players
+
+
+def open_node_process(cluster: Cluster, node: Json) -> int:
+    """Returns a pidfd for `node`, after checking that its pid belongs to this cluster."""
+    if node["pid"] is None:
+        raise RunError(f"{node['name']} is down, although no fault stopped it")
+    descriptor = os.pidfd_open(node["pid"])
+    arguments = Path(f"/proc/{node['pid']}/cmdline").read_text().split("\0")
+    if str(cluster.directory) not in arguments or node["name"] not in arguments:
+        os.close(descriptor)
+        raise RunError(f"pid {node['pid']} is not {node['name']}: its arguments are {arguments}")
+    return descriptor
+
+
+def send_signal(cluster: Cluster, nodes: list[Json], number: signal.Signals) -> None:
+    """Signals all `nodes` at once. After SIGKILL it waits until they have exited."""
+    descriptors = [open_node_process(cluster, node) for node in nodes]
+    for descriptor in descriptors:
+        signal.pidfd_send_signal(descriptor, number)
+    for descriptor in descriptors:
+        if number == signal.SIGKILL:
+            select.select([descriptor], [], [], TIMEOUT_S)
+        os.close(descriptor)
+
+
+@dataclass
+class Nemesis:
+    cluster: Cluster
+    players: Players
+    random: Random
+    _paused: list[Json] = field(default_factory=list)
+    _killed: list[Json] = field(default_factory=list)
+
+    async def select_nodes(self, *targets: str) -> list[list[Json]]:
+        """Returns disjoint random nodes for each of `targets`.
+
+        A target is a role, `leader`, `follower`, `machine`, `leader_machine` or `all`.
+        """
+        nodes = await self.cluster.list_nodes()
+        self.random.shuffle(nodes)
+        # Servers that own shards come first, because only their loss causes a rollback.
+        nodes.sort(key=lambda node: node.get("shard_count") == 0)
+        selections = []
+        for target in targets:
+            selection = [node for node in nodes if matches_target(node, target)]
+            if not selection:
+                raise RunError(f"`status` lists no node for the target {target}")
+            if target.endswith("machine"):
+                selection = [node for node in nodes if node["machine"] == selection[0]["machine"]]
+            elif target != "all":
+                selection = selection[:1]
+            selections.append(selection)
+            nodes = [node for node in nodes if node not in selection]
+        return selections
+
+    def _record_disruption(self, kind: str, nodes: list[Json]) -> None:
+        for node in nodes:
+            fields = {key: node[key] for key in ("name", "role", "pid")}
+            self.cluster.history.record_event("disruption", kind=kind, **fields)
+
+    def kill_nodes(self, nodes: list[Json]) -> None:
+        self._record_disruption("kill", nodes)
+        send_signal(self.cluster, nodes, signal.SIGKILL)
+        self._killed += nodes
+
+    def pause_nodes(self, nodes: list[Json], kind: str = "pause") -> None:
+        self._record_disruption(kind, nodes)
+        send_signal(self.cluster, nodes, signal.SIGSTOP)
+        self._paused += nodes
+
+    def resume_nodes(self) -> None:
+        paused, self._paused = self._paused, []
+        send_signal(self.cluster, paused, signal.SIGCONT)
+
+    async def start_nodes(self, nodes: list[Json]) -> None:
+        self.forget_nodes(nodes)
+        commands = (self.cluster.run_command("node", "start", node["name"]) for node in nodes)
+        await asyncio.gather(*commands)
+
+    def forget_nodes(self, nodes: list[Json]) -> None:
+        """Excludes killed `nodes` from `repair_nodes`."""
+        self._killed = [node for node in self._killed if node not in nodes]
+
+    async def start_cluster(self) -> None:
+        self._killed = []
+        await self.cluster.run_command("up", "--detach", "--no-restart")
+
+    async def repair_nodes(self) -> None:
+        self.resume_nodes()
+        await self.start_nodes(self._killed)
+
+    async def wait_until_healthy(self) -> None:
+        """Waits for progress, for every node to rejoin, and for three intact replicas."""
+        await self.players.wait_for_progress()
+
+        async def is_healthy() -> bool:
+            status = await self.cluster.get_status()
+            # The count of corrupt blocks is cumulative, so it outlasts their repair.
+            warnings = [text for text in status["warnings"] if "corrupt blocks" not in text]
+            if status["state"] != "running" or warnings:
+                return False
+            newest = (await self.cluster.query_json("snapshot", "list"))[-1]
+            arguments = ("snapshot", "verify", newest["id"], "--json")
+            return (await self.cluster.try_command(*arguments)).exit_status == 0
+
+        await wait_until("`status` has no warning and `snapshot verify` passes", is_healthy)
+
+    def copy_disks(self, nodes: list[Json], label: str) -> None:
+        """Copies the data directories of `nodes`, which must be paused or dead."""
+        for node in nodes:
+            copy = self._get_copy_path(node, label)
+            shutil.rmtree(copy, ignore_errors=True)
+            shutil.copytree(node["data_directory"], copy)
+
+    def replace_disks(self, nodes: list[Json], label: str) -> None:
+        self.wipe_disks(nodes)
+        for node in nodes:
+            copy = self._get_copy_path(node, label)
+            shutil.copytree(copy, node["data_directory"], dirs_exist_ok=True)
+            shutil.rmtree(copy)
+
+    def _get_copy_path(self, node: Json, label: str) -> Path:
+        return self.cluster.history.directory / "disks" / f"{node['name']}-{label}"
+
+    def wipe_disks(self, nodes: list[Json]) -> None:
+        for node in nodes:
+            shutil.rmtree(node["data_directory"])
+            Path(node["data_directory"]).mkdir()
+
+    def corrupt_disks(self, nodes: list[Json]) -> None:
+        """Flips bits in every file of dead `nodes`, and truncates or deletes some files."""
+        paths = [path for node in nodes for path in Path(node["data_directory"]).rglob("*")]
+        for path in sorted(path for path in paths if path.is_file() and path.stat().st_size):
+            content = bytearray(path.read_bytes())
+            for _ in range(self.random.randint(1, 20)):
+                content[self.random.randrange(len(content))] ^= 1 << self.random.randrange(8)
+            if self.random.random() < 0.2:
+                del content[self.random.randrange(len(content)) :]
+            path.write_bytes(content)
+            if self.random.random() < 0.1:
+                path.unlink()
+
+
+def matches_target(node: Json, target: str) -> bool:
+    match target:
+        case "all" | "machine":
+            return True
+        case "leader" | "leader_machine":
+            return bool(node.get("leader"))
+        case "follower":
+            return bool(node.get("voter")) and not node["leader"]
+        case _:
+            return bool(node["role"] == target)

@@ -1,0 +1,147 @@
+"""The load: a few characters that pipeline economic actions, mostly with each other."""
+
+import asyncio
+import contextlib
+from collections import defaultdict, deque
+from collections.abc import AsyncIterator
+from functools import partial
+from random import Random
+
+from .cluster import Cluster, list_object_ids, wait_until
+from .history import Json
+from .session import Session
+
+PLAYER_COUNT = 16
+MEAN_BURST_PERIOD_S = 0.12
+MAX_UNSETTLED_ACTIONS = 48
+MISSING_OBJECT_ID = str(16384 * 10**9)
+ACTION_WEIGHTS = {
+    "pay": 20,
+    "steal": 12,
+    "give": 10,
+    "trade_offer": 10,
+    "trade_accept": 10,
+    "trade_cancel": 2,
+    "buy": 3,
+    "sell": 3,
+    "deposit": 3,
+    "withdraw": 3,
+    "loot": 3,
+    "consume": 3,
+    "move": 10,
+    "inspect": 8,
+}
+
+
+class Players:
+    def __init__(self, cluster: Cluster, records: list[Json], random: Random) -> None:
+        self.sessions: list[Session] = []
+        self._cluster = cluster
+        self._random = random
+        self._is_paused = False
+        self._characters = list_object_ids(records, "character")
+        self._actors = random.sample(self._characters, PLAYER_COUNT)
+        self._shops = list_object_ids(records, "shop")[:4]
+        self._containers = list_object_ids(records, "chest", "bank_account")[:8]
+        # Guesses from provisional results. A wrong one gives a failed action, which is also a test.
+        self._items: dict[str, list[str]] = defaultdict(list)
+        self._offers: dict[str, deque[Json]] = defaultdict(partial(deque, maxlen=4))
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for actor in self._actors:
+                token = await self._cluster.issue_token(actor)
+                random = Random(self._random.random())
+                handle_value = partial(self._remember_value, actor)
+                session = Session(self._cluster, actor, token, random, handle_value)
+                self.sessions.append(session)
+                tasks.create_task(session.run())
+                tasks.create_task(self._submit_actions(session, random))
+
+    async def wait_for_progress(self) -> None:
+        """Waits until every player has a durable action that it sent after this call."""
+        start_time = self._cluster.history.get_time()
+
+        async def has_progress() -> bool:
+            times = [session.durable_send_time for session in self.sessions]
+            return len(times) == PLAYER_COUNT and min(times) > start_time
+
+        await wait_until("every player has a new durable action", has_progress)
+
+    @contextlib.asynccontextmanager
+    async def pause_actions(self) -> AsyncIterator[None]:
+        """Holds the players still, with every action durable or lost."""
+
+        async def is_settled() -> bool:
+            return all(
+                session.is_synchronized() and session.count_unsettled_actions() == 0
+                for session in self.sessions
+            )
+
+        self._is_paused = True
+        await wait_until("every action is durable or lost", is_settled)
+        yield
+        self._is_paused = False
+
+    async def _submit_actions(self, session: Session, random: Random) -> None:
+        while True:
+            await asyncio.sleep(random.expovariate(1 / MEAN_BURST_PERIOD_S))
+            if self._is_paused or session.count_unsettled_actions() > MAX_UNSETTLED_ACTIONS:
+                continue
+            for _ in range(random.randint(1, 4)):
+                await session.submit_action(self._choose_action(session.actor, random))
+            if random.random() < 0.02:
+                session.request_reconnect()
+
+    def _choose_action(self, actor: str, random: Random) -> Json:
+        kind = random.choices(list(ACTION_WEIGHTS), list(ACTION_WEIGHTS.values()))[0]
+        # The first actors are by far the most popular targets. The actor itself is an invalid one.
+        popular = self._actors[int(random.random() ** 2 * PLAYER_COUNT)]
+        target = random.choices(
+            [popular, random.choice(self._characters), MISSING_OBJECT_ID], [90, 7, 3]
+        )[0]
+        gold = random.randint(1, 50)
+        items = self._choose_items(actor, random)
+        fields: Json = {}
+        match kind:
+            case "pay":
+                fields = {"to": target, "amount": gold}
+            case "steal":
+                fields = {"from": target, "max_amount": gold}
+            case "give" if items:
+                fields = {"to": target, "item": items[0]}
+            case "trade_offer":
+                give = {"gold": gold, "items": items}
+                take = {"gold": random.randint(0, 50), "items": self._choose_items(target, random)}
+                fields = {"to": target, "give": give, "take": take}
+            case "trade_accept" if self._offers[actor]:
+                fields = self._offers[actor][-1]
+                self._offers[actor].rotate()
+            case "trade_cancel" if self._offers[popular]:
+                offers = [o for inbox in self._offers.values() for o in inbox if o["from"] == actor]
+                fields = {"offer": random.choice(offers or self._offers[popular])["offer"]}
+            case "buy" | "sell":
+                fields = {"shop": random.choice(self._shops)}
+            case "deposit":
+                fields = {"target": random.choice(self._containers), "gold": gold, "items": items}
+            case "withdraw":
+                fields = {"target": random.choice(self._containers), "gold": gold, "items": []}
+            case "consume":
+                fields = {"gold": gold, **({"item": items[0]} if items else {})}
+            case "move":
+                fields = {"x": random.uniform(0, 5000), "y": random.uniform(0, 5000)}
+            case "loot":
+                pass
+            case _:
+                kind = "inspect"
+        return {"kind": kind, **fields}
+
+    def _choose_items(self, owner: str, random: Random) -> list[str]:
+        items = self._items[owner]
+        return [random.choice(items)] if items and random.random() < 0.5 else []
+
+    def _remember_value(self, actor: str, action: Json, value: Json) -> None:
+        if action["kind"] == "inspect":
+            self._items[actor] = value["items"]
+        elif action["kind"] == "trade_offer":
+            self._offers[action["to"]].append({"from": actor, "offer": value["offer"]})
