@@ -217,13 +217,19 @@ impl<'a> Evaluator<'a> {
         if catalog.newest.id == 0 {
             return Err("no snapshot is complete yet".into());
         }
-        let info = self.find_snapshot(id.unwrap_or(catalog.newest.id))?;
-        self.retention.renew_lease(info.id, health.clock);
-        if !catalog.kept.contains_key(&info.id) {
-            let kept = KeptSnapshot { info: info.clone(), hold: Hold::Reading };
-            return Ok(Step::Propose(vec![Change::Keep(kept)]));
-        }
-        let (owners, placement) = (catalog.get_owners(info.id), rounds.placement.clone());
+        let id = id.unwrap_or(catalog.newest.id);
+        let info = match self.find_snapshot(id) {
+            Ok(info) => {
+                self.retention.renew_lease(id, health.clock);
+                if !catalog.kept.contains_key(&id) {
+                    let kept = KeptSnapshot { info: info.clone(), hold: Hold::Reading };
+                    return Ok(Step::Propose(vec![Change::Keep(kept)]));
+                }
+                info
+            }
+            Err(error) => retention::find_just_superseded(self.view, id).ok_or(error)?,
+        };
+        let (owners, placement) = (catalog.get_owners(id), rounds.placement.clone());
         Ok(Step::Reply(AdminReply::Pinned { snapshot: info.clone(), owners, placement }))
     }
 

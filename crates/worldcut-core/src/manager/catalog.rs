@@ -198,7 +198,8 @@ impl Catalog {
 
     fn prune_owners(&mut self, pinned: &BTreeSet<Epoch>) {
         let starts: Vec<Epoch> = self.owners.keys().copied().collect();
-        for range in starts.windows(2) {
+        let oldest_recent = self.recent_snapshots.front().map_or(Epoch::MAX, |info| info.id);
+        for range in starts.windows(2).filter(|range| range[1] <= oldest_recent) {
             if pinned.range(range[0]..range[1]).next().is_none() {
                 self.owners.remove(&range[0]);
             }
@@ -219,7 +220,7 @@ impl Catalog {
         kept.or(Some(&self.newest).filter(|newest| newest.id == id && id != 0))
     }
 
-    /// Returns each shard's server in a kept snapshot or the newest one.
+    /// Returns each shard's server in a kept or recent snapshot.
     pub fn get_owners(&self, id: Epoch) -> Vec<NodeId> {
         // A snapshot that `manager recover` found can be older than every entry.
         let entry = self.owners.range(..=id).next_back().or(self.owners.first_key_value());

@@ -21,6 +21,9 @@ const MAX_PERIODIC_COUNT: u64 = 24 * 60;
 /// How long a pin keeps a snapshot readable.
 const LEASE_DURATION: Duration = Duration::from_secs(60);
 
+/// How long a tool may still open a snapshot after a newer one has completed.
+const SUPERSEDED_GRACE_MS: u64 = 10_000;
+
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 
 /// The time that stores get to reclaim a snapshot before the disk budget removes another.
@@ -31,6 +34,16 @@ pub fn list_snapshots(catalog: &Catalog) -> Vec<SnapshotInfo> {
     let retained = catalog.kept.iter().filter(|(_, kept)| kept.info.is_retained);
     let ids: BTreeSet<_> = retained.map(|(id, _)| *id).chain([catalog.newest.id]).collect();
     ids.into_iter().filter_map(|id| catalog.find_snapshot(id)).cloned().collect()
+}
+
+/// Returns snapshot `id` if it was the newest a moment ago, as when `status` has just printed it.
+///
+/// Its layers are unmerged for at least `store.merge_delay_ms`, so a tool can read it. It must not
+/// be pinned: a store that had merged them would count as incomplete, and could never be repaired.
+pub fn find_just_superseded(view: View<'_>, id: Epoch) -> Option<&SnapshotInfo> {
+    let recent = &view.catalog.recent_snapshots;
+    let (info, next) = recent.iter().zip(recent.iter().skip(1)).find(|(info, _)| info.id == id)?;
+    (view.unix_time_ms.abs_diff(next.unix_time_ms) < SUPERSEDED_GRACE_MS).then_some(info)
 }
 
 /// Retains the snapshot that is about to complete, if a period has passed since the last one.

@@ -30,7 +30,8 @@ pub enum AdminRequest {
     /// Stops retaining a snapshot. Answered by `Done`.
     DeleteSnapshot { id: Epoch },
     /// Keeps a snapshot, or the newest complete one, readable for the next minute.
-    /// Answered by `Pinned`.
+    /// Answered by `Pinned`. One that was superseded seconds ago gets that answer too, but is not
+    /// kept: stores may merge it while it is being read.
     PinSnapshot { id: Option<Epoch> },
     /// Answered by `Snapshot` when the old snapshot has been republished under a new epoch.
     RestoreSnapshot { id: Epoch },

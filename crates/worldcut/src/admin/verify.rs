@@ -66,6 +66,10 @@ impl SnapshotReader {
             Ok(())
         };
         self.map_shards(check_shard, add_shard).await?;
+        if !total.unavailable_replicas.is_empty() {
+            // The replicas of a snapshot that has expired meanwhile are not at fault.
+            self.admin.open_snapshot(Some(self.get_snapshot().id)).await?;
+        }
 
         let mut shards_by_store = BTreeMap::<_, Vec<_>>::new();
         for (store, shard) in total.unavailable_replicas.drain(..) {

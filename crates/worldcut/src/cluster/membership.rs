@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
-use worldcut_client::{ActionResult, Client, ClientOptions, Outcome};
+use worldcut_client::protocol::ErrorCode;
+use worldcut_client::{ActionResult, Client, ClientError, ClientOptions, Outcome};
 use worldcut_core::ids::{Epoch, NodeId, ObjectId, Role, ShardId};
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::session::Principal;
@@ -21,6 +22,19 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 const ACTION_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the managers have to show that they still have a quorum.
 const QUORUM_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_MIGRATION_ATTEMPTS: usize = 16;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the action's outcome is unknown: a concurrent command or a restore ended its session")]
+struct UnknownOutcome;
+
+/// Returns whether `error` is what a concurrent command causes by acting as the same zone.
+fn is_interruption(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(ClientError::Refused(refusal)) => refusal.code == ErrorCode::Replaced,
+        _ => error.is::<UnknownOutcome>(),
+    }
+}
 
 impl Cluster {
     /// Copies the managers' topology, which supersedes this directory's, into the directory.
@@ -175,7 +189,13 @@ impl Cluster {
         ensure!(!shards.is_empty(), "{server} has no shard to which an object can migrate");
         let shard = shards[rand::random_range(0..shards.len())];
         let action = json!({"kind": "migrate_object", "object": object, "shard": shard});
-        let outcome = self.run_operator_action(action).await;
+        // A migration is idempotent, so one that was interrupted can be repeated.
+        let mut outcome = self.run_operator_action(action.clone()).await;
+        for _ in 1..MAX_MIGRATION_ATTEMPTS {
+            if outcome.as_ref().is_err_and(is_interruption) {
+                outcome = self.run_operator_action(action.clone()).await;
+            }
+        }
         outcome.with_context(|| format!("cannot migrate object {object} to {server}"))
     }
 
@@ -196,6 +216,7 @@ impl Cluster {
         let client = Client::connect(options).await?;
         match client.submit(&action).await?.wait_for_outcome().await {
             Outcome::Durable(ActionResult { epoch, value }) => Ok(value.map(|_| epoch)?),
+            Outcome::Unknown => bail!(UnknownOutcome),
             outcome => bail!("the action's outcome is {outcome:?}"),
         }
     }

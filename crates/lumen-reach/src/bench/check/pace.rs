@@ -76,15 +76,17 @@ pub fn check_server_rates(
         *tick_count += sample.tick_count;
         *time_s += sample.interval.get_length_s();
     }
+    let has_long_span = ticks_by_server.values().any(|(_, time_s)| *time_s >= MIN_TICK_RATE_SPAN_S);
     let mut min_ticks_per_s = None::<f64>;
     for (server, (tick_count, time_s)) in ticks_by_server {
         let ticks_per_s = tick_count as f64 / time_s;
-        if time_s >= MIN_TICK_RATE_SPAN_S {
+        if time_s >= MIN_TICK_RATE_SPAN_S && ticks_per_s < MIN_TICKS_PER_S {
+            let example = format_args!("{server} ran {ticks_per_s:.2} ticks/s outside faults");
+            violations.add_violation("tick_rate", example);
+        }
+        // The report prefers the servers that were checked, but has a number in a short run too.
+        if time_s >= MIN_TICK_RATE_SPAN_S || !has_long_span {
             min_ticks_per_s = Some(ticks_per_s.min(min_ticks_per_s.unwrap_or(ticks_per_s)));
-            if ticks_per_s < MIN_TICKS_PER_S {
-                let example = format_args!("{server} ran {ticks_per_s:.2} ticks/s outside faults");
-                violations.add_violation("tick_rate", example);
-            }
         }
     }
     ServerRates {

@@ -114,6 +114,23 @@ fn a_deleted_snapshot_stays_readable_with_its_owners_while_it_is_pinned() {
 }
 
 #[test]
+fn a_superseded_snapshot_can_be_opened_for_some_seconds_without_being_pinned() {
+    let mut cluster = Cluster::launch(3, 3);
+    let owners: Vec<_> = cluster.get_placement().shards.iter().map(|shard| shard.server).collect();
+    let request = AdminRequest::CreateSnapshot { is_full: false, is_retained: false, name: None };
+    let id = expect_snapshot(cluster.run_request(request.clone())).id;
+    cluster.kill_node(to_server(0));
+    cluster.run_for(SECOND);
+    expect_snapshot(cluster.run_request(request));
+    let reply = cluster.run_request(AdminRequest::PinSnapshot { id: Some(id) });
+    assert!(matches!(reply, AdminReply::Pinned { owners: found, .. } if found == owners));
+    assert!(!cluster.get_placement().pinned.contains(&id));
+    cluster.run_for(11 * SECOND);
+    let reply = cluster.run_request(AdminRequest::PinSnapshot { id: Some(id) });
+    expect_failure(reply, "neither retained");
+}
+
+#[test]
 fn a_restore_outlasts_a_crash_and_keeps_later_snapshots() {
     let mut cluster = Cluster::launch(3, 3);
     let old = expect_snapshot(cluster.run_request(build_create_request(false, "old"))).id;
