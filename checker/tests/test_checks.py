@@ -251,7 +251,8 @@ def test_a_correct_history_has_no_violation(tmp_path: Path) -> None:
 def test_an_unfinished_payment_may_already_be_credited(tmp_path: Path) -> None:
     run = build_run()
     run.exports[2] = build_export((90, 110), (["a"], ["b"]))
-    assert run.list_violations(tmp_path) == []
+    expected = ["coverage: the history has no snapshots with assets in flight"]
+    assert run.list_violations(tmp_path) == expected
 
 
 @pytest.mark.parametrize(("expected", "falsify"), FALSIFICATIONS)

@@ -93,7 +93,7 @@ class Session:
                 urls = self._cluster.gateway_urls
                 url, other_url = urls[attempt % len(urls)], self._random.choice(urls)
                 with contextlib.suppress(*CONNECTION_ERRORS):
-                    if not stale and self._random.random() < 0.3:
+                    if len(stale) < 2 and self._random.random() < 0.4:
                         stale.append((await self._open_connection(other_url), False))
                     await self._use_connection(await self._open_connection(url), stale)
                 await asyncio.sleep(0.05)
@@ -128,7 +128,7 @@ class Session:
         finally:
             self._connection, self._is_reconnect_due = None, False
             stale.append((connection, True))
-            if len(stale) > 2:
+            if len(stale) > 3:
                 stale.pop(0)[0].abort()
 
     async def _receive_significant_frame(self, connection: Connection) -> Json:

@@ -55,7 +55,9 @@ def split_periods(events: list[Json]) -> list[Period]:
             period.can_disconnect |= is_command(event, *DISCONNECTING_COMMANDS)
         source = event["frame"] if event["event"] == "receive" else get_status_output(event)
         if source.get("generation", 0) > generation:
-            period.rollback_count += source["generation"] - generation if generation else 0
+            step = source["generation"] - generation if generation else 0
+            # `manager recover` skips the numbers that the lost managers may have used.
+            period.rollback_count += min(step, 1) if period.name == "recover_managers" else step
             generation = source["generation"]
     return periods
 

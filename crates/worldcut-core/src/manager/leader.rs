@@ -263,6 +263,13 @@ impl Leader {
         }
         let (observed, recovery) = (&self.observed, &self.recovery);
         match request {
+            AdminRequest::GetStatus | AdminRequest::ListSnapshots
+                if status::is_catalog_in_doubt(observed, now - self.start_time) =>
+            {
+                let reason =
+                    format!("{} is comparing its catalog with the stores", observed.config.id);
+                Some(AdminReply::NotLeader { leader: None, reason })
+            }
             AdminRequest::GetStatus => {
                 let status = status::build_status(now, observed, recovery, replica);
                 Some(AdminReply::Status(Box::new(status)))

@@ -19,6 +19,15 @@ const STALENESS_DELAY: Duration = Duration::from_millis(500);
 /// How long a fault that a rollback repaired stays among the warnings.
 const FAULT_WARNING_MS: u64 = 24 * 60 * 60 * 1000;
 
+/// Returns whether the catalog may be old without the status saying so: a new leader has not heard
+/// from a store yet, or one has just contradicted it. Either lasts at most [`STALENESS_DELAY`].
+pub fn is_catalog_in_doubt(observed: &Observations, time_as_leader: Duration) -> bool {
+    match &observed.staleness {
+        Some((_, since)) => observed.health.clock <= *since + STALENESS_DELAY,
+        None => observed.health.stores.is_empty() && time_as_leader <= STALENESS_DELAY,
+    }
+}
+
 pub fn build_status(
     now: Time,
     observed: &Observations,
