@@ -138,6 +138,7 @@ def check_commands(events: list[Json], report: Report) -> None:
     """A command may fail during a fault, but it must say why, and must not crash."""
     for event in events:
         if event["event"] == "command" and event["exit_status"] != 0:
-            is_clean = event["exit_status"] in (1, 2) and event["stderr"].strip()
+            cause = event["stderr"].strip() or (event["output"] or {}).get("violations")
+            is_clean = event["exit_status"] in (1, 2) and cause
             description = f"{event['arguments']} exited with {event['exit_status']}"
             report.require(is_clean, "interface", f"{description}: {event['stderr']!r}")
