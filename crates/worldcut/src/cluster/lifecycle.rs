@@ -78,9 +78,8 @@ impl Cluster {
         if status.newest_complete_snapshot > 0 {
             self.mark_world_created()?;
         }
-        let loads = status.nodes.values().filter_map(|node| node.server.as_ref());
         admin.progress.set_length(self.get_topology().map.get_shard_count() as u64);
-        admin.progress.set_position(loads.map(|load| load.shards.len() as u64).sum());
+        admin.progress.set_position(count_reported_shards(status) as u64);
         Ok(match (&status.state, &status.placement) {
             (ClusterState::Blocked { reason }, _) => Some(reason.clone()),
             (_, None) => {
@@ -94,6 +93,10 @@ impl Cluster {
     /// Returns whether the leader knows each process that runs here, and not just its predecessor.
     pub(super) fn has_every_node_joined(&self, status: &ClusterStatus) -> Result<bool> {
         let Some(placement) = &status.placement else { return Ok(false) };
+        // Otherwise the next `status` would show a world without objects.
+        if count_reported_shards(status) < placement.shards.len() {
+            return Ok(false);
+        }
         for (node, reported) in &status.nodes {
             let Some(pid) = self.get_pid(*node)? else { continue };
             let incarnation = match node.role {
@@ -163,6 +166,11 @@ impl Cluster {
         nodes.retain(|node| !self.is_local(*node));
         Ok(admin.stop_nodes(nodes).await)
     }
+}
+
+fn count_reported_shards(status: &ClusterStatus) -> usize {
+    let loads = status.nodes.values().filter_map(|node| node.server.as_ref());
+    loads.map(|load| load.shards.len()).sum()
 }
 
 /// Lists the first few of `nodes`.

@@ -10,6 +10,7 @@ use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
 use worldcut_core::topology::Topology;
 
+use super::node::get_incarnation_pid;
 use super::{Cluster, format_machine, format_public_url};
 use crate::admin::AdminClient;
 
@@ -172,7 +173,11 @@ impl Cluster {
                 connection_count: gateway.unwrap_or_default().connection_count,
             },
             Role::Server | Role::Tool => {
-                let load = server.unwrap_or_default();
+                // Until a restarted server has joined, the leader has its predecessor's load.
+                let member = view.and_then(|view| view.placement.as_ref()?.members.get(&node));
+                let member_pid = member.map(|member| get_incarnation_pid(member.incarnation));
+                let load =
+                    server.filter(|_| pid.is_none() || pid == member_pid).unwrap_or_default();
                 NodeDetails::Server {
                     object_count: load
                         .shards
