@@ -25,8 +25,9 @@ class Connection:
 
     @classmethod
     async def open(cls, url: str, history: History, timeout_s: float = TIMEOUT_S) -> Self:
+        # Without `close_timeout=0`, a send on a closing connection would stall its session.
         websocket = await connect(
-            url, proxy=None, open_timeout=timeout_s, ping_interval=None, max_size=None
+            url, proxy=None, open_timeout=timeout_s, close_timeout=0, ping_interval=None
         )
         connection = cls(websocket, history)
         history.record_event("open", connection=connection.id, url=url)
