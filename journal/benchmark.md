@@ -84,7 +84,11 @@ sequences of events, 50 s each, ran beside the last three passes. No run broke a
 - A `full_snapshot` that a rollback abandoned counted as a failed event. It is a legitimate outcome.
 - A background rate was 97.7% in a run that had only 2 s of readings outside faults: 46 ms short, which
   is one tick. The allowance of two ticks was computed from the run's quiet time, and not from the time
-  that the readings covered.
+  that the readings covered. Computing it from the readings made that run valid, but the review of the
+  change found that it passed 90% over one second and 96.7% over the run in question, for the players'
+  rates too, which no tick quantizes. Both allowances are gone: the bound is 98% over any time, and such
+  a run is invalid. Dividing by the zones' own tick counts would remove the error, but would hide slow
+  ticks (98% of 19.8 ticks/s is 97%).
 
 One random sequence in pass 3 stalled some players for 23 s after a `stale_disk`. With priority the
 same sequence was valid, and its longest resume time was 6.9 s, while two of the three racks were down. I did not

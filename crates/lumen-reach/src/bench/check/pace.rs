@@ -1,9 +1,8 @@
 //! Checks that the servers kept ticking, and that the load reached the workload's rates.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use worldcut_core::ids::NodeId;
-use worldcut_core::settings::TICK_PERIOD;
 
 use super::Violations;
 use crate::bench::latency::Latencies;
@@ -15,10 +14,6 @@ const MIN_RATE_FRACTION: f64 = 0.98;
 
 /// A tick that is 50 ms late, which is allowed, lowers the rate by 1% over this time.
 const MIN_TICK_RATE_SPAN_S: f64 = 5.0;
-
-/// Counters advance once a tick, so each end of a measurement can be off by a tick's worth. That is
-/// more than 2% of a very short quiet time.
-const COUNTER_RESOLUTION_S: f64 = 2.0 * TICK_PERIOD.as_secs_f64();
 
 /// The part of a run in which no fault excuses a lower rate.
 pub struct QuietTime {
@@ -122,20 +117,17 @@ pub fn check_rates<'a>(
     violations: &mut Violations,
 ) -> BTreeMap<Rate, f64> {
     let mut totals = BTreeMap::<Rate, Attainment>::new();
-    let mut seconds = BTreeMap::<Rate, BTreeSet<u32>>::new();
     for ((rate, start_s, end_s), attainment) in logs.flat_map(|log| &log.0) {
         if quiet_time.contains(Interval::new(f64::from(*start_s), f64::from(*end_s))) {
             let total = totals.entry(*rate).or_default();
             total.expected += attainment.expected;
             total.actual += attainment.actual;
-            seconds.entry(*rate).or_default().extend(*start_s..*end_s);
         }
     }
     totals.retain(|_, total| total.expected > 0.0);
     for (rate, Attainment { expected, actual }) in &totals {
-        let measured_s = seconds[rate].len() as f64;
-        let min_fraction = MIN_RATE_FRACTION.min(1.0 - COUNTER_RESOLUTION_S / measured_s);
-        if *actual < (expected * min_fraction).floor() {
+        // `actual` is a whole count, so a fraction of an operation is not yet due.
+        if *actual < (expected * MIN_RATE_FRACTION).floor() {
             let example = format_args!("{rate:?} reached {actual:.0} of {expected:.0}");
             violations.add_violation("rate", example);
         }
@@ -194,10 +186,9 @@ mod tests {
     }
 
     #[test]
-    fn a_short_measurement_may_miss_one_tick_but_not_three() {
-        for (missed_count, expected_rules) in [(1.0, vec![]), (3.0, vec!["rate"])] {
+    fn even_a_short_measurement_must_reach_98_percent() {
+        for (actual, expected_rules) in [(5880.0, vec![]), (5879.0, vec!["rate"])] {
             let (mut log, mut violations) = (RateLog::default(), Violations::default());
-            let actual = 6000.0 - 150.0 * missed_count;
             log.add_span(Rate::SimulationMessages, Interval::new(0.7, 2.7), 6000.0, actual);
             check_rates([&log].into_iter(), &create_quiet_time(), &mut violations);
             assert_eq!(violations.list_rules(), expected_rules);
