@@ -26,7 +26,7 @@ const OVERRIDES: [&str; 9] = [
 ];
 
 fn get_workload_path() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/faults/base.toml")
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("workloads/faults/base.toml")
 }
 
 fn create_command(directory: &Path) -> Command {

@@ -41,5 +41,5 @@ pub use worldcut_core::testing;
 
 /// Compiles and runs the Rust blocks of the guide.
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/game-api.md")]
+#[doc = include_str!("../game-api.md")]
 struct GameApiGuide;

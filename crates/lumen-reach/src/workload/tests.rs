@@ -4,7 +4,7 @@ use worldcut::{ObjectId, WorldMap};
 
 use super::*;
 
-const FORMAT: &str = include_str!("../../../../workloads/format.toml");
+const FORMAT: &str = include_str!("../../workloads/format.toml");
 
 fn create_layout() -> (Workload, Layout) {
     let workload = Workload::from_toml(FORMAT).unwrap();
@@ -14,7 +14,7 @@ fn create_layout() -> (Workload, Layout) {
 
 #[test]
 fn every_workload_file_parses_the_same_from_toml_and_json() {
-    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/workloads");
     let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     for path in paths.filter(|path| path.is_file()) {
         let text = std::fs::read_to_string(path).unwrap();

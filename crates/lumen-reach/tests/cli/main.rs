@@ -10,7 +10,7 @@ mod support;
 
 #[test]
 fn every_setting_is_documented() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/configuration.md");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/configuration.md");
     let page = std::fs::read_to_string(path).unwrap();
     let settings = serde_json::json!(worldcut_core::settings::Settings::default());
     for (section, keys) in settings.as_object().unwrap() {

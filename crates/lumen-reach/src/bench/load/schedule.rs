@@ -101,7 +101,7 @@ mod tests {
 
     #[test]
     fn arrivals_follow_the_phases_ramps_and_bursts() {
-        let workload = Workload::from_toml(include_str!("../../../../../workloads/format.toml"));
+        let workload = Workload::from_toml(include_str!("../../../workloads/format.toml"));
         let mut schedule = Schedule::new(&workload.unwrap());
         let arrivals: Vec<_> = std::iter::from_fn(|| schedule.pop_arrival(1e9)).collect();
         assert!(arrivals.is_sorted_by_key(|arrival| arrival.time_s));
