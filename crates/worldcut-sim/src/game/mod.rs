@@ -1,6 +1,6 @@
 //! A small game that is written to find bugs, not to be played.
 //!
-//! Every handler that runs for an action leaves a [`Receipt`] in its object, so a snapshot shows
+//! Every handler that runs for an action leaves a `Receipt` in its object, so a snapshot shows
 //! by itself which steps of which actions it holds. Every result lists the assets that the action
 //! moved, so the results alone predict each player's final balance.
 
