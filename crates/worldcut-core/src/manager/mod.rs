@@ -32,7 +32,6 @@ mod tests;
 mod tickets;
 
 use std::collections::BTreeSet;
-use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 
@@ -40,6 +39,7 @@ use self::consensus::Consensus;
 use self::leader::Leader;
 use crate::disk::Disk;
 use crate::ids::{NodeId, Role};
+use crate::names::join_names;
 use crate::node::{Effects, Node, NodeConfig, Time};
 use crate::origin::Origin;
 use crate::protocol::Message;
@@ -177,17 +177,5 @@ impl Node for Manager {
             replica.advance(effects);
         }
         deadline
-    }
-}
-
-/// Lists the first few `values` for an operator.
-fn join_names(values: impl IntoIterator<Item = impl Display>) -> String {
-    const MAX_LISTED_COUNT: usize = 16;
-    let mut values = values.into_iter();
-    let listed = values.by_ref().take(MAX_LISTED_COUNT);
-    let text = listed.map(|value| value.to_string()).collect::<Vec<_>>().join(", ");
-    match values.count() {
-        0 => text,
-        rest_count => format!("{text} and {rest_count} more"),
     }
 }

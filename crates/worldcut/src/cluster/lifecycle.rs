@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use tokio::time::sleep;
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::names::join_names;
 use worldcut_core::protocol::admin::{
     ClusterState, ClusterStatus, INCOMPATIBLE_BUILD, SnapshotInfo,
 };
@@ -84,7 +85,7 @@ impl Cluster {
             (ClusterState::Blocked { reason }, _) => Some(reason.clone()),
             (_, None) => {
                 let down = status.nodes.iter().filter(|(_, node)| !node.is_up).map(|(id, _)| *id);
-                Some(format!("the world is not created yet; down: {}", format_nodes(down)))
+                Some(format!("the world is not created yet; down: {}", join_names(down)))
             }
             (_, Some(_)) => None,
         })
@@ -134,7 +135,7 @@ impl Cluster {
         unreachable.extend(self.stop_everywhere(&admin, others).await?);
         self.stop_supervisors()?;
         if !unreachable.is_empty() {
-            tracing::warn!("not reachable, so not stopped: {}", format_nodes(unreachable));
+            tracing::warn!("not reachable, so not stopped: {}", join_names(unreachable));
         }
         let context = "the nodes were stopped, but actions that were not yet durable may be lost";
         saved.map(Some).context(context)
@@ -171,14 +172,4 @@ impl Cluster {
 fn count_reported_shards(status: &ClusterStatus) -> usize {
     let loads = status.nodes.values().filter_map(|node| node.server.as_ref());
     loads.map(|load| load.shards.len()).sum()
-}
-
-/// Lists the first few of `nodes`.
-pub(super) fn format_nodes(nodes: impl IntoIterator<Item = NodeId>) -> String {
-    let mut nodes = nodes.into_iter();
-    let names = Vec::from_iter(nodes.by_ref().take(8).map(|node| node.to_string())).join(", ");
-    match nodes.count() {
-        0 => names,
-        count => format!("{names} and {count} more"),
-    }
 }

@@ -9,11 +9,11 @@ use tokio::time::{sleep, timeout};
 use worldcut_client::protocol::ErrorCode;
 use worldcut_client::{ActionResult, Client, ClientError, ClientOptions, Outcome};
 use worldcut_core::ids::{Epoch, NodeId, ObjectId, Role, ShardId};
+use worldcut_core::names::join_names;
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::session::Principal;
 use worldcut_core::topology::{Machine, MachineIndex, NodeAddress, Topology};
 
-use super::lifecycle::format_nodes;
 use super::ports::PortAllocator;
 use super::{Cluster, LOOPBACK_HOST, check_host, format_machine};
 use crate::admin::AdminClient;
@@ -148,10 +148,7 @@ impl Cluster {
         self.save_topology(topology)?;
         nodes = self.stop_everywhere(&old_admin, nodes).await?;
         if !nodes.is_empty() {
-            tracing::warn!(
-                "removed, but not reachable and so not stopped: {}",
-                format_nodes(nodes)
-            );
+            tracing::warn!("removed, but not reachable and so not stopped: {}", join_names(nodes));
         }
         Ok(())
     }

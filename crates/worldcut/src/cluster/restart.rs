@@ -6,10 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::names::join_names;
 use worldcut_core::protocol::admin::{ClusterState, ClusterStatus};
 use worldcut_core::topology::MachineIndex;
 
-use super::lifecycle::format_nodes;
 use super::supervisor::CHECK_PERIOD;
 use super::{Cluster, format_machine};
 use crate::admin::AdminClient;
@@ -103,7 +103,7 @@ impl Cluster {
     /// Returns why the cluster cannot spare another node, if it cannot.
     fn find_degradation(&self, status: &ClusterStatus) -> Result<Option<String>> {
         let down = status.nodes.iter().filter(|(_, node)| !node.is_up && !node.is_drained);
-        let down = format_nodes(down.map(|(node, _)| *node));
+        let down = join_names(down.map(|(node, _)| *node));
         let groups = status.placement.iter().flat_map(|placement| &placement.groups);
         let mut replicas = (0..)
             .zip(groups)
