@@ -55,6 +55,12 @@ define_section!(FailureSettings {
     timeout_ms: u64 = 2_000,
 });
 
+impl FailureSettings {
+    pub fn get_timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms)
+    }
+}
+
 define_section!(ServerSettings {
     /// The bytes of queued messages above which new actions and requests fail with `overloaded`.
     max_queue_bytes: usize = 32 << 20,

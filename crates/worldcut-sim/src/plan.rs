@@ -121,7 +121,7 @@ impl Plan {
     }
 
     pub fn get_failure_timeout(&self) -> Duration {
-        milliseconds(self.settings.failure.timeout_ms)
+        self.settings.failure.get_timeout()
     }
 
     /// Returns whether the snapshot interval is longer than a run, so the operator must ask.

@@ -47,7 +47,7 @@ impl ClusterView {
     pub fn new(config: NodeConfig) -> Self {
         Self {
             topology: config.topology,
-            failure_timeout: Duration::from_millis(config.settings.failure.timeout_ms),
+            failure_timeout: config.settings.failure.get_timeout(),
             defects: config.defects,
             term: 0,
             leader: None,

@@ -108,8 +108,7 @@ pub struct Leader {
 
 impl Leader {
     pub fn new(now: Time, replica: &Replica, config: NodeConfig, options: ManagerOptions) -> Self {
-        let mut health =
-            Health::new(now, Duration::from_millis(config.settings.failure.timeout_ms));
+        let mut health = Health::new(now, config.settings.failure.get_timeout());
         if let (Some(previous), Some(placement)) =
             (replica.get_previous_leader(), &replica.catalog.placement)
         {

@@ -3,8 +3,6 @@
 //! The first touch of fresh memory is most of the cost of loading a shard, above all in a virtual
 //! machine. A survivor pays it early, and frees the memory just before its loaders allocate.
 
-use std::time::Duration;
-
 use super::{Effects, Event, JobResult, Server, free_value};
 use crate::node::{JobClass, Time};
 use crate::settings::HEARTBEAT_PERIOD;
@@ -56,7 +54,7 @@ impl Server {
             self.reserve.target_count = 0;
         } else if now >= self.reserve.next_check {
             self.reserve.next_check = now + HEARTBEAT_PERIOD;
-            let timeout = Duration::from_millis(self.config.settings.failure.timeout_ms);
+            let timeout = self.config.settings.failure.get_timeout();
             let suspects = self.run.channels.list_silent(timeout / SUSPICION_DIVISOR);
             let own_bytes = self.shards.values().map(|owned| owned.shard.table.get_byte_count());
             let member_count = self.placement.as_ref().map_or(0, |p| p.members.len());

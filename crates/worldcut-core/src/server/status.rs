@@ -67,7 +67,7 @@ impl Server {
     }
 
     fn list_unreachable(&self, now: Time) -> Vec<NodeId> {
-        let timeout = Duration::from_millis(self.config.settings.failure.timeout_ms);
+        let timeout = self.config.settings.failure.get_timeout();
         let mut nodes = self.run.channels.list_unreachable(timeout);
         nodes.extend(self.run.uploader.list_unreachable(now, timeout));
         let leader = self.directive.map(|(leader, _)| leader);

@@ -348,7 +348,7 @@ impl Store {
 
     fn check_log(&mut self, now: Time) {
         // A hung disk returns no error, and the leader must not blame the servers that wait for it.
-        let timeout = Duration::from_millis(self.config.settings.failure.timeout_ms);
+        let timeout = self.config.settings.failure.get_timeout();
         if self.log.is_overdue(now, timeout) {
             let error = io::Error::other("a write is taking longer than failure.timeout_ms");
             self.record_disk_error(&error);

@@ -82,7 +82,7 @@ impl Cluster {
                     server.set_origin_reader(self.build_origin_reader());
                 }
                 // Just under the failure timeout, so that few servers replay a handler that hangs.
-                let timeout = Duration::from_millis(config.settings.failure.timeout_ms) * 3 / 4;
+                let timeout = config.settings.failure.get_timeout() * 3 / 4;
                 let path = self.get_data_directory(id).join(FATAL_HANDLER_FILE);
                 if let Some(handler) = start_watchdog(server.get_probe(), &path, timeout)? {
                     server.report_fatal_handler(handler);

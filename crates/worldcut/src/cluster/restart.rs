@@ -82,7 +82,7 @@ impl Cluster {
         self.start_nodes(nodes)?;
         if nodes[0].role == Role::Manager {
             // A status does not name a manager's process, so the old one's contact must expire.
-            sleep(Duration::from_millis(self.config.get_settings().failure.timeout_ms)).await;
+            sleep(self.config.get_settings().failure.get_timeout()).await;
         }
         Ok(())
     }

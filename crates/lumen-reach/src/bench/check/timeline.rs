@@ -99,7 +99,7 @@ impl<'a> Timeline<'a> {
     }
 
     fn get_timeout_s(&self) -> f64 {
-        self.settings.failure.timeout_ms as f64 / 1e3
+        self.settings.failure.get_timeout().as_secs_f64()
     }
 
     /// Checks that each rollback had a cause, and kept every snapshot that clients were told of.

@@ -140,7 +140,7 @@ impl Transport {
             relayed_frames: Vec::new(),
             relayed_since: Instant::now(),
             detours: Detours::default(),
-            control_paths: ControlPaths::new(Duration::from_millis(settings.failure.timeout_ms)),
+            control_paths: ControlPaths::new(settings.failure.get_timeout()),
             listener: None,
         };
         transport.set_topology(topology);
