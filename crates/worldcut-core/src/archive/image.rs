@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::{Block, BlockError, Change, Operation, Tail};
-use crate::audit::Totals;
 use crate::codec::{self, DecodeError};
 use crate::ids::{ObjectId, ShardId};
-use crate::rows::{RowKey, tag, visit_row_holdings};
+use crate::rows::{RowKey, tag};
 use crate::world::Location;
 
 /// One shard as of the last layer that was applied.
@@ -55,14 +54,5 @@ impl ShardImage {
     pub fn find_location(&self, object: ObjectId) -> Result<Option<ShardId>, DecodeError> {
         let row = self.rows.get(&(object, RowKey::new(tag::LOCATION, 0)));
         row.map(|row| codec::decode::<Location>(row).map(|location| location.shard)).transpose()
-    }
-
-    /// Recounts what the rows hold. In an intact snapshot this equals [`Tail::held`].
-    pub fn count_totals(&self) -> Result<Totals, DecodeError> {
-        let mut totals = Totals::default();
-        for ((object, key), value) in &self.rows {
-            visit_row_holdings(*object, *key, value, &mut |holding| totals.add_holding(holding))?;
-        }
-        Ok(totals)
     }
 }

@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::topology::MachineIndex;
 
 use super::lock::{POLL_PERIOD, ProcessLock, terminate_holders};
 use super::{Cluster, remove_if_present};
@@ -50,10 +49,6 @@ impl Cluster {
     /// Starts every node that is not running.
     pub fn start_all(&self) -> Result<()> {
         self.start_nodes(&self.list_nodes(None)?)
-    }
-
-    pub fn start_machine(&self, machine: MachineIndex) -> Result<()> {
-        self.start_nodes(&self.list_nodes(Some(machine))?)
     }
 
     pub fn start_node(&self, node: NodeId) -> Result<()> {
