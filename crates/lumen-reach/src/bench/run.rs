@@ -19,7 +19,7 @@ const BARRIER_POLL_PERIOD: Duration = Duration::from_millis(20);
 /// After the load has ended, snapshots are requested at this period, whatever the interval.
 const DRAIN_SNAPSHOT_PERIOD: Duration = Duration::from_millis(200);
 const PROGRESS_PERIOD: Duration = Duration::from_millis(200);
-/// A server reports its load about once a second.
+/// How long the monitor runs on, so that each server has reported the load of the last ticks.
 const LAST_LOAD_DELAY_S: f64 = 1.3;
 /// How long before the end of the load the last snapshot under load is requested.
 const LAST_SAMPLE_LEAD_S: f64 = 0.5;

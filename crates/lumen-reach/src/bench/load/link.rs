@@ -118,9 +118,8 @@ impl Gateways {
         self.gateways[link.gateway_index].node
     }
 
-    /// Results and updates prove nothing: they can come from a server that is cut off with the gateway.
     pub fn record_frame(&mut self, link: &Link, frame: &GatewayFrame, now: Instant) {
-        if matches!(frame, GatewayFrame::Sync(_) | GatewayFrame::Durable(_) | GatewayFrame::Pong) {
+        if frame.proves_liveness() {
             self.gateways[link.gateway_index].heard_at = now;
         }
     }
