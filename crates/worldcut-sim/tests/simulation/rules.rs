@@ -9,7 +9,7 @@ use worldcut_core::protocol::session::RequestKind;
 use worldcut_core::protocol::traffic::{Payload, Traffic};
 use worldcut_core::rows::{Body, Envelope};
 use worldcut_sim::game::{Behavior, Hop, Operation};
-use worldcut_sim::{Fault, Plan, StopMode};
+use worldcut_sim::{Fault, Plan, Simulation, StopMode};
 
 use crate::support::*;
 
@@ -31,11 +31,12 @@ fn message_counts_restart_with_each_generation() -> Result {
     abandon_a_message(build_manual_plan())
 }
 
-/// Player 0 sees a result from after the cut. Player 1 then connects, and acts through a gateway
-/// and on a server that the announcement of the cut has not reached.
-pub fn act_after_seeing_the_next_epoch(plan: Plan) -> Result {
-    let mut simulation = start_cluster(plan)?;
-    (0..3).try_for_each(|player| simulation.connect_player(player, GATEWAYS[0]))?;
+/// Player 0 acts after a cut that server 1 and gateway 1 do not hear of, and player 1 acts after
+/// `reveal_epoch`. The snapshot must hold neither action.
+fn act_across_the_cut(
+    mut simulation: Simulation,
+    reveal_epoch: impl FnOnce(&mut Simulation) -> Result,
+) -> Result {
     simulation.run_for(milliseconds(200))?;
     simulation.hold_messages(|_, to, message| {
         [SERVERS[1], GATEWAYS[1]].contains(&to) && matches!(message, Message::Directive(_))
@@ -43,7 +44,7 @@ pub fn act_after_seeing_the_next_epoch(plan: Plan) -> Result {
     let request = cut_servers(&mut simulation, &SERVERS[..1])?;
     let cause = submit_loot(&mut simulation, 0);
     wait_for_result(&mut simulation, cause)?;
-    simulation.connect_player(1, GATEWAYS[1])?;
+    reveal_epoch(&mut simulation)?;
     let effect = submit_loot(&mut simulation, 1);
     wait_for_result(&mut simulation, effect)?;
 
@@ -51,6 +52,14 @@ pub fn act_after_seeing_the_next_epoch(plan: Plan) -> Result {
     let snapshot = wait_for_snapshot(&mut simulation, request)?;
     assert!(!snapshot.has_started(cause) && !snapshot.has_started(effect));
     simulation.finish().map(drop)
+}
+
+/// Player 0 sees a result from after the cut. Player 1 then connects, and acts through a gateway
+/// and on a server that the announcement of the cut has not reached.
+pub fn act_after_seeing_the_next_epoch(plan: Plan) -> Result {
+    let mut simulation = start_cluster(plan)?;
+    (0..3).try_for_each(|player| simulation.connect_player(player, GATEWAYS[0]))?;
+    act_across_the_cut(simulation, |simulation| simulation.connect_player(1, GATEWAYS[1]))
 }
 
 #[test]
@@ -63,21 +72,7 @@ fn a_gateway_learns_the_epoch_before_it_serves_a_connection() -> Result {
 pub fn read_a_replica_of_the_next_epoch(plan: Plan) -> Result {
     let mut simulation = start_cluster(plan)?;
     (0..3).try_for_each(|player| simulation.connect_player(player, GATEWAYS[player]))?;
-    simulation.run_for(milliseconds(200))?;
-    simulation.hold_messages(|_, to, message| {
-        [SERVERS[1], GATEWAYS[1]].contains(&to) && matches!(message, Message::Directive(_))
-    });
-    let request = cut_servers(&mut simulation, &SERVERS[..1])?;
-    let cause = submit_loot(&mut simulation, 0);
-    wait_for_result(&mut simulation, cause)?;
-    simulation.run_for(milliseconds(150))?;
-    let effect = submit_loot(&mut simulation, 1);
-    wait_for_result(&mut simulation, effect)?;
-
-    simulation.release_messages();
-    let snapshot = wait_for_snapshot(&mut simulation, request)?;
-    assert!(!snapshot.has_started(cause) && !snapshot.has_started(effect));
-    simulation.finish().map(drop)
+    act_across_the_cut(simulation, |simulation| simulation.run_for(milliseconds(150)))
 }
 
 #[test]
