@@ -116,7 +116,7 @@ fn faults_of_the_other_roles_cause_no_rollback() {
 }
 
 #[test]
-fn a_partitioned_machine_is_fenced() {
+fn a_partitioned_machine_keeps_the_history_consistent() {
     run_events(r#"{at_s=0.5, kind="partition", target="machine:1", duration_s=6.4}"#);
 }
 

@@ -47,6 +47,18 @@ fn an_error_names_the_bad_key() {
 }
 
 #[test]
+fn an_event_may_target_every_manager_that_five_voters_need() {
+    for (machine_count, manager_count) in [(3, 5), (6, 6)] {
+        let parse = |index: u32| {
+            let text = FORMAT.replace("machines = 6", &format!("machines = {machine_count}"));
+            Workload::from_toml(&text.replace("\"machine:2\"", &format!("\"manager:{index}\"")))
+        };
+        assert_eq!(parse(manager_count - 1).unwrap().cluster.machines, machine_count);
+        assert!(parse(manager_count).is_err());
+    }
+}
+
+#[test]
 fn phases_ramp_scalars_and_switch_tables() {
     let text = format!("{FORMAT}\n[[phase]]\nat_s = 20\nramp_s = 2\nhotspot = {{}}\nplayers = 0");
     let workload = Workload::from_toml(&text).unwrap();
