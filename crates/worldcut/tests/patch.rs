@@ -6,7 +6,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
 use libtest_mimic::{Arguments, Trial};
@@ -151,10 +151,40 @@ impl Release {
     }
 }
 
+fn wait_until(description: &str, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
+    let start = Instant::now();
+    while !condition()? {
+        ensure!(start.elapsed() < TEST_TIMEOUT, "timed out waiting until {description}");
+    }
+    Ok(())
+}
+
+/// A server with the wrong binary joins the running world, and harms nothing.
+fn check_wrong_server(old: &Release, broken: &Release) -> Result<()> {
+    old.run_json("server drain server-0")?;
+    old.run_json("node stop server-0")?;
+    broken.run_json("node start server-0")?;
+    old.run_json("server undrain server-0")?;
+    let get_warnings = || old.run_json("status").map(|status| status["warnings"].to_string());
+    wait_until("status warns", || Ok(get_warnings()?.contains("server-0 cannot take shards")))?;
+    ensure!(old.run_json("snapshot create")?["generation"] == 1);
+    old.run_json("node stop server-0")?;
+    old.run_json("node start server-0").map(drop)
+}
+
+fn check_upgraded_world(new: &Release) -> Result<()> {
+    wait_until("the gold arrives", || Ok(new.get_state(2)?["object"]["gold"] == GOLD))?;
+    ensure!(new.get_state(2)?["components"] == json!({"Label": {"0": "old 7"}}));
+    ensure!(
+        new.get_state(0)?["components"] == json!({"Health": {"0": {"current": 42, "max": 100}}})
+    );
+    Ok(())
+}
+
 fn check_patch(root: &Path) -> Result<()> {
     let [old, new, broken] = ["old", "new", "broken"].map(|name| Release::install(root, name));
     let (old, new, broken) = (old?, new?, broken?);
-    old.run_json("up --detach --set cluster.shards_per_server=1")?;
+    old.run_json("up --detach --no-restart --set cluster.shards_per_server=1")?;
     let cluster = Cluster::open(&old.directory)?;
     let start = cluster.run_operator_action(json!({"kind": "start"}));
     tokio::runtime::Runtime::new()?.block_on(start)?;
@@ -170,25 +200,28 @@ fn check_patch(root: &Path) -> Result<()> {
     ensure!(old.run_json("snapshot check")?["same_types"] == true);
     ensure!(new.run_json("snapshot check")?["same_types"] == false);
     new.expect_error("machine restart machine-0", "changes stored types")?;
+    check_wrong_server(&old, &broken)?;
     let before_patch = old.run_json("snapshot create --name before-patch")?["id"].take();
+    let backup = tempfile::tempdir_in(root)?.keep().display().to_string();
+    old.run_json(&format!("backup push {backup}"))?;
     old.run_json("down")?;
 
     broken.expect_error("up --detach", "Without")?;
     new.run_json("up --detach")?;
-    let deadline = std::time::Instant::now() + TEST_TIMEOUT;
-    while new.get_state(2)?["object"]["gold"] != GOLD {
-        ensure!(std::time::Instant::now() < deadline, "the gold in flight did not arrive");
-    }
-    ensure!(new.get_state(2)?["components"] == json!({"Label": {"0": "old 7"}}));
-    ensure!(
-        new.get_state(0)?["components"] == json!({"Health": {"0": {"current": 42, "max": 100}}})
-    );
+    check_upgraded_world(&new)?;
     new.run_json("down")?;
 
     old.expect_error("up --detach", "an unknown type (tag 4, stored version 0) as Component")?;
     old.run_json(&format!("up --detach --restore {before_patch}"))?;
     ensure!(old.get_state(0)?["components"] == json!({"OldHealth": {"0": 42}}));
-    Ok(())
+    old.run_json("down")?;
+
+    // The message in flight also survives in the backup, and is checked when it is imported.
+    std::fs::remove_dir_all(&old.directory)?;
+    new.run_json(&format!("backup restore {backup} --servers 2"))?;
+    broken.expect_error("up --detach", "Without")?;
+    new.run_json("up --detach")?;
+    check_upgraded_world(&new)
 }
 
 fn run_test() -> Result<()> {

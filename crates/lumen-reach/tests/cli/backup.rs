@@ -11,6 +11,8 @@ use crate::support::TestCluster;
 fn check_disaster_recovery(location: &str) {
     let original = TestCluster::start("");
     let [payer, payee] = original.find_characters();
+    // The copy then has a higher connection id than the first that a new leader issues.
+    (0..3).for_each(|_| drop(original.connect_player(&payer)));
     let player = original.connect_player(&payer);
     player.pay_durably(&payee, 3);
     original.run_command("snapshot create");
@@ -97,15 +99,12 @@ fn a_push_is_incremental_and_resumes_and_damage_is_found() {
     let directory = tempfile::tempdir().unwrap();
     let (backup, location) = (directory.path(), directory.path().display());
     let push = || cluster.run_json(&format!("backup push {location}"))["uploaded_bytes"].as_u64();
-    let base_bytes = push().unwrap();
+    push();
     let id = cluster.run_json("snapshot create")["id"].take();
-    let delta_bytes = push().unwrap();
+    push();
     let layers = list_layers(backup, &id);
     let is_base = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with("0-");
-    assert!(
-        layers.len() == 16 && !layers.iter().any(is_base),
-        "{base_bytes}, {delta_bytes}: {layers:?}"
-    );
+    assert!(layers.len() == 16 && !layers.iter().any(is_base), "{layers:?}");
 
     // An interrupted push has written some layers and no manifest.
     let missing_bytes = layers[0].metadata().unwrap().len();
@@ -126,6 +125,7 @@ fn a_push_is_incremental_and_resumes_and_damage_is_found() {
     restored.expect_error("up --detach", "cannot import shard");
 
     cluster.expect_error(&format!("backup restore {location}"), "has a cluster");
+    cluster.expect_error(&format!("backup verify {location} --snapshot 1"), "no snapshot 1");
     cluster.expect_error("backup push s3://bucket/world", "--s3-credentials");
     TestCluster::start("").expect_error(&format!("backup push {location}"), "another cluster's");
 }

@@ -50,7 +50,11 @@ impl Backup {
     /// Returns the manifest of snapshot `id`, or of the newest copied one.
     pub async fn find_manifest(&self, id: Option<Epoch>) -> Result<Manifest> {
         match id {
-            Some(id) => self.read_manifest(id).await,
+            Some(id) => {
+                let is_copied = self.list_numbers(SNAPSHOTS_PREFIX).await?.contains(&id);
+                ensure!(is_copied, "the backup has no snapshot {id}; see `backup list`");
+                self.read_manifest(id).await
+            }
             None => self.find_newest_manifest().await?.context("the backup has no snapshot"),
         }
     }

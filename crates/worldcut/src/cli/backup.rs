@@ -95,7 +95,7 @@ pub(super) async fn run_command(
             let report = backup.push_snapshots(&cluster, &admin).await?;
             drop(admin);
             let (count, size) = (report.snapshots.len(), HumanBytes(report.uploaded_bytes));
-            print_result(options, &report, format!("Copied {count} snapshots, uploading {size}."))
+            print_result(options, &report, format!("Snapshots copied: {count} ({size})."))
         }
         BackupCommand::List(location) => {
             let manifests = location.open_backup()?.list_manifests().await?;
@@ -114,7 +114,7 @@ pub(super) async fn run_command(
         BackupCommand::Prune { location, keep, keep_daily } => {
             let report = location.open_backup()?.prune_snapshots(keep, keep_daily).await?;
             let (count, size) = (report.snapshots.len(), HumanBytes(report.deleted_bytes));
-            print_result(options, &report, format!("Deleted {count} snapshots, freeing {size}."))
+            print_result(options, &report, format!("Snapshots deleted: {count} ({size})."))
         }
         BackupCommand::Restore(arguments) => restore_cluster(cli, options, arguments).await,
     }
@@ -152,7 +152,7 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
     Cluster::create_from_backup(&options.directory, &config, &hosts, server_count, source)?;
     let text = format!(
         "Created {directory} for snapshot {id} of {time}, with {server_count} servers on {} \
-         machines.\nRun `{next_step}` to load it. The cluster has new credentials.",
+         machines.\nRun `--dir {directory} {next_step}` to load it. The cluster has new credentials.",
         hosts.len()
     );
     print_result(options, value, text)
