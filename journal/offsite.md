@@ -38,7 +38,7 @@ restore skips 1,024 generations and 2^32 epochs. A fixed skip alone gives two re
 also creates a claim in the backup, conditionally, above every earlier claim.
 
 A third number was not in the plan: session rows hold connection ids, whose high part is the Raft term. A new cluster
-starts at term 1, so every player who had ever connected would be refused as `replaced`. Removing the session rows
+starts at term 1, so a player with a higher stored id is refused as `replaced`, as the test shows without the fix. Removing the session rows
 would orphan started actions and change the digests of migrating objects. The leader adds the first epoch to the term.
 
 ## Credentials

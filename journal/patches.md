@@ -29,7 +29,7 @@ as the build's first write, rolls back with it, and travels into backups. An arc
 
 A server that exits would be restarted, and its shards would go round the other servers. Instead the loader stops
 retrying and reports the cause; the leader shows it as the blockage. No server runs a handler until all have loaded, so
-the world is unchanged. The first design blocked the cluster for any such report. That would have let one wrong server,
+the world is unchanged. Blocking the cluster for any such report would have let one wrong server,
 which is merely preloading a handoff, make `up` stop a healthy world, so that case is a warning.
 
 Writing the guide showed a dead end: to undo a patch, the new binary writes again right after `snapshot restore`,
