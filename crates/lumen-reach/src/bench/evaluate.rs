@@ -11,7 +11,7 @@ use super::check::recount::SnapshotReport;
 use super::load::is_whole;
 use super::recording::{self, ClientSummary, ClusterSummary, Entry, SnapshotLog};
 use super::recounts::Recounts;
-use super::report::{Evidence, Report};
+use super::report::{Report, ReportInput};
 
 pub async fn evaluate_run(plan: &Plan, paths: &[PathBuf]) -> Result<Report> {
     let (cluster, clients, recounts) = read_summaries(paths)?;
@@ -21,7 +21,7 @@ pub async fn evaluate_run(plan: &Plan, paths: &[PathBuf]) -> Result<Report> {
     if let Err(error) = checked.await {
         violations.add_violation("unreadable_snapshot", format_args!("{error:#}"));
     }
-    Ok(Report::new(Evidence {
+    Ok(Report::new(ReportInput {
         duration_s: plan.workload.duration_s,
         server_count: plan.workload.cluster.servers,
         settings: plan.cluster.get_config().get_settings(),

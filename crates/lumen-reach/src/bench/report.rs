@@ -61,7 +61,7 @@ struct TickGapReport {
 }
 
 /// Everything that a report is computed from.
-pub struct Evidence<'a> {
+pub struct ReportInput<'a> {
     pub duration_s: f64,
     pub server_count: u32,
     pub settings: &'a Settings,
@@ -73,10 +73,10 @@ pub struct Evidence<'a> {
 }
 
 impl Report {
-    pub fn new(evidence: Evidence) -> Self {
-        let Evidence { duration_s, cluster, clients, mut violations, .. } = evidence;
+    pub fn new(input: ReportInput) -> Self {
+        let ReportInput { duration_s, cluster, clients, mut violations, .. } = input;
         let observations = &cluster.observations;
-        let timeline = Timeline::new(cluster, clients, evidence.settings, evidence.server_count);
+        let timeline = Timeline::new(cluster, clients, input.settings, input.server_count);
         timeline.check_rollbacks(&mut violations);
         violations.add_violations(&cluster.violations);
         violations.add_violations(&observations.violations);
@@ -119,7 +119,7 @@ impl Report {
             usage: observations.usage.clone(),
             events: timeline.report_events(),
             rates_reached,
-            checked_snapshots: evidence.snapshots,
+            checked_snapshots: input.snapshots,
         }
     }
 }

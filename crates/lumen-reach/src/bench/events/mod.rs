@@ -75,7 +75,7 @@ pub struct EventRunner<'a> {
     summary: &'a RefCell<ClusterSummary>,
     /// `None` if someone else injects the faults.
     injector: Option<Arc<Mutex<Injector>>>,
-    lost_for_good: RefCell<BTreeSet<NodeId>>,
+    permanently_lost: RefCell<BTreeSet<NodeId>>,
     /// By event index: what each `full_snapshot` took, or `None` if it failed.
     full_snapshots: Vec<SetOnce<Option<SnapshotId>>>,
     /// The managers refuse concurrent changes of the topology.
@@ -105,7 +105,7 @@ impl<'a> EventRunner<'a> {
         Self {
             injector: (!plan.is_attached).then(|| Arc::new(Mutex::new(injector))),
             full_snapshots: list_events(&plan.workload).map(|_| SetOnce::new()).collect(),
-            lost_for_good: RefCell::default(),
+            permanently_lost: RefCell::default(),
             topology_lock: Default::default(),
             restore_lock: Default::default(),
             plan,
@@ -142,7 +142,7 @@ impl<'a> EventRunner<'a> {
         }
         self.clock.sleep_until(event.at_s).await;
         let mut nodes = resolve_target(self.plan, event.target).await?;
-        nodes.retain(|node| !self.lost_for_good.borrow().contains(node));
+        nodes.retain(|node| !self.permanently_lost.borrow().contains(node));
         let start_s = self.clock.get_time_s();
         self.update_record(index, |record| {
             (record.nodes, record.interval) = (nodes.clone(), Interval::new(start_s, start_s));
@@ -165,7 +165,7 @@ impl<'a> EventRunner<'a> {
             (get_impact(&event.kind), event.kind == EventKind::CorruptDisk {});
         let duration_s = if is_instant { Some(0.0) } else { event.duration_s };
         if duration_s.is_none() && matches!(impact, Impact::Silences | Impact::Terminates) {
-            self.lost_for_good.borrow_mut().extend(&nodes);
+            self.permanently_lost.borrow_mut().extend(&nodes);
         }
         let end_s = self.clock.get_time_s() + duration_s.unwrap_or(f64::INFINITY);
         // If the target has most of the voters, the cluster goes on there and loses the others.

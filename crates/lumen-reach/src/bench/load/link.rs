@@ -67,7 +67,7 @@ struct Gateway {
 
 /// What to do about a gateway that has connections.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Verdict {
+pub enum GatewayAction {
     Stay,
     Ping,
     Leave,
@@ -129,17 +129,17 @@ impl Gateways {
         *avoided_until = (now + AVOID_AFTER_CLOSE).max(*avoided_until);
     }
 
-    /// Returns a verdict for each gateway, given every open link. When all gateways are silent,
+    /// Returns what to do about each gateway, given every open link. When all gateways are silent,
     /// the fault is behind them, and moving every player would only delay the recovery.
     pub fn assess_gateways<'a>(
         &mut self,
         links: impl Iterator<Item = &'a Link>,
         now: Instant,
-    ) -> Vec<Verdict> {
+    ) -> Vec<GatewayAction> {
         let mut is_used = vec![false; self.gateways.len()];
         links.for_each(|link| is_used[link.gateway_index] = true);
         let mut gateways = self.gateways.iter().zip(&is_used);
-        let is_any_promising = gateways.any(|(gateway, is_used)| match is_used {
+        let has_alternative = gateways.any(|(gateway, is_used)| match is_used {
             true => now - gateway.heard_at < SILENCE_TIMEOUT / 2,
             false => gateway.avoided_until <= now,
         });
@@ -147,11 +147,11 @@ impl Gateways {
             let silence = now - gateway.heard_at;
             if !is_used {
                 gateway.heard_at = now;
-            } else if silence >= SILENCE_TIMEOUT && is_any_promising {
+            } else if silence >= SILENCE_TIMEOUT && has_alternative {
                 gateway.avoided_until = now + AVOID_AFTER_SILENCE;
-                return Verdict::Leave;
+                return GatewayAction::Leave;
             }
-            if silence >= PING_AFTER { Verdict::Ping } else { Verdict::Stay }
+            if silence >= PING_AFTER { GatewayAction::Ping } else { GatewayAction::Stay }
         };
         self.gateways.iter_mut().zip(is_used).map(assess_gateway).collect()
     }

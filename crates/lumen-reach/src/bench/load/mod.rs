@@ -4,8 +4,8 @@
 //! large workload needs several workers even on one machine.
 
 mod bot;
-mod crowd;
 mod fleet;
+mod group;
 mod link;
 mod player;
 mod recorder;

@@ -199,7 +199,7 @@ impl Player {
 
     /// Shows `frame` to the checker and the recorder before the session acts on it.
     fn inspect_frame(&mut self, frame: &GatewayFrame, recorder: &mut Recorder) {
-        let verdict = match frame {
+        let checked = match frame {
             GatewayFrame::Sync(sync) => {
                 recorder.synced_generation = sync.generation;
                 if self.generation.is_some_and(|generation| generation < sync.generation) {
@@ -226,7 +226,7 @@ impl Player {
             }
             _ => Ok(()),
         };
-        if let Err((rule, example)) = verdict {
+        if let Err((rule, example)) = checked {
             recorder.add_violation(rule, self.character.id, example);
         }
     }

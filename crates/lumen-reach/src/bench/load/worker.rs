@@ -14,7 +14,7 @@ use worldcut_core::protocol::session::Principal;
 
 use super::Share;
 use super::bot::Character;
-use super::crowd::Crowd;
+use super::group::PlayerGroup;
 use super::link::{Delivery, Gateways};
 use super::player::Player;
 use super::recorder::Recorder;
@@ -81,7 +81,7 @@ pub async fn run_worker(
         tokio::select! {
             _ = inbox.recv_many(&mut deliveries, INBOX_CAPACITY) => {
                 let now = worker.update_time();
-                deliveries.drain(..).try_for_each(|it| worker.crowd.handle_delivery(it, now))?;
+                deliveries.drain(..).try_for_each(|it| worker.group.handle_delivery(it, now))?;
             }
             _ = steps.tick() => worker.run_step(),
             order = orders.recv() => match order {
@@ -90,15 +90,15 @@ pub async fn run_worker(
             },
             _ = maintenance.tick() => {
                 worker.run_step();
-                worker.crowd.maintain_connections(Instant::now());
-                if let Some(report_login) = report_login.take_if(|_| worker.crowd.is_logged_in()) {
+                worker.group.maintain_connections(Instant::now());
+                if let Some(report_login) = report_login.take_if(|_| worker.group.is_logged_in()) {
                     report_login();
                 } else if report_login.is_some() && Instant::now() > login_deadline {
-                    let error = worker.crowd.recorder.last_error.map(|error| error.to_string());
+                    let error = worker.group.recorder.last_error.map(|error| error.to_string());
                     let cause = error.unwrap_or("no gateway answered".to_owned());
                     bail!("the players could not log in within {LOGIN_TIMEOUT:?}: {cause}");
                 } else if worker.check_end() {
-                    return worker.crowd.recorder.finish(assignment.share);
+                    return worker.group.recorder.finish(assignment.share);
                 }
             }
         }
@@ -108,7 +108,7 @@ pub async fn run_worker(
 struct Worker {
     workload: Workload,
     schedule: Schedule,
-    crowd: Crowd,
+    group: PlayerGroup,
     clock: Option<RunClock>,
 }
 
@@ -134,23 +134,23 @@ impl Worker {
         let urls = topology.list_nodes(Role::Gateway).zip(cluster.list_gateway_urls());
         let gateways = Gateways::new(urls, sender);
         let recorder = Recorder::new(RecordingWriter::create(output_path)?, workload.duration_s);
-        let crowd = Crowd::new(players, *share, layout, &workload.load, gateways, recorder);
-        Ok((Self { schedule: Schedule::new(&workload), workload, crowd, clock: None }, inbox))
+        let group = PlayerGroup::new(players, *share, layout, &workload.load, gateways, recorder);
+        Ok((Self { schedule: Schedule::new(&workload), workload, group, clock: None }, inbox))
     }
 
     fn update_time(&mut self) -> Instant {
-        self.crowd.recorder.time_s = self.clock.map_or(f64::NEG_INFINITY, RunClock::get_time_s);
+        self.group.recorder.time_s = self.clock.map_or(f64::NEG_INFINITY, RunClock::get_time_s);
         Instant::now()
     }
 
     fn run_step(&mut self) {
         let now = self.update_time();
-        while let Some(arrival) = self.schedule.pop_arrival(self.crowd.recorder.time_s) {
-            self.crowd.set_load(self.schedule.get_load());
-            self.crowd.handle_arrival(arrival);
+        while let Some(arrival) = self.schedule.pop_arrival(self.group.recorder.time_s) {
+            self.group.set_load(self.schedule.get_load());
+            self.group.handle_arrival(arrival);
         }
-        self.crowd.set_load(self.schedule.get_load());
-        self.crowd.fire_timers(now);
+        self.group.set_load(self.schedule.get_load());
+        self.group.fire_timers(now);
     }
 
     fn handle_order(&mut self, order: Order) {
@@ -160,22 +160,22 @@ impl Worker {
             Order::Event { index, nodes } => {
                 if let EventKind::Disconnect { fraction, over_s } = self.workload.events[index].kind
                 {
-                    self.crowd.drop_clients(&nodes, fraction, over_s);
+                    self.group.drop_clients(&nodes, fraction, over_s);
                 }
-                self.crowd.send_event_probes(index);
+                self.group.send_event_probes(index);
             }
         }
     }
 
     /// Returns whether the run is over, and records a violation if it left actions unfinished.
     fn check_end(&mut self) -> bool {
-        let overtime_s = self.crowd.recorder.time_s - self.workload.duration_s;
+        let overtime_s = self.group.recorder.time_s - self.workload.duration_s;
         if overtime_s < 0.0 {
             return false;
         }
-        let unfinished_count = self.crowd.get_unfinished_count();
+        let unfinished_count = self.group.get_unfinished_count();
         if unfinished_count > 0 && overtime_s > DRAIN_TIMEOUT_S {
-            self.crowd.recorder.record_unfinished(unfinished_count, overtime_s);
+            self.group.recorder.record_unfinished(unfinished_count, overtime_s);
         }
         unfinished_count == 0 || overtime_s > DRAIN_TIMEOUT_S
     }

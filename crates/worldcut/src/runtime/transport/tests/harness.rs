@@ -22,15 +22,15 @@ pub const TIMEOUT: Duration = Duration::from_secs(30);
 
 const RESEND_PERIOD: Duration = Duration::from_millis(20);
 
-/// The events of a [`Puppet`] are closures that produce its effects.
+/// The events of a [`ScriptedNode`] are closures that produce its effects.
 pub struct Command(pub Box<ProduceEffects>);
 
 type ProduceEffects = dyn FnOnce(&mut Effects<Command>) + Send;
 
-/// Reports its inputs to the test, and has no behaviour of its own.
-struct Puppet(mpsc::Sender<Delivery>);
+/// Reports its inputs to the test, and has no behavior of its own.
+struct ScriptedNode(mpsc::Sender<Delivery>);
 
-impl Node for Puppet {
+impl Node for ScriptedNode {
     type Event = Command;
 
     fn handle_message(
@@ -102,7 +102,7 @@ impl TestCluster {
             let deadline = Instant::now() + TIMEOUT;
             // The listener of an earlier run closes on another thread.
             let driver = loop {
-                let node = Puppet(delivery_sender.clone());
+                let node = ScriptedNode(delivery_sender.clone());
                 match Driver::bind(node, &config, &credentials, &node_hooks).await {
                     Ok(driver) => break driver,
                     Err(error) => assert!(Instant::now() < deadline, "{error:#}"),

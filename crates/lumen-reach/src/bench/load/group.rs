@@ -12,7 +12,7 @@ use worldcut_core::ids::{NodeId, ObjectId, Role};
 
 use super::Share;
 use super::bot::{self, Chooser};
-use super::link::{Delivery, Gateways, Link, Verdict};
+use super::link::{Delivery, GatewayAction, Gateways, Link};
 use super::player::{FollowUp, Player, Purpose, Request};
 use super::recorder::Recorder;
 use super::schedule::{Arrival, ArrivalKind};
@@ -29,7 +29,7 @@ const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 /// but an event without one must not add a burst of actions to the windows that count.
 const MAX_EVENT_PROBES: u32 = 1_000;
 
-struct Seat {
+struct PlayerSlot {
     player: Player,
     link: Option<Link>,
     /// Without a link: the earliest time of the next connection.
@@ -41,14 +41,14 @@ enum Timer {
     Resend { frame: String, sync_count: u64 },
 }
 
-pub struct Crowd {
+pub struct PlayerGroup {
     pub recorder: Recorder,
     share: Share,
     layout: Layout,
     chooser: Chooser,
     gateways: Gateways,
     /// In order of rank.
-    seats: Vec<Seat>,
+    slots: Vec<PlayerSlot>,
     indices: HashMap<ObjectId, usize>,
     /// Keyed by due time and player index.
     timers: BTreeMap<(Instant, usize), Timer>,
@@ -56,7 +56,7 @@ pub struct Crowd {
     maintained_at: Instant,
 }
 
-impl Crowd {
+impl PlayerGroup {
     pub fn new(
         players: Vec<Player>,
         share: Share,
@@ -66,14 +66,14 @@ impl Crowd {
         recorder: Recorder,
     ) -> Self {
         let now = Instant::now();
-        let create_seat = |player| Seat { player, link: None, connect_at: now };
+        let create_slot = |player| PlayerSlot { player, link: None, connect_at: now };
         Self {
             recorder,
             share,
             chooser: Chooser::new(&layout, load),
             gateways,
             indices: players.iter().map(|player| player.character.id).zip(0..).collect(),
-            seats: players.into_iter().map(create_seat).collect(),
+            slots: players.into_iter().map(create_slot).collect(),
             timers: BTreeMap::new(),
             generator: Pcg64Mcg::from_rng(
                 &mut layout.create_generator(ObjectId(share.index.into())),
@@ -89,19 +89,19 @@ impl Crowd {
         }
     }
 
-    /// Returns how many of this worker's players the load has online. They are the first seats.
+    /// Returns how many of this worker's players the load has online. They are the first slots.
     fn get_online_count(&self) -> usize {
         self.share.count_ranks(self.chooser.load.players)
     }
 
     pub fn is_logged_in(&self) -> bool {
-        self.seats[..self.get_online_count()].iter().all(|seat| seat.player.is_answered())
+        self.slots[..self.get_online_count()].iter().all(|slot| slot.player.is_answered())
     }
 
     /// Returns the number of requests that are not yet durable.
     pub fn get_unfinished_count(&self) -> usize {
         let retries = self.timers.values().filter(|timer| matches!(timer, Timer::Retry(_)));
-        let players = self.seats.iter().map(|seat| seat.player.get_unfinished_count());
+        let players = self.slots.iter().map(|slot| slot.player.get_unfinished_count());
         retries.count() + players.sum::<usize>()
     }
 
@@ -115,7 +115,7 @@ impl Crowd {
             }
             ArrivalKind::Reconnect => {
                 self.recorder.record_expectation(Rate::Reconnects, time_s, 1.0);
-                self.seats[index].player.pending_reconnects_s.push(time_s);
+                self.slots[index].player.pending_reconnects_s.push(time_s);
                 self.connect(index);
             }
         }
@@ -127,7 +127,7 @@ impl Crowd {
         let action = if kind == MixedAction::Trade {
             self.choose_offer(index)
         } else {
-            let actor = &mut self.seats[index].player.character;
+            let actor = &mut self.slots[index].player.character;
             self.chooser.choose_action(kind, actor, &self.layout, &mut self.generator)
         };
         action.unwrap_or(Action::Loot(Loot {}))
@@ -136,7 +136,7 @@ impl Crowd {
     /// The partner must accept, so it is one of this worker's online players.
     fn choose_offer(&mut self, index: usize) -> Option<Action> {
         let online_count = self.get_online_count();
-        let actor = &self.seats[index].player.character;
+        let actor = &self.slots[index].player.character;
         let target = self.chooser.choose_character(actor, &self.layout, &mut self.generator);
         let target = target.and_then(|target| self.indices.get(&target).copied());
         let partner_index = target.filter(|index| *index < online_count).or_else(|| {
@@ -144,19 +144,19 @@ impl Crowd {
             let other = self.generator.sample(others.ok()?) as usize - 1;
             Some(other + usize::from(other >= index))
         })?;
-        let seats = self.seats.get_disjoint_mut([index, partner_index]).ok()?;
-        let [actor, partner] = seats.map(|seat| &mut seat.player.character);
+        let slots = self.slots.get_disjoint_mut([index, partner_index]).ok()?;
+        let [actor, partner] = slots.map(|slot| &mut slot.player.character);
         Some(bot::create_offer(actor, partner, &mut self.generator))
     }
 
     fn schedule_request(&mut self, index: usize, request: Request) {
         self.recorder.update_counts(&request, |counts| counts.scheduled += 1);
-        self.seats[index].player.queue_request(request);
+        self.slots[index].player.queue_request(request);
         self.send_frames(index);
     }
 
     fn send_frames(&mut self, index: usize) {
-        while let Seat { player, link: Some(link), .. } = &mut self.seats[index]
+        while let PlayerSlot { player, link: Some(link), .. } = &mut self.slots[index]
             && let Some(frame) = player.poll_frame(&self.recorder)
         {
             let resend = self.generator.random_bool(self.chooser.load.resend_fraction);
@@ -184,7 +184,7 @@ impl Crowd {
     pub fn fire_timers(&mut self, now: Instant) {
         while let Some(entry) = self.timers.first_entry().filter(|entry| entry.key().0 <= now) {
             let ((_, index), timer) = entry.remove_entry();
-            let Seat { player, link, .. } = &mut self.seats[index];
+            let PlayerSlot { player, link, .. } = &mut self.slots[index];
             match (timer, link) {
                 (Timer::Retry(request), _) => {
                     player.queue_request(*request);
@@ -202,7 +202,7 @@ impl Crowd {
 
     pub fn handle_delivery(&mut self, delivery: Delivery, now: Instant) -> Result<()> {
         let index = delivery.player_index;
-        let Seat { player, link, .. } = &mut self.seats[index];
+        let PlayerSlot { player, link, .. } = &mut self.slots[index];
         let Some(link) = link.as_ref().filter(|link| link.id == delivery.link_id) else {
             return Ok(());
         };
@@ -242,7 +242,7 @@ impl Crowd {
 
     /// Replaces a connection that worked at once, and one that did not after a delay.
     fn handle_failure(&mut self, index: usize, now: Instant) {
-        let Seat { player, link: Some(link), .. } = &self.seats[index] else { return };
+        let PlayerSlot { player, link: Some(link), .. } = &self.slots[index] else { return };
         self.gateways.record_close(link, now);
         match player.is_synced() {
             true => self.connect(index),
@@ -252,24 +252,24 @@ impl Crowd {
 
     fn connect(&mut self, index: usize) {
         let link = self.gateways.open_link(index, &mut self.generator);
-        link.send_frame(self.seats[index].player.start_connection());
-        self.seats[index].link = Some(link);
+        link.send_frame(self.slots[index].player.start_connection());
+        self.slots[index].link = Some(link);
     }
 
     fn disconnect(&mut self, index: usize, max_delay: Duration) {
         let connect_at = self.draw_deadline(max_delay);
-        let seat = &mut self.seats[index];
-        seat.player.handle_disconnect();
-        (seat.link, seat.connect_at) = (None, connect_at);
+        let slot = &mut self.slots[index];
+        slot.player.handle_disconnect();
+        (slot.link, slot.connect_at) = (None, connect_at);
     }
 
     /// Logs players in and out, and moves them off silent gateways.
     pub fn maintain_connections(&mut self, now: Instant) {
-        let links = self.seats.iter().filter_map(|seat| seat.link.as_ref());
-        let mut verdicts = self.gateways.assess_gateways(links, now);
+        let links = self.slots.iter().filter_map(|slot| slot.link.as_ref());
+        let mut gateway_actions = self.gateways.assess_gateways(links, now);
         let (online_count, mut synced_count) = (self.get_online_count(), 0);
-        for index in 0..self.seats.len() {
-            let Seat { player, link, connect_at } = &mut self.seats[index];
+        for index in 0..self.slots.len() {
+            let PlayerSlot { player, link, connect_at } = &mut self.slots[index];
             synced_count += u32::from(player.is_synced());
             let is_idle = player.get_unfinished_count() == 0;
             match link {
@@ -279,14 +279,14 @@ impl Crowd {
                 }
                 None if *connect_at <= now => self.connect(index),
                 None => {}
-                Some(link) => match &mut verdicts[link.gateway_index] {
-                    Verdict::Leave => self.connect(index),
+                Some(link) => match &mut gateway_actions[link.gateway_index] {
+                    GatewayAction::Leave => self.connect(index),
                     _ if !player.is_synced() && now - link.opened_at > SYNC_TIMEOUT => {
                         self.handle_failure(index, now);
                     }
-                    verdict @ Verdict::Ping if player.is_synced() => {
+                    gateway_action @ GatewayAction::Ping if player.is_synced() => {
                         link.send_frame(ClientFrame::Ping.encode());
-                        *verdict = Verdict::Stay;
+                        *gateway_action = GatewayAction::Stay;
                     }
                     _ => {}
                 },
@@ -301,8 +301,8 @@ impl Crowd {
     /// of those that play on one of its servers.
     pub fn drop_clients(&mut self, nodes: &[NodeId], fraction: f64, over_s: f64) {
         let has_gateway = nodes.iter().any(|node| node.role == Role::Gateway);
-        for index in 0..self.seats.len() {
-            let Seat { player, link: Some(link), .. } = &self.seats[index] else { continue };
+        for index in 0..self.slots.len() {
+            let PlayerSlot { player, link: Some(link), .. } = &self.slots[index] else { continue };
             let node = match has_gateway {
                 true => self.gateways.get_node(link),
                 false => NodeId::new(Role::Server, player.character.server),
