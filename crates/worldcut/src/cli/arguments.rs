@@ -174,12 +174,12 @@ pub(super) enum NodeCommand {
 
 #[derive(Subcommand)]
 pub(super) enum SnapshotCommand {
-    /// Wait for a new retained snapshot
+    /// Wait for a new snapshot, and retain it until it is deleted
     Create {
         /// Make every server rewrite all of its state
         #[arg(long)]
         full: bool,
-        /// Keep the snapshot until it is deleted
+        /// The name that `snapshot list` shows
         #[arg(long)]
         name: Option<String>,
     },
