@@ -15,7 +15,8 @@ use super::operator::Operator;
 use super::recording::{ClusterSummary, Entry, RateLog, RecordingWriter, SnapshotId};
 use super::{Plan, limit_wait};
 
-const BARRIER_POLL_PERIOD: Duration = Duration::from_millis(20);
+/// For each worker, so that the leader gets as many requests from a hundred as from one.
+const BARRIER_POLL_PERIOD: Duration = Duration::from_millis(3);
 /// After the load has ended, snapshots are requested at this period, whatever the interval.
 const DRAIN_SNAPSHOT_PERIOD: Duration = Duration::from_millis(200);
 const PROGRESS_PERIOD: Duration = Duration::from_millis(200);
@@ -82,7 +83,7 @@ async fn wait_at_barrier(plan: &Plan, share: Share) -> Result<SnapshotId> {
     );
     let snapshot = plan.retain_snapshot(&format!("start-{}", share.index), false).await?;
     while list_arrivals().await?.len() < share.count as usize {
-        tokio::time::sleep(BARRIER_POLL_PERIOD).await;
+        tokio::time::sleep(BARRIER_POLL_PERIOD * share.count).await;
     }
     Ok(snapshot)
 }

@@ -19,6 +19,8 @@ use crate::runtime::Credentials;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
 const REPEAT_PERIOD: Duration = Duration::from_millis(50);
+/// A silent leader may be busy with earlier copies of the request, so the period grows to this.
+const MAX_REPEAT_PERIOD: Duration = Duration::from_millis(400);
 const STATUS_PERIOD: Duration = Duration::from_millis(500);
 
 /// The leader's refusal of a request, which repeating it does not change.
@@ -181,7 +183,8 @@ impl AdminClient {
                     self.connection.send(manager, Message::AdminRequest { request_id, request });
                 }
             }
-            let round_end = Instant::now() + REPEAT_PERIOD;
+            let period = answered_at.elapsed().clamp(REPEAT_PERIOD, MAX_REPEAT_PERIOD);
+            let round_end = Instant::now() + period;
             while let Ok(incoming) = timeout_at(round_end, mailbox.receive()).await {
                 let Incoming::Admin(from, reply) = incoming else { continue };
                 if let AdminReply::NotLeader { leader, reason } = reply {

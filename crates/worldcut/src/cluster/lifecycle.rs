@@ -1,5 +1,6 @@
 //! Waits for a world to take actions, and shuts it down without losing any.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,7 +15,10 @@ use worldcut_core::settings::HEARTBEAT_PERIOD;
 use super::Cluster;
 use crate::admin::AdminClient;
 
-const POLL_PERIOD: Duration = Duration::from_millis(50);
+const MIN_POLL_PERIOD: Duration = Duration::from_millis(50);
+/// Every host may be waiting in `up`, and a status has about 130 bytes for each node. This period,
+/// for each pair of a host and a node, keeps the leader's replies below about 5 MB/s in all.
+const POLL_PERIOD_PER_HOST_AND_NODE: Duration = Duration::from_micros(25);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A cluster looks blocked while its nodes are still starting, so only a lasting block counts.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(15);
@@ -44,6 +48,7 @@ impl Cluster {
     pub async fn wait_for_readiness(&self, admin: &AdminClient) -> Result<Readiness> {
         let node_count = self.get_topology().nodes.len() as u32;
         let blocked_timeout = BLOCKED_TIMEOUT + BLOCKED_TIMEOUT_PER_NODE * node_count;
+        let poll_period = self.choose_poll_period();
         let (mut unblocked_at, mut running_since) = (Instant::now(), None);
         loop {
             self.check_children()?;
@@ -70,8 +75,16 @@ impl Cluster {
                     return Ok(Readiness::Running);
                 }
             }
-            sleep(POLL_PERIOD).await;
+            // Hosts that were started together must not stay in step.
+            sleep(poll_period.mul_f64(rand::random_range(0.5..1.5))).await;
         }
+    }
+
+    fn choose_poll_period(&self) -> Duration {
+        let topology = self.get_topology();
+        let hosts: BTreeSet<_> = topology.machines.values().map(|machine| &machine.host).collect();
+        let pair_count = (hosts.len() * topology.nodes.len()) as u32;
+        MIN_POLL_PERIOD.max(POLL_PERIOD_PER_HOST_AND_NODE * pair_count)
     }
 
     /// Records what `status` says about the world, and returns the reason if it cannot start.
