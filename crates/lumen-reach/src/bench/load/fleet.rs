@@ -16,7 +16,7 @@ use crate::workload::Load;
 
 /// What one worker is given at most. At these rates it uses about half a core, so that its own
 /// queueing stays out of the latencies.
-const PLAYERS_PER_WORKER: f64 = 8_000.0;
+const PLAYERS_PER_WORKER: f64 = 3_500.0;
 const FRAMES_PER_WORKER_PER_S: f64 = 40_000.0;
 
 /// The workers end when this value is dropped, which closes their standard input.
