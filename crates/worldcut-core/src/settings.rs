@@ -126,6 +126,8 @@ define_section!(TransportSettings {
     mode: TransportMode = TransportMode::Auto,
     /// The number of gateways that relay, or 0 to derive it from the number of servers.
     relay_count: u32 = 0,
+    /// Whether relays also carry statuses and directives.
+    relay_control: Option<bool> = None,
     /// The shortest time between two writes of a relay to one peer. By default it grows with
     /// the number of servers.
     linger_us: Option<u64> = None,

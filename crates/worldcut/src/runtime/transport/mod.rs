@@ -197,7 +197,10 @@ impl Transport {
             if !self.detours.record_send(now, to, &message) {
                 return;
             }
-        } else if is_relayable(&message) && self.relay_control_message(now, to, &message) {
+        } else if self.host.settings.relay_control != Some(false)
+            && is_relayable(&message)
+            && self.relay_control_message(now, to, &message)
+        {
             return;
         }
         self.links.send_message(to, message);
