@@ -12,13 +12,17 @@ use crate::world::TickProgress;
 /// Fewer messages than this are not worth the extra poll that would time them.
 const MIN_TIMED_MESSAGE_COUNT: u32 = 64;
 
+/// The number of evenly spaced times within a period at which servers tick.
+const PHASE_COUNT: u32 = 25;
+
 /// The most ticks that a server runs without waiting, to keep its schedule.
 pub(super) const MAX_LATE_TICKS: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct Ticker {
     /// The start of the last tick of this run, and when the next one is due.
-    schedule: Option<(Time, Time)>,
+    last_start: Option<Time>,
+    due: Option<Time>,
     /// The shards that have yet to finish the current tick, last first.
     pending_shards: Vec<ShardId>,
     progress: TickProgress,
@@ -40,7 +44,10 @@ impl Server {
             return Time::MAX;
         }
         self.update_pressure();
-        let due = self.run.ticker.schedule.map_or(now, |(_, due)| due);
+        // Servers start at one directive. Their ticks would stay in phase, and arrive as one burst.
+        let phase =
+            TICK_PERIOD * (self.config.id.index % PHASE_COUNT * 7 % PHASE_COUNT) / PHASE_COUNT;
+        let due = *self.run.ticker.due.get_or_insert(now + phase);
         if now >= due && !self.run.ticker.is_in_tick() {
             self.start_tick(now, due);
         }
@@ -50,16 +57,16 @@ impl Server {
         } else if message_count >= MIN_TIMED_MESSAGE_COUNT {
             self.meter.start_interval(now, Activity { message_count, ticked_shard: None });
         } else if !self.run.ticker.is_in_tick() {
-            return self.run.ticker.schedule.map_or(now, |(_, due)| due);
+            return self.run.ticker.due.unwrap_or(now);
         }
         now
     }
 
     fn start_tick(&mut self, now: Time, due: Time) {
         let ticker = &mut self.run.ticker;
-        self.meter.record_tick(now, ticker.schedule.map(|(start, _)| now - start));
+        self.meter.record_tick(now, ticker.last_start.replace(now).map(|start| now - start));
         // A late tick shortens the next gap, which keeps the rate; a long delay is not made up.
-        ticker.schedule = Some((now, (due + TICK_PERIOD).max(now.saturating_sub(TICK_PERIOD))));
+        ticker.due = Some((due + TICK_PERIOD).max(now.saturating_sub(TICK_PERIOD)));
         ticker.last_flush = now;
         ticker.pending_shards.extend(self.shards.keys().rev());
         ticker.journal_bytes = self.shards.values().map(|owned| owned.get_journal_bytes()).sum();
