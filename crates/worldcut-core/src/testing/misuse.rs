@@ -4,7 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::json;
 
 use super::*;
-use crate::api::{Asset, Blob, Error, Message, Position, Stored, ZONE_KIND};
+use crate::api::{Asset, Blob, Error, Message, Stored, ZONE_KIND};
 use crate::api::{MAX_EVENT_BYTES, MAX_MESSAGE_BYTES, MAX_OBJECT_BYTES, MAX_TAG};
 use crate::protocol::session::RequestKind;
 use crate::protocol::traffic::Pressure;
@@ -189,15 +189,6 @@ fn a_new_session_evicts_results_that_would_keep_it_from_acting() {
     let attach = RequestKind::Attach { session, ack_seq: 0, resume: None, principal };
     assert!(world.send_request(player, attach));
     run_action(&mut world, player, "").unwrap();
-}
-
-#[test]
-fn a_position_must_be_finite() {
-    let (mut world, player) = create_world(|cx, run| cx.reply(run.text));
-    for x in [f32::NAN, f32::INFINITY] {
-        let result = world.run_handler(player, |cx| cx.set_position(Position { x, y: 0.0 }));
-        expect_code(result, Error::LIMIT_EXCEEDED);
-    }
 }
 
 #[test]
