@@ -61,7 +61,7 @@ impl RowKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta<'a> {
     pub kind: &'a str,
-    pub migration_count: u32,
+    pub migration_count: u64,
 }
 
 /// A pocket's stored number: 0 is the main pocket, and `n + 1` is escrow `n`.
@@ -114,7 +114,7 @@ pub struct Envelope<'a> {
     pub shard: ShardId,
     pub to: ObjectId,
     /// The migration count under which the home of `to` last forwarded this message.
-    pub stamp: Option<u32>,
+    pub stamp: Option<u64>,
     #[serde(borrow)]
     pub cargo: Cargo<'a>,
     #[serde(borrow)]
@@ -148,7 +148,7 @@ pub enum Body<'a> {
         rows: Vec<(RowKey, Slice<'a>)>,
     },
     /// Tells the home of `to` where it has arrived.
-    Arrival { shard: ShardId, migration_count: u32 },
+    Arrival { shard: ShardId, migration_count: u64 },
     /// Tells the home of `to` that it has been destroyed.
     Tombstone,
 }

@@ -9,6 +9,8 @@ use crate::api::{MAX_EVENT_BYTES, MAX_MESSAGE_BYTES, MAX_OBJECT_BYTES, MAX_TAG};
 use crate::protocol::session::RequestKind;
 use crate::protocol::traffic::Pressure;
 use crate::quarantine::HandlerId;
+use crate::rows::{Meta, RowKey};
+use crate::world::Value;
 
 const GOLD: Currency = Currency::GOLD;
 
@@ -299,4 +301,19 @@ fn a_system_may_reply_and_call_and_its_continuation_may_destroy() {
     world.deliver_all_messages();
     assert_eq!((world.find_shard(object), world.get_balance(heir, GOLD)), (None, 10));
     world.take_snapshot();
+}
+
+#[test]
+fn messages_follow_an_object_that_has_migrated_more_than_four_billion_times() {
+    let (mut world, player) = create_world(|cx, run| cx.reply(run.text));
+    let meta = Meta { kind: "player", migration_count: u32::MAX.into() };
+    let row = Value::encode(&meta, &mut Vec::new());
+    world.shards[0].table.write_row(player, RowKey::META, Some(row));
+    let migrate_and_credit = |cx: &mut Context| {
+        cx.credit_object(player, Pocket::Main)?;
+        cx.migrate_to(ShardId(1))
+    };
+    world.run_handler(player, migrate_and_credit).unwrap();
+    world.deliver_all_messages();
+    assert_eq!(world.get_balance(player, GOLD), 10);
 }

@@ -25,7 +25,7 @@ const HINT_COUNT: usize = 4096;
 pub(crate) struct Location {
     /// The home itself, from the object's departure until its first arrival elsewhere.
     pub shard: ShardId,
-    migration_count: u32,
+    migration_count: u64,
 }
 
 /// A fixed-size cache of where objects last answered from. A wrong hint costs two more hops.
@@ -102,7 +102,7 @@ impl Zone<'_> {
 
     /// Applies a report at the home. Reports can be reordered, so the highest count wins, and none
     /// counts once the object has come home or been destroyed.
-    pub(super) fn record_arrival(&mut self, id: ObjectId, shard: ShardId, migration_count: u32) {
+    pub(super) fn record_arrival(&mut self, id: ObjectId, shard: ShardId, migration_count: u64) {
         if self.get_location(id).is_some_and(|known| migration_count > known.migration_count) {
             self.set_location(id, Some(Location { shard, migration_count }));
         }
