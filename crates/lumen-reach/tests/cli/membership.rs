@@ -49,6 +49,27 @@ fn one_manager_recovers_a_lost_quorum() {
 }
 
 #[test]
+fn a_named_snapshot_outlives_every_catalog() {
+    let cluster = TestCluster::start("--no-restart --set cluster.machines=3");
+    let [payer, payee] = cluster.find_characters();
+    let id = cluster.run_json("snapshot create --name kept")["id"].take();
+    let expected = cluster.export_snapshot(&id);
+    cluster.connect_player(&payer).pay_durably(&payee, 4);
+    let directory = cluster.get_directory();
+    cluster.run_command("down");
+    for index in 0..3 {
+        std::fs::remove_dir_all(directory.join(format!("data/manager-{index}"))).unwrap();
+    }
+    for node in cluster.list_nodes() {
+        cluster.run_command(&format!("node start {}", node["name"].as_str().unwrap()));
+    }
+    cluster.run_command("manager recover");
+    assert!(cluster.run_command("snapshot list").contains(&format!("recovered-{id}")));
+    assert_eq!(cluster.export_snapshot(&id), expected);
+    assert_eq!(cluster.get_gold_gain(&payee), 4);
+}
+
+#[test]
 fn machines_run_from_their_own_copies_and_one_down_stops_all() {
     let copies = [(); 3].map(|()| TestCluster::new());
     let mut init = copies[0].build_command("init --hosts 127.0.0.1,127.0.0.1,127.0.0.1");
