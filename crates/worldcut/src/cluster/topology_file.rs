@@ -57,6 +57,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_file_of_version_1_is_read() {
+        let text = r#"{
+            "format_version": 1,
+            "map": {"blocks": {"columns": 2, "rows": 1}, "zones_per_block": {"columns": 2, "rows": 2}},
+            "machines": {"0": {"host": "10.0.0.1", "rack": 3}},
+            "nodes": {"gateway-0": {"machine": 0, "port": 7400, "public_port": 7401}}
+        }"#;
+        let address = NodeAddress { machine: 0, port: 7400, public_port: Some(7401) };
+        let expected = Topology {
+            machines: [(0, Machine { host: "10.0.0.1".into(), rack: 3 })].into(),
+            nodes: [("gateway-0".parse().unwrap(), address)].into(),
+            map: WorldMap::new(2, 4),
+        };
+        assert_eq!(decode_topology(text).unwrap(), expected);
+    }
+
+    #[test]
     fn another_format_version_is_refused_before_any_other_field_is_read() {
         let error = decode_topology(r#"{"format_version": 2, "regions": []}"#).unwrap_err();
         assert!(error.to_string().contains("format version 2"), "{error}");
