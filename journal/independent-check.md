@@ -1,0 +1,68 @@
+# The independent check
+
+## Problem
+
+The simulator and the benchmark were written together with the engine, and share its types, its client
+session and its snapshot reader. A misunderstanding common to both sides would pass them. The checker was
+written by a model that had written none of the system, from the promises and the documents, with the
+source open only to learn names and to find causes.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| What to compare a snapshot with | Totals only; balances at quiet points; every snapshot under load | Every snapshot. Totals miss a lost action that was applied. Each character's gold must be its durable sum plus a subset of the steps under way, and a bit set of subset sums makes that exact and cheap. |
+| Which actions can be under way | Those sent before the export; those sent before the client saw a later epoch | The second. It is tighter, and it is the client causality rule itself. |
+| Restore | Any target; a target with no unfinished action | A settled target, restored under load. Otherwise the results of the actions that it holds half done are never reported, and no later balance is known. |
+| Duplicates and late frames | Directed tests; part of every session | Both. They carry an action that destroys 777 gold, so any effect shows in the next export. |
+| Exporting the id that `status` prints | `status` pins it; pin it late; read it without a pin | Without a pin. A pin is a Raft commit and a placement broadcast, and blocks merging for a minute, on each poll. A late pin races with compaction, and a store that lost the race would count as incomplete. An unpinned read can only fail. |
+
+## Promises that were listed
+
+P1 to P6; the rules of the client protocol (order, repeats, generations, replacement, eviction, restore);
+each command, action and JSON shape; no rollback without a cause; blocking with a reason; `down` losing
+nothing; refusal of bad input and of overload. `docs/guarantees.md` maps them to checks, and names those that
+only the simulator and the benchmark cover.
+
+## What it found
+
+No durable action was lost, no lost one was applied, and no export failed its audit. The faults were in
+what the tools report:
+
+| Finding | Cause | Fix |
+|---|---|---|
+| After a cold start with all managers stale, `status` showed snapshot 1197 as the newest, after 1217 had been saved (4 of 4 seeds). Nothing was loaded. | A leader answered before it had heard a store, and during the 500 ms in which it waits to see whether it is merely deposed. | It answers no read in those windows. |
+| The id that `status` printed could not be exported. | Only the newest could be opened. | See the table above. |
+| Six concurrent `migrate` commands failed with an unknown outcome (2 of 3 seeds). | Two chose the same zone as their actor, and one replaced the other. | A migration is repeated. `repair` is not idempotent, so it still reports the unknown outcome. |
+| `object_count` was 0 right after `up --detach`. | The first load report preceded the shards. | `up` waits for the reports. |
+| A restarted server showed its predecessor's tick gap. | The pid was local and the load the leader's. | The load is shown only for the same process. |
+| A short benchmark printed `null` for `min_ticks_per_s`. | No server had 5 s outside faults. | It prints the rate that it has. A run with no time outside faults still has none. |
+
+In-flight messages are rarer in snapshots than expected. On `small.toml`, 8 of 60 exports had one, and 5 had
+a migrating object, because direct delivery takes under a millisecond of each 50 ms tick. With relays and a
+linger of 15 ms it was 185 and 135 of 186. Odd seeds therefore use that transport, and the interval is 63 ms
+so that cuts meet every phase of a tick. A run fails if it has seen neither.
+
+## The checker's own mistakes
+
+- Python 3.11's `asyncio.wait_for` swallowed a cancellation, and a run never ended.
+- One player was silent for 10 s. It looked like a gateway's backoff, but was the WebSocket library waiting
+  in `send` for a closing connection.
+- It counted the 16 generations that `manager recover` skips on purpose as 16 rollbacks.
+- It expected the word "leader" in an error that says "quorum", and text on standard error from a benchmark
+  that gave its violations as JSON.
+- Its first benchmark run had no second outside the fault, so there was no rate to report.
+- Delayed hellos were sent only on a session's first connection: 4 in a run.
+
+At a load average of 100 to 400 on 32 cores, tick gaps reached 5 s, while the checker's own process stalled
+for up to 3.5 s. The limit stays at 100 ms, so the full check needs a machine with idle cores.
+
+## Review of checks that were changed after they failed
+
+| Change | Verdict |
+|---|---|
+| A deleted snapshot is superseded before it is expected to be unlisted | As strict: a delete that did nothing still fails it. |
+| The A-B-A scenario holds the payment's bounce by its contents | Stricter. It still catches `ParkStaleBounce`. |
+| The base of a rollback after a restore is compared with the restored snapshot | Stricter: the restore's own generation was exempt before. |
+| The benchmark accepts a full snapshot that a rollback abandoned | Right, since the rollback needs a cause. But `valid` no longer implies that any full snapshot completed. |
+| A rate's allowance is based on the time measured | Weaker than 98% when under 5 s are outside faults: 95% at 2 s. That is the resolution of counters that advance once a tick, but it also applies to actions, and the tick rate is not checked at all in such a run. Longer runs are unaffected. |
