@@ -15,7 +15,7 @@ source open only to learn names and to find causes.
 | Which actions can be under way | Those sent before the export; those sent before the client saw a later epoch | The second. It is tighter, and it is the client causality rule itself. |
 | Restore | Any target; a target with no unfinished action | A settled target, restored under load. Otherwise the results of the actions that it holds half done are never reported, and no later balance is known. |
 | Duplicates and late frames | Directed tests; part of every session | Both. They carry an action that destroys 777 gold, so any effect shows in the next export. |
-| Exporting the id that `status` prints | `status` pins it; pin it late; read it without a pin | Without a pin. A pin is a Raft commit and a placement broadcast, and blocks merging for a minute, on each poll. A late pin races with compaction, and a store that lost the race would count as incomplete. An unpinned read can only fail. |
+| Exporting the id that `status` prints | `status` pins it; pin it late; read it without a pin | Without a pin. A pin is a Raft commit and a placement broadcast, and blocks merging for a minute, on each poll. A late pin races with compaction, and a store that lost the race would count as incomplete. An unpinned read can only fail. It did, 3.3 s after `status`, so `store.merge_delay_ms` went from 3 to 10 s; the cost of that in restore time was not measured. Remembering 128 or 256 snapshots instead of 64 failed the test that bounds the catalog, so an id can be opened for 6 s at the default interval, which the acceptance tests use. |
 
 ## Promises that were listed
 

@@ -15,6 +15,8 @@ from .players import Players
 
 STATUS_PERIOD_S = 0.5
 MEAN_EXPORT_PERIOD_S = 0.5
+# With an interval that is not a multiple of the tick, cuts meet every phase of a tick.
+INTERVAL_OPTIONS = ["--set", "snapshot.interval_ms=63"]
 # Odd seeds use the transport of a large cluster, in which many more messages cross each cut.
 RELAY_OPTIONS = ["--set", "transport.mode=relay", "--set", "transport.linger_us=15000"]
 
@@ -59,7 +61,7 @@ async def run_faults(cluster: Cluster, seed: int, fault_names: list[str]) -> Non
             cluster.history.record_event("fault_end")
 
     async with own_cluster(cluster), record_failure(cluster, "P6", "the run finishes"):
-        options = ["--workload", WORKLOAD_PATH, "--set", f"seed={seed}"]
+        options = ["--workload", WORKLOAD_PATH, "--set", f"seed={seed}", *INTERVAL_OPTIONS]
         if seed % 2:
             options += RELAY_OPTIONS
         await cluster.run_command("up", "--detach", "--no-restart", *options)

@@ -97,7 +97,7 @@ define_section!(StoreSettings {
     /// A lower value shortens restores and writes more.
     fold_percent: u64 = 100,
     /// How long complete snapshots stay unmerged, so that a lagging store can fetch them.
-    merge_delay_ms: u64 = 3_000,
+    merge_delay_ms: u64 = 10_000,
     /// The rate at which a store copies missing data from its peers.
     repair_bytes_per_s: u64 = 64 << 20,
     /// The highest rate at which a store verifies the checksums of its files.

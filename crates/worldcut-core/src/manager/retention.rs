@@ -21,9 +21,6 @@ const MAX_PERIODIC_COUNT: u64 = 24 * 60;
 /// How long a pin keeps a snapshot readable.
 const LEASE_DURATION: Duration = Duration::from_secs(60);
 
-/// How long a tool may still open a snapshot after a newer one has completed.
-const SUPERSEDED_GRACE_MS: u64 = 10_000;
-
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 
 /// The time that stores get to reclaim a snapshot before the disk budget removes another.
@@ -43,7 +40,8 @@ pub fn list_snapshots(catalog: &Catalog) -> Vec<SnapshotInfo> {
 pub fn find_just_superseded(view: View<'_>, id: Epoch) -> Option<&SnapshotInfo> {
     let recent = &view.catalog.recent_snapshots;
     let (info, next) = recent.iter().zip(recent.iter().skip(1)).find(|(info, _)| info.id == id)?;
-    (view.unix_time_ms.abs_diff(next.unix_time_ms) < SUPERSEDED_GRACE_MS).then_some(info)
+    let age_ms = view.unix_time_ms.abs_diff(next.unix_time_ms);
+    (age_ms < view.settings.store.merge_delay_ms).then_some(info)
 }
 
 /// Retains the snapshot that is about to complete, if a period has passed since the last one.
