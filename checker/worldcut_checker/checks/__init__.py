@@ -6,7 +6,7 @@ from pathlib import Path
 
 from ..history import Json, get_export_path, read_json_lines
 from . import timeline
-from .economy import check_holdings, check_results
+from .economy import HoldingsModel, check_results
 from .report import Report
 from .sessions import Action, replay_sessions
 from .snapshots import audit_snapshot
@@ -58,16 +58,15 @@ def check_exports(
             origin_ids[event["snapshot"]] = event["snapshot"]
         elif timeline.is_command(event, ["snapshot", "restore"]) and event.get("output"):
             origin_ids[event["output"]["id"]] = int(event["arguments"][2])
-    origins: dict[int, dict[str, Json]] = {}
+    models: dict[int, HoldingsModel] = {}
     for snapshot_id in sorted({e["snapshot"] for e in events if e["event"] == "export"}):
         records = read_json_lines(get_export_path(directory, snapshot_id))
         characters = audit_snapshot(snapshot_id, records, report)
         if snapshot_id in origin_ids.values():
-            origins[snapshot_id] = characters
+            descendants = [action for action in actions if action.origin == snapshot_id]
+            models[snapshot_id] = HoldingsModel(characters, descendants)
         if first_ids := [first_id for first_id in origin_ids if first_id <= snapshot_id]:
-            origin_id = origin_ids[max(first_ids)]
-            descendants = [action for action in actions if action.origin == origin_id]
-            check_holdings(snapshot_id, characters, origins[origin_id], descendants, report)
+            models[origin_ids[max(first_ids)]].check_snapshot(snapshot_id, characters, report)
 
 
 def check_faults(events: list[Json], actions: list[Action], report: Report) -> list[Json]:

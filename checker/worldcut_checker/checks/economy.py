@@ -1,6 +1,6 @@
 """Checks results against the game's rules, and each character's holdings against the results."""
 
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -159,43 +159,60 @@ class Holdings:
         return f"these excess counts of items: {wrong}" if wrong else None
 
 
-def check_holdings(
-    snapshot_id: int,
-    characters: dict[str, Json],
-    origin: dict[str, Json],
-    actions: list[Action],
-    report: Report,
-) -> None:
-    """Compares a snapshot's characters with those of `origin` plus the `actions` since then.
+class HoldingsModel:
+    """Predicts the characters of successive snapshots from those of `origin` and the actions since.
 
-    An action whose durable result has an epoch up to `snapshot_id` must be in the snapshot whole.
-    A lost one, or one sent after its client saw a later epoch, must be absent. Of any other, each
-    step may be present or not.
+    An action whose durable result has an epoch up to a snapshot's id must be in it whole. A lost
+    one, or one sent after its client saw a later epoch, must be absent. Of any other, each step may
+    be present or not.
     """
-    offers = index_offers(actions)
-    expected: dict[str, Holdings] = defaultdict(Holdings)
-    for id_, record in origin.items():
-        expected[id_].apply_change(Change(id_, 1, record["gold"], record["items"]))
-    for action in actions:
-        if action.outcome == "lost" or action.seen_epoch > snapshot_id:
-            continue
-        request, value = action.request, get_value(action)
-        if action.outcome != "durable" or not action.result:
-            for id_ in (action.actor, request.get("to", ""), request.get("from", "")):
-                expected[id_].is_known = False
-        elif action.result["epoch"] <= snapshot_id:
-            for change in [] if value is None else list_changes(action.actor, request, value):
-                expected[change.owner].apply_change(change)
-        elif value is None:
-            for change in list_refunded_changes(action, offers):
-                expected[change.owner].allow_change(change)
-        else:
-            for change in list_changes(action.actor, request, value):
-                expected[change.owner].allow_change(change)
 
-    for id_ in origin:
-        subject = f"character {id_} in snapshot {snapshot_id}"
-        if report.require(id_ in characters, "P3", f"{subject} is missing"):
-            mismatch = expected[id_].is_known and expected[id_].find_mismatch(characters[id_])
-            report.require(not mismatch, "P5", f"{subject} has {mismatch}")
-            report.counts["holdings compared"] += expected[id_].is_known
+    def __init__(self, origin: dict[str, Json], actions: list[Action]) -> None:
+        self._offers = index_offers(actions)
+        self._character_ids = list(origin)
+        self._settled: dict[str, Holdings] = defaultdict(Holdings)
+        for id_, record in origin.items():
+            self._settled[id_].apply_change(Change(id_, 1, record["gold"], record["items"]))
+        kept = (action for action in actions if action.outcome != "lost")
+        self._future = deque(sorted(kept, key=lambda action: action.seen_epoch))
+        self._pending: list[Action] = []
+
+    def check_snapshot(self, snapshot_id: int, characters: dict[str, Json], report: Report) -> None:
+        """Must be called with ascending ids."""
+        self._settle_actions(snapshot_id)
+        expected = self._allow_pending_actions()
+        for id_ in self._character_ids:
+            subject = f"character {id_} in snapshot {snapshot_id}"
+            if report.require(id_ in characters, "P3", f"{subject} is missing"):
+                mismatch = expected[id_].is_known and expected[id_].find_mismatch(characters[id_])
+                report.require(not mismatch, "P5", f"{subject} has {mismatch}")
+                report.counts["holdings compared"] += expected[id_].is_known
+
+    def _settle_actions(self, snapshot_id: int) -> None:
+        while self._future and self._future[0].seen_epoch <= snapshot_id:
+            self._pending.append(self._future.popleft())
+        candidates, self._pending = self._pending, []
+        for action in candidates:
+            result = action.result if action.outcome == "durable" else None
+            if not result or result["epoch"] > snapshot_id:
+                self._pending.append(action)
+            elif (value := get_value(action)) is not None:
+                for change in list_changes(action.actor, action.request, value):
+                    self._settled[change.owner].apply_change(change)
+
+    def _allow_pending_actions(self) -> dict[str, Holdings]:
+        expected: dict[str, Holdings] = defaultdict(Holdings)
+        for id_, settled in self._settled.items():
+            expected[id_] = Holdings(gold=settled.gold, items=settled.items)
+        for action in self._pending:
+            request, value = action.request, get_value(action)
+            if action.outcome != "durable":
+                for id_ in (action.actor, request.get("to", ""), request.get("from", "")):
+                    expected[id_].is_known = False
+            elif value is None:
+                for change in list_refunded_changes(action, self._offers):
+                    expected[change.owner].allow_change(change)
+            else:
+                for change in list_changes(action.actor, request, value):
+                    expected[change.owner].allow_change(change)
+        return expected
