@@ -39,7 +39,7 @@ what the tools report:
 | A short benchmark printed `null` for `min_ticks_per_s`. | No server had 5 s outside faults. | It prints the rate that it has. A run with no time outside faults still has none. |
 
 In-flight messages are rarer in snapshots than expected. On `small.toml`, 8 of 60 exports had one, and 5 had
-a migrating object, because direct delivery takes under a millisecond of each 50 ms tick. With relays and a
+a migrating object, because direct delivery takes under a millisecond, and all servers then ticked in phase. With relays and a
 linger of 15 ms it was 185 and 135 of 186. Odd seeds therefore use that transport, and the interval is 63 ms
 so that cuts meet every phase of a tick. A run fails if it has seen neither.
 
@@ -65,4 +65,4 @@ for up to 3.5 s. The limit stays at 100 ms, so the full check needs a machine wi
 | The A-B-A scenario holds the payment's bounce by its contents | Stricter. It still catches `ParkStaleBounce`. |
 | The base of a rollback after a restore is compared with the restored snapshot | Stricter: the restore's own generation was exempt before. |
 | The benchmark accepts a full snapshot that a rollback abandoned | Right, since the rollback needs a cause. But `valid` no longer implies that any full snapshot completed. |
-| A rate's allowance is based on the time measured | Weaker than 98% when under 5 s are outside faults: 95% at 2 s. That is the resolution of counters that advance once a tick, but it also applies to actions, and the tick rate is not checked at all in such a run. Longer runs are unaffected. |
+| A rate's allowance is based on the time measured | Weaker than 98% when under 5 s are outside faults: 95% at 2 s. That is the resolution of counters that advance once a tick, but it also applies to actions, and the tick rate is not checked at all in such a run. Longer runs are unaffected. The flat 98% has since been put back. |

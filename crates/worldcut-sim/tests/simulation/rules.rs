@@ -32,14 +32,18 @@ fn message_counts_restart_with_each_generation() -> Result {
 }
 
 /// Player 0 acts after a cut that server 1 and gateway 1 do not hear of, and player 1 acts after
-/// `reveal_epoch`. The snapshot must hold neither action.
+/// `reveal_epoch`. The snapshot must hold neither action. Replicas would also tell server 1 of the
+/// cut, so they reach it only with `delivers_replicas`.
 fn act_across_the_cut(
     mut simulation: Simulation,
+    delivers_replicas: bool,
     reveal_epoch: impl FnOnce(&mut Simulation) -> Result,
 ) -> Result {
     simulation.run_for(milliseconds(200))?;
-    simulation.hold_messages(|_, to, message| {
-        [SERVERS[1], GATEWAYS[1]].contains(&to) && matches!(message, Message::Directive(_))
+    simulation.hold_messages(move |_, to, message| match message {
+        Message::Directive(_) => [SERVERS[1], GATEWAYS[1]].contains(&to),
+        Message::Traffic(_) => to == SERVERS[1] && !delivers_replicas,
+        _ => false,
     });
     let request = cut_servers(&mut simulation, &SERVERS[..1])?;
     let cause = submit_loot(&mut simulation, 0);
@@ -59,7 +63,7 @@ fn act_across_the_cut(
 pub fn act_after_seeing_the_next_epoch(plan: Plan) -> Result {
     let mut simulation = start_cluster(plan)?;
     (0..3).try_for_each(|player| simulation.connect_player(player, GATEWAYS[0]))?;
-    act_across_the_cut(simulation, |simulation| simulation.connect_player(1, GATEWAYS[1]))
+    act_across_the_cut(simulation, false, |simulation| simulation.connect_player(1, GATEWAYS[1]))
 }
 
 #[test]
@@ -72,7 +76,7 @@ fn a_gateway_learns_the_epoch_before_it_serves_a_connection() -> Result {
 pub fn read_a_replica_of_the_next_epoch(plan: Plan) -> Result {
     let mut simulation = start_cluster(plan)?;
     (0..3).try_for_each(|player| simulation.connect_player(player, GATEWAYS[player]))?;
-    act_across_the_cut(simulation, |simulation| simulation.run_for(milliseconds(150)))
+    act_across_the_cut(simulation, true, |simulation| simulation.run_for(milliseconds(150)))
 }
 
 #[test]
