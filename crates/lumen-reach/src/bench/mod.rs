@@ -144,7 +144,7 @@ impl Plan {
     }
 }
 
-async fn limit_wait<T>(future: impl Future<Output = T>) -> Result<T> {
+async fn run_with_timeout<T>(future: impl Future<Output = T>) -> Result<T> {
     let result = tokio::time::timeout(OPERATION_TIMEOUT, future).await;
     result.ok().with_context(|| format!("the cluster did not finish within {OPERATION_TIMEOUT:?}"))
 }

@@ -11,7 +11,7 @@ use worldcut_core::ids::{Epoch, ShardId};
 use super::check::recount::Recount;
 use super::load::{Share, is_whole};
 use super::recording::{Entry, RecordingWriter, SnapshotId};
-use super::{Plan, limit_wait};
+use super::{Plan, run_with_timeout};
 
 const FINAL_SNAPSHOT_POLL_PERIOD: Duration = Duration::from_millis(500);
 
@@ -70,7 +70,7 @@ async fn obtain_final_snapshot(plan: &Plan, is_creator: bool) -> Result<Snapshot
             }
         }
     };
-    limit_wait(obtain).await.flatten().context("no final snapshot")
+    run_with_timeout(obtain).await.flatten().context("no final snapshot")
 }
 
 /// A share is a run of consecutive shards, which in a new world are those of the same servers.

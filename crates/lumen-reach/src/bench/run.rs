@@ -9,11 +9,11 @@ use worldcut::cli::start_progress;
 
 use super::clock::RunClock;
 use super::events::{self, EventRunner};
-use super::load::{Fleet, Order, Share};
+use super::load::{Order, Share, WorkerPool};
 use super::monitor::{ProcessMeter, StatusMonitor, measure_scheduling_delay_ms};
 use super::operator::Operator;
 use super::recording::{ClusterSummary, Entry, RateLog, RecordingWriter, SnapshotId};
-use super::{Plan, limit_wait};
+use super::{Plan, run_with_timeout};
 
 /// For each worker, so that the leader gets as many requests from a hundred as from one.
 const BARRIER_POLL_PERIOD: Duration = Duration::from_millis(3);
@@ -35,25 +35,25 @@ pub async fn record_run(
     output_directory: &Path,
 ) -> Result<Vec<PathBuf>> {
     let progress = start_progress("logging in");
-    let fleet = Fleet::start(plan, share, output_directory).await?;
+    let workers = WorkerPool::start(plan, share, output_directory).await?;
     let operator = match share.index {
-        0 => Some(limit_wait(Operator::connect(&plan.cluster)).await??),
+        0 => Some(run_with_timeout(Operator::connect(&plan.cluster)).await??),
         _ => None,
     };
     progress.set_message("waiting for the other workers");
     let initial = wait_at_barrier(plan, share).await?;
     let start_time = SystemTime::now();
     let clock = RunClock::new(start_time, plan.workload.warmup_s);
-    fleet.send_order(&Order::Start(start_time)).await;
+    workers.send_order(&Order::Start(start_time)).await;
     drop(progress);
     if plan.is_attached {
         eprintln!("note: the warm-up starts now, and ends in {} s", plan.workload.warmup_s);
     }
 
-    let mut paths = fleet.output_paths.clone();
+    let mut paths = workers.output_paths.clone();
     let run = async {
-        let Some(operator) = operator else { return follow_run(plan, clock, &fleet).await };
-        let summary = coordinate_run(plan, clock, &fleet, &operator, initial).await?;
+        let Some(operator) = operator else { return follow_run(plan, clock, &workers).await };
+        let summary = coordinate_run(plan, clock, &workers, &operator, initial).await?;
         let path = output_directory.join("cluster.recording");
         let mut writer = RecordingWriter::create(&path)?;
         writer.append_entry(&Entry::Cluster(Box::new(summary)))?;
@@ -99,19 +99,19 @@ async fn show_progress(plan: &Plan, clock: RunClock) {
 }
 
 /// The part of a machine that only generates load.
-async fn follow_run(plan: &Plan, clock: RunClock, fleet: &Fleet) -> Result<()> {
+async fn follow_run(plan: &Plan, clock: RunClock, workers: &WorkerPool) -> Result<()> {
     let announce_events = async {
         for (index, event) in events::list_events(&plan.workload) {
             clock.sleep_until(event.at_s).await;
             let nodes = events::resolve_target(plan, event.target).await.unwrap_or_default();
-            fleet.send_order(&Order::Event { index, nodes }).await;
+            workers.send_order(&Order::Event { index, nodes }).await;
         }
         Ok(())
     };
-    tokio::try_join!(announce_events, drain_workers(plan, clock, fleet)).map(drop)
+    tokio::try_join!(announce_events, drain_workers(plan, clock, workers)).map(drop)
 }
 
-async fn drain_workers(plan: &Plan, clock: RunClock, fleet: &Fleet) -> Result<()> {
+async fn drain_workers(plan: &Plan, clock: RunClock, workers: &WorkerPool) -> Result<()> {
     let request_snapshots = async {
         clock.sleep_until(plan.workload.duration_s).await;
         loop {
@@ -121,7 +121,7 @@ async fn drain_workers(plan: &Plan, clock: RunClock, fleet: &Fleet) -> Result<()
         }
     };
     tokio::select! {
-        result = fleet.wait_for_exit() => result,
+        result = workers.wait_for_exit() => result,
         never = request_snapshots => never,
     }
 }
@@ -129,14 +129,14 @@ async fn drain_workers(plan: &Plan, clock: RunClock, fleet: &Fleet) -> Result<()
 async fn coordinate_run(
     plan: &Plan,
     clock: RunClock,
-    fleet: &Fleet,
+    workers: &WorkerPool,
     operator: &Operator,
     initial: SnapshotId,
 ) -> Result<ClusterSummary> {
     let workload = &plan.workload;
     let summary = RefCell::new(ClusterSummary::default());
     summary.borrow_mut().snapshots.initial = initial;
-    let runner = EventRunner::new(plan, clock, fleet, operator, &summary);
+    let runner = EventRunner::new(plan, clock, workers, operator, &summary);
     let mut monitor = StatusMonitor::new(initial.generation, workload.duration_s);
     let generation = monitor.watch_generation();
     let mut rates = RateLog::default();
@@ -145,7 +145,7 @@ async fn coordinate_run(
             async { tokio::join!(runner.run_events(), sample_snapshots(plan, clock, &summary)) };
         let deadline = async {
             clock.sleep_until(workload.duration_s).await;
-            limit_wait(std::future::pending::<()>()).await
+            run_with_timeout(std::future::pending::<()>()).await
         };
         tokio::select! {
             _ = operations => clock.sleep_until(workload.duration_s + LAST_LOAD_DELAY_S).await,
@@ -161,7 +161,7 @@ async fn coordinate_run(
             measure_nodes,
             measure_scheduling_delay_ms(clock, workload.duration_s),
             finish_operations,
-            drain_workers(plan, clock, fleet)
+            drain_workers(plan, clock, workers)
         )
     };
     let background = async {

@@ -16,7 +16,7 @@ use worldcut_core::protocol::admin::ABANDONED_BY_ROLLBACK;
 use self::injector::{Injector, is_termination};
 use super::Plan;
 use super::clock::RunClock;
-use super::load::{Fleet, Order};
+use super::load::{Order, WorkerPool};
 use super::operator::Operator;
 use super::recording::{ClusterSummary, EventRecord, Impact, Interval, SnapshotId};
 use crate::game::actions::{Action, Rewrite};
@@ -70,7 +70,7 @@ pub async fn resolve_target(plan: &Plan, target: Target) -> Result<Vec<NodeId>> 
 pub struct EventRunner<'a> {
     plan: &'a Plan,
     clock: RunClock,
-    fleet: &'a Fleet,
+    workers: &'a WorkerPool,
     operator: &'a Operator,
     summary: &'a RefCell<ClusterSummary>,
     /// `None` if someone else injects the faults.
@@ -88,7 +88,7 @@ impl<'a> EventRunner<'a> {
     pub fn new(
         plan: &'a Plan,
         clock: RunClock,
-        fleet: &'a Fleet,
+        workers: &'a WorkerPool,
         operator: &'a Operator,
         summary: &'a RefCell<ClusterSummary>,
     ) -> Self {
@@ -110,7 +110,7 @@ impl<'a> EventRunner<'a> {
             restore_lock: Default::default(),
             plan,
             clock,
-            fleet,
+            workers,
             operator,
             summary,
         }
@@ -154,7 +154,7 @@ impl<'a> EventRunner<'a> {
             }
             return self.run_fault(index, event, nodes).await;
         }
-        self.fleet.send_order(&Order::Event { index, nodes: nodes.clone() }).await;
+        self.workers.send_order(&Order::Event { index, nodes: nodes.clone() }).await;
         self.run_operation(index, event, &nodes).await?;
         self.update_record(index, |record| record.interval.end_s = self.clock.get_time_s());
         Ok(())
@@ -178,7 +178,7 @@ impl<'a> EventRunner<'a> {
         });
         let (fault, order) = (event.clone(), Order::Event { index, nodes: nodes.clone() });
         self.call_injector(move |injector| injector.inject_fault(index, &fault, &nodes)).await?;
-        self.fleet.send_order(&order).await;
+        self.workers.send_order(&order).await;
         if end_s.is_finite() && self.injector.is_some() {
             self.clock.sleep_until(end_s.min(self.plan.workload.duration_s)).await;
             self.call_injector(move |injector| injector.undo_fault(index)).await?;

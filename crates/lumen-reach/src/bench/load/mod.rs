@@ -4,10 +4,10 @@
 //! large workload needs several workers even on one machine.
 
 mod bot;
-mod fleet;
 mod group;
 mod link;
 mod player;
+mod pool;
 mod recorder;
 mod schedule;
 mod worker;
@@ -16,7 +16,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-pub use fleet::Fleet;
+pub use pool::WorkerPool;
 pub use worker::{Assignment, Order, run_worker, serve_standard_input};
 
 /// Every `count`-th player, starting with the one of rank `index`.

@@ -20,13 +20,13 @@ const PLAYERS_PER_WORKER: f64 = 3_500.0;
 const FRAMES_PER_WORKER_PER_S: f64 = 40_000.0;
 
 /// The workers end when this value is dropped, which closes their standard input.
-pub struct Fleet {
+pub struct WorkerPool {
     pub output_paths: Vec<PathBuf>,
     inputs: Mutex<Vec<ChildStdin>>,
     children: Mutex<Vec<Child>>,
 }
 
-impl Fleet {
+impl WorkerPool {
     /// Returns when every player of `share` is logged in.
     pub async fn start(plan: &Plan, share: Share, output_directory: &Path) -> Result<Self> {
         let loads =
