@@ -61,8 +61,7 @@ fn act_across_the_cut(
 /// Player 0 sees a result from after the cut. Player 1 then connects, and acts through a gateway
 /// and on a server that the announcement of the cut has not reached.
 pub fn act_after_seeing_the_next_epoch(plan: Plan) -> Result {
-    // A replica would also tell that server about the cut, and so hide an action without a color.
-    let mut simulation = start_cluster(Plan { has_views: false, ..plan })?;
+    let mut simulation = start_cluster(plan)?;
     (0..3).try_for_each(|player| simulation.connect_player(player, GATEWAYS[0]))?;
     act_across_the_cut(simulation, false, |simulation| simulation.connect_player(1, GATEWAYS[1]))
 }
