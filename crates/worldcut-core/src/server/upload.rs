@@ -1,6 +1,6 @@
 //! Writes parts to stores, and tells when a quorum holds them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::part::EncodedPart;
@@ -16,7 +16,9 @@ use crate::protocol::storage::{Write, Written};
 /// A write ends with the block that takes it past this size.
 const TARGET_WRITE_BYTES: usize = 512 << 10;
 /// The most unacknowledged writes of one upload.
-const WINDOW: usize = 6;
+const WINDOW: usize = 32;
+/// The most writes that one timeout repeats. A slow disk causes more timeouts than loss does.
+const RETRANSMISSION_WINDOW: usize = 6;
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a store with a gap in its chain gets for repair before it is asked again.
@@ -57,33 +59,35 @@ impl Upload {
         self.writes.is_empty() && !self.has_gap
     }
 
-    pub fn handle_written(&mut self, now: Time, written: &Written) {
+    /// Returns whether `written` acknowledges one of this upload's writes.
+    pub fn handle_written(&mut self, now: Time, written: &Written) -> bool {
         let mut sent = self.writes.iter().take(self.sent_count);
-        if let Some(index) = sent.position(|write| write.write_id == written.write_id) {
-            self.writes.remove(index);
-            self.sent_count -= 1;
-            self.has_gap |= !written.incomplete.is_empty();
-            self.record_progress(now);
-        }
+        let Some(index) = sent.position(|write| write.write_id == written.write_id) else {
+            return false;
+        };
+        self.writes.remove(index);
+        self.sent_count -= 1;
+        self.has_gap |= !written.incomplete.is_empty();
+        self.record_progress(now);
+        true
     }
 
     pub fn poll(&mut self, now: Time, store: NodeId, effects: &mut Effects) -> Time {
-        let mut first = self.sent_count;
+        let (mut first, mut end) = (self.sent_count, WINDOW);
         if first == 0 && !self.writes.is_empty() {
             self.record_progress(now);
         } else if first > 0 && now >= self.retransmit_at {
-            first = 0;
+            (first, end) = (0, RETRANSMISSION_WINDOW);
             self.retransmit_at = now + self.get_stall(now).min(MAX_RETRANSMISSION_TIMEOUT);
         }
-        // A store judges a layer when it gets the last block, so that one must not overtake.
-        let mut is_sendable = true;
-        for (index, write) in self.writes.iter().enumerate().take(WINDOW).skip(first) {
-            is_sendable &=
-                index == 0 || !write.blocks.iter().any(|block| block.is_last && block.index > 0);
-            if is_sendable {
-                effects.send(store, Message::Write(write.clone()));
-                self.sent_count = self.sent_count.max(index + 1);
+        for (index, write) in self.writes.iter().enumerate().take(end).skip(first) {
+            // A store judges a layer when it gets the last block. If that one overtakes, a delta is
+            // only sent again, but a base is encoded again, so its last block waits for the others.
+            if index > 0 && write.is_bulk() && write.blocks.iter().any(|block| block.is_last) {
+                break;
             }
+            effects.send(store, Message::Write(write.clone()));
+            self.sent_count = self.sent_count.max(index + 1);
         }
         if self.sent_count == 0 { Time::MAX } else { self.retransmit_at }
     }
@@ -144,8 +148,11 @@ impl Uploader {
 
     pub fn handle_written(&mut self, now: Time, store: NodeId, written: &Written) {
         let groups = self.parts.iter_mut().flat_map(|part| part.groups.values_mut());
-        let uploads = groups.filter_map(|group| group.uploads.get_mut(&store));
-        uploads.for_each(|upload| upload.handle_written(now, written));
+        let mut uploads = groups.filter_map(|group| group.uploads.get_mut(&store));
+        if uploads.any(|upload| upload.handle_written(now, written)) {
+            // The remaining uploads were queued behind that write, so they are not overdue.
+            uploads.for_each(|upload| upload.retransmit_at = now + MIN_RETRANSMISSION_TIMEOUT);
+        }
     }
 
     /// Drops the parts up to `complete`. A store that still lacks one gets it from its peers.
@@ -177,6 +184,8 @@ impl Server {
         effects: &mut Effects,
     ) -> Time {
         let mut deadline = Time::MAX;
+        // A delta that overtakes its parent is a gap, so a part waits until older ones are sent.
+        let mut blocked_replicas = BTreeSet::new();
         for part in &mut self.run.uploader.parts {
             let mut is_durable = true;
             for (index, GroupUpload { writes, uploads }) in &mut part.groups {
@@ -191,7 +200,12 @@ impl Server {
                             _ => *upload = Upload::new(writes.clone()),
                         }
                     }
-                    deadline = deadline.min(upload.poll(now, *store, effects));
+                    if upload.sent_count > 0 || !blocked_replicas.contains(&(*index, *store)) {
+                        deadline = deadline.min(upload.poll(now, *store, effects));
+                    }
+                    if upload.sent_count < upload.writes.len() {
+                        blocked_replicas.insert((*index, *store));
+                    }
                     replica_count += usize::from(upload.is_replicated());
                 }
                 is_durable &= replica_count >= group.get_quorum();
@@ -202,5 +216,45 @@ impl Server {
             }
         }
         deadline
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::archive::LayerId;
+    use crate::ids::{Role, ShardId};
+
+    /// Returns an upload of one layer, with one block in each write.
+    fn build_upload(from: Epoch, block_count: u32) -> Upload {
+        let layer = LayerId { shard: ShardId(0), from, to: 9 };
+        let mut uploader = Uploader::new(0);
+        Upload::new((0..block_count).map(|index| {
+            let is_last = index + 1 == block_count;
+            uploader.build_write(1, vec![Block { layer, index, is_last, bytes: Bytes::new() }])
+        }))
+    }
+
+    fn count_sends(upload: &mut Upload, now: Time) -> usize {
+        let mut effects = Effects::default();
+        upload.poll(now, NodeId::new(Role::Store, 0), &mut effects);
+        effects.sends.len()
+    }
+
+    #[test]
+    fn only_a_base_holds_back_its_last_block() {
+        assert_eq!(count_sends(&mut build_upload(8, 3), Time::ZERO), 3);
+        assert_eq!(count_sends(&mut build_upload(0, 3), Time::ZERO), 2);
+    }
+
+    #[test]
+    fn a_timeout_repeats_only_the_oldest_writes() {
+        let mut upload = build_upload(8, 100);
+        assert_eq!(count_sends(&mut upload, Time::ZERO), WINDOW);
+        let now = Time::ZERO + MIN_RETRANSMISSION_TIMEOUT;
+        assert_eq!(count_sends(&mut upload, now), RETRANSMISSION_WINDOW);
+        assert_eq!(count_sends(&mut upload, now), 0);
     }
 }
