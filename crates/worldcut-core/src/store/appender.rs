@@ -69,7 +69,8 @@ pub(super) struct Appender {
     write_start_time: Time,
     /// The earliest time by which a queued write must start.
     due_time: Time,
-    retry_time: Time,
+    /// No frame starts before this time.
+    resume_time: Time,
 }
 
 impl Appender {
@@ -94,7 +95,7 @@ impl Appender {
             is_writing: false,
             write_start_time: Time::ZERO,
             due_time: Time::MAX,
-            retry_time: Time::ZERO,
+            resume_time: Time::ZERO,
         }
     }
 
@@ -114,12 +115,21 @@ impl Appender {
 
     /// Returns the time at which the next frame can start, unless an event comes first.
     pub fn get_deadline(&self) -> Time {
-        if self.is_writing { Time::MAX } else { self.due_time.max(self.retry_time) }
+        if self.is_writing { Time::MAX } else { self.due_time.max(self.resume_time) }
     }
 
     /// Returns whether the frame that is being written has taken longer than `timeout`.
     pub fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
         self.is_writing && now > self.write_start_time + timeout
+    }
+
+    /// Returns the time since the last frame started.
+    pub fn get_frame_duration(&self, now: Time) -> Duration {
+        now - self.write_start_time
+    }
+
+    pub fn pause_until(&mut self, resume_time: Time) {
+        self.resume_time = resume_time;
     }
 
     /// Returns the layers of `shard` that have a pending block.
@@ -224,6 +234,6 @@ impl Appender {
         self.queue.clear();
         self.pending.clear();
         self.due_time = Time::MAX;
-        (self.queue_bytes, self.is_writing, self.retry_time) = (0, false, now + RETRY_DELAY);
+        (self.queue_bytes, self.is_writing, self.resume_time) = (0, false, now + RETRY_DELAY);
     }
 }

@@ -23,6 +23,7 @@ mod scrub;
 mod streams;
 #[cfg(test)]
 mod tests;
+mod throttle;
 mod view;
 
 use std::collections::BTreeSet;
@@ -45,6 +46,7 @@ use self::recovery::Recovery;
 use self::repair::Repairer;
 use self::scrub::{ScrubStep, Scrubber};
 use self::streams::{ChunkRead, Streams};
+use self::throttle::Throttle;
 use self::view::{View, has_same_replicas};
 use crate::archive::{Block, LayerId};
 use crate::defect::Defect;
@@ -90,6 +92,7 @@ pub struct Store {
     compactor: Compactor,
     repairer: Repairer,
     scrubber: Scrubber,
+    throttle: Throttle,
     pin_file: PinFile,
     /// See [`Recovery::unconfirmed`]. They lead every log frame until one succeeds.
     unconfirmed: Vec<Record>,
@@ -138,6 +141,7 @@ impl Store {
             compactor: Compactor::new(&config.settings.store),
             repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
             scrubber: Scrubber::new(&config.settings.store, recovery.suspect_files),
+            throttle: Throttle::new(&config.settings.store),
             pin_file: PinFile::open(disk)?,
             unconfirmed: recovery.unconfirmed,
             displaced_blocks: recovery.displaced_blocks,
@@ -234,10 +238,14 @@ impl Store {
         };
         appender.handle_success(now, blocks, &mut self.index);
         self.disk_error = None;
+        let duration = appender.get_frame_duration(now);
         if is_log {
+            self.throttle.record_log_frame(now, duration);
             self.unconfirmed.clear();
             self.displaced_blocks.clear();
             self.synced_watermark = (commit.watermark, Some(commit.file));
+        } else {
+            appender.pause_until(now + self.throttle.get_bulk_pause(now, duration));
         }
         for waiter in commit.waiters {
             self.notify_waiter(waiter, effects);
@@ -271,7 +279,7 @@ impl Store {
                 self.index.graphs.entry(shard).and_modify(|graph| view.collect_garbage(now, graph));
             }
         }
-        self.start_compaction(now, effects);
+        self.start_background_work(now, effects);
     }
 
     fn handle_directive(&mut self, now: Time, from: NodeId, directive: Directive) {
@@ -326,7 +334,6 @@ impl Store {
         self.is_status_due |= self.heartbeat_count.is_multiple_of(STATUS_HEARTBEATS);
         self.is_repair_due = true;
         self.streams.expire_streams(now);
-        self.scrubber.poll(now, &self.files, effects);
         if let Some(view) = &mut self.view {
             view.advance_time(
                 now,
@@ -334,7 +341,7 @@ impl Store {
             );
         }
         self.sweep_shards(now);
-        self.start_compaction(now, effects);
+        self.start_background_work(now, effects);
         self.check_log(now);
         self.pin_file.poll(effects);
         let unused_files = self.files.take_unused_files();
@@ -383,7 +390,11 @@ impl Store {
         }
     }
 
-    fn start_compaction(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
+    fn start_background_work(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
+        if !self.throttle.admit_step(now, &self.files) {
+            return;
+        }
+        self.scrubber.poll(now, &self.files, effects);
         if let Some(view) = self.view.as_ref().filter(|view| view.is_current(self.watermark)) {
             let variant = self.random.random_range(1..=u64::MAX);
             self.compactor.poll(now, &mut self.index, view, &mut self.files, variant, effects);
@@ -479,15 +490,16 @@ impl Node for Store {
         {
             self.repairer.schedule_repairs(now, &self.index, view, &self.log);
         }
-        let repair_deadline = self.repairer.poll(now, &mut self.bulk, &mut effects.sends);
+        let mut deadline = self.repairer.poll(now, &mut self.bulk, &mut effects.sends);
         if self.unconfirmed.is_empty() {
             self.bulk.poll(now, self.watermark, &mut self.files, effects);
+            deadline = deadline.min(self.bulk.get_deadline());
         }
         if let Some((leader, _)) = self.leader
             && std::mem::take(&mut self.is_status_due)
         {
             effects.send(leader, Message::StoreStatus(Box::new(self.build_status())));
         }
-        self.next_heartbeat.min(self.log.get_deadline()).min(repair_deadline)
+        self.next_heartbeat.min(self.log.get_deadline()).min(deadline)
     }
 }
