@@ -45,7 +45,7 @@ pub struct Settings {
 
 define_section!(SnapshotSettings {
     /// The shortest time between two cuts.
-    interval_ms: u64 = 100,
+    interval_ms: u64 = 70,
     /// How fast each server rewrites its state for a full snapshot.
     rewrite_mib_per_s: u64 = 64,
 });
@@ -126,7 +126,7 @@ define_section!(TransportSettings {
     mode: TransportMode = TransportMode::Auto,
     /// The number of gateways that relay, or 0 to derive it from the number of servers.
     relay_count: u32 = 0,
-    /// Whether relays also carry statuses and directives.
+    /// Whether relays also carry statuses and directives. Unset, it depends on the topology.
     relay_control: Option<bool> = None,
     /// The shortest time between two writes of a relay to one peer. By default it grows with
     /// the number of servers.

@@ -104,6 +104,7 @@ pub(super) struct Transport {
     relayed_frames: Vec<u8>,
     relayed_since: Instant,
     linger: Duration,
+    is_control_relayed: bool,
     detours: Detours,
     control_paths: ControlPaths,
     listener: Option<Task>,
@@ -130,6 +131,7 @@ impl Transport {
         let mut transport = Self {
             links: Links::new(host.clone(), Endpoint::Node(id), input_sender.clone()),
             linger: host.get_linger(),
+            is_control_relayed: relay::is_control_relayed(&topology, &host.settings),
             host,
             input_sender,
             input_receiver,
@@ -197,7 +199,7 @@ impl Transport {
             if !self.detours.record_send(now, to, &message) {
                 return;
             }
-        } else if self.host.settings.relay_control != Some(false)
+        } else if self.is_control_relayed
             && is_relayable(&message)
             && self.relay_control_message(now, to, &message)
         {

@@ -34,6 +34,9 @@ const INPUT_QUEUE_CAPACITY: usize = 2048;
 /// In `auto` mode, a cluster with at most this many servers uses direct connections.
 const MAX_DIRECT_SERVER_COUNT: usize = 24;
 
+/// The leader takes about 0.4 cores for direct control messages with 250 servers on one host.
+const MAX_DIRECT_CONTROL_SERVER_COUNT: u32 = 400;
+
 /// Returns the gateways that relay, spread over the racks, or none if nodes connect directly.
 pub fn list_relays(topology: &Topology, settings: &TransportSettings) -> Vec<NodeId> {
     let gateways = topology.list_nodes(Role::Gateway);
@@ -64,6 +67,15 @@ pub fn choose_linger(topology: &Topology, settings: &TransportSettings) -> Durat
     let server_count = topology.map.get_initial_server_count();
     let default_us = 500 * u64::from(server_count.isqrt());
     Duration::from_micros(settings.linger_us.unwrap_or(default_us))
+}
+
+/// Returns whether relays carry statuses and directives. That spares the leader most of its packets
+/// and lengthens each snapshot by several cycles, which pays unless the packets are loopback ones
+/// and few enough for one thread (`journal/speed.md`).
+pub fn is_control_relayed(topology: &Topology, settings: &TransportSettings) -> bool {
+    let hosts: HashSet<_> = topology.machines.values().map(|machine| &machine.host).collect();
+    let is_large = topology.map.get_initial_server_count() > MAX_DIRECT_CONTROL_SERVER_COUNT;
+    settings.relay_control.unwrap_or(hosts.len() > 1 || is_large)
 }
 
 /// A running relay, which stops when this value is dropped.

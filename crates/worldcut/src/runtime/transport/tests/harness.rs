@@ -78,6 +78,7 @@ impl TestCluster {
         });
         let mut settings = Settings::default();
         (settings.transport.mode, settings.transport.relay_count) = (mode, machine_count);
+        settings.transport.relay_control = Some(true);
         Self { topology: Arc::new(topology), credentials: generate_credentials(), settings }
     }
 
