@@ -33,7 +33,7 @@ what the tools report:
 |---|---|---|
 | After a cold start with all managers stale, `status` showed snapshot 1197 as the newest, after 1217 had been saved (4 of 4 seeds). Nothing was loaded. | A leader answered before it had heard a store, and during the 500 ms in which it waits to see whether it is merely deposed. | It answers no read in those windows. |
 | The id that `status` printed could not be exported. | Only the newest could be opened. | See the table above. |
-| Six concurrent `migrate` commands failed with an unknown outcome (2 of 3 seeds). | Two chose the same zone as their actor, and one replaced the other. | A migration is repeated. `repair` is not idempotent, so it still reports the unknown outcome. |
+| Six concurrent `migrate` commands failed with an unknown outcome (2 of 3 seeds). | Two chose the same zone as their actor, and one replaced the other. | A migration is repeated. The first fix missed the outcome `Lost`, which the next run found. `repair` is not idempotent, so it still reports the unknown outcome. |
 | `object_count` was 0 right after `up --detach`. | The first load report preceded the shards. | `up` waits for the reports. |
 | A restarted server showed its predecessor's tick gap. | The pid was local and the load the leader's. | The load is shown only for the same process. |
 | A short benchmark printed `null` for `min_ticks_per_s`. | No server had 5 s outside faults. | It prints the rate that it has. A run with no time outside faults still has none. |
@@ -52,6 +52,9 @@ so that cuts meet every phase of a tick. A run fails if it has seen neither.
 - It expected the word "leader" in an error that says "quorum", and text on standard error from a benchmark
   that gave its violations as JSON.
 - Its first benchmark run had no second outside the fault, so there was no rate to report.
+- It reported six wrong holdings in one run. In each, the goods were in a message to or from a shop that had
+  been despawned, on their way to a refund. The model had that step for refused payments, and not for refused
+  purchases and sales. It now allows exactly the price or the named item.
 - Delayed hellos were sent only on a session's first connection: 4 in a run.
 
 At a load average of 100 to 400 on 32 cores, tick gaps reached 5 s, while the checker's own process stalled

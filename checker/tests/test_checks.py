@@ -255,6 +255,23 @@ def test_an_unfinished_payment_may_already_be_credited(tmp_path: Path) -> None:
     assert run.list_violations(tmp_path) == expected
 
 
+@pytest.mark.parametrize(("gold", "is_allowed"), [(10, True), (9, False)])
+def test_a_refused_purchase_may_have_its_price_in_flight(
+    gold: int, is_allowed: bool, tmp_path: Path
+) -> None:
+    run = build_run()
+    error = {"code": "not_found", "message": ""}
+    run.insert_events(
+        "restore start",
+        send_action(2, 2, 3, {"kind": "buy", "shop": "S"}),
+        receive_frame(2, "result", seq=3, epoch=9, ok=False, error=error),
+        receive_durable(2, 3, 9),
+    )
+    run.exports[8][1]["gold"] -= gold
+    run.exports[8][3]["gold"] += gold
+    assert (run.list_violations(tmp_path) == []) == is_allowed
+
+
 @pytest.mark.parametrize(("expected", "falsify"), FALSIFICATIONS)
 def test_a_falsified_history_is_caught(
     expected: str, falsify: Callable[[Run], object], tmp_path: Path

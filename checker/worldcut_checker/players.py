@@ -120,8 +120,10 @@ class Players:
             case "trade_cancel" if self._offers[popular]:
                 offers = [o for inbox in self._offers.values() for o in inbox if o["from"] == actor]
                 fields = {"offer": random.choice(offers or self._offers[popular])["offer"]}
-            case "buy" | "sell":
+            case "buy":
                 fields = {"shop": random.choice(self._shops)}
+            case "sell" if items:
+                fields = {"shop": random.choice(self._shops), "item": items[0]}
             case "deposit":
                 fields = {"target": random.choice(self._containers), "gold": gold, "items": items}
             case "withdraw":

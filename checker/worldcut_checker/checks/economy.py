@@ -8,6 +8,8 @@ from ..history import Json
 from .report import Report
 from .sessions import Action
 
+BUY_PRICE = 10
+
 
 @dataclass
 class Change:
@@ -58,6 +60,10 @@ def list_refunded_changes(action: Action, offers: dict[str, Action]) -> list[Cha
     match request["kind"]:
         case "pay" | "give" | "deposit":
             return list_changes(action.actor, request, {})[:1]
+        case "buy":
+            return [Change(action.actor, -1, BUY_PRICE)]
+        case "sell":
+            return [Change(action.actor, -1, 0, [request["item"]])]
         case "trade_accept" if request["offer"] in offers:
             return list_transfer(action.actor, "", offers[request["offer"]].request["take"])
         case _:

@@ -25,14 +25,14 @@ const QUORUM_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_MIGRATION_ATTEMPTS: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
-#[error("the action's outcome is unknown: a concurrent command or a restore ended its session")]
-struct UnknownOutcome;
+#[error("a concurrent command or a restore ended the session; the action's outcome is {0:?}")]
+struct SessionEnded(Outcome);
 
 /// Returns whether `error` is what a concurrent command causes by acting as the same zone.
 fn is_interruption(error: &anyhow::Error) -> bool {
     match error.downcast_ref() {
         Some(ClientError::Refused(refusal)) => refusal.code == ErrorCode::Replaced,
-        _ => error.is::<UnknownOutcome>(),
+        _ => error.is::<SessionEnded>(),
     }
 }
 
@@ -213,7 +213,7 @@ impl Cluster {
         let client = Client::connect(options).await?;
         match client.submit(&action).await?.wait_for_outcome().await {
             Outcome::Durable(ActionResult { epoch, value }) => Ok(value.map(|_| epoch)?),
-            Outcome::Unknown => bail!(UnknownOutcome),
+            outcome @ (Outcome::Unknown | Outcome::Lost) => bail!(SessionEnded(outcome)),
             outcome => bail!("the action's outcome is {outcome:?}"),
         }
     }
