@@ -85,6 +85,50 @@ of shards, and their inputs are collected at once. The peak is 4.6 GB, with abou
 run each). Staggering the threshold between shards would also lower the peak, but leaves half-dead
 packs that must be copied; it was not built.
 
+## Latency during a rewrite
+
+slice.toml with every object rewritten in 60 s had a main number of 7.8 s, against a target of 2 s. The
+four stores shared one disk and wrote 672 MB/s for 400 MB/s of deltas, so the first guess was that
+compaction crowded out the log. That was the smaller cause. In a later run of the old code the disk took
+over 800 MB/s at half utilization, with a p99 near 180 ms, and only the last window reached 1,008 ms.
+
+The larger cause was in the servers. The last block of a multi-block delta waited until every earlier
+write was acknowledged. Once a stall had made deltas larger than a block, a part took one sync for each
+of its 16 shards, so the next deltas were larger still, and the state sustained itself. A later part
+could also overtake its parent, be reported as a gap, and be sent again.
+
+- **Pipelining.** Only a base holds back its last block. The window is 32 writes instead of 6, and a part
+  starts after older ones are sent. An acknowledgement restarts the timers of the uploads behind it, and a
+  timeout still repeats only 6 writes. These were not measured separately.
+- **The throttle** (`store/throttle.rs`). For 2 s after a log frame of 100 ms or more, compaction and
+  scrubbing start one step a second, and bases and repairs get about half their speed. Repair is not
+  slowed further, because it restores redundancy. The deferral ends when the logs exceed the other files
+  by 8 segments.
+
+The disk's own speed varies, so the comparison adds 120 ms to every sync, in a world of 120,000 objects
+that is rewritten in 8 s: about the same bytes per second. It has no tick load and 8,000 messages/s.
+
+| Main number, alternating | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before | 11.8 s* | 6.8 s | 8.0 s* |
+| Pipelining | 1.5 s | 5.6 s* | 2.3 s |
+| Pipelining and the throttle | 1.1 s | 2.6 s* | 1.1 s |
+
+| Full size, one run each | Before | Pipelining | Both |
+|---|---|---|---|
+| Rewrite in 60 s | 1,008 ms* | | 225 ms |
+| Rewrite in 30 s | | 17.9 s*, and 122,002 actions refused | 9.0 s*, none refused |
+
+\* Not `valid`: tick gaps above 100 ms, on a machine that other work was using. The run with refusals also
+missed its rates.
+
+The 30 s rewrite needs 800 MB/s, and the disk fell to 500 MB/s for about 25 s of the first run and 10 s of
+the second, so that row does not compare the versions. It shows the limit that remains: no scheduling helps
+once deltas alone exceed the disk.
+
+During `--full` of the 120,000-object world, with no added delay, the main number was 119 ms before and
+124 ms after (one run each). That disk was not slow, so the pacing of bases has no measured gain yet.
+
 ## Restore after a silent machine loss
 
 On slice.toml a restore took 1.7 s after the 2 s timeout. The first suspects were the fetch window and
