@@ -322,14 +322,16 @@ fn rank_stores(
     placement: &Placement,
 ) -> Vec<NodeId> {
     let (topology, group) = (&placement.topology, placement.get_group(shard));
-    let mut stores: Vec<_> = group.list_holders().collect();
+    let share_machine =
+        |node: &NodeId, store: &NodeId| topology.get_machine(*node) == topology.get_machine(*store);
+    let has_member = |store: &NodeId| placement.members.keys().any(|it| share_machine(it, store));
+    let (mut stores, lost): (Vec<_>, Vec<_>) = group.list_holders().partition(has_member);
+    // If the lost stores rotated too, the one after them would serve their turns as well.
+    let first_index = shard.to_index() % stores.len().max(1);
+    stores.rotate_left(first_index);
+    stores.extend(lost);
+    stores.sort_by_key(|store| !share_machine(&server, store));
     let store_count = stores.len();
-    stores.rotate_left(shard.to_index() % store_count);
-    stores.sort_by_cached_key(|store| {
-        let is_on_same_machine =
-            |node: &NodeId| topology.get_machine(*node) == topology.get_machine(*store);
-        (!is_on_same_machine(&server), !placement.members.keys().any(is_on_same_machine))
-    });
     stores.rotate_left(failure_count % store_count);
     stores
 }
