@@ -17,7 +17,7 @@ use super::{Plan, run_with_timeout};
 
 /// For each worker, so that the leader gets as many requests from a hundred as from one.
 const BARRIER_POLL_PERIOD: Duration = Duration::from_millis(3);
-/// After the load has ended, snapshots are requested at this period, whatever the interval.
+/// After the load has ended, snapshots are requested at this period, if the interval is long.
 const DRAIN_SNAPSHOT_PERIOD: Duration = Duration::from_millis(200);
 const PROGRESS_PERIOD: Duration = Duration::from_millis(200);
 /// How long the monitor runs on, so that each server has reported the load of the last ticks.
@@ -111,8 +111,16 @@ async fn follow_run(plan: &Plan, clock: RunClock, workers: &WorkerPool) -> Resul
     tokio::try_join!(announce_events, drain_workers(plan, clock, workers)).map(drop)
 }
 
+fn has_continuous_snapshots(plan: &Plan) -> bool {
+    plan.cluster.get_config().get_settings().snapshot.interval_ms <= MAX_CONTINUOUS_INTERVAL_MS
+}
+
 async fn drain_workers(plan: &Plan, clock: RunClock, workers: &WorkerPool) -> Result<()> {
     let request_snapshots = async {
+        // Requests from each of a hundred workers would slow the last seconds of the run.
+        if has_continuous_snapshots(plan) {
+            return std::future::pending().await;
+        }
         clock.sleep_until(plan.workload.duration_s).await;
         loop {
             // If no snapshot completes, the workers report their unfinished actions.
@@ -185,8 +193,7 @@ async fn coordinate_run(
 /// Retains snapshots under load. They are read after the run, when that disturbs nothing.
 async fn sample_snapshots(plan: &Plan, clock: RunClock, summary: &RefCell<ClusterSummary>) {
     let duration_s = plan.workload.duration_s;
-    let interval_ms = plan.cluster.get_config().get_settings().snapshot.interval_ms;
-    let middle_s = (interval_ms <= MAX_CONTINUOUS_INTERVAL_MS).then_some(duration_s / 2.0);
+    let middle_s = has_continuous_snapshots(plan).then_some(duration_s / 2.0);
     for (index, time_s) in middle_s.into_iter().chain([duration_s - LAST_SAMPLE_LEAD_S]).enumerate()
     {
         clock.sleep_until(time_s).await;
