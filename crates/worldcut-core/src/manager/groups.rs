@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use super::catalog::{Change, edit_placement};
 use super::leader::View;
-use crate::ids::{NodeId, Role};
+use crate::ids::{Epoch, NodeId, Role};
 use crate::placement::ReplicaGroup;
+use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
 use crate::topology::{Topology, order_by_rack};
 
 const REPLICA_COUNT: usize = 3;
@@ -43,6 +44,8 @@ pub fn choose_initial_group(topology: &Topology, groups: &[ReplicaGroup], server
 pub struct GroupMaintenance {
     last_change_time: Duration,
     next_review_time: Duration,
+    /// No later snapshot can have counted a store that the last change retired.
+    last_affected_epoch: Option<Epoch>,
 }
 
 impl GroupMaintenance {
@@ -52,8 +55,9 @@ impl GroupMaintenance {
             return None;
         }
         self.next_review_time = health.clock + health.timeout / 8;
-        // A store reports a group as whole if it holds a recent snapshot. After this delay, that
-        // snapshot is no older than the last change, so a retiring store has nothing newer.
+        let last_affected_epoch =
+            *self.last_affected_epoch.get_or_insert(view.rounds.cut + MAX_OPEN_SNAPSHOTS);
+        // This delay lets every server learn of the last change.
         let is_settled = health.clock > self.last_change_time + health.timeout;
         let mut planner = Planner::new(view);
         let mut groups = view.placement.groups.clone();
@@ -61,7 +65,7 @@ impl GroupMaintenance {
             planner.replace_failed_stores(group, index);
             planner.fill_group(group);
             if is_settled && *group == view.placement.groups[index] {
-                planner.shrink_group(group, index);
+                planner.shrink_group(group, index, last_affected_epoch);
             }
         }
         if is_settled && groups == view.placement.groups {
@@ -71,7 +75,7 @@ impl GroupMaintenance {
         let mut changed = changed.filter(|(_, (new, old))| new != old).peekable();
         changed.peek()?;
         changed.for_each(|(index, (group, _))| tracing::info!("group {index} becomes {group:?}"));
-        self.last_change_time = health.clock;
+        (self.last_change_time, self.last_affected_epoch) = (health.clock, None);
         Some(vec![edit_placement(view.placement, |next| next.groups = groups)])
     }
 }
@@ -181,8 +185,15 @@ impl<'a> Planner<'a> {
     }
 
     /// Once the remaining stores are whole, retires a surplus store or forgets the retiring ones.
-    fn shrink_group(&mut self, group: &mut ReplicaGroup, index: usize) {
-        let View { health, placement, .. } = self.view;
+    fn shrink_group(&mut self, group: &mut ReplicaGroup, index: usize, last_affected_epoch: Epoch) {
+        let View { health, placement, catalog, rounds, .. } = self.view;
+        let has_open_snapshot = rounds.cut > catalog.newest.id.max(placement.first_epoch - 1);
+        let supersedes_retiring = |store: &NodeId| {
+            let (generation, epoch) = health.stores[store].status.newest_known;
+            generation == placement.generation
+                && (epoch >= last_affected_epoch
+                    || epoch == catalog.newest.id && !has_open_snapshot)
+        };
         let is_whole = |store: &NodeId| {
             health.is_whole(*store, index)
                 && health.stores[store].status.placement_version == placement.version
@@ -192,7 +203,7 @@ impl<'a> Planner<'a> {
             if group.stores.iter().filter(|store| **store != surplus).all(is_whole) {
                 self.retire_store(group, surplus);
             }
-        } else if group.stores.iter().all(is_whole) {
+        } else if group.stores.iter().all(|store| is_whole(store) && supersedes_retiring(store)) {
             group.retiring.clear();
         }
     }

@@ -139,7 +139,7 @@ pub struct StoreStatus {
     /// Present while the directive names no generation, as during `manager recover`.
     pub pins: Option<Pins>,
     /// The indices of the groups for which the store holds every pinned snapshot and a recent
-    /// complete one, for every shard.
+    /// complete one, for every shard. While a group has a retiring store, that is `newest_known`.
     pub whole_groups: Vec<u32>,
     pub disk_bytes: u64,
     /// The bytes written since the process started, compaction and repair included.

@@ -412,7 +412,11 @@ impl Store {
         let groups = groups.filter(|(_, group)| group.stores.contains(&self.config.id));
         let mut groups: BTreeSet<_> = groups.map(|(index, _)| index).collect();
         for shard in &view.assigned_shards {
-            if !view.is_whole(self.index.get_graph(*shard)) {
+            let graph = self.index.get_graph(*shard);
+            // A retiring store may be one of the two that hold the newest snapshot.
+            let may_lag = placement.get_group(*shard).retiring.is_empty();
+            let has_newest = view.is_current(self.watermark) && graph.is_reachable(view.complete);
+            if !view.is_whole(graph) || !(may_lag || has_newest || view.complete == 0) {
                 groups.remove(&placement.shards[shard.to_index()].group);
             }
         }

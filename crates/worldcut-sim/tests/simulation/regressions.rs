@@ -99,3 +99,9 @@ fn managers_that_were_cut_off_together_blame_no_server() -> Result {
     assert_eq!(simulation.finish()?.rollback_count, 0);
     Ok(())
 }
+
+/// A group lost a store just before a snapshot completed on that store and one other.
+#[test]
+fn a_retiring_store_keeps_the_newest_snapshot_until_the_others_hold_it() -> Result {
+    worldcut_sim::run_plan(Plan::from_seed(715_876)).map(drop)
+}
