@@ -108,3 +108,17 @@ archive's packets by as much. It was not tried.
 - Replacement replicas go to the least loaded store with the lowest index, which is on a manager's host.
 - Up to 24 servers connect directly and write at once, at nearly a packet for each message. That is what
   caused the 8-machine run's load; `transport.mode=relay` was not tried there.
+
+## Tick gaps during a full snapshot
+
+Five 2-core machines, each with one server of 1.2 GB and no players. The counters cover 25 s.
+
+| Run | Longest gap, ms | The tick thread's wait for a core, s | Steal time, s |
+|---|---|---|---|
+| No full snapshot | 52–89 | 1.8–4.5 | 0.1–2.1 |
+| Full snapshot | 113–275 | 7.8–11.3 | 2.4–8.5 |
+| Full snapshot, tick thread at nice -15, two runs | 71–150 | 4.8–9.8 | 0.5–8.0 |
+
+Page faults were the first guess, and are not the cause: there were at most 1,547, all minor. The tick thread waits
+for a core, and the hosts' gaps ranked exactly as their steal time did. Priority helps and is not enough. Untried:
+a lower priority for the bulk lane's TLS threads and the store, and a rewrite rate that falls when ticks are late.

@@ -58,6 +58,7 @@ liveness.
 | 6 | A rollback of nearly every server without a cause | 2 in 100,000 | Two managers were cut off together, and so had a quorum. At the repair, the first heartbeat to arrive made all other servers look silent. | Time in which the leader hears no node at all counts as no node's silence. |
 | 7 | A flipped bit was never repaired | 2 in about 130,000 | A scrub pass followed new files for as long as they appeared faster than it read them, and never returned to the old ones. | A pass ends at the files that existed when it began. |
 | 8 | A complete snapshot had one copy | 1 in 80,000 | A compaction's sync failed and the store crashed. The restart indexed that copy, from the page cache, in place of the original, and removed the original's file. | The original is held until the unconfirmed copy has been written again. |
+| 9 | A complete snapshot had one copy | 1 in 1,000,000 | A store was retired just before a snapshot completed on it and one other. The manager released it after a delay, on the assumption that the others' "recent" snapshot was then new enough. | It compares epochs. |
 
 Bug 8 was caught by luck: a new leader announced the snapshot only after the loss. Repair would otherwise have
 hidden it. The `Replication` check now also runs whenever a store has removed a file.

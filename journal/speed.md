@@ -52,6 +52,11 @@ the engine. The runs below are 20 s each, without the event, at an interval of 1
   left is per wake-up and per packet. The next thing to try is one process for all the servers of a
   machine, which the design rules out, or fewer and larger batches at the price of a tick of latency.
 
+The final runs, with the kill and an interval of 70 ms, were far worse than this table: 710 to 1,969 ms at 23 cores.
+They rank in the order of the host's contention. The shorter interval, `store.merge_delay_ms` raised from 3 to 10 s
+and the recovery after the kill all add load to a machine with no slack; their shares were not separated. The gain
+expected from 70 ms was therefore not seen on this workload.
+
 ## Trade-offs that were not built twice
 
 - **Handlers on ticks only.** They run between ticks too. A payment has three hops, so the other side
