@@ -25,6 +25,14 @@ Each handoff took about 100 ms from preload to commit. The median then swung bet
 host's load for 35 s, and nothing else moved. The hot server was only 1.6 times the median, so this run shows
 stability more than speed. The full workload was not run for this entry.
 
+### Moves on noise
+
+With servers 5% busy, that rule moved shards every second or two after the rollback of a 1,000-server run, and 13
+shards of 260 MB in 30 s in another. It asked only for 0.05 above the median in three samples, which is within the
+noise of a host whose processor is stolen, and among 1,000 servers one is always unlucky. A server must now also be
+over 20% busy, in five samples. That floor is twice the 10% that the hotspot workload's game logic takes, so it
+cannot keep a hot server above twice the median there. Empty servers no longer count toward the median.
+
 ## Refilling
 
 Two versions were wrong.

@@ -103,8 +103,6 @@ archive's packets by as much. It was not tried.
 
 ## Left as it is
 
-- With servers only 5% busy, the balancer still moved shards every second or two after the rollback of the
-  1,000-server run. Its tolerance of 0.05 is within the noise of a host whose processor is stolen.
 - Replacement replicas go to the least loaded store with the lowest index, which is on a manager's host.
 - Up to 24 servers connect directly and write at once, at nearly a packet for each message. That is what
   caused the 8-machine run's load; `transport.mode=relay` was not tried there.

@@ -14,7 +14,7 @@ const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
 /// `REQUIRED_SAMPLES` consecutive samples, and until it is down to `TARGET_RATIO`.
 const TRIGGER_RATIO: f64 = 1.5;
 const TARGET_RATIO: f64 = 1.15;
-const REQUIRED_SAMPLES: u32 = 3;
+const REQUIRED_SAMPLES: u32 = 5;
 
 /// A server is refilled if its shard count and its load are below this fraction of the usual ones.
 const UNDERFILL_RATIO: f64 = 0.7;
@@ -33,6 +33,16 @@ impl Metric {
         match self {
             Self::BusyFraction => 0.05,
             Self::LiveBytes => f64::from(256 << 20),
+        }
+    }
+
+    /// Returns the load up to which a server is never overloaded, however idle the others are.
+    /// Below 10 ms of work in each 50 ms tick no player gains from a move, and the scheduler's
+    /// noise is as large as the differences between servers.
+    fn get_floor(self) -> f64 {
+        match self {
+            Self::BusyFraction => 0.2,
+            Self::LiveBytes => 0.0,
         }
     }
 }
@@ -146,8 +156,9 @@ impl Layout {
             layout.add_shard(placed.server, shard).shards.push(shard);
         }
         layout.medians = [0, 1].map(|index| {
-            let mut loads: Vec<_> =
-                layout.servers.values().map(|server| server.weights[index]).collect();
+            // Empty servers would pull the median to 0, and every other one would seem overloaded.
+            let owners = layout.servers.values().filter(|server| server.shard_count > 0);
+            let mut loads: Vec<_> = owners.map(|server| server.weights[index]).collect();
             loads.sort_by(f64::total_cmp);
             loads[(loads.len() - 1) / 2]
         });
@@ -237,8 +248,12 @@ impl Layout {
                 .max(metric.get_tolerance() * (ratio - 1.0) / (TRIGGER_RATIO - 1.0))
     }
 
+    fn get_overload_limit(&self, metric: Metric) -> f64 {
+        self.get_limit(metric, TRIGGER_RATIO).max(metric.get_floor())
+    }
+
     fn list_overloaded(&self, metric: Metric) -> Vec<NodeId> {
-        let limit = self.get_limit(metric, TRIGGER_RATIO);
+        let limit = self.get_overload_limit(metric);
         let overloaded =
             self.servers.iter().filter(|(_, server)| server.weights[metric as usize] > limit);
         overloaded.map(|(id, _)| *id).collect()
@@ -265,7 +280,7 @@ impl Layout {
             (self.servers[&source].weights[index], target_server.weights[index]);
         let is_allowed = |shard: &&ShardId| {
             let target_busy = target_server.weights[busy] + self.weights[shard.to_index()][busy];
-            index == busy || target_busy <= self.get_limit(Metric::BusyFraction, TRIGGER_RATIO)
+            index == busy || target_busy <= self.get_overload_limit(Metric::BusyFraction)
         };
         let peaks = self.servers[&source].shards.iter().filter(is_allowed).map(|shard| {
             let weight = self.weights[shard.to_index()][index];

@@ -156,6 +156,18 @@ fn the_balancer_relieves_a_hot_server_and_then_leaves_the_world_alone() {
 }
 
 #[test]
+fn uneven_load_on_lightly_loaded_servers_moves_nothing() {
+    let mut cluster = Cluster::launch(3, 6);
+    let version = cluster.get_placement().version;
+    for server_index in 0..6 {
+        cluster.busy_fractions.fill(0.01);
+        cluster.busy_fractions[server_index * 4..][..4].fill(0.045);
+        cluster.run_for(8 * SECOND);
+    }
+    assert_eq!(cluster.get_placement().version, version);
+}
+
+#[test]
 fn a_shard_that_is_hot_by_itself_is_isolated_instead_of_passed_around() {
     let mut cluster = Cluster::launch(3, 6);
     cluster.busy_fractions[0] = 0.6;
