@@ -11,6 +11,8 @@ pub enum Defect {
     SkipInFlightLog,
     /// A server leaves out of its part the in-flight messages that arrive after its cut.
     SkipLateMessages,
+    /// A server logs a message that is late for several snapshots in only the first of them.
+    LogInOneSnapshot,
     /// A rollback keeps the message counts of the abandoned generation.
     KeepMessageCounts,
     /// A rollback skips the oldest journal, as if it had been merged into the base snapshot.
@@ -36,10 +38,11 @@ pub enum Defect {
 }
 
 impl Defect {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::SkipColorCheck,
         Self::SkipInFlightLog,
         Self::SkipLateMessages,
+        Self::LogInOneSnapshot,
         Self::KeepMessageCounts,
         Self::CoalesceUndo,
         Self::SkipReplicaColor,

@@ -23,17 +23,21 @@ const PLACEMENT_RESEND_DELAY: Duration = Duration::from_millis(200);
 /// even if no manager's log is left. The rest hear with the next heartbeat.
 const WITNESS_COUNT: usize = 3;
 
+/// Gateways come first, since players wait for their notices.
+const ROLES: [Role; 3] = [Role::Gateway, Role::Server, Role::Store];
+
 #[derive(Default)]
 pub struct Broadcaster {
     /// The directive of the last call of `poll`.
     directive: Option<Directive>,
-    next_heartbeat_time: Time,
+    /// For each of [`ROLES`]. Any directive to all the nodes of a role counts as its heartbeat.
+    next_heartbeat_times: [Time; ROLES.len()],
     placement_send_times: BTreeMap<NodeId, Time>,
 }
 
 impl Broadcaster {
     pub fn expedite_heartbeat(&mut self) {
-        self.next_heartbeat_time = Time::ZERO;
+        self.next_heartbeat_times.fill(Time::ZERO);
     }
 
     /// Sends `placement` to a node whose status shows an older one.
@@ -65,37 +69,34 @@ impl Broadcaster {
         // A new leader sends its placement only to those who need it, which their status shows.
         let last = self.directive.replace(directive).unwrap_or(directive);
         let new_placement = placement.filter(|new| new.version != last.placement_version);
-        let is_heartbeat = now >= self.next_heartbeat_time || new_placement.is_some();
-        if is_heartbeat {
-            let period_count = 1 + topology.nodes.len() / NODES_PER_HEARTBEAT_PERIOD;
-            self.next_heartbeat_time = now + HEARTBEAT_PERIOD * period_count as u32;
-        }
+        let period =
+            HEARTBEAT_PERIOD * (1 + topology.nodes.len() / NODES_PER_HEARTBEAT_PERIOD) as u32;
         let is_handoff = placement.is_some_and(|placement| placement.handoff.is_some());
-        // Gateways come first, since players wait for their notices.
-        let roles = [Role::Gateway, Role::Server, Role::Store].into_iter();
-        let recipients = roles.flat_map(|role| {
-            let count = if is_heartbeat {
-                usize::MAX
-            } else {
-                count_recipients(role, last, directive, is_handoff)
+        for (role, heartbeat_time) in ROLES.into_iter().zip(&mut self.next_heartbeat_times) {
+            let recipient_count = match now >= *heartbeat_time || new_placement.is_some() {
+                true => usize::MAX,
+                false => count_recipients(role, last, directive, is_handoff),
             };
-            topology.list_nodes(role).take(count)
-        });
-        for node in recipients {
-            if let Some(placement) = new_placement.filter(|_| observed.health.is_up(node)) {
-                self.placement_send_times.insert(node, now);
-                effects.send(node, Message::Placement(placement.clone()));
+            if recipient_count == usize::MAX {
+                *heartbeat_time = now + period;
             }
-            effects.send(node, Message::Directive(directive));
+            for node in topology.list_nodes(role).take(recipient_count) {
+                if let Some(placement) = new_placement.filter(|_| observed.health.is_up(node)) {
+                    self.placement_send_times.insert(node, now);
+                    effects.send(node, Message::Placement(placement.clone()));
+                }
+                effects.send(node, Message::Directive(directive));
+            }
         }
-        self.next_heartbeat_time
+        self.next_heartbeat_times.into_iter().fold(Time::MAX, Time::min)
     }
 }
 
 /// Returns how many nodes with `role` need the difference between two directives at once.
 fn count_recipients(role: Role, old: Directive, new: Directive, is_handoff: bool) -> usize {
     let is_completion = old.complete != new.complete;
-    let is_instruction = new != Directive { complete: new.complete, tick: new.tick, ..old };
+    let Directive { sealed, complete, tick, .. } = new;
+    let is_instruction = new != Directive { sealed, complete, tick, ..old };
     match role {
         Role::Gateway if is_completion || old.is_running != new.is_running => usize::MAX,
         Role::Server if is_instruction || is_handoff && is_completion => usize::MAX,

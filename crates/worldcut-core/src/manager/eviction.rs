@@ -37,7 +37,7 @@ pub struct Evictions {
     /// Since when some member has reported another as unreachable.
     partition_time: Option<Duration>,
     stalls: BTreeMap<NodeId, (Stall, Duration)>,
-    /// The cut that is not sealed, and since when.
+    /// The oldest cut that is not sealed, and since when.
     unsealed: Option<(Epoch, Duration)>,
 }
 
@@ -71,8 +71,8 @@ impl Evictions {
         self.review_stalls(view, &statuses);
         let is_unexplained =
             rounds.sealed < rounds.cut && statuses.len() == placement.members.len();
-        let last = self.unsealed.filter(|(epoch, _)| *epoch == rounds.cut);
-        self.unsealed = is_unexplained.then(|| last.unwrap_or((rounds.cut, health.clock)));
+        let last = self.unsealed.filter(|(epoch, _)| *epoch == rounds.sealed + 1);
+        self.unsealed = is_unexplained.then(|| last.unwrap_or((rounds.sealed + 1, health.clock)));
     }
 
     /// Bans the servers with the most broken links until the rest are connected.

@@ -311,6 +311,11 @@ impl Leader {
         self.observed.unix_time_ms =
             self.options.unix_time_ms + (now - self.start_time).as_millis() as u64;
         self.follow_catalog(replica);
+        for (server, total) in
+            self.observed.rounds.iter_mut().flat_map(|rounds| rounds.drain_totals(self.term))
+        {
+            effects.send(server, Message::BatchTotal(total));
+        }
         let mut deadline = Time::MAX;
         if replica.can_propose() && has_quorum_contact {
             self.is_placement_pending = false;

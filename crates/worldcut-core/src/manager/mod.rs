@@ -5,7 +5,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `rounds` | Cuts, seals and audits snapshots. |
+//! | `rounds` | Cuts snapshots, adds up their batch counts, and audits them. |
 //! | `health`, `eviction` | Detect servers that are lost, or alive but unusable. |
 //! | `recovery` | Starts generations and maintains their membership. |
 //! | `groups` | Chooses the stores that replicate each shard. |

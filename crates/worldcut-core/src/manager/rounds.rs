@@ -8,12 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::catalog::Catalog;
-use crate::audit::{Audit, Tally};
+use crate::audit::Audit;
 use crate::ids::{Currency, Epoch, NodeId, Tick};
 use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::admin::SnapshotInfo;
-use crate::protocol::control::{MAX_OPEN_SNAPSHOTS, PartReport, ServerStatus};
+use crate::protocol::control::{
+    BatchCounts, BatchTotal, MAX_OPEN_SNAPSHOTS, PartReport, ServerStatus,
+};
 
 /// The most snapshots that are open while no server needs a cut. More would add work to stores that
 /// are already behind.
@@ -21,6 +23,12 @@ const USUAL_OPEN_SNAPSHOTS: u64 = 3;
 
 struct OpenSnapshot {
     cut_time: Time,
+    /// The owners whose batch counts have not arrived, and the sum of the others' counts for each
+    /// receiver, indexed by server.
+    uncounted: BTreeSet<NodeId>,
+    batch_totals: Vec<u64>,
+    /// The owners that may still be waiting for a batch.
+    unsealed: BTreeSet<NodeId>,
     /// The owners whose parts are not durable yet.
     unreported: BTreeSet<NodeId>,
     audit: Audit,
@@ -52,11 +60,9 @@ pub struct Rounds {
     uninformed: BTreeSet<NodeId>,
     /// The owners that have not loaded the current epoch's shards.
     unloaded: BTreeSet<NodeId>,
-    /// The balance of each owner in snapshot `cut`, the number that have none, and their sum.
-    balances: BTreeMap<NodeId, Option<Tally>>,
-    missing_balance_count: usize,
-    balance_sum: Tally,
     open: BTreeMap<Epoch, OpenSnapshot>,
+    /// The servers that are due the total of an epoch, and that total.
+    due_totals: Vec<(NodeId, Epoch, u64)>,
     /// The newest audited snapshot that has not been proposed.
     audited: Option<SnapshotInfo>,
     /// The first violation of this generation. Nothing completes after it.
@@ -85,10 +91,8 @@ impl Rounds {
             unfenced: members.filter(|_| is_inherited).collect(),
             uninformed: BTreeSet::new(),
             unloaded: BTreeSet::new(),
-            balances: BTreeMap::new(),
-            missing_balance_count: 0,
-            balance_sum: Tally::default(),
             open: BTreeMap::new(),
+            due_totals: Vec::new(),
             audited: None,
             fault: None,
         };
@@ -113,6 +117,7 @@ impl Rounds {
     pub fn set_complete(&mut self, epoch: Epoch) {
         if epoch > self.complete {
             self.complete = epoch;
+            self.sealed = self.sealed.max(epoch);
             self.is_running = true;
             self.open = self.open.split_off(&(epoch + 1));
         }
@@ -155,6 +160,10 @@ impl Rounds {
         if status.epoch == self.cut + 1 {
             self.handle_current_status(server, status);
         }
+        for counts in &status.batch_counts {
+            self.record_counts(server, counts);
+        }
+        self.record_seal(server, status.sealed);
         for part in &status.parts {
             self.record_part(now, server, part);
         }
@@ -168,25 +177,41 @@ impl Rounds {
             let has_base = self.placement.base != 0;
             self.is_running |= has_base && !self.is_halted && self.unloaded.is_empty();
         }
-        if let (Some(balance), Some(known)) = (status.balance, self.balances.get_mut(&server)) {
-            self.balance_sum += balance;
-            match known.replace(balance) {
-                Some(previous) => self.balance_sum += -previous,
-                None => self.missing_balance_count -= 1,
-            }
-            self.seal_if_balanced();
-        }
     }
 
-    /// A balance only falls after its cut, so the sum is zero only once every message has arrived.
-    fn seal_if_balanced(&mut self) {
-        let sum = self.balance_sum;
-        if self.missing_balance_count > 0 || sum.count > 0 || self.sealed == self.cut {
+    /// The last owner's counts make every total due. A later repeat shows that one was lost.
+    fn record_counts(&mut self, server: NodeId, counts: &BatchCounts) {
+        let Some(snapshot) = self.open.get_mut(&counts.epoch) else { return };
+        let is_repeat = !snapshot.uncounted.remove(&server);
+        for (index, count) in counts.list_counts().filter(|_| !is_repeat) {
+            // A batch for a server that owns no shard is never logged, and fails the audit.
+            if let Some(total) = snapshot.batch_totals.get_mut(index) {
+                *total += u64::from(count);
+            }
+        }
+        if !snapshot.uncounted.is_empty() {
             return;
         }
-        match sum.is_zero() {
-            true => self.sealed = self.cut,
-            false => self.report_fault(self.cut, format!("the message balances sum to {sum:?}")),
+        let receivers = if is_repeat { &BTreeSet::from([server]) } else { &snapshot.unreported };
+        self.due_totals.extend(receivers.iter().filter_map(|receiver| {
+            Some((*receiver, counts.epoch, *snapshot.batch_totals.get(receiver.index as usize)?))
+        }));
+    }
+
+    /// Takes the totals that the leader of `term` has to send, with their receivers.
+    pub fn drain_totals(&mut self, term: u64) -> impl Iterator<Item = (NodeId, BatchTotal)> {
+        let (generation, sealed) = (self.placement.generation, self.sealed);
+        self.due_totals.drain(..).map(move |(server, epoch, batch_count)| {
+            (server, BatchTotal { term, generation, epoch, batch_count, sealed })
+        })
+    }
+
+    fn record_seal(&mut self, server: NodeId, sealed: Epoch) {
+        for (epoch, snapshot) in self.open.range_mut(..=sealed) {
+            snapshot.unsealed.remove(&server);
+            if snapshot.unsealed.is_empty() && *epoch == self.sealed + 1 {
+                self.sealed = *epoch;
+            }
         }
     }
 
@@ -202,8 +227,6 @@ impl Rounds {
         snapshot.audit.add_audit(&part.audit);
         snapshot.change_count += part.change_count;
         snapshot.info.byte_count += part.byte_count;
-        // A part is written only after a seal, which an earlier leader may have announced.
-        self.sealed = self.sealed.max(part.epoch);
         if !snapshot.unreported.is_empty() {
             return;
         }
@@ -241,7 +264,6 @@ impl Rounds {
         let is_possible = (self.is_running || is_creation && !self.is_halted)
             && self.fault.is_none()
             && self.is_fenced()
-            && self.sealed == self.cut
             && self.unloaded.is_empty()
             && self.cut - self.complete < max_open_count
             && (!is_handoff || self.uninformed.is_empty());
@@ -263,17 +285,17 @@ impl Rounds {
     }
 
     fn open_snapshot(&mut self, now: Time) {
-        self.sealed = self.cut;
         self.cut += 1;
         let owners = self.get_owners(self.cut).clone();
-        self.balances = owners.iter().map(|owner| (*owner, None)).collect();
-        self.missing_balance_count = owners.len();
-        self.balance_sum = Tally::default();
+        let server_count = owners.last().map_or(0, |owner| owner.index as usize + 1);
         self.unloaded = self.get_owners(self.cut + 1).clone();
         (self.needs_cut, self.has_changes, self.is_idle) = (false, false, false);
         let (id, generation, tick) = (self.cut, self.placement.generation, self.tick);
         let snapshot = OpenSnapshot {
             cut_time: now,
+            uncounted: owners.clone(),
+            batch_totals: vec![0; server_count],
+            unsealed: owners.clone(),
             unreported: owners,
             audit: Audit::default(),
             change_count: 0,

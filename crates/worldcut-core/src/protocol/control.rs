@@ -1,18 +1,17 @@
 //! The leader's directives and the nodes' status. Both carry state, so a lost one needs no resend.
 //!
-//! A snapshot takes three steps:
+//! A snapshot takes three steps, and those of successive snapshots overlap:
 //!
-//! 1. **Cut.** The leader announces `cut = e`. Each server cuts, and reports its message balance
-//!    whenever a late message changes it.
-//! 2. **Seal.** When the balances sum to zero, every message of the snapshot has been applied or
-//!    logged. The leader announces `sealed = e`, and each server writes its part, once. The next
-//!    cut may start now.
+//! 1. **Cut.** The leader announces `cut = e`. Each server cuts, and reports its [`BatchCounts`].
+//!    The leader adds them up, and answers each server with its [`BatchTotal`].
+//! 2. **Seal.** When that many batches have arrived, every message of the snapshot for that server
+//!    has been applied or logged. The server seals its part and writes it, once.
 //! 3. **Complete.** When every part is durable and the audit passes, the leader commits `e` through
 //!    Raft and announces `complete = e`. That also supersedes any earlier open snapshot.
 
 use serde::{Deserialize, Serialize};
 
-use crate::audit::{Audit, Tally};
+use crate::audit::Audit;
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
 use crate::placement::Pins;
 use crate::quarantine::HandlerId;
@@ -36,7 +35,8 @@ pub struct Directive {
     pub is_idle: bool,
     /// The newest announced cut of this generation, or 0.
     pub cut: Epoch,
-    /// The newest sealed snapshot of this generation, or 0. A cut seals every earlier epoch.
+    /// The newest snapshot of this generation that every server has sealed, or 0. It acknowledges
+    /// every batch up to that color.
     pub sealed: Epoch,
     /// The newest complete snapshot; the generation's base until one of its own completes.
     pub complete: Epoch,
@@ -71,9 +71,10 @@ pub struct ServerStatus {
     pub has_changes: bool,
     /// The server needs a cut now, to start a base or to bound its journal.
     pub needs_cut: bool,
-    /// For snapshot `epoch - 1`: the messages that its shards had sent and not applied at the cut,
-    /// minus those logged as in flight so far. `None` before the server's first cut.
-    pub balance: Option<Tally>,
+    /// The counts for which the leader of `term` has sent no [`BatchTotal`], oldest first.
+    pub batch_counts: Vec<BatchCounts>,
+    /// Every batch for this server with a color up to this has arrived.
+    pub sealed: Epoch,
     /// The parts that are durable on a quorum and not known to be complete, oldest first.
     pub parts: Vec<PartReport>,
     /// The last `rewrite_id` whose bases are all durable on a quorum.
@@ -87,6 +88,46 @@ pub struct ServerStatus {
     pub fatal_handler: Option<HandlerId>,
     /// Present about twice a second.
     pub load: Option<ServerLoad>,
+}
+
+/// How many batches of one color a server sent to each other server.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BatchCounts {
+    pub epoch: Epoch,
+    /// For each receiver, its index minus that of the one before, and its count. An entry encodes
+    /// in about two bytes, and a server that got no batch has none.
+    entries: Vec<(u32, u32)>,
+}
+
+impl BatchCounts {
+    /// `counts` is indexed by server.
+    pub fn new(epoch: Epoch, counts: &[u32]) -> Self {
+        let mut previous_index = 0;
+        let entries = (0..)
+            .zip(counts)
+            .filter(|(_, count)| **count > 0)
+            .map(|(index, count)| (index - std::mem::replace(&mut previous_index, index), *count));
+        Self { epoch, entries: entries.collect() }
+    }
+
+    /// Lists each receiver's index and count.
+    pub fn list_counts(&self) -> impl Iterator<Item = (usize, u32)> {
+        self.entries.iter().scan(0, |index, (distance, count)| {
+            *index += *distance as usize;
+            Some((*index, *count))
+        })
+    }
+}
+
+/// How many batches of one color all servers together sent to the receiver of this message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchTotal {
+    pub term: u64,
+    pub generation: Generation,
+    pub epoch: Epoch,
+    pub batch_count: u64,
+    /// See [`Directive::sealed`], which has no announcement of its own.
+    pub sealed: Epoch,
 }
 
 /// One server's share of one snapshot.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::placement::Placement;
 
 /// Nodes with different protocol versions refuse each other's connections.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -24,6 +24,8 @@ pub enum Message {
     Placement(Arc<Placement>),
     /// Server to the leader, on each change and each heartbeat.
     ServerStatus(Box<control::ServerStatus>),
+    /// Leader to a server whose status has batch counts, once it has those of every server.
+    BatchTotal(control::BatchTotal),
     /// Store to the leader, on each heartbeat.
     StoreStatus(Box<control::StoreStatus>),
     /// Gateway to the leader, on each heartbeat.

@@ -3,14 +3,15 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use super::counter::BatchCounter;
 use super::meter::Usage;
 use super::part::{EncodedPart, OpenPart, ShardCut};
 use super::{Effects, Event, JobResult, Server, free_value};
 use crate::archive::Tail;
-use crate::audit::Tally;
 use crate::defect::{Defect, Defects};
 use crate::ids::Epoch;
-use crate::world::{Journal, Replicas, Shard, list_messages};
+use crate::protocol::control::BatchTotal;
+use crate::world::{Journal, Replicas, Shard};
 
 /// A shard in memory, and the snapshots to which it can return without reading the archive.
 pub(super) struct OwnedShard {
@@ -78,17 +79,23 @@ impl OwnedShard {
 /// The snapshots that this server has cut and not yet encoded.
 #[derive(Default)]
 pub(super) struct Cuts {
-    /// Oldest first. Only the newest one can be unsealed.
+    /// Oldest first.
     open_parts: VecDeque<OpenPart>,
     is_encoding: bool,
-    pub sealed: Epoch,
-    /// See [`crate::protocol::control::ServerStatus::balance`].
-    pub balance: Option<Tally>,
+    pub counter: BatchCounter,
+    /// See [`crate::protocol::control::Directive::sealed`].
+    pub sealed_everywhere: Epoch,
     pub has_sent_messages: bool,
     /// The last cut was the last one for some of this server's shards.
     pub has_given_away_shards: bool,
     /// The last cut was a new world's first. It has no delta, so only a later one can complete.
     pub needs_first_delta: bool,
+}
+
+impl Cuts {
+    pub fn acknowledge_batches(&mut self, sealed: Epoch) {
+        self.sealed_everywhere = self.sealed_everywhere.max(sealed);
+    }
 }
 
 impl Server {
@@ -111,12 +118,10 @@ impl Server {
             self.run.fault = Some(format!("epoch {epoch} was cut before all shards were loaded"));
         }
         let in_flight = self.run.inbox.get_messages().to_vec();
-        let mut balance = -tally_batch(&in_flight);
         let mut part = OpenPart { epoch, shards: Vec::new(), in_flight };
         for owned in self.shards.values_mut() {
             if self.executor.owns_shard(owned.shard.id) {
                 owned.shard.summary.tick = self.executor.tick;
-                balance += owned.shard.summary.outstanding;
                 part.shards.push(owned.cut(epoch));
             }
         }
@@ -130,42 +135,46 @@ impl Server {
         if cuts.has_given_away_shards {
             self.run.inbox.retain_shards(|shard| self.executor.owns_shard(shard));
         }
-        // The leader announces a cut only when it has sealed the one before.
-        cuts.sealed = cuts.sealed.max(epoch - 1);
-        cuts.balance = Some(balance);
         cuts.has_sent_messages = false;
         cuts.needs_first_delta = part.shards.iter().any(|cut| cut.parent == 0);
         if !part.shards.is_empty() {
+            cuts.counter.end_epoch(epoch);
             cuts.open_parts.push_back(part);
         }
         self.reporter.request_status();
     }
 
-    /// Logs a batch that was sent before the last cut and has arrived after it.
+    /// Logs a batch as in flight in every snapshot that was cut between its sending and now.
     pub(super) fn log_late_batch(&mut self, color: Epoch, batch: &[u8]) {
-        let cuts = &mut self.run.cuts;
-        let part =
-            cuts.open_parts.back_mut().filter(|part| part.epoch == color && color > cuts.sealed);
-        let (Some(part), Some(balance)) = (part, &mut cuts.balance) else {
+        let (cuts, defects) = (&mut self.run.cuts, self.config.defects);
+        if color <= cuts.counter.get_sealed() {
             self.run.fault = Some(format!("a message of epoch {color} arrived after its seal"));
-            return;
-        };
-        *balance += -tally_batch(batch);
-        if !self.config.defects.contains(Defect::SkipLateMessages) {
-            part.in_flight.extend_from_slice(batch);
         }
-        self.reporter.request_delayed_status();
+        if defects.contains(Defect::SkipLateMessages) {
+            return;
+        }
+        for part in cuts.open_parts.iter_mut().filter(|part| part.epoch >= color) {
+            part.in_flight.extend_from_slice(batch);
+            if defects.contains(Defect::LogInOneSnapshot) {
+                break;
+            }
+        }
     }
 
-    pub(super) fn seal_snapshots(&mut self, sealed: Epoch) {
-        self.run.cuts.sealed = self.run.cuts.sealed.max(sealed);
+    pub(super) fn handle_batch_total(&mut self, total: BatchTotal) {
+        if total.generation == self.executor.generation {
+            self.run.cuts.counter.record_total(total);
+            self.run.cuts.acknowledge_batches(total.sealed);
+        }
     }
 
     /// Encodes the oldest sealed part. Parts go one at a time, since each extends the totals of
     /// the one before.
     pub(super) fn start_encoding(&mut self, effects: &mut Effects) {
         let cuts = &mut self.run.cuts;
-        let is_ready = |part: &mut OpenPart| part.epoch <= cuts.sealed && !cuts.is_encoding;
+        cuts.counter.seal_epochs();
+        let sealed = cuts.counter.get_sealed();
+        let is_ready = |part: &mut OpenPart| part.epoch <= sealed && !cuts.is_encoding;
         let Some(mut part) = cuts.open_parts.pop_front_if(is_ready) else { return };
         cuts.is_encoding = true;
         if self.config.defects.contains(Defect::SkipInFlightLog) {
@@ -205,6 +214,7 @@ impl Server {
             return;
         }
         self.executor.complete = complete;
+        self.run.cuts.counter.forget_epochs(complete);
         self.run.uploader.forget_parts(complete);
         let mut journals = Vec::new();
         for OwnedShard { checkpoints, .. } in self.shards.values_mut() {
@@ -217,10 +227,4 @@ impl Server {
         // Most of those bytes are shared rows, which cost little to release.
         free_value(journals, byte_count / 8, effects);
     }
-}
-
-fn tally_batch(batch: &[u8]) -> Tally {
-    let mut tally = Tally::default();
-    list_messages(batch).for_each(|message| tally += Tally::from_bytes(message));
-    tally
 }

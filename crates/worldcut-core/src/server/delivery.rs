@@ -48,6 +48,7 @@ impl Server {
         if !self.config.defects.contains(Defect::SkipColorCheck) {
             self.advance_epoch(color, effects);
         }
+        self.run.cuts.counter.count_received(color);
         if color < self.executor.epoch {
             self.log_late_batch(color, batch);
             if self.run.cuts.has_given_away_shards {
@@ -164,7 +165,10 @@ impl Server {
         run.cuts.has_sent_messages |= !self.executor.mail.is_empty();
         self.executor.mail.drain_batches(|server, batch| match server == own_id {
             true => run.inbox.push_batch(&batch),
-            false => run.channels.send_batch(server, color, batch, &mut effects.sends),
+            false => {
+                run.cuts.counter.count_sent(server);
+                run.channels.send_batch(server, color, batch, &mut effects.sends);
+            }
         });
     }
 }

@@ -4,6 +4,7 @@
 //! cost grows with the world (encoding, loading, freeing) is a job.
 
 mod channel;
+mod counter;
 mod cut;
 mod delivery;
 mod inbox;
@@ -176,7 +177,7 @@ impl Server {
         self.executor.tick = self.executor.tick.max(directive.tick.saturating_sub(MAX_LATE_TICKS));
         self.request_rewrite(directive.rewrite_id);
         self.advance_epoch(directive.cut + 1, effects);
-        self.seal_snapshots(directive.sealed);
+        self.run.cuts.acknowledge_batches(directive.sealed);
         self.forget_before(directive.complete, effects);
     }
 }
@@ -189,6 +190,7 @@ impl Node for Server {
         match message {
             Message::Directive(directive) => self.handle_directive(now, from, directive, effects),
             Message::Placement(placement) => self.handle_placement(placement, effects),
+            Message::BatchTotal(total) => self.handle_batch_total(total),
             Message::Traffic(traffic) => self.handle_traffic(from, traffic, effects),
             Message::SessionRequests(requests) => self.handle_requests(from, &requests, effects),
             Message::Written(written) if written.generation == self.executor.generation => {
@@ -228,7 +230,7 @@ impl Node for Server {
             if self.run.is_running && !self.run.inbox.is_empty() {
                 deadline = now;
             }
-            let sealed = self.run.cuts.sealed;
+            let sealed = self.run.cuts.sealed_everywhere;
             deadline = deadline.min(self.run.channels.poll(now, sealed, &mut effects.sends));
             self.start_encoding(effects);
             deadline = deadline.min(self.poll_uploads(now, &placement, effects));

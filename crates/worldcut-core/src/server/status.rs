@@ -9,15 +9,12 @@ use crate::protocol::Message;
 use crate::protocol::control::ServerStatus;
 use crate::settings::HEARTBEAT_PERIOD;
 
-/// Late messages arrive in bursts. This spacing keeps them from costing a status each.
-const BALANCE_SPACING: Duration = Duration::from_millis(2);
 const LOAD_PERIOD: Duration = Duration::from_millis(500);
 
 /// Decides when the next status is due.
 #[derive(Default)]
 pub(super) struct Reporter {
     sequence: u64,
-    last_sent: Time,
     pub last_directive: Time,
     due: Time,
     /// The last status had `has_changes` or `needs_cut`.
@@ -27,10 +24,6 @@ pub(super) struct Reporter {
 impl Reporter {
     pub fn request_status(&mut self) {
         self.due = Time::ZERO;
-    }
-
-    pub fn request_delayed_status(&mut self) {
-        self.due = self.due.min(self.last_sent + BALANCE_SPACING);
     }
 }
 
@@ -46,7 +39,7 @@ impl Server {
         if now >= self.reporter.due {
             let status = self.build_status(now, directive.term);
             self.reporter.has_reported = (status.has_changes, status.needs_cut);
-            (self.reporter.last_sent, self.reporter.due) = (now, now + HEARTBEAT_PERIOD);
+            self.reporter.due = now + HEARTBEAT_PERIOD;
             effects.send(leader, Message::ServerStatus(Box::new(status)));
         }
         self.reporter.due
@@ -99,7 +92,8 @@ impl Server {
             load_error: self.loaders.values().find_map(|loader| loader.blockage.clone()),
             has_changes: self.has_changes(),
             needs_cut: self.needs_cut(),
-            balance: self.run.cuts.balance,
+            batch_counts: self.run.cuts.counter.list_unanswered(term),
+            sealed: self.run.cuts.counter.get_sealed(),
             parts: self.run.uploader.list_durable_parts(),
             finished_rewrite_id: self.run.rewrite.finished_id,
             unreachable: self.list_unreachable(now),

@@ -63,13 +63,14 @@ impl FaultKind {
 
 /// A fault at a random time seldom meets a protocol step that lasts a millisecond, so some faults
 /// wait for one of these messages and then strike its sender or receiver.
-const TRIGGERS: [fn(&Message) -> bool; 7] = [
+const TRIGGERS: [fn(&Message) -> bool; 8] = [
     |message| matches!(message, Message::Placement(_)),
     |message| matches!(message, Message::Placement(placement) if placement.handoff.is_some()),
     |message| matches!(message, Message::Write(_)),
     |message| matches!(message, Message::Written(_)),
     |message| matches!(message, Message::Fetched(_)),
     |message| matches!(message, Message::Traffic(_)),
+    |message| matches!(message, Message::BatchTotal(_)),
     |message| matches!(message, Message::ServerStatus(status) if !status.parts.is_empty()),
 ];
 

@@ -25,7 +25,10 @@ fn get_detection(defect: Defect) -> (Check, Detector) {
         Defect::SkipLateMessages => {
             (Check::CommitAudit, Scenario(rules::deliver_a_message_after_the_cut))
         }
-        Defect::KeepMessageCounts => (Check::Liveness, Scenario(rules::abandon_a_message)),
+        Defect::LogInOneSnapshot => {
+            (Check::CommitAudit, Scenario(rules::deliver_a_message_after_two_cuts))
+        }
+        Defect::KeepMessageCounts => (Check::CommitAudit, Scenario(rules::abandon_a_message)),
         Defect::CoalesceUndo => (Check::DurableResult, Scenario(rules::undo_several_open_epochs)),
         Defect::ParkStaleBounce => {
             (Check::Liveness, Scenario(rules::bounce_a_message_while_its_object_returns))

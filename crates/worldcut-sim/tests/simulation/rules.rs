@@ -190,6 +190,45 @@ fn a_chain_includes_the_last_late_message() -> Result {
     deliver_a_message_after_the_cut(build_manual_plan())
 }
 
+/// A payment is late for two snapshots, and the world rolls back to the second.
+pub fn deliver_a_message_after_two_cuts(plan: Plan) -> Result {
+    let mut simulation = start_cluster(plan)?;
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Traffic(_)));
+    let action = submit_payment(&mut simulation, 0, 1);
+    wait_for_held_message(&mut simulation)?;
+    cut_servers(&mut simulation, &SERVERS)?;
+    let request = cut_servers(&mut simulation, &SERVERS)?;
+
+    simulation.release_messages();
+    assert_eq!(wait_for_snapshot(&mut simulation, request)?.in_flight_count, 1);
+    force_rollback(&mut simulation, SERVERS[1])?;
+    simulation.finish()?;
+    assert!(simulation.get_newest_snapshot().get_effect(action).is_some());
+    Ok(())
+}
+
+#[test]
+fn a_late_message_is_in_every_open_snapshot() -> Result {
+    deliver_a_message_after_two_cuts(build_manual_plan())
+}
+
+/// The leader is lost when every server but one has received its batch total.
+#[test]
+fn a_new_leader_collects_the_batch_counts_again() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let leader = simulation.get_status()?.leader;
+    simulation.hold_messages(move |from, to, message| {
+        (from, to) == (leader, SERVERS[1]) && matches!(message, Message::BatchTotal(_))
+    });
+    let request = cut_servers(&mut simulation, &SERVERS)?;
+    simulation.run_for(milliseconds(50))?;
+    assert!(!simulation.get_held_messages().is_empty());
+    simulation.inject_fault(Fault::Stop(vec![leader], StopMode::Crash), milliseconds(3_000));
+    wait_for_snapshot(&mut simulation, request)?;
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
 /// Store 0 returns empty and cannot repair itself, while store 1 is down.
 pub fn write_to_a_replica_with_a_gap(plan: Plan) -> Result {
     let mut simulation = start_cluster(plan)?;

@@ -1,13 +1,15 @@
 //! Servers and stores without a world: each follows directives and reports instant success.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::audit::{Audit, Tally};
+use crate::audit::Audit;
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, Role, ShardId};
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::control::{
-    Directive, GatewayStatus, PartReport, ServerLoad, ServerStatus, ShardLoad, StoreStatus,
+    BatchCounts, BatchTotal, Directive, GatewayStatus, PartReport, ServerLoad, ServerStatus,
+    ShardLoad, StoreStatus,
 };
 
 pub struct FakeNode {
@@ -19,6 +21,8 @@ pub struct FakeNode {
     pub placement: Option<Arc<Placement>>,
     /// The highest values of the current generation's directives.
     pub directive: Directive,
+    /// The newest total of each epoch of the current generation.
+    pub totals: BTreeMap<Epoch, BatchTotal>,
     /// A store keeps this across restarts.
     pub newest_known: (Generation, Epoch),
 }
@@ -34,6 +38,7 @@ impl FakeNode {
             term: 0,
             placement: None,
             directive,
+            totals: BTreeMap::new(),
             newest_known,
         }
     }
@@ -45,8 +50,12 @@ impl FakeNode {
             Message::Placement(placement) if placement.version > current.1 => {
                 if placement.generation != current.0 {
                     self.directive = Directive::default();
+                    self.totals.clear();
                 }
                 self.placement = Some(placement);
+            }
+            Message::BatchTotal(total) if total.generation == current.0 => {
+                self.totals.insert(total.epoch, total);
             }
             Message::Directive(new) if new.term >= self.term => {
                 (self.term, self.leader) = (new.term, Some(from));
@@ -126,15 +135,20 @@ impl FakeNode {
         let last_epoch = placement.handoff.as_ref().and_then(|handoff| handoff.last_epoch);
         let awaits_layers =
             last_epoch.is_some_and(|last| epoch > last && directive.complete < last);
+        let open_epochs = placement.first_epoch.max(directive.complete + 1)..epoch;
+        let open_epochs = open_epochs.filter(|epoch| !list_shards(*epoch).is_empty());
+        let is_unanswered = |epoch: &Epoch| self.totals.get(epoch).is_none_or(|it| it.term != term);
+        let unanswered = open_epochs.clone().filter(is_unanswered);
+        let sealed = open_epochs.take_while(|epoch| self.totals.contains_key(epoch));
+        let parts: Vec<_> = sealed.map(build_part).collect();
         ServerStatus {
             epoch,
             is_loaded: !awaits_layers,
             is_preloaded: placement.handoff.is_some(),
             has_changes: true,
-            balance: (directive.cut > 0).then(Tally::default),
-            parts: (placement.first_epoch.max(directive.complete + 1)..=directive.sealed)
-                .map(build_part)
-                .collect(),
+            batch_counts: unanswered.map(|epoch| BatchCounts::new(epoch, &[])).collect(),
+            sealed: parts.last().map_or(directive.complete, |part| part.epoch),
+            parts,
             finished_rewrite_id: directive.rewrite_id,
             load: Some(ServerLoad { shards: loads.collect(), ..ServerLoad::default() }),
             ..status

@@ -3,7 +3,7 @@
 use super::{Cluster, SECOND, to_server};
 use crate::audit::Tally;
 use crate::protocol::admin::ClusterState;
-use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
+use crate::protocol::control::{BatchCounts, MAX_OPEN_SNAPSHOTS, ServerStatus};
 
 #[test]
 fn a_new_world_waits_for_every_server_and_runs_only_once_it_is_saved() {
@@ -25,39 +25,52 @@ fn a_new_world_waits_for_every_server_and_runs_only_once_it_is_saved() {
 }
 
 #[test]
-fn a_snapshot_is_sealed_only_when_the_balances_cancel() {
+fn a_total_is_the_sum_of_the_counts_of_every_server() {
     let mut cluster = Cluster::launch(3, 3);
-    let message = Tally::from_id(7);
-    cluster.edit_server_status(to_server(0), move |status| status.balance = Some(message));
-    cluster.run_for(SECOND);
+    cluster.edit_server_status(to_server(0), |status| status.batch_counts.clear());
     cluster.expect_no_progress(SECOND);
-    assert_eq!(cluster.newest.sealed + 1, cluster.newest.cut);
-    cluster.edit_server_status(to_server(1), move |status| status.balance = Some(-message));
-    cluster.expect_progress(SECOND);
-    assert_eq!(cluster.newest.generation, 1);
+    let cut = cluster.newest.cut;
+    assert!(!cluster.nodes[&to_server(1)].totals.contains_key(&cut));
+    cluster.edit_server_status(to_server(0), |status| set_batch_counts(status, &[0, 2, 5]));
+    cluster.edit_server_status(to_server(1), |status| set_batch_counts(status, &[0, 0, 1]));
+    cluster.loss_probability = 0.2;
+    cluster.expect_progress(5 * SECOND);
+    let get_total = |index| cluster.nodes[&to_server(index)].totals[&(cut + 1)].batch_count;
+    assert_eq!([0, 1, 2].map(get_total), [0, 2, 6]);
+}
+
+fn set_batch_counts(status: &mut ServerStatus, counts: &[u32]) {
+    for reported in &mut status.batch_counts {
+        *reported = BatchCounts::new(reported.epoch, counts);
+    }
 }
 
 #[test]
 fn messages_that_never_arrive_end_in_a_rollback() {
     let mut cluster = Cluster::launch(3, 3);
-    cluster.edit_server_status(to_server(0), |status| {
-        status.balance = status
-            .balance
-            .map(|zero| if status.generation == 1 { Tally::from_id(7) } else { zero });
+    let cut = cluster.newest.cut;
+    cluster.edit_server_status(to_server(0), move |status| {
+        if status.generation == 1 {
+            status.sealed = status.sealed.min(cut);
+            status.parts.retain(|part| part.epoch <= cut);
+        }
     });
     cluster.run_for(SECOND);
+    assert_eq!(cluster.newest.sealed, cut);
     cluster.expect_progress(70 * SECOND);
     assert!(cluster.get_status().rollbacks[0].cause.contains("messages are still missing"));
 }
 
 #[test]
 fn a_duplicated_or_substituted_message_causes_a_rollback() {
-    for balance in [-Tally::from_id(7), Tally { count: 0, digest: 1 }] {
+    for in_flight in [Tally::from_id(7), Tally { count: 0, digest: 1 }] {
         let mut cluster = Cluster::launch(3, 3);
         let cut = cluster.newest.cut;
         cluster.edit_server_status(to_server(0), move |status| {
-            if status.generation == 1 && status.epoch > cut + 1 {
-                status.balance = Some(balance);
+            for part in status.parts.iter_mut().filter(|part| part.epoch > cut) {
+                if status.generation == 1 {
+                    part.audit.in_flight = in_flight;
+                }
             }
         });
         cluster.expect_progress(SECOND);

@@ -24,6 +24,7 @@ pub fn is_relayable(message: &Message) -> bool {
         Message::Directive(_)
             | Message::Placement(_)
             | Message::ServerStatus(_)
+            | Message::BatchTotal(_)
             | Message::StoreStatus(_)
             | Message::GatewayStatus(_)
     )
