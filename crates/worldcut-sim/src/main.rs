@@ -1,4 +1,4 @@
-//! Runs a range of seeds in parallel, or replays one with logs.
+//! Runs a range of seeds in parallel, replays one with logs, or measures a large cluster.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -7,10 +7,11 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
+use anyhow::Context;
 use clap::{Parser, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use tracing::Level;
-use worldcut_sim::{Check, FaultKind, Plan, Statistics, run_plan};
+use worldcut_sim::{Check, FaultKind, Plan, ScaleOptions, Statistics, measure_scale, run_plan};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -54,6 +55,8 @@ enum Command {
         #[arg(long, default_value_t = Level::INFO)]
         level: Level,
     },
+    /// Prints the duration and cost of a large cluster's snapshot rounds, as JSON.
+    Scale(ScaleOptions),
 }
 
 #[derive(Default)]
@@ -112,6 +115,11 @@ fn main() -> anyhow::Result<ExitCode> {
             run_seeds(&arguments, first, count, thread_count.get())
         }
         Command::Replay { seed, level } => replay_plan(arguments.build_plan(seed), level),
+        Command::Scale(options) => {
+            let report = measure_scale(options).context("too few snapshots in --duration-ms")?;
+            println!("{}", serde_json::to_string(&report)?);
+            true
+        }
     };
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

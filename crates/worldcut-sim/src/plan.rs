@@ -25,6 +25,8 @@ pub struct Plan {
     pub canvas_bytes: usize,
     /// Whether replicas cross borders and clients get updates. That traffic forces cuts too.
     pub has_views: bool,
+    /// The messages that each shard sends to other shards on every tick, without any action.
+    pub credits_per_tick: u32,
     pub settings: Settings,
     pub defects: Defects,
     pub network: NetworkProfile,
@@ -59,6 +61,7 @@ impl Plan {
             player_count: 4,
             canvas_bytes: 600,
             has_views: true,
+            credits_per_tick: 0,
             settings: Settings::default(),
             defects: Defects::default(),
             network: NetworkProfile::RELIABLE,
@@ -92,6 +95,7 @@ impl Plan {
             player_count: random.choose_one(&[2, 3, 4, 6]),
             canvas_bytes: canvas_bytes.expect("the weights are positive"),
             has_views: random.draw_bool(0.3),
+            credits_per_tick: 0,
             settings: draw_settings(random),
             defects: Defects::default(),
             network: draw_network(random),

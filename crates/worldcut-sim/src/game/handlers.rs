@@ -94,6 +94,8 @@ pub(crate) fn build_game(plan: &Arc<Plan>, system_run_count: Arc<AtomicU64>) -> 
     if plan.has_views {
         game.add_system(|zone| zone.refresh_views(MAX_VIEW_RADIUS, 1));
     }
+    let credit_count = plan.credits_per_tick;
+    game.add_system(move |zone| (0..credit_count).for_each(|_| send_credit(zone)));
     game.set_genesis(move |zone| create_players(zone, &plan));
     game.add_system(move |_| _ = system_run_count.fetch_add(1, Ordering::Relaxed));
     game.add_action("run", start_action);
@@ -104,6 +106,22 @@ pub(crate) fn build_game(plan: &Arc<Plan>, system_run_count: Arc<AtomicU64>) -> 
     game.add_handler(CHEST_KIND, close_chest);
     game.add_tick_handler(CHEST_KIND, move_chest);
     game
+}
+
+/// Half of the credits go to a uniformly chosen shard, and the others follow Zipf's law.
+fn send_credit(zone: &mut Zone) {
+    let (shard_count, random) = (zone.get_map().get_shard_count() as f64, zone.generate_random());
+    let fraction = (random >> 32) as f64 / 2f64.powi(32);
+    let index = match random.is_multiple_of(2) {
+        true => shard_count * fraction,
+        false => shard_count.powf(fraction) - 1.0,
+    };
+    // An overloaded server refuses the credit.
+    _ = zone.run_handler(zone.get_zone_object(), |cx| {
+        cx.mint_currency(SILVER, 1, REASON)?;
+        let to = ObjectId::from_zone(ShardId(index as u16));
+        cx.credit_assets(to, Pocket::Main, &[Asset::Amount(SILVER, 1)])
+    });
 }
 
 fn create_players(zone: &mut Zone, plan: &Plan) {
