@@ -23,6 +23,7 @@ const MAX_QUEUED_FRAMES: usize = 1 << 15;
 const MAX_HANDSHAKES: usize = 64;
 const PING_AFTER: Duration = Duration::from_millis(200);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAJORITY_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const AVOID_AFTER_SILENCE: Duration = Duration::from_secs(10);
 const AVOID_AFTER_CLOSE: Duration = Duration::from_secs(1);
 
@@ -130,7 +131,8 @@ impl Gateways {
     }
 
     /// Returns what to do about each gateway, given every open link. When all gateways are silent,
-    /// the fault is behind them, and moving every player would only delay the recovery.
+    /// the fault is behind them, and moving every player would only delay the recovery. When most
+    /// are, it probably is too, and the players would overload the few others for good.
     pub fn assess_gateways<'a>(
         &mut self,
         links: impl Iterator<Item = &'a Link>,
@@ -138,16 +140,21 @@ impl Gateways {
     ) -> Vec<GatewayAction> {
         let mut is_used = vec![false; self.gateways.len()];
         links.for_each(|link| is_used[link.gateway_index] = true);
-        let mut gateways = self.gateways.iter().zip(&is_used);
-        let has_alternative = gateways.any(|(gateway, is_used)| match is_used {
+        let gateways = self.gateways.iter().zip(&is_used);
+        let alternatives = gateways.filter(|(gateway, is_used)| match is_used {
             true => now - gateway.heard_at < SILENCE_TIMEOUT / 2,
             false => gateway.avoided_until <= now,
         });
+        let timeout = match alternatives.count() {
+            0 => Duration::MAX,
+            count if count < is_used.len() / 2 => MAJORITY_SILENCE_TIMEOUT,
+            _ => SILENCE_TIMEOUT,
+        };
         let assess_gateway = |(gateway, is_used): (&mut Gateway, bool)| {
             let silence = now - gateway.heard_at;
             if !is_used {
                 gateway.heard_at = now;
-            } else if silence >= SILENCE_TIMEOUT && has_alternative {
+            } else if silence >= timeout {
                 gateway.avoided_until = now + AVOID_AFTER_SILENCE;
                 return GatewayAction::Leave;
             }
