@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::table::Table;
 use super::{Executor, Replicas, Value, list_messages};
 use crate::api::{Game, ZONE_KIND, Zone};
-use crate::archive::{Block, BlockError, Operation, Summary, Tail};
+use crate::archive::{Block, BlockError, Change, Operation, Summary, Tail};
 use crate::audit::Totals;
 use crate::codec::DecodeError;
 use crate::compatibility::BUILD_KEY;
@@ -51,19 +51,32 @@ impl Shard {
     /// Applies the next block of a path through the archive, and returns its tail, if it has one.
     pub fn apply_block(&mut self, block: &Block) -> Result<Option<Tail>, BlockError> {
         let contents = block.open()?;
+        let (mut object, mut rows) = (ObjectId(0), Vec::new());
         for change in contents.list_changes() {
-            let change = change?;
-            let value = match change.operation {
-                Operation::Put(bytes) => Some(Value::from(bytes.0)),
-                Operation::Remove => None,
+            let Change { object: next_object, key, operation } = change?;
+            if next_object != object || matches!(operation, Operation::Patch { .. }) {
+                self.load_rows(std::mem::replace(&mut object, next_object), &mut rows);
+            }
+            match operation {
+                Operation::Put(bytes) => rows.push((key, Some(Value::from(bytes.0)))),
+                Operation::Remove => rows.push((key, None)),
                 Operation::Patch { offset, bytes } => {
-                    self.table.patch_row(change.object, change.key, offset, bytes.0);
-                    continue;
+                    self.table.patch_row(object, key, offset, bytes.0);
                 }
-            };
-            self.table.write_row(change.object, change.key, value);
+            }
         }
+        self.load_rows(object, &mut rows);
         Ok(contents.tail)
+    }
+
+    /// Drains consecutive changes to one object into one sorted write. One at a time, each change
+    /// could move all of the object's other rows.
+    fn load_rows(&mut self, object: ObjectId, rows: &mut Vec<(RowKey, Option<Value>)>) {
+        if !rows.is_empty() {
+            // The sort is stable, so the last change to a row is still applied last.
+            rows.sort_by_key(|(key, _)| *key);
+            self.table.write_rows(object, rows.drain(..));
+        }
     }
 
     /// Returns the [`BUILD_KEY`] row for `game`, unless the shard already has it.
