@@ -292,7 +292,7 @@ impl Fetch {
         }
     }
 
-    /// Returns the next event. After [`FetchEvent::Done`] there are no more.
+    /// Returns the next event, with every block that is ready. After [`FetchEvent::Done`] there are no more.
     pub fn take_event(&mut self) -> Option<FetchEvent> {
         if std::mem::take(&mut self.needs_restart) {
             return Some(FetchEvent::Restart);
@@ -301,16 +301,20 @@ impl Fetch {
             return (!std::mem::replace(&mut self.is_done, true)).then_some(FetchEvent::Done);
         }
         let stream = self.stream.as_mut()?;
-        let blocks = stream.received.remove(&stream.next_index)?;
-        let is_continuous =
-            blocks.iter().all(|block| stream.advance_position(block, &self.origins));
-        let has_ended = matches!(stream.position, Some((layer, _, true)) if layer.to == self.to);
-        if !is_continuous || has_ended != (stream.next_index + 1 == stream.chunk_count) {
-            let store = stream.store;
-            self.record_failure(store);
-            return self.take_event();
+        let mut blocks = Vec::new();
+        while let Some(chunk) = stream.received.remove(&stream.next_index) {
+            let is_continuous =
+                chunk.iter().all(|block| stream.advance_position(block, &self.origins));
+            let has_ended =
+                matches!(stream.position, Some((layer, _, true)) if layer.to == self.to);
+            if !is_continuous || has_ended != (stream.next_index + 1 == stream.chunk_count) {
+                let store = stream.store;
+                self.record_failure(store);
+                return self.take_event();
+            }
+            stream.next_index += 1;
+            blocks.extend(chunk);
         }
-        stream.next_index += 1;
-        Some(FetchEvent::Blocks(blocks))
+        (!blocks.is_empty()).then_some(FetchEvent::Blocks(blocks))
     }
 }
