@@ -87,6 +87,10 @@ define_section!(RetentionSettings {
 });
 
 define_section!(StoreSettings {
+    /// The number of replica groups among which a new world divides each machine's shards. With 1,
+    /// a server sends the fewest packets and always has a local replica, but two stores supply all
+    /// of a lost machine. Choose it if servers are small (`journal/restore.md`).
+    groups_per_machine: usize = 4,
     /// The longest time that a delta waits for the rest of its snapshot, to share one sync with it.
     commit_delay_ms: u64 = 25,
     /// The largest size of a log file. Each file closes at 50 to 100% of it, and is then compacted.

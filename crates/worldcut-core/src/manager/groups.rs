@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::catalog::{Change, edit_placement};
 use super::leader::View;
 use crate::ids::{Epoch, NodeId, Role};
-use crate::placement::ReplicaGroup;
+use crate::placement::{ReplicaGroup, ShardPlacement};
 use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
 use crate::topology::{Topology, order_by_rack};
 
@@ -33,11 +33,40 @@ pub fn build_initial_groups(topology: &Topology) -> Vec<ReplicaGroup> {
     (0..ring.len()).map(build_group).collect()
 }
 
-/// Returns the group whose first store is on the machine of `server`, if there is one.
-pub fn choose_initial_group(topology: &Topology, groups: &[ReplicaGroup], server: NodeId) -> u32 {
-    let machine = topology.get_machine(server);
-    let local = groups.iter().position(|group| topology.get_machine(group.stores[0]) == machine);
-    local.unwrap_or(server.index as usize % groups.len()) as u32
+/// Places shards whose owners are `servers`, and divides the shards of each machine among up to
+/// `groups_per_machine` groups. More groups supply a lost machine's shards faster, but a server
+/// makes three writes in each snapshot for each of its groups (`journal/restore.md`).
+pub fn place_initial_shards(
+    topology: &Topology,
+    groups: &[ReplicaGroup],
+    servers: &[NodeId],
+    groups_per_machine: usize,
+) -> Vec<ShardPlacement> {
+    let mut shards_by_machine = BTreeMap::<_, Vec<usize>>::new();
+    for (shard_index, server) in servers.iter().enumerate() {
+        shards_by_machine.entry(topology.get_machine(*server)).or_default().push(shard_index);
+    }
+    // In a small ring, further groups would only repeat the stores of the first.
+    let spread = groups_per_machine.min(groups.len() / REPLICA_COUNT).max(1);
+    let mut shards: Vec<_> =
+        servers.iter().map(|&server| ShardPlacement { server, group: 0 }).collect();
+    for (machine, shard_indices) in shards_by_machine {
+        let local =
+            groups.iter().position(|group| topology.get_machine(group.stores[0]) == machine);
+        let local = local.unwrap_or(shard_indices[0]) as isize;
+        for (position, shard_index) in shard_indices.iter().enumerate() {
+            let offset = get_ring_offset(position * spread / shard_indices.len());
+            shards[*shard_index].group = (local + offset).rem_euclid(groups.len() as isize) as u32;
+        }
+    }
+    shards
+}
+
+/// Returns where a machine's group number `rank` starts in the ring, relative to its own store.
+/// The first two groups contain that store, which saves network traffic; no other store is in two.
+fn get_ring_offset(rank: usize) -> isize {
+    let distance = (rank / 2 * REPLICA_COUNT) as isize;
+    if rank.is_multiple_of(2) { distance } else { 1 - REPLICA_COUNT as isize - distance }
 }
 
 #[derive(Default)]

@@ -359,6 +359,9 @@ impl Leader {
             self.next_review_time = now + REVIEW_PERIOD;
             self.admin.has_news = true;
             self.review_managers(now, replica);
+            if let Some(view) = self.observed.get_view(&replica.catalog) {
+                self.recovery.preloads.review(view, effects);
+            }
             if !replica.can_propose() {
                 return;
             }
@@ -402,7 +405,7 @@ impl Leader {
             return None;
         }
         let changes = self.recovery.plan_changes(&self.observed, catalog, &self.options);
-        if self.recovery.is_gathering(&self.observed.health) {
+        if self.recovery.is_gathering {
             self.next_review_time = now + recovery::GATHER_DELAY;
         }
         changes

@@ -8,6 +8,7 @@
 //! | `rounds` | Cuts snapshots, adds up their batch counts, and audits them. |
 //! | `health`, `eviction` | Detect servers that are lost, or alive but unusable. |
 //! | `recovery` | Starts generations and maintains their membership. |
+//! | `failover` | Chooses the servers that load a lost server's shards. |
 //! | `groups` | Chooses the stores that replicate each shard. |
 //! | `handoff`, `balancer` | Move shards between servers without a rollback. |
 //! | `retention` | Chooses the snapshots to keep. |
@@ -19,6 +20,7 @@ mod broadcast;
 mod catalog;
 mod consensus;
 mod eviction;
+mod failover;
 mod groups;
 mod handoff;
 mod health;

@@ -7,18 +7,23 @@ use std::time::Duration;
 
 use super::catalog::{Catalog, Change, Fault, Operation, edit_placement};
 use super::eviction::Evictions;
+use super::failover::{Preloads, Targets, assign_lost_shards, is_machine_exiting};
 use super::health::Health;
 use super::leader::{Observations, View};
 use super::{ManagerOptions, groups, join_names, retention};
 use crate::ids::{Generation, NodeId, Role, ShardId};
+use crate::node::NodeConfig;
 use crate::origin::Origin;
-use crate::placement::{Member, Placement, Restore, ShardPlacement};
+use crate::placement::{Member, Placement, Restore};
 use crate::protocol::admin::{ABANDONED_BY_ROLLBACK, RollbackInfo, SnapshotInfo};
 use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
+use crate::settings::Settings;
 use crate::topology::Topology;
 
 /// How long a rollback waits for news of the other servers of a failed machine.
 pub const GATHER_DELAY: Duration = Duration::from_millis(15);
+/// The same, while that machine is known to be failing.
+const MAX_GATHER_DELAY: Duration = Duration::from_millis(200);
 
 /// A second fault within this time halts the world.
 const FAULT_RECURRENCE_MS: u64 = 10 * 60 * 1000;
@@ -40,8 +45,11 @@ pub enum Obstacle {
 #[derive(Default)]
 pub struct Recovery {
     pub evictions: Evictions,
+    pub preloads: Preloads,
     /// Since when a new generation has been due.
     due_time: Option<Duration>,
+    /// The last review put off a rollback, because more losses may be about to show.
+    pub is_gathering: bool,
     pub obstacle: Option<Obstacle>,
 }
 
@@ -75,10 +83,6 @@ impl Recovery {
         self.due_time.is_some()
     }
 
-    pub fn is_gathering(&self, health: &Health) -> bool {
-        self.due_time.is_some_and(|time| health.clock < time + GATHER_DELAY)
-    }
-
     pub fn plan_changes(
         &mut self,
         observed: &Observations,
@@ -86,6 +90,7 @@ impl Recovery {
         options: &ManagerOptions,
     ) -> Option<Vec<Change>> {
         let health = &observed.health;
+        self.is_gathering = false;
         let plan = match observed.get_view(catalog) {
             _ if catalog.is_recovered => plan_forced_generation(observed, catalog),
             _ if catalog.highest_epoch == 0 && !options.may_create_world => Err(Obstacle::Blocked(
@@ -93,9 +98,7 @@ impl Recovery {
                  directory, or run `manager recover`"
                     .into(),
             )),
-            None => {
-                plan_first_generation(&observed.config.topology, health, options.origin.as_ref())
-            }
+            None => plan_first_generation(&observed.config, health, options.origin.as_ref()),
             Some(view) => {
                 self.obstacle = None;
                 if let Some(change) = quarantine_handlers(view) {
@@ -110,11 +113,13 @@ impl Recovery {
                     self.due_time = None;
                     return update_members(view, &roster).map(|change| vec![change]);
                 }
-                self.due_time.get_or_insert(health.clock);
-                if self.is_gathering(health) {
+                let delay = health.clock - *self.due_time.get_or_insert(health.clock);
+                self.is_gathering = delay < GATHER_DELAY
+                    || delay < MAX_GATHER_DELAY && is_machine_exiting(view, delay);
+                if self.is_gathering {
                     return None;
                 }
-                plan_rollback(view, &self.build_roster(view, true), fault)
+                plan_rollback(view, &self.build_roster(view, true), &self.preloads.targets, fault)
             }
         };
         self.obstacle = plan.as_ref().err().cloned();
@@ -125,7 +130,7 @@ impl Recovery {
     /// Returns the changes that start a generation from the older snapshot `base`.
     pub fn plan_restore(&self, view: View, base: &SnapshotInfo) -> Result<Vec<Change>, Obstacle> {
         let roster = self.build_roster(view, true);
-        let mut placement = build_next_generation(view, &roster)?;
+        let mut placement = build_next_generation(view, &roster, &Targets::new())?;
         placement.base = base.id;
         let Placement { generation, first_epoch, .. } = placement;
         placement.restores.push(Restore { snapshot: base.id, generation, first_epoch });
@@ -198,11 +203,11 @@ fn update_members(view: View, roster: &Roster) -> Option<Change> {
 }
 
 fn plan_first_generation(
-    topology: &Arc<Topology>,
+    NodeConfig { topology, settings, .. }: &NodeConfig,
     health: &Health,
     origin: Option<&Origin>,
 ) -> Result<Vec<Change>, Obstacle> {
-    let mut placement = build_initial_placement(topology);
+    let mut placement = build_initial_placement(topology, settings);
     if let Some(Origin { restore, earlier_restores }) = origin {
         (placement.generation, placement.first_epoch) = (restore.generation, restore.first_epoch);
         placement.restores = earlier_restores.iter().chain([restore]).copied().collect();
@@ -219,14 +224,14 @@ fn plan_first_generation(
 }
 
 /// Returns the placement of a new world, without members.
-fn build_initial_placement(topology: &Arc<Topology>) -> Placement {
+fn build_initial_placement(topology: &Arc<Topology>, settings: &Settings) -> Placement {
     let groups = groups::build_initial_groups(topology);
     let servers: Vec<_> = topology.list_nodes(Role::Server).collect();
-    let shards = topology.map.list_shards().map(|shard| {
-        // This is the map's initial server, unless the map comes from a cluster of another size.
-        let server = servers[shard.to_index() * servers.len() / topology.map.get_shard_count()];
-        ShardPlacement { server, group: groups::choose_initial_group(topology, &groups, server) }
-    });
+    let shard_count = topology.map.get_shard_count();
+    // These are the map's initial servers, unless the map comes from a cluster of another size.
+    let owners = Vec::from_iter((0..shard_count).map(|i| servers[i * servers.len() / shard_count]));
+    let shards =
+        groups::place_initial_shards(topology, &groups, &owners, settings.store.groups_per_machine);
     Placement {
         version: 1,
         generation: 1,
@@ -235,7 +240,7 @@ fn build_initial_placement(topology: &Arc<Topology>) -> Placement {
         restores: Vec::new(),
         topology: topology.clone(),
         members: BTreeMap::new(),
-        shards: shards.collect(),
+        shards,
         groups,
         handoff: None,
         pinned: BTreeSet::new(),
@@ -264,9 +269,10 @@ fn check_stores_heard(placement: &Placement, health: &Health) -> Result<(), Stri
 fn plan_rollback(
     view: View,
     roster: &Roster,
+    preloaded: &Targets,
     fault: Option<String>,
 ) -> Result<Vec<Change>, Obstacle> {
-    let mut placement = build_next_generation(view, roster)?;
+    let mut placement = build_next_generation(view, roster, preloaded)?;
     let is_cold_start = roster.survivors.is_empty();
     // A cold start may bring a corrected build, unless a handler caused it.
     let mut statuses = view.health.servers.values().map(|record| &record.status);
@@ -292,7 +298,11 @@ fn plan_rollback(
     Ok(changes)
 }
 
-fn build_next_generation(view: View, roster: &Roster) -> Result<Placement, Obstacle> {
+fn build_next_generation(
+    view: View,
+    roster: &Roster,
+    preloaded: &Targets,
+) -> Result<Placement, Obstacle> {
     check_readiness(view, roster)?;
     let View { catalog, placement: old, .. } = view;
     let mut next = Placement {
@@ -307,7 +317,7 @@ fn build_next_generation(view: View, roster: &Roster) -> Result<Placement, Obsta
     for shard in old.topology.map.list_shards() {
         next.shards[shard.to_index()].server = old.get_owner(shard, catalog.newest.id + 1);
     }
-    assign_lost_shards(&mut next, roster, catalog);
+    assign_lost_shards(&mut next, &roster.survivors.keys().copied().collect(), preloaded, catalog);
     Ok(next)
 }
 
@@ -340,37 +350,6 @@ fn check_readiness(view: View, roster: &Roster) -> Result<(), Obstacle> {
     match missing.is_empty() || quiet_time > health.timeout * timeout_count {
         true => Ok(()),
         false => Err(Obstacle::Waiting(format!("waiting for {}", join_names(missing)))),
-    }
-}
-
-/// Spreads the shards of lost servers evenly, so that many servers load them in parallel, and near
-/// their replicas. If most shards are lost, that gains nothing, and restarted owners keep theirs.
-fn assign_lost_shards(placement: &mut Placement, roster: &Roster, catalog: &Catalog) {
-    let is_survivor = |shard: &&ShardPlacement| roster.survivors.contains_key(&shard.server);
-    let keeps_owners =
-        2 * placement.shards.iter().filter(is_survivor).count() < placement.shards.len();
-    let is_kept =
-        |server| roster.survivors.contains_key(&server) || keeps_owners && roster.contains(server);
-    let topology = &placement.topology;
-    // The number of shards that each candidate has been assigned here, and that it kept.
-    let mut counts: BTreeMap<_, _> =
-        placement.members.keys().map(|server| (*server, (0, 0))).collect();
-    for shard in placement.shards.iter().filter(|shard| is_kept(shard.server)) {
-        counts.entry(shard.server).or_default().1 += 1;
-    }
-    for shard in placement.shards.iter_mut().filter(|shard| !is_kept(shard.server)) {
-        let stores = &placement.groups[shard.group as usize].stores;
-        let machines: Vec<_> = stores.iter().map(|store| topology.get_machine(*store)).collect();
-        let candidates = counts.iter_mut();
-        let best = candidates.min_by_key(|(server, (assigned_count, kept_count))| {
-            let is_remote = !machines.contains(&topology.get_machine(**server));
-            // A server that has just restarted may crash again, so it gets shards by handoff.
-            let is_new = !keeps_owners && !roster.survivors.contains_key(server);
-            (!catalog.is_assignable(**server), is_new, *assigned_count, is_remote, *kept_count)
-        });
-        let (server, (assigned_count, _)) = best.expect("a generation has a member");
-        *assigned_count += 1;
-        shard.server = *server;
     }
 }
 
@@ -410,7 +389,8 @@ fn plan_forced_generation(
 ) -> Result<Vec<Change>, Obstacle> {
     let (health, topology) = (&observed.health, observed.get_topology());
     let old = catalog.placement.as_deref().cloned();
-    let mut next = old.unwrap_or_else(|| build_initial_placement(topology));
+    let mut next =
+        old.unwrap_or_else(|| build_initial_placement(topology, &observed.config.settings));
     let roster = list_live_servers(topology, health);
     let is_storage_or_server = |node: &&NodeId| matches!(node.role, Role::Store | Role::Server);
     let nodes = topology.nodes.keys().filter(is_storage_or_server);
@@ -438,7 +418,7 @@ fn plan_forced_generation(
     next.version = versions.fold(next.version, Ord::max) + SKIPPED_NUMBERS;
     (next.base, next.handoff) = (base.id, None);
     next.members = roster.list_members(health, next.version);
-    assign_lost_shards(&mut next, &roster, catalog);
+    assign_lost_shards(&mut next, &BTreeSet::new(), &Targets::new(), catalog);
     let cause = "an operator ran `manager recover`".to_string();
     let mut changes = start_generation(catalog, observed.unix_time_ms, next, &roster, cause);
     changes.push(Change::SetBase(base));

@@ -46,6 +46,15 @@ pub struct Directive {
     pub rewrite_id: u64,
 }
 
+/// Advises a server to load `shards`, whose owner is silent, so that a rollback to `base` would find
+/// them in memory. It replaces the previous one, and expires after the failure timeout.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Preload {
+    pub generation: Generation,
+    pub base: Epoch,
+    pub shards: Vec<ShardId>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ServerStatus {
     pub incarnation: Incarnation,

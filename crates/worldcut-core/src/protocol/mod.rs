@@ -22,6 +22,8 @@ pub enum Message {
     Directive(control::Directive),
     /// Leader to a node that has an older placement, or is about to need this one.
     Placement(Arc<Placement>),
+    /// Leader to a server, on each heartbeat while another server is suspected.
+    Preload(control::Preload),
     /// Server to the leader, on each change and each heartbeat.
     ServerStatus(Box<control::ServerStatus>),
     /// Leader to a server whose status has batch counts, once it has those of every server.

@@ -208,11 +208,7 @@ impl Channels {
     /// Lists the servers that have acknowledged nothing for `timeout`.
     pub fn list_unreachable(&self, timeout: Duration) -> Vec<NodeId> {
         // A single lost retransmission must not be enough.
-        self.list_silent(timeout.max(SCAN_PERIOD * 3 * RETRANSMISSION_SCANS as u32))
-    }
-
-    /// Like [`Self::list_unreachable`], with no lower bound on `duration`.
-    pub fn list_silent(&self, duration: Duration) -> Vec<NodeId> {
+        let duration = timeout.max(SCAN_PERIOD * 3 * RETRANSMISSION_SCANS as u32);
         let limit = (duration.as_millis() / SCAN_PERIOD.as_millis()) as u64;
         let old = self.sent.iter().take_while(|batch| self.scan - batch.scan > limit);
         let silent = old.filter(|batch| self.count_silent_scans(batch) > limit);

@@ -23,7 +23,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(super) struct Loader {
     /// Names the current job or fetch.
     id: u64,
-    /// The first snapshot to load: a generation's base, or a handoff's preload.
+    /// The first snapshot to load: a generation's base, a handoff's preload, or the likely base of
+    /// the next generation.
     pub origin: Epoch,
     /// `None` while a job has it.
     image: Option<Box<Image>>,
@@ -224,6 +225,7 @@ impl Server {
             }
         }
         if loader.is_ready() {
+            tracing::info!(%shard, "loaded snapshot {}", loader.get_epoch().unwrap_or_default());
             (loader.failure_count, loader.blockage) = (0, None);
             self.reporter.request_status();
         }
@@ -314,7 +316,8 @@ impl Server {
 }
 
 /// Orders the holders of `shard`: this machine's store first, then the others in an order that
-/// differs between shards, and last those on a machine whose servers are all lost.
+/// differs between shards, and last those on a machine that may be down: it has no member left, or
+/// it is that of the shard's current owner.
 fn rank_stores(
     server: NodeId,
     shard: ShardId,
@@ -325,7 +328,9 @@ fn rank_stores(
     let share_machine =
         |node: &NodeId, store: &NodeId| topology.get_machine(*node) == topology.get_machine(*store);
     let has_member = |store: &NodeId| placement.members.keys().any(|it| share_machine(it, store));
-    let (mut stores, lost): (Vec<_>, Vec<_>) = group.list_holders().partition(has_member);
+    let owner = &placement.shards[shard.to_index()].server;
+    let is_trusted = |store: &NodeId| has_member(store) && !share_machine(owner, store);
+    let (mut stores, lost): (Vec<_>, Vec<_>) = group.list_holders().partition(is_trusted);
     // If the lost stores rotated too, the one after them would serve their turns as well.
     let first_index = shard.to_index() % stores.len().max(1);
     stores.rotate_left(first_index);

@@ -12,7 +12,6 @@ mod loading;
 mod meter;
 mod part;
 mod recovery;
-mod reserve;
 mod rewrite;
 mod status;
 mod ticks;
@@ -26,7 +25,6 @@ use self::cut::{Cuts, OwnedShard};
 use self::inbox::Inbox;
 use self::loading::Loader;
 use self::meter::Meter;
-use self::reserve::Reserve;
 use self::rewrite::Rewrite;
 use self::status::Reporter;
 use self::ticks::{MAX_LATE_TICKS, Ticker};
@@ -37,7 +35,7 @@ use crate::node::{JobClass, Node, NodeConfig, Time};
 use crate::origin::OriginReader;
 use crate::placement::Placement;
 use crate::protocol::Message;
-use crate::protocol::control::Directive;
+use crate::protocol::control::{Directive, Preload};
 use crate::quarantine::{HandlerId, Probe};
 use crate::world::Executor;
 
@@ -54,7 +52,6 @@ enum JobResult {
         part: part::EncodedPart,
     },
     BaseEncoded(rewrite::EncodedRows),
-    Reserved(Vec<u8>),
     Freed,
 }
 
@@ -67,7 +64,6 @@ pub struct Server {
     placement: Option<Arc<Placement>>,
     shards: BTreeMap<ShardId, OwnedShard>,
     loaders: BTreeMap<ShardId, Loader>,
-    reserve: Reserve,
     executor: Executor,
     run: Run,
     meter: Meter,
@@ -92,6 +88,8 @@ struct Run {
     uploader: Uploader,
     rewrite: Rewrite,
     ticker: Ticker,
+    /// The leader's last advice, and when it expires.
+    preload: Option<(Preload, Time)>,
     fault: Option<String>,
 }
 
@@ -106,7 +104,6 @@ impl Server {
             placement: None,
             shards: BTreeMap::new(),
             loaders: BTreeMap::new(),
-            reserve: Reserve::default(),
             run: Run::default(),
             meter: Meter::default(),
             reporter: Reporter::default(),
@@ -191,6 +188,7 @@ impl Node for Server {
             Message::Directive(directive) => self.handle_directive(now, from, directive, effects),
             Message::Placement(placement) => self.handle_placement(placement, effects),
             Message::BatchTotal(total) => self.handle_batch_total(total),
+            Message::Preload(preload) => self.handle_preload(now, preload, effects),
             Message::Traffic(traffic) => self.handle_traffic(from, traffic, effects),
             Message::SessionRequests(requests) => self.handle_requests(from, &requests, effects),
             Message::Written(written) if written.generation == self.executor.generation => {
@@ -210,7 +208,6 @@ impl Node for Server {
                 self.handle_encoded_part(part, effects);
             }
             JobResult::BaseEncoded(rows) => self.run.rewrite.handle_encoded_rows(rows),
-            JobResult::Reserved(buffer) => self.reserve.add_buffer(buffer),
             JobResult::PartEncoded { .. } | JobResult::Freed => {}
         }
     }
@@ -222,8 +219,8 @@ impl Node for Server {
     fn poll(&mut self, now: Time, effects: &mut Effects) -> Time {
         self.meter.stop_interval(now);
         let mut deadline = Time::MAX;
-        self.poll_reserve(now, effects);
         if let Some(placement) = self.get_placement() {
+            self.expire_preload(now, &placement, effects);
             deadline = self.poll_loaders(now, &placement, effects);
             deadline = deadline.min(self.run_world(now));
             self.flush_outputs(now, effects);

@@ -7,7 +7,9 @@ use super::loading::Loader;
 use super::upload::Uploader;
 use super::{Effects, Run, Server, free_value};
 use crate::ids::{Epoch, ShardId};
+use crate::node::Time;
 use crate::placement::{Member, Placement};
+use crate::protocol::control::Preload;
 use crate::protocol::traffic::Pressure;
 use crate::world::peek_shard;
 
@@ -86,13 +88,36 @@ impl Server {
         }
     }
 
-    /// Frees the shards that have left, and starts loading those that are or will be this server's.
+    pub(super) fn handle_preload(&mut self, now: Time, preload: Preload, effects: &mut Effects) {
+        let Some(placement) = self.get_placement() else { return };
+        if preload.generation == placement.generation && preload.base >= self.executor.complete {
+            self.run.preload = Some((preload, now + self.config.settings.failure.get_timeout()));
+            self.reconcile_shards(&placement, effects);
+        }
+    }
+
+    /// Frees the preloaded shards after a false suspicion. A newer snapshot proves that it was one.
+    pub(super) fn expire_preload(
+        &mut self,
+        now: Time,
+        placement: &Placement,
+        effects: &mut Effects,
+    ) {
+        let complete = self.executor.complete;
+        let has_expired = |(it, expiry): &mut (Preload, Time)| it.base < complete || *expiry <= now;
+        if self.run.preload.take_if(has_expired).is_some() {
+            self.reconcile_shards(placement, effects);
+        }
+    }
+
+    /// Frees the shards that have left, and starts loading those that are or may be this server's.
     fn reconcile_shards(&mut self, placement: &Placement, effects: &mut Effects) {
-        let own_id = self.config.id;
+        let (own_id, preload) = (self.config.id, self.run.preload.clone());
         // The snapshot from which this server would load `shard`, if it is to have it at all.
         let get_origin = |shard: ShardId| match &placement.handoff {
             Some(handoff) if handoff.targets.get(&shard) == Some(&own_id) => Some(handoff.preload),
-            _ => (placement.shards[shard.to_index()].server == own_id).then_some(placement.base),
+            _ if placement.shards[shard.to_index()].server == own_id => Some(placement.base),
+            _ => preload.as_ref().and_then(|(it, _)| it.shards.contains(&shard).then_some(it.base)),
         };
         // A source keeps its shard until the handoff ends, in case a rollback undoes the move.
         let executor = &self.executor;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use worldcut_core::ids::Role;
+use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
 use worldcut_sim::{Fault, Outage, Plan, StopMode};
 
@@ -42,6 +43,20 @@ fn a_server_that_returns_after_it_was_declared_lost_is_fenced() -> Result {
     let statistics = simulation.finish()?;
     assert_eq!(statistics.rollback_count, 1);
     assert!(statistics.lost_action_count > 0);
+    Ok(())
+}
+
+#[test]
+fn survivors_load_a_silent_servers_shards_before_the_rollback() -> Result {
+    let plan = Plan { shards_per_server: 3, ..Plan::without_faults(3) };
+    let mut simulation = start_loaded_cluster(plan)?;
+    simulation.inject_fault(Fault::Pause(vec![SERVERS[0]]), milliseconds(4_000));
+    simulation.run_for(milliseconds(1_500))?;
+    assert_eq!(simulation.get_placement().generation, 1);
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Fetch(_)));
+    assert!(has_progress(&mut simulation, milliseconds(1_000))?);
+    simulation.release_messages();
+    assert_eq!(simulation.finish()?.rollback_count, 1);
     Ok(())
 }
 

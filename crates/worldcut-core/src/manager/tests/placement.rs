@@ -18,13 +18,32 @@ fn has_even_groups(cluster: &Cluster) -> bool {
 }
 
 #[test]
+fn a_machines_shards_are_spread_evenly_over_eleven_stores() {
+    for (server_count, expected_groups_per_server) in [(12, 4), (48, 1)] {
+        let placement = Cluster::launch(12, server_count).get_placement();
+        let list_groups = |is_selected: &dyn Fn(NodeId) -> bool| -> BTreeSet<u32> {
+            let shards = placement.shards.iter().filter(|shard| is_selected(shard.server));
+            shards.map(|shard| shard.group).collect()
+        };
+        assert_eq!(list_groups(&|server| server.index == 5).len(), expected_groups_per_server);
+        let groups = list_groups(&|server| server.index % 12 == 5).into_iter();
+        let stores = groups.flat_map(|group| &placement.groups[group as usize].stores);
+        assert_eq!(stores.collect::<BTreeSet<_>>().len(), 11);
+        for group in 0..12 {
+            let shards = placement.shards.iter().filter(|shard| shard.group == group);
+            assert_eq!(shards.count(), placement.shards.len() / 12);
+        }
+    }
+}
+
+#[test]
 fn initial_groups_are_even_local_and_span_racks() {
     let cluster = Cluster::launch(6, 6);
     let placement = cluster.get_placement();
     assert!(has_even_groups(&cluster));
     for shard in &placement.shards {
         let stores = &placement.groups[shard.group as usize].stores;
-        assert_eq!(stores[0].index, shard.server.index);
+        assert!(stores.contains(&to_store(shard.server.index)));
         assert_eq!(stores.iter().map(|store| store.index / 2).collect::<BTreeSet<_>>().len(), 3);
     }
 }

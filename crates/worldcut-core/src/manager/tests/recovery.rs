@@ -64,6 +64,19 @@ fn the_servers_of_one_machine_are_lost_in_one_rollback() {
 }
 
 #[test]
+fn one_rollback_covers_a_machine_whose_processes_exit_100_ms_apart() {
+    let mut cluster = Cluster::launch(4, 12);
+    let lost = [3, 7, 11].map(to_server);
+    cluster.paused.insert(lost[2]);
+    lost[..2].iter().for_each(|server| cluster.kill_node(*server));
+    cluster.run_for(Duration::from_millis(100));
+    cluster.kill_node(lost[2]);
+    cluster.run_for(SECOND);
+    let rollbacks = cluster.get_status().rollbacks;
+    assert_eq!(rollbacks.iter().map(|info| &info.lost_servers).collect::<Vec<_>>(), [&lost]);
+}
+
+#[test]
 fn an_election_does_not_delay_detecting_the_loss_of_the_leaders_machine() {
     for (pause_ms, expected_generation) in [(1_700, 1), (2_200, 2)] {
         let mut cluster = Cluster::launch(3, 3);

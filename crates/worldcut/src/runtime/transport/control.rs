@@ -23,6 +23,7 @@ pub fn is_relayable(message: &Message) -> bool {
         message,
         Message::Directive(_)
             | Message::Placement(_)
+            | Message::Preload(_)
             | Message::ServerStatus(_)
             | Message::BatchTotal(_)
             | Message::StoreStatus(_)

@@ -1,0 +1,135 @@
+//! Chooses the servers that take over a lost server's shards, and has them start early.
+//!
+//! No snapshot completes while a server is silent, so the base of the coming rollback is known long
+//! before the failure timeout. Survivors load the suspect's shards meanwhile. That is only advice:
+//! nothing is committed, and a preloaded shard runs only once a placement assigns it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::catalog::Catalog;
+use super::leader::View;
+use super::{Event, join_names};
+use crate::ids::{NodeId, ShardId};
+use crate::node::Effects;
+use crate::placement::{Placement, ShardPlacement};
+use crate::protocol::Message;
+use crate::protocol::control::Preload;
+use crate::settings::HEARTBEAT_PERIOD;
+
+/// A server is suspected after the failure timeout divided by this, and three missed heartbeats.
+const SUSPICION_DIVISOR: u32 = 5;
+
+/// The server that is preloading each of the suspects' shards.
+pub type Targets = BTreeMap<ShardId, NodeId>;
+
+#[derive(Default)]
+pub struct Preloads {
+    suspects: BTreeSet<NodeId>,
+    pub targets: Targets,
+    next_send_time: Duration,
+}
+
+impl Preloads {
+    /// Follows the set of suspects, and renews each target's [`Preload`].
+    pub fn review(&mut self, view: View, effects: &mut Effects<Event>) {
+        let suspects = list_suspects(view);
+        if suspects != self.suspects {
+            self.targets = choose_targets(view, &suspects, &self.targets);
+            if !suspects.is_subset(&self.suspects) {
+                tracing::info!("preloading the shards of {}", join_names(&suspects));
+            }
+            (self.suspects, self.next_send_time) = (suspects, Duration::ZERO);
+        }
+        if view.health.clock < self.next_send_time {
+            return;
+        }
+        self.next_send_time = view.health.clock + HEARTBEAT_PERIOD;
+        let mut shards_by_target = BTreeMap::<NodeId, Vec<ShardId>>::new();
+        for (shard, target) in &self.targets {
+            shards_by_target.entry(*target).or_default().push(*shard);
+        }
+        let (generation, base) = (view.placement.generation, view.catalog.newest.id);
+        for (target, shards) in shards_by_target {
+            effects.send(target, Message::Preload(Preload { generation, base, shards }));
+        }
+    }
+}
+
+/// If half of the members are silent, the fault is probably the leader's, and none is suspected.
+fn list_suspects(View { placement, health, catalog, .. }: View) -> BTreeSet<NodeId> {
+    let max_silence = (health.timeout / SUSPICION_DIVISOR).max(3 * HEARTBEAT_PERIOD);
+    let members = placement.members.keys().copied();
+    let suspects = BTreeSet::from_iter(members.filter(|it| health.get_silence(*it) > max_silence));
+    let is_plausible = catalog.newest.id != 0 && 2 * suspects.len() < placement.members.len();
+    if is_plausible { suspects } else { BTreeSet::new() }
+}
+
+fn choose_targets(view: View, suspects: &BTreeSet<NodeId>, previous: &Targets) -> Targets {
+    let mut next = view.placement.clone();
+    next.members.retain(|server, _| !suspects.contains(server));
+    let survivors = next.members.keys().copied().collect();
+    assign_lost_shards(&mut next, &survivors, previous, view.catalog);
+    let shards =
+        next.topology.map.list_shards().zip(next.shards.iter().zip(&view.placement.shards));
+    let moved = shards.filter(|(_, (_, old))| suspects.contains(&old.server));
+    moved.map(|(shard, (new, _))| (shard, new.server)).collect()
+}
+
+/// Spreads the shards of lost servers evenly, so that many servers load them in parallel, and near
+/// their replicas. If most shards are lost, that gains nothing, and restarted owners keep theirs.
+///
+/// `survivors` are those of `placement.members` that keep their state.
+pub fn assign_lost_shards(
+    placement: &mut Placement,
+    survivors: &BTreeSet<NodeId>,
+    preloaded: &Targets,
+    catalog: &Catalog,
+) {
+    let Placement { topology, members, shards, groups, .. } = placement;
+    let is_survivor = |shard: &&ShardPlacement| survivors.contains(&shard.server);
+    let keeps_owners = 2 * shards.iter().filter(is_survivor).count() < shards.len();
+    // The number of shards that each candidate has been assigned here, and that it kept.
+    let mut counts: BTreeMap<_, _> = members.keys().map(|server| (*server, (0, 0))).collect();
+    let mut unassigned = Vec::new();
+    for (id, shard) in topology.map.list_shards().zip(shards) {
+        let is_usable = |it: &&NodeId| survivors.contains(it) && catalog.is_assignable(**it);
+        if survivors.contains(&shard.server) || keeps_owners && members.contains_key(&shard.server)
+        {
+            counts.entry(shard.server).or_default().1 += 1;
+        } else if let Some(target) = preloaded.get(&id).filter(is_usable) {
+            counts.entry(*target).or_default().0 += 1;
+            shard.server = *target;
+        } else {
+            unassigned.push(shard);
+        }
+    }
+    for shard in unassigned {
+        let stores = &groups[shard.group as usize].stores;
+        let machines: Vec<_> = stores.iter().map(|store| topology.get_machine(*store)).collect();
+        let best = counts.iter_mut().min_by_key(|(server, (assigned_count, kept_count))| {
+            let is_remote = !machines.contains(&topology.get_machine(**server));
+            // A server that has just restarted may crash again, so it gets shards by handoff.
+            let is_new = !keeps_owners && !survivors.contains(server);
+            (!catalog.is_assignable(**server), is_new, *assigned_count, is_remote, *kept_count)
+        });
+        let (server, (assigned_count, _)) = best.expect("a generation has a member");
+        *assigned_count += 1;
+        shard.server = *server;
+    }
+}
+
+/// Returns whether a member has been silent for `duration` on a machine on which several processes
+/// have exited. A process closes its sockets only after it has freed its memory, so the refusals of
+/// one machine can be 100 ms apart, and one rollback should cover them all.
+pub fn is_machine_exiting(View { placement, health, .. }: View, duration: Duration) -> bool {
+    let mut exit_counts = BTreeMap::<_, usize>::new();
+    for (_, address) in placement.topology.nodes.iter().filter(|(id, _)| health.has_exited(**id)) {
+        *exit_counts.entry(Some(address.machine)).or_default() += 1;
+    }
+    placement.members.keys().any(|server| {
+        exit_counts.get(&placement.topology.get_machine(*server)) > Some(&1)
+            && !health.has_exited(*server)
+            && health.get_silence(*server) >= duration
+    })
+}
