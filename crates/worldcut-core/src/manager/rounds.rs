@@ -65,6 +65,8 @@ pub struct Rounds {
     due_totals: Vec<(NodeId, Epoch, u64)>,
     /// The newest audited snapshot that has not been proposed.
     audited: Option<SnapshotInfo>,
+    /// The newest snapshot that has been audited, whether or not it has been proposed.
+    audited_epoch: Epoch,
     /// The first violation of this generation. Nothing completes after it.
     pub fault: Option<String>,
 }
@@ -94,6 +96,7 @@ impl Rounds {
             open: BTreeMap::new(),
             due_totals: Vec::new(),
             audited: None,
+            audited_epoch: start,
             fault: None,
         };
         rounds.set_placement(placement);
@@ -234,9 +237,10 @@ impl Rounds {
         if let Err(violation) = audit.check(self.placement.shards.len()) {
             return self.report_fault(part.epoch, violation);
         }
-        if self.audited.as_ref().is_some_and(|audited| audited.id > part.epoch) {
+        if self.audited_epoch > part.epoch {
             return;
         }
+        self.audited_epoch = part.epoch;
         self.is_idle = snapshot.change_count == 0 && audit.in_flight.count == 0;
         self.audited = Some(SnapshotInfo {
             duration_ms: (now - snapshot.cut_time).as_secs_f32() * 1000.0,
