@@ -22,6 +22,7 @@ pub mod quarantine;
 pub mod rows;
 pub mod server;
 pub mod settings;
+mod small_bytes;
 pub mod store;
 pub mod testing;
 pub mod topology;

@@ -4,6 +4,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, Generation};
+use crate::small_bytes::SmallBytes;
+
+/// Encoded envelopes, each with a length prefix. In a large cluster most batches have one or two,
+/// and those need no allocation.
+pub type Batch = SmallBytes<54>;
 
 /// One packet of the exactly-once channel between two servers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,12 +47,12 @@ impl Pressure {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Payload {
     Acknowledgement,
-    /// Counted messages: encoded envelopes, each with a length prefix.
+    /// Counted messages.
     Batch {
         sequence: u64,
         color: Epoch,
         is_retransmission: bool,
-        messages: Bytes,
+        messages: Batch,
     },
     /// Replicas for adjacent zones. They force a cut, but are neither counted, logged nor resent.
     Unsaved {

@@ -16,7 +16,7 @@ use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::Message;
-use crate::protocol::traffic::{Payload, Pressure, Traffic};
+use crate::protocol::traffic::{Batch, Payload, Pressure, Traffic};
 
 /// Timers count scans, not time, so that a server that was paused blames no peer.
 const SCAN_PERIOD: Duration = Duration::from_millis(50);
@@ -48,7 +48,7 @@ struct SentBatch {
     sequence: u64,
     color: Epoch,
     scan: u64,
-    messages: Bytes,
+    messages: Batch,
 }
 
 /// A server's channels to all the others, within one generation.
@@ -100,7 +100,7 @@ impl Channels {
         self.congested.iter().map(|(peer, (pressure, _))| (*peer, *pressure))
     }
 
-    pub fn send_batch(&mut self, to: NodeId, color: Epoch, messages: Bytes, sends: &mut Sends) {
+    pub fn send_batch(&mut self, to: NodeId, color: Epoch, messages: Batch, sends: &mut Sends) {
         let channel = &mut self.channels[to.index as usize];
         let (peer, sequence, scan) = (to.index, channel.next_sequence, self.scan);
         channel.next_sequence += 1;

@@ -164,10 +164,10 @@ impl Server {
         let (own_id, color, run) = (self.config.id, self.executor.epoch, &mut self.run);
         run.cuts.has_sent_messages |= !self.executor.mail.is_empty();
         self.executor.mail.drain_batches(|server, batch| match server == own_id {
-            true => run.inbox.push_batch(&batch),
+            true => run.inbox.push_batch(batch),
             false => {
                 run.cuts.counter.count_sent(server);
-                run.channels.send_batch(server, color, batch, &mut effects.sends);
+                run.channels.send_batch(server, color, batch.into(), &mut effects.sends);
             }
         });
     }

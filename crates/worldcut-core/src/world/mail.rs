@@ -1,6 +1,6 @@
 //! Batches of encoded envelopes, each with a length prefix.
 
-use bytes::{Bytes, BytesMut};
+use std::ops::Range;
 
 use crate::codec::{self, Slice};
 use crate::ids::{NodeId, ObjectId, Role, ShardId};
@@ -32,42 +32,85 @@ pub(crate) fn peek_destination(mut message: &[u8]) -> (ShardId, ObjectId) {
     codec::decode_next(&mut message).expect("only the engine writes envelopes")
 }
 
-/// The messages that handlers have sent since the last flush.
+/// The messages that handlers have sent since the last flush, chained by destination.
 #[derive(Default)]
 pub(crate) struct Mail {
     bytes: Vec<u8>,
-    /// The destination server of each message, and its range in `bytes`.
-    entries: Vec<(u32, usize, usize)>,
+    entries: Vec<Entry>,
+    /// Each destination server, and the index of its first entry.
+    chains: Vec<(u32, usize)>,
+    /// The index of each server's last entry, or of an entry for another server if it has none.
+    last_entries: Vec<u32>,
+    batch: Vec<u8>,
+}
+
+struct Entry {
+    server: u32,
+    range: Range<usize>,
+    /// The index of the next entry for the same server.
+    next: Option<u32>,
 }
 
 impl Mail {
     pub fn post_message(&mut self, server: NodeId, message: &[u8]) {
-        let start = self.bytes.len();
+        let (server, start, index) = (server.index, self.bytes.len(), self.entries.len());
         push_message(&mut self.bytes, message);
-        self.entries.push((server.index, start, self.bytes.len()));
+        if self.last_entries.len() <= server as usize {
+            self.last_entries.resize(server as usize + 1, 0);
+        }
+        let last_index = std::mem::replace(&mut self.last_entries[server as usize], index as u32);
+        match self.entries.get_mut(last_index as usize).filter(|last| last.server == server) {
+            Some(last) => last.next = Some(index as u32),
+            None => self.chains.push((server, index)),
+        }
+        self.entries.push(Entry { server, range: start..self.bytes.len(), next: None });
     }
 
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
 
-    /// Removes the messages as batches that share one allocation, in the order of sending for
-    /// each server.
-    pub fn drain_batches(&mut self, mut visit: impl FnMut(NodeId, Bytes)) {
-        if self.is_empty() {
-            return;
-        }
-        self.entries.sort_unstable();
-        let mut batch = BytesMut::with_capacity(self.bytes.len());
-        let mut entries = self.entries.drain(..).peekable();
-        while let Some((server, start, end)) = entries.next() {
-            batch.extend_from_slice(&self.bytes[start..end]);
-            if batch.len() > TARGET_BATCH_BYTES
-                || entries.peek().is_none_or(|next| next.0 != server)
-            {
-                visit(NodeId::new(Role::Server, server), batch.split().freeze());
+    /// Removes the messages as batches, in the order of sending for each server.
+    pub fn drain_batches(&mut self, mut visit: impl FnMut(NodeId, &[u8])) {
+        for (server, first_index) in self.chains.drain(..) {
+            let get_next = |entry: &&Entry| Some(&self.entries[entry.next? as usize]);
+            for entry in std::iter::successors(Some(&self.entries[first_index]), get_next) {
+                self.batch.extend_from_slice(&self.bytes[entry.range.clone()]);
+                if entry.next.is_none() || self.batch.len() > TARGET_BATCH_BYTES {
+                    visit(NodeId::new(Role::Server, server), &self.batch);
+                    self.batch.clear();
+                }
             }
         }
+        self.entries.clear();
         self.bytes.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{RngExt, SeedableRng};
+    use rand_pcg::Pcg64Mcg;
+
+    use super::*;
+
+    #[test]
+    fn each_flush_gives_each_server_its_own_messages_in_order() {
+        let (mut mail, mut random) = (Mail::default(), Pcg64Mcg::seed_from_u64(1));
+        for flush in 0..200 {
+            let [mut expected, mut actual] = [(); 2].map(|()| BTreeMap::<_, Vec<Vec<u8>>>::new());
+            for index in 0..random.random_range(0..20) {
+                let server = NodeId::new(Role::Server, random.random_range(0..8));
+                let byte_count = if random.random_bool(0.05) { TARGET_BATCH_BYTES } else { 3 };
+                let message = expected.entry(server).or_default().push_mut(vec![index; byte_count]);
+                mail.post_message(server, message);
+            }
+            mail.drain_batches(|server, batch| {
+                actual.entry(server).or_default().extend(list_messages(batch).map(Vec::from));
+            });
+            assert!(actual == expected && mail.is_empty(), "flush {flush}");
+        }
     }
 }

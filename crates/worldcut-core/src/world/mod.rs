@@ -14,7 +14,6 @@ mod shard;
 mod staging;
 mod table;
 mod ticking;
-mod value;
 mod view;
 
 pub(crate) use directory::Location;
@@ -25,4 +24,7 @@ pub(crate) use replicas::{BorderSet, Replica, Replicas};
 pub(crate) use shard::Shard;
 pub(crate) use table::{Journal, JournalEntry, Object, PREFETCH_COUNT, RowImage, prefetch_objects};
 pub(crate) use ticking::TickProgress;
-pub(crate) use value::Value;
+
+/// The bytes of a row, which the table, the journal and a background writer can all hold.
+/// Balances and most items fit inline.
+pub(crate) type Value = crate::small_bytes::SmallBytes<22>;

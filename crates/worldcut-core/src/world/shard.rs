@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::table::Table;
 use super::{Executor, Replicas, Value, list_messages};
 use crate::api::{Game, ZONE_KIND, Zone};
@@ -41,7 +43,7 @@ impl Shard {
         }
         let mut in_flight = Vec::new();
         executor.mail.drain_batches(|_, batch| {
-            in_flight.extend(list_messages(&batch).map(|message| batch.slice_ref(message)));
+            in_flight.extend(list_messages(batch).map(Bytes::copy_from_slice));
         });
         let held = shard.count_holdings().expect("only the engine writes asset rows");
         let tail = Tail { summary: shard.summary.clone(), held, in_flight };

@@ -6,7 +6,6 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use tokio::sync::oneshot;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::node::{Effects, Node, NodeConfig, Time};
@@ -186,7 +185,7 @@ impl TestNode {
 }
 
 pub fn create_batch(sequence: u64, is_retransmission: bool) -> Message {
-    let payload = Payload::Batch { sequence, color: 1, is_retransmission, messages: Bytes::new() };
+    let payload = Payload::Batch { sequence, color: 1, is_retransmission, messages: [][..].into() };
     Message::Traffic(Traffic {
         generation: 1,
         channel_id: 1,

@@ -1,4 +1,4 @@
-//! The bytes of a row.
+//! Immutable byte strings that need no allocation when they are short.
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -7,17 +7,14 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::{self, Slice};
 
-const INLINE_CAPACITY: usize = 22;
-
-/// An immutable byte string that is cheap to clone, so that the table, the journal and a
-/// background writer can hold the same row. Balances and most items need no allocation.
+/// A byte string that is cheap to clone: up to `CAPACITY` bytes are copied, and more are shared.
 #[derive(Clone, Debug)]
-pub(crate) enum Value {
-    Inline { length: u8, bytes: [u8; INLINE_CAPACITY] },
+pub enum SmallBytes<const CAPACITY: usize> {
+    Inline { length: u8, bytes: [u8; CAPACITY] },
     Shared(Arc<[u8]>),
 }
 
-impl Value {
+impl<const CAPACITY: usize> SmallBytes<CAPACITY> {
     /// Encodes `value`, using `scratch` as a temporary buffer.
     pub fn encode(value: &impl Serialize, scratch: &mut Vec<u8>) -> Self {
         scratch.clear();
@@ -41,30 +38,31 @@ impl Value {
     }
 }
 
-impl From<&[u8]> for Value {
+impl<const CAPACITY: usize> From<&[u8]> for SmallBytes<CAPACITY> {
     fn from(source: &[u8]) -> Self {
-        if source.len() > INLINE_CAPACITY {
+        const { assert!(CAPACITY <= u8::MAX as usize) };
+        if source.len() > CAPACITY {
             return Self::Shared(source.into());
         }
-        let mut bytes = [0; INLINE_CAPACITY];
+        let mut bytes = [0; CAPACITY];
         bytes[..source.len()].copy_from_slice(source);
         Self::Inline { length: source.len() as u8, bytes }
     }
 }
 
-impl Serialize for Value {
+impl<const CAPACITY: usize> Serialize for SmallBytes<CAPACITY> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         Slice(self).serialize(serializer)
     }
 }
 
-impl<'de> Deserialize<'de> for Value {
+impl<'de, const CAPACITY: usize> Deserialize<'de> for SmallBytes<CAPACITY> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         <&[u8]>::deserialize(deserializer).map(Self::from)
     }
 }
 
-impl Deref for Value {
+impl<const CAPACITY: usize> Deref for SmallBytes<CAPACITY> {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
