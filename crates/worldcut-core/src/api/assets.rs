@@ -67,7 +67,9 @@ pub(crate) struct Withdrawal {
 impl Withdrawal {
     pub(crate) fn to_cargo(&self) -> Cargo<'_> {
         let items = self.items.iter().map(|(item, row)| (*item, decode_item_row(row).data));
-        Cargo { amounts: self.amounts.clone(), items: items.collect() }
+        // Most cargo is one amount, for which the general `clone` and `collect` are slow.
+        let items = if self.items.is_empty() { Vec::new() } else { items.collect() };
+        Cargo { amounts: SmallVec::from_slice(&self.amounts), items }
     }
 
     pub(crate) fn get_byte_count(&self) -> usize {

@@ -71,9 +71,8 @@ impl Zone<'_> {
                 let slots = (0..PREFETCH_COUNT)
                     .map(|_| executor.random.random_range(0..table.get_slot_count()));
                 executor.random_slots.extend(slots.map(|slot| (self.shard.id, slot)));
-                prefetch_objects(
-                    executor.random_slots.iter().map(|(_, slot)| (table, table.get_slot(*slot).0)),
-                );
+                let slots = executor.random_slots.iter();
+                prefetch_objects(slots.map(|(_, slot)| table.get_slot(*slot).1));
                 continue;
             };
             if shard == self.shard.id

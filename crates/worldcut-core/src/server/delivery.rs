@@ -10,7 +10,7 @@ use super::{Effects, Server};
 use crate::api::Zone;
 use crate::codec;
 use crate::defect::Defect;
-use crate::ids::{Epoch, NodeId};
+use crate::ids::{Epoch, NodeId, ObjectId, ShardId};
 use crate::node::Time;
 use crate::protocol::Message;
 use crate::protocol::session::{EventKind, SessionEvent, SessionEvents, SessionRequests};
@@ -100,10 +100,7 @@ impl Server {
                     .take(PREFETCH_COUNT)
                     .map(|message| (peek_destination(message), message))
                     .collect();
-            let tables = group.iter().filter_map(|((shard, object), _)| {
-                Some((&self.shards.get(shard)?.shard.table, *object))
-            });
-            prefetch_objects(tables);
+            self.prefetch_destinations(group.iter().map(|(destination, _)| *destination));
             for ((shard, _), message) in group {
                 message_count += 1;
                 let Some(owned) = self.shards.get_mut(&shard) else {
@@ -117,6 +114,13 @@ impl Server {
         }
         self.run.inbox.remove_messages(message_count as usize, queued.len() - rest.len(), &held);
         message_count
+    }
+
+    fn prefetch_destinations(&self, destinations: impl Iterator<Item = (ShardId, ObjectId)>) {
+        let tables: SmallVec<[_; PREFETCH_COUNT]> = destinations
+            .filter_map(|(shard, id)| Some((&self.shards.get(&shard)?.shard.table, id)))
+            .collect();
+        prefetch_objects(tables.iter().filter_map(|(table, id)| table.get_object(*id)));
     }
 
     /// Sends what handlers have produced, unless the running tick is about to add to it.

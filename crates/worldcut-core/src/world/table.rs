@@ -4,6 +4,8 @@
 //! cut hands it over whole, to be written as a delta and kept as the undo log. A *scan* yields
 //! every row as of one cut, a few at a time; an object that is about to change is yielded first.
 
+use std::cell::Cell;
+
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 use smallvec::SmallVec;
@@ -150,6 +152,9 @@ struct Scan {
 #[derive(Default)]
 pub(crate) struct Table {
     objects: IndexMap<ObjectId, Object, FixedState>,
+    /// The slot of the object that was last found or picked, which is nearly always the next one
+    /// to be looked up. That spares a handler the cache misses of the hash index.
+    recent_slot: Cell<usize>,
     /// `None` while the table is being loaded.
     journal: Option<Journal>,
     scan: Option<Scan>,
@@ -161,7 +166,14 @@ pub(crate) struct Table {
 impl Table {
     /// Returns the slot of `id` if the object itself is here. A slot is valid until the next write.
     pub fn find_object(&self, id: ObjectId) -> Option<usize> {
-        self.objects.get_full(&id).filter(|(_, _, object)| object.is_present()).map(|found| found.0)
+        self.find_slot(id).filter(|slot| self.objects[*slot].is_present())
+    }
+
+    fn find_slot(&self, id: ObjectId) -> Option<usize> {
+        if self.objects.get_index(self.recent_slot.get()).is_none_or(|(recent, _)| *recent != id) {
+            self.recent_slot.set(self.objects.get_index_of(&id)?);
+        }
+        Some(self.recent_slot.get())
     }
 
     pub fn get_object(&self, id: ObjectId) -> Option<&Object> {
@@ -174,6 +186,7 @@ impl Table {
 
     pub fn get_slot(&self, slot: usize) -> (ObjectId, &Object) {
         let (id, object) = self.objects.get_index(slot).expect("the slot is in use");
+        self.recent_slot.set(slot);
         (*id, object)
     }
 
@@ -203,11 +216,12 @@ impl Table {
         id: ObjectId,
         rows: impl IntoIterator<Item = (RowKey, Option<Value>)>,
     ) {
-        let entry = self.objects.entry(id);
-        let slot = entry.index();
         let scan_id = self.scan_id;
-        let object =
-            entry.or_insert(Object { rows: Vec::new(), byte_count: 0, result_cost: 0, scan_id });
+        let slot = self.find_slot(id).unwrap_or_else(|| {
+            let object = Object { rows: Vec::new(), byte_count: 0, result_cost: 0, scan_id };
+            self.objects.insert_full(id, object).0
+        });
+        let object = &mut self.objects[slot];
         if let Some(scan) = &mut self.scan {
             capture_object(id, object, scan_id, &mut scan.images);
         }
@@ -325,14 +339,14 @@ impl Table {
     }
 }
 
-/// Brings objects and their first rows into the cache. A lookup is a chain of four or five cache
+/// Brings the first rows of objects into the cache. Finding a row is a chain of up to five cache
 /// misses; short loops over independent objects let the processor overlap them.
-pub(crate) fn prefetch_objects<'a>(objects: impl Iterator<Item = (&'a Table, ObjectId)>) {
-    let objects: SmallVec<[_; PREFETCH_COUNT]> = objects.collect();
-    let found: SmallVec<[_; PREFETCH_COUNT]> =
-        objects.iter().filter_map(|(table, id)| table.objects.get(id)).collect();
-    let rows = found.iter().flat_map(|object| object.rows.iter().take(3));
-    std::hint::black_box(rows.fold(0, |sum, row| sum ^ row.tag));
+pub(crate) fn prefetch_objects<'a>(objects: impl Iterator<Item = &'a Object>) {
+    let mut first_rows: [&[Row]; PREFETCH_COUNT] = Default::default();
+    for (rows, object) in first_rows.iter_mut().zip(objects) {
+        *rows = &object.rows[..object.rows.len().min(3)];
+    }
+    std::hint::black_box(first_rows.into_iter().flatten().fold(0, |sum, row| sum ^ row.tag));
 }
 
 fn capture_object(id: ObjectId, object: &mut Object, scan_id: u32, images: &mut Vec<RowImage>) {
