@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
@@ -74,12 +75,21 @@ impl Faults {
 
 /// A node's current [`Faults`]. The default is disabled, and nothing can enable it.
 #[derive(Clone, Debug, Default)]
-pub struct FaultHooks(Option<Arc<RwLock<Faults>>>);
+pub struct FaultHooks(Option<Arc<SharedFaults>>);
+
+#[derive(Debug, Default)]
+struct SharedFaults {
+    faults: RwLock<Faults>,
+    /// Every message checks the faults, so a node that has none must not take the lock.
+    has_faults: AtomicBool,
+}
 
 impl FaultHooks {
     /// Returns enabled hooks, which [`FaultHooks::set_faults`] controls.
     pub fn new(faults: Faults) -> Self {
-        Self(Some(Arc::new(RwLock::new(faults))))
+        let hooks = Self(Some(Arc::default()));
+        hooks.set_faults(faults);
+        hooks
     }
 
     /// Returns enabled hooks that follow [`Faults::write_file`]. A missing file has no faults.
@@ -102,8 +112,10 @@ impl FaultHooks {
 
     /// Replaces the faults, if the hooks are enabled.
     pub fn set_faults(&self, faults: Faults) {
-        if let Some(current) = &self.0 {
-            *current.write().unwrap() = faults;
+        if let Some(shared) = &self.0 {
+            let mut current = shared.faults.write().unwrap();
+            shared.has_faults.store(faults != Faults::default(), Ordering::Relaxed);
+            *current = faults;
         }
     }
 
@@ -127,7 +139,8 @@ impl FaultHooks {
     }
 
     pub(super) fn read_faults<T: Default>(&self, read: impl FnOnce(&Faults) -> T) -> T {
-        self.0.as_ref().map(|faults| read(&faults.read().unwrap())).unwrap_or_default()
+        let shared = self.0.as_ref().filter(|shared| shared.has_faults.load(Ordering::Relaxed));
+        shared.map(|shared| read(&shared.faults.read().unwrap())).unwrap_or_default()
     }
 }
 
