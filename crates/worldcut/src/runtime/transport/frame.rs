@@ -98,12 +98,12 @@ fn scan_frames(bytes: &[u8]) -> io::Result<(usize, usize)> {
 /// The start of each frame to or from a relay.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RelayFrame {
-    /// An encoded `Message` follows, which relays do not decode. `hop_count` counts the relays
-    /// that have forwarded it.
+    /// An encoded `Message` follows, which relays do not decode. `is_rerouted` says that a relay
+    /// has passed it from one relay to another, which happens at most once.
     Data {
         from: NodeId,
         to: NodeId,
-        hop_count: u8,
+        is_rerouted: bool,
     },
     /// Manager to relay: like one `Data` for each node in `to`.
     Multicast {

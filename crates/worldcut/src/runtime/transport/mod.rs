@@ -212,7 +212,7 @@ impl Transport {
         if self.relayed_frames.is_empty() {
             self.relayed_since = now;
         }
-        let frame = (RelayFrame::Data { from: self.host.id, to, hop_count: 0 }, message);
+        let frame = (RelayFrame::Data { from: self.host.id, to, is_rerouted: false }, message);
         append_frame(&mut self.relayed_frames, |body| codec::encode_into(&frame, body));
     }
 
@@ -241,7 +241,7 @@ impl Transport {
         } else if self.host.id.role == Role::Manager
             && let Some(relay) = self.control_paths.find_relay(now, to)
         {
-            let header = RelayFrame::Data { from: self.host.id, to, hop_count: 0 };
+            let header = RelayFrame::Data { from: self.host.id, to, is_rerouted: false };
             self.links.get_outbox(LinkId::from_relay(relay)).push_frame(&(header, message));
         } else {
             return false;

@@ -208,15 +208,31 @@ impl Relay {
 
     fn handle_frames(&mut self, peer: Endpoint, frames: &Frames) {
         let sender = peer.get_node();
-        for (frame, message) in
-            frames.list_bodies().filter_map(|body| decode_relay_frame(peer, body))
-        {
+        let is_from_node = matches!(peer, Endpoint::Node(_));
+        for body in frames.list_bodies() {
+            let Some((frame, message)) = decode_relay_frame(peer, body) else { continue };
             match frame {
-                RelayFrame::Data { from, to, hop_count } => {
-                    self.forward_message(from, to, hop_count, message);
+                RelayFrame::Data { from, to, is_rerouted } => {
+                    match self.find_next_hop(to, is_from_node) {
+                        Some(next @ Endpoint::Relay(_)) if !is_from_node => {
+                            if !is_rerouted {
+                                let frame = RelayFrame::Data { from, to, is_rerouted: true };
+                                self.send_frame(next, &frame, message);
+                            }
+                        }
+                        Some(next) => self.queue_frame(next, |frame| frame.extend_from_slice(body)),
+                        None => {}
+                    }
                 }
                 RelayFrame::Multicast { from, to } => {
-                    to.into_iter().for_each(|to| self.forward_message(from, to, 0, message));
+                    for to in to {
+                        let Some(next) = self.find_next_hop(to, true) else { continue };
+                        self.send_frame(
+                            next,
+                            &RelayFrame::Data { from, to, is_rerouted: false },
+                            message,
+                        );
+                    }
                 }
                 RelayFrame::Attach => {
                     let old_route =
@@ -240,24 +256,17 @@ impl Relay {
         }
     }
 
-    fn forward_message(&mut self, from: NodeId, to: NodeId, hop_count: u8, message: &[u8]) {
-        if let Some(next) = self.find_next_hop(to, hop_count) {
-            let hop_count = hop_count.saturating_add(1);
-            self.send_frame(next, &RelayFrame::Data { from, to, hop_count }, message);
-        }
-    }
-
     /// If the receiver's relay is unknown or unreachable, the first relay tries a third one.
-    fn find_next_hop(&self, to: NodeId, hop_count: u8) -> Option<Endpoint> {
+    fn find_next_hop(&self, to: NodeId, is_first_relay: bool) -> Option<Endpoint> {
         let relay = match self.routes.get(&to) {
             _ if to.role == Role::Manager => return Some(Endpoint::Node(to)),
             Some(Route::Attached { .. }) => return Some(Endpoint::Node(to)),
-            Some(Route::Relay(relay)) if hop_count < 2 => Some(relay),
-            _ => None,
+            Some(Route::Relay(relay)) => Some(relay),
+            None => None,
         };
         let is_reachable = |relay| self.neighbors.get(relay).is_some_and(|peer| peer.is_receiving);
         let mut third_relay = None;
-        if hop_count == 0 && !relay.is_some_and(is_reachable) {
+        if is_first_relay && !relay.is_some_and(is_reachable) {
             let candidates = self.neighbors.keys().filter(|relay| is_reachable(relay));
             third_relay = candidates.choose(&mut rand::rng());
         }
@@ -281,10 +290,14 @@ impl Relay {
     }
 
     fn send_frame(&mut self, peer: Endpoint, frame: &RelayFrame, message: &[u8]) {
-        append_frame(self.pending.entry(peer).or_default(), |body| {
+        self.queue_frame(peer, |body| {
             codec::encode_into(frame, body);
             body.extend_from_slice(message);
         });
+    }
+
+    fn queue_frame(&mut self, peer: Endpoint, write_body: impl FnOnce(&mut Vec<u8>)) {
+        append_frame(self.pending.entry(peer).or_default(), write_body);
     }
 }
 
