@@ -10,38 +10,47 @@ use worldcut::{Game, WorldMap, Zone};
 use super::read_schedule;
 use crate::game::objects::Blueprint;
 
-/// Registers one system for each millisecond that the workload needs of a zone, because the server
-/// serves the network only between systems.
-pub fn register(game: &mut Game, blueprint: &Arc<Blueprint>) {
+/// One of the equal parts of a zone's busy work. Each takes at most a millisecond and has a system
+/// to itself, because the server serves the network only between systems.
+#[derive(Clone, Copy)]
+pub struct Slice {
+    slice_count: u32,
+}
+
+/// Registers a system for every slice but one, which it returns for the simulation's own system.
+pub fn register(game: &mut Game, blueprint: &Arc<Blueprint>) -> Slice {
     let workload = &blueprint.workload;
     let default_count = WorldMap::get_default_shards_per_server(workload.cluster.servers);
     let zone_count = workload.cluster.shards_per_server.unwrap_or(default_count);
     let phase_values = workload.phases.iter().filter_map(|phase| phase.tick_cpu_ms);
     let max_ms = phase_values.fold(workload.load.tick_cpu_ms, f64::max);
-    let slice_count = ((max_ms / f64::from(zone_count)).ceil() as u32).max(1);
-    for _ in 0..slice_count {
+    let slice = Slice { slice_count: ((max_ms / f64::from(zone_count)).ceil() as u32).max(1) };
+    for _ in 1..slice.slice_count {
         let blueprint = Arc::clone(blueprint);
-        game.add_system(move |zone| burn_cpu(get_zone_budget(zone, &blueprint) / slice_count));
+        game.add_system(move |zone| {
+            let id = zone.get_zone_object();
+            let schedule = zone.run_handler(id, |context| read_schedule(context, &blueprint));
+            slice.run(zone, schedule.expect("the schedule is readable").load.tick_cpu_ms);
+        });
     }
+    slice
 }
 
-/// Returns this zone's share of its server's `tick_cpu_ms`.
-fn get_zone_budget(zone: &mut Zone, blueprint: &Blueprint) -> Duration {
-    let schedule = zone.run_handler(zone.get_zone_object(), |cx| read_schedule(cx, blueprint));
-    let server_ms = schedule.expect("the schedule is readable").load.tick_cpu_ms;
-    if server_ms == 0.0 {
-        return Duration::ZERO;
+impl Slice {
+    /// Uses this slice's share of the `server_ms` that all zones of the server use in one tick.
+    pub fn run(self, zone: &Zone, server_ms: f64) {
+        if server_ms > 0.0 {
+            let (server, shards) =
+                (zone.get_server(zone.get_shard()), zone.get_map().list_shards());
+            let zone_count = shards.filter(|shard| zone.get_server(*shard) == server).count();
+            let zone_budget = Duration::from_secs_f64(server_ms / 1000.0 / zone_count as f64);
+            burn_cpu(zone_budget / self.slice_count);
+        }
     }
-    let server = zone.get_server(zone.get_shard());
-    let zone_count = zone.get_map().list_shards().filter(|s| zone.get_server(*s) == server).count();
-    Duration::from_secs_f64(server_ms / 1000.0 / zone_count as f64)
 }
 
 /// Computes until this thread has used `budget` of CPU time. Time without the CPU does not count.
 fn burn_cpu(budget: Duration) {
-    if budget.is_zero() {
-        return;
-    }
     let deadline = read_cpu_time() + budget;
     while read_cpu_time() < deadline {
         // About 5 microseconds in user space for each system call.

@@ -107,6 +107,7 @@ impl Plan {
 
 struct Simulation {
     blueprint: Arc<Blueprint>,
+    cpu_slice: cpu::Slice,
     /// A cache: the plan for the load that a zone of this process last had.
     plan: Mutex<Option<Arc<Plan>>>,
 }
@@ -126,8 +127,9 @@ pub fn register(game: &mut Game, blueprint: &Arc<Blueprint>) {
     lifecycle::register(game);
     traffic::register(game, blueprint.payload_writer);
     rewrite::register(game, blueprint);
-    cpu::register(game, blueprint);
-    let simulation = Simulation { blueprint: Arc::clone(blueprint), plan: Mutex::default() };
+    let cpu_slice = cpu::register(game, blueprint);
+    let simulation =
+        Simulation { blueprint: Arc::clone(blueprint), cpu_slice, plan: Mutex::default() };
     game.add_system(move |zone| {
         simulation.run_tick(zone).expect("the zone's own components are readable and small");
     });
@@ -161,6 +163,7 @@ impl Simulation {
             .run_handler(zone.get_zone_object(), |context| {
                 Ok((read_schedule(context, &self.blueprint)?, read_progress(context)?))
             })?;
+        self.cpu_slice.run(zone, load.tick_cpu_ms);
         send_due_views(zone, load.view_updates_per_s);
         let rates = [
             load.simulation_messages_per_s,
