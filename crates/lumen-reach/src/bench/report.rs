@@ -19,6 +19,7 @@ use super::recording::{ActionCounts, ClientSummary, ClusterSummary, Interval, Ra
 pub struct Report {
     pub valid: bool,
     violations: Vec<String>,
+    unchecked: Vec<&'static str>,
     durable_latency_ms: LatencyReport,
     result_latency_ms: LatencyReport,
     windows: Vec<WindowReport>,
@@ -99,9 +100,14 @@ impl Report {
 
         let windows = merge_windows(clients, duration_s, &timeline.list_outages());
         let violations = violations.list_descriptions();
+        let unchecked = [
+            server_rates.min_ticks_per_s.is_none().then_some("tick_rate"),
+            rates_reached.is_empty().then_some("rate"),
+        ];
         Self {
             valid: violations.is_empty(),
             violations,
+            unchecked: unchecked.into_iter().flatten().collect(),
             durable_latency_ms: LatencyReport::new(&windows, |window| &window.durable),
             result_latency_ms: LatencyReport::new(&windows, |window| &window.result),
             windows: (0..).zip(&windows).map(WindowReport::new).collect(),
@@ -227,6 +233,10 @@ impl fmt::Display for Report {
         self.violations
             .iter()
             .try_for_each(|violation| write_row("violation", violation.clone()))?;
+        if !self.unchecked.is_empty() {
+            let rules = self.unchecked.join(", ");
+            write_row("unchecked", format!("{rules}: the run has no reading outside faults"))?;
+        }
         write!(formatter, "{}", if self.valid { "valid" } else { "not valid" })
     }
 }

@@ -12,7 +12,8 @@ const MAX_TICK_GAP_MS: u32 = 100;
 const MIN_TICKS_PER_S: f64 = 19.8;
 const MIN_RATE_FRACTION: f64 = 0.98;
 
-/// A tick that is 50 ms late, which is allowed, lowers the rate by 1% over this time.
+/// A tick that is 50 ms late, which is allowed, lowers the rate by 1% over this time. Over a
+/// shorter time, one tick is added for each span, at whose end such a tick would be missing.
 const MIN_TICK_RATE_SPAN_S: f64 = 5.0;
 
 /// The part of a run in which no fault excuses a lower rate.
@@ -59,28 +60,55 @@ pub struct ServerRates {
     pub changed_bytes_per_s: f64,
 }
 
+/// One server's ticks outside faults.
+#[derive(Default)]
+struct QuietTicks {
+    tick_count: u64,
+    time_s: f64,
+    /// The number of runs of adjacent samples, and the end of the last.
+    span_count: u64,
+    end_s: Option<f64>,
+}
+
+impl QuietTicks {
+    fn add_sample(&mut self, sample: &ServerSample) {
+        let Interval { start_s, end_s } = sample.interval;
+        let is_adjacent = self.end_s.replace(end_s).is_some_and(|last_s| start_s < last_s + 0.01);
+        self.span_count += u64::from(!is_adjacent);
+        self.tick_count += sample.tick_count;
+        self.time_s += sample.interval.get_length_s();
+    }
+
+    fn is_long(&self) -> bool {
+        self.time_s >= MIN_TICK_RATE_SPAN_S
+    }
+
+    fn is_too_slow(&self) -> bool {
+        let late_count = if self.is_long() { 0 } else { self.span_count };
+        ((self.tick_count + late_count) as f64) < MIN_TICKS_PER_S * self.time_s
+    }
+}
+
 pub fn check_server_rates(
     samples: &[ServerSample],
     quiet_time: &QuietTime,
     violations: &mut Violations,
 ) -> ServerRates {
     let samples: Vec<_> = samples.iter().filter(|it| quiet_time.contains(it.interval)).collect();
-    let mut ticks_by_server = BTreeMap::<NodeId, (u64, f64)>::new();
+    let mut ticks_by_server = BTreeMap::<NodeId, QuietTicks>::new();
     for sample in &samples {
-        let (tick_count, time_s) = ticks_by_server.entry(sample.server).or_default();
-        *tick_count += sample.tick_count;
-        *time_s += sample.interval.get_length_s();
+        ticks_by_server.entry(sample.server).or_default().add_sample(sample);
     }
-    let has_long_span = ticks_by_server.values().any(|(_, time_s)| *time_s >= MIN_TICK_RATE_SPAN_S);
+    let has_long_span = ticks_by_server.values().any(QuietTicks::is_long);
     let mut min_ticks_per_s = None::<f64>;
-    for (server, (tick_count, time_s)) in ticks_by_server {
-        let ticks_per_s = tick_count as f64 / time_s;
-        if time_s >= MIN_TICK_RATE_SPAN_S && ticks_per_s < MIN_TICKS_PER_S {
+    for (server, ticks) in ticks_by_server {
+        let ticks_per_s = ticks.tick_count as f64 / ticks.time_s;
+        if ticks.is_too_slow() {
             let example = format_args!("{server} ran {ticks_per_s:.2} ticks/s outside faults");
             violations.add_violation("tick_rate", example);
         }
-        // The report prefers the servers that were checked, but has a number in a short run too.
-        if time_s >= MIN_TICK_RATE_SPAN_S || !has_long_span {
+        // The report prefers the precise rates, but has a number in a short run too.
+        if ticks.is_long() || !has_long_span {
             min_ticks_per_s = Some(ticks_per_s.min(min_ticks_per_s.unwrap_or(ticks_per_s)));
         }
     }
@@ -182,6 +210,16 @@ mod tests {
             let rates = check_server_rates(&samples, &create_quiet_time(), &mut violations);
             assert_eq!(violations.list_rules(), expected_rules);
             assert_eq!(rates.cross_server_messages_per_s, 200.0);
+        }
+    }
+
+    #[test]
+    fn a_short_quiet_time_excuses_only_one_late_tick() {
+        for (tick_count, expected_rules) in [(19, vec![]), (18, vec!["tick_rate"])] {
+            let samples = [create_sample(0, 0.0, 20), create_sample(0, 1.0, tick_count)];
+            let mut violations = Violations::default();
+            check_server_rates(&samples, &create_quiet_time(), &mut violations);
+            assert_eq!(violations.list_rules(), expected_rules);
         }
     }
 
