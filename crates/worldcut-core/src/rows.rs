@@ -39,6 +39,8 @@ pub mod tag {
     pub const ESCROW_COUNT: u32 = 12;
     /// Key 0, in a zone object: the [`crate::compatibility::Build`] that last ran the shard.
     pub const BUILD: u32 = 13;
+    /// In a zone object: a [`crate::api::ComponentRepair`], under a key that is never reused.
+    pub const REPAIR: u32 = 15;
     /// The tag of the game's component 0.
     pub const FIRST_COMPONENT: u32 = 16;
 }

@@ -75,4 +75,33 @@ fn a_component_returns_to_its_rows_in_an_older_snapshot() {
     assert_eq!(list_changed_tags(&before), json!([60, 61]));
     cluster
         .expect_error(&format!("{} {before}", command.replace("--tag 61", "--tag 999")), "tag 999");
+    let component = json!({"object": offerer["id"], "tag": 61});
+    let expected = [(0, 1), (1, 0)].map(|(minted, destroyed)| {
+        json!({"currency": null, "component": component, "reason": 65535, "minted": minted,
+            "destroyed": destroyed})
+    });
+    assert_eq!(cluster.run_json(&format!("snapshot ledger --since {after}")), json!(expected));
+}
+
+#[test]
+fn assets_are_destroyed_and_moved_out_of_escrow() {
+    let cluster = TestCluster::start(NO_TRANSFERS);
+    let [offerer, other] = cluster.find_characters();
+    let (offerer_id, other_id) = (get_id(&offerer), get_id(&other));
+    let offer = json!({"kind": "trade_offer", "to": other["id"], "give": {"gold": 5}});
+    cluster.connect_player(&offerer).run_action(&offer);
+    let get_escrow = || {
+        let id = cluster.run_json("snapshot create")["id"].take();
+        cluster.run_json(&format!("snapshot history {offerer_id} --since {id}"))[0]["object"]
+            ["escrow"]
+            .take()
+    };
+    let key = get_escrow().as_object().unwrap().keys().next().unwrap().clone();
+    let source = format!("{offerer_id} --escrow {key} --amount");
+    cluster.expect_error(&format!("repair destroy {source} 6"), "has 5, not 6");
+    cluster.expect_error(&format!("repair move {source} 1 --to 999424"), "999424");
+    cluster.run_command(&format!("repair destroy {source} 1"));
+    cluster.run_command(&format!("repair move {source} 2 --to {other_id}"));
+    assert_eq!(get_escrow(), json!({key: {"gold": 2, "items": []}}));
+    assert_eq!((cluster.get_gold_gain(&offerer), cluster.get_gold_gain(&other)), (-3, 2));
 }

@@ -21,7 +21,7 @@ pub use error::{Error, GameError, Result};
 pub use game::{Game, ZONE_KIND};
 pub use messages::{MAX_MESSAGE_BYTES, MAX_RESULT_BYTES, MAX_SENT_BYTES, Outcome, Step, TimerId};
 pub use output::{MAX_EVENT_BYTES, MAX_OUTBOX_BYTES};
-pub use repair::{REPAIR_REASON, Repair, RepairObject};
+pub use repair::{ComponentRepair, REPAIR_REASON, Repair, RepairObject};
 pub use space::{BORDER_HYSTERESIS, MAX_VIEW_RADIUS};
 pub use stored::{Blob, Component, Key, MAX_TAG, Message, Stored, decode_stored};
 pub use worldcut_derive::{Component, GameError, Message, Stored};

@@ -18,7 +18,7 @@ pub struct RepairObject {
     pub repair: Repair,
 }
 
-/// One atomic change to an object. Assets enter and leave its main pocket.
+/// One atomic change to an object. Assets enter and leave its main pocket, unless stated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Repair {
@@ -43,6 +43,23 @@ pub enum Repair {
         tag: u32,
         rows: Vec<(u64, Vec<u8>)>,
     },
+    /// Destroys assets of [`Pocket::Escrow`] `key`, or moves them to the main pocket of `to`.
+    TakeEscrow {
+        key: u64,
+        currency: Currency,
+        amount: u64,
+        items: Vec<ItemId>,
+        to: Option<ObjectId>,
+    },
+}
+
+/// The ledger's entry for a [`Repair::SetComponent`]. It is part of the archive format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComponentRepair {
+    pub object: ObjectId,
+    pub tag: u32,
+    pub old_row_count: u64,
+    pub new_row_count: u64,
 }
 
 /// Carries the assets of a [`Repair::Move`]. Unlike a credit, it fails if its target is missing.
@@ -77,6 +94,14 @@ fn apply_repair(context: &mut Context, request: RepairObject) -> Outcome<RepairO
             return context.call(to, AcceptAssets { currency }, &assets);
         }
         Repair::SetComponent { tag, rows } => replace_component(context, tag, &rows)?,
+        Repair::TakeEscrow { key, currency, amount, items, to } => {
+            let assets = select_assets(currency, amount, items);
+            context.move_assets(Pocket::Escrow(key), Pocket::Main, &assets)?;
+            match to {
+                Some(to) => return context.call(to, AcceptAssets { currency }, &assets),
+                None => context.destroy_assets(Pocket::Main, &assets, REPAIR_REASON)?,
+            }
+        }
     }
     context.reply(())
 }
@@ -100,6 +125,12 @@ fn replace_component(context: &mut Context, type_tag: u32, rows: &[(u64, Vec<u8>
     })?;
     let row_tag = tag::FIRST_COMPONENT + type_tag;
     let old_keys: Vec<_> = context.list_rows(row_tag).map(|(key, _)| key).collect();
+    let (old_row_count, new_row_count) = (old_keys.len() as u64, rows.len() as u64);
+    let record =
+        ComponentRepair { object: context.id, tag: type_tag, old_row_count, new_row_count };
+    let record_key = RowKey::new(tag::REPAIR, context.generate_id()?.0);
+    let record = Value::encode(&record, &mut context.executor.scratch);
+    context.executor.staging.outbox_rows.push((record_key, record));
     old_keys.into_iter().for_each(|key| context.remove_row(RowKey::new(row_tag, key)));
     for (key, row) in rows {
         (entry.check_value)(Typed::from_row(type_tag, row)?)?;

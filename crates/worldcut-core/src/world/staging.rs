@@ -24,7 +24,7 @@ pub(crate) struct Staging {
     pub destructions: Vec<(Holding, u16)>,
     /// New objects and their meta rows.
     pub new_objects: Vec<(ObjectId, Value)>,
-    /// Events to add to the zone's object.
+    /// Events and records of repairs to add to the zone's object.
     pub outbox_rows: Vec<(RowKey, Value)>,
     pub counters: IdCounters,
     /// Assets have been put in the attached pocket, so some may have to be returned.

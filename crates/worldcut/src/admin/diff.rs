@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
-use worldcut_core::audit::{Flow, Ledger};
 use worldcut_core::ids::{Currency, ItemId, ObjectId, ShardId};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -98,33 +97,6 @@ impl ObjectChange {
     }
 }
 
-/// What was minted and destroyed of one asset for one reason. An operator's restore between two
-/// snapshots makes the difference negative.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct LedgerLine {
-    /// `None` for unique items.
-    pub currency: Option<Currency>,
-    pub reason: u16,
-    pub minted: i128,
-    pub destroyed: i128,
-}
-
-/// Lists the totals of `after` minus those of `before`, without the lines that are zero.
-pub fn subtract_ledgers(after: &Ledger, before: &Ledger) -> Vec<LedgerLine> {
-    let keys: BTreeSet<_> = after.flows.keys().chain(before.flows.keys()).collect();
-    let lines = keys.into_iter().map(|key| {
-        let [new, old]: [Flow; 2] =
-            [after, before].map(|ledger| ledger.flows.get(key).copied().unwrap_or_default());
-        LedgerLine {
-            currency: key.currency,
-            reason: key.reason,
-            minted: new.minted as i128 - old.minted as i128,
-            destroyed: new.destroyed as i128 - old.destroyed as i128,
-        }
-    });
-    lines.filter(|line| (line.minted, line.destroyed) != (0, 0)).collect()
-}
-
 /// The objects that differ within one shard, as of each snapshot. One that has migrated is in two.
 type States = [BTreeMap<ObjectId, ObjectState>; 2];
 
@@ -164,20 +136,6 @@ impl SnapshotReader {
             Reverse((amount.abs(), change.items_gained.len() + change.items_lost.len()))
         });
         Ok(changes)
-    }
-
-    /// Returns the sum of every shard's ledger.
-    pub async fn read_ledger(&self) -> Result<Ledger> {
-        let mut total = Ledger::default();
-        let read_shard = |reader: Self, shard| async move {
-            Ok(reader.read_shard(shard).await?.tail.summary.ledger)
-        };
-        self.map_shards(read_shard, |ledger| {
-            total.add_ledger(&ledger);
-            Ok(())
-        })
-        .await?;
-        Ok(total)
     }
 
     async fn read_states(self, shard: ShardId) -> Result<BTreeMap<ObjectId, ObjectState>> {

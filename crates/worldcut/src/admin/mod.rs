@@ -5,6 +5,7 @@ mod client;
 mod connection;
 mod diff;
 mod http;
+mod ledger;
 mod lookup;
 mod metrics;
 mod overview;
@@ -14,8 +15,9 @@ mod reports;
 mod verify;
 
 pub use client::AdminClient;
-pub use diff::{ChangeKind, LedgerLine, ObjectChange, ObjectState, subtract_ledgers};
+pub use diff::{ChangeKind, ObjectChange, ObjectState};
 pub(crate) use http::build_router;
+pub use ledger::{LedgerLine, RepairedComponent, WorldLedger};
 pub use reader::SnapshotReader;
 pub use records::{Assets, ComponentRow, LedgerRecord, MessageRecord, ObjectRecord, Record};
 pub use reports::SnapshotReport;

@@ -9,7 +9,7 @@ use worldcut_core::archive::ShardImage;
 use worldcut_core::audit::{Flow, Ledger};
 use worldcut_core::codec;
 use worldcut_core::ids::{Currency, ItemId, NodeId, ObjectId, ShardId};
-use worldcut_core::rows::{Body, Cargo, Envelope, Meta, RowKey, tag, unpack_balance_key};
+use worldcut_core::rows::{Body, Cargo, Envelope, ItemRow, Meta, RowKey, tag, unpack_balance_key};
 
 /// One line of an export.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -34,6 +34,9 @@ pub struct ObjectRecord {
     pub assets: Assets,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payload: Option<Vec<ComponentRow>>,
+    /// The part of `assets` that each escrow pocket holds. It is read together with `payload`.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub escrow: BTreeMap<u64, Assets>,
 }
 
 /// One row of one of the game's components, as stored.
@@ -169,7 +172,11 @@ impl<F: FnMut(Record)> RecordDecoder<'_, F> {
         let mut kind = None;
         let mut assets = cargo.map(Assets::from).unwrap_or_default();
         let mut payload = Vec::new();
+        let mut escrow = BTreeMap::new();
         for (RowKey { tag, key }, value) in rows {
+            if self.has_payload {
+                add_escrow_row(&mut escrow, RowKey { tag, key }, value)?;
+            }
             match tag {
                 tag::META => kind = Some(codec::decode::<Meta>(value)?.kind.to_owned()),
                 tag::BALANCE => assets.add_amount(unpack_balance_key(key).1, codec::decode(value)?),
@@ -190,17 +197,33 @@ impl<F: FnMut(Record)> RecordDecoder<'_, F> {
         };
         let (server, migrating) = (self.owners[shard.to_index()], cargo.is_some());
         let payload = self.has_payload.then_some(payload);
-        let record = ObjectRecord { id, kind, server, shard, migrating, assets, payload };
+        let record = ObjectRecord { id, kind, server, shard, migrating, assets, payload, escrow };
         (self.visit)(Record::Object(record));
         Ok(())
     }
+}
+
+/// Adds the asset of a row to `escrow`, if it is in an escrow pocket.
+fn add_escrow_row(escrow: &mut BTreeMap<u64, Assets>, key: RowKey, value: &[u8]) -> Result<()> {
+    match (key.tag, unpack_balance_key(key.key)) {
+        (tag::BALANCE, (pocket @ 1.., currency)) => {
+            escrow.entry(pocket - 1).or_default().add_amount(currency, codec::decode(value)?);
+        }
+        (tag::ITEM, _) => {
+            if let pocket @ 1.. = codec::decode::<ItemRow>(value)?.pocket {
+                escrow.entry(pocket - 1).or_default().items.push(ItemId(key.key));
+            }
+        }
+        _ => {}
+    }
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use worldcut_core::codec::Slice;
     use worldcut_core::ids::Role;
-    use worldcut_core::rows::pack_balance_key;
+    use worldcut_core::rows::{Typed, pack_balance_key};
 
     use super::*;
 
@@ -215,12 +238,13 @@ mod tests {
         let meta = codec::encode(&Meta { kind: "chest", migration_count: 0 });
         let build_balance_key =
             |pocket| RowKey::new(tag::BALANCE, pack_balance_key(pocket, Currency::GOLD));
+        let data = Typed { tag: 1, version: 0, bytes: Slice(&[]) };
         let mut image = ShardImage::default();
         for (object, key, value) in [
             (7, RowKey::META, meta.clone()),
             (7, build_balance_key(0), codec::encode(&90u64)),
             (7, build_balance_key(3), codec::encode(&5u64)),
-            (7, RowKey::new(tag::ITEM, 31), Vec::new()),
+            (7, RowKey::new(tag::ITEM, 31), codec::encode(&ItemRow { pocket: 3, data })),
             (7, RowKey::new(tag::FIRST_COMPONENT + 2, 4), b"abc".to_vec()),
             (9, RowKey::new(tag::PARKED, 1), encode_message(9, &[10], Body::Credit)),
         ] {
@@ -236,7 +260,7 @@ mod tests {
             .decode_shard(ShardId(0), &image)
             .unwrap();
         let expected = [
-            r#"{"type":"object","id":"7","kind":"chest","server":"server-0","shard":0,"migrating":false,"gold":95,"items":["31"],"payload":[{"tag":2,"key":"4","base64":"YWJj"}]}"#,
+            r#"{"type":"object","id":"7","kind":"chest","server":"server-0","shard":0,"migrating":false,"gold":95,"items":["31"],"payload":[{"tag":2,"key":"4","base64":"YWJj"}],"escrow":{"2":{"gold":5,"items":["31"]}}}"#,
             r#"{"type":"message","to":"9","gold":10,"items":[]}"#,
             r#"{"type":"object","id":"9","kind":"chest","server":"server-1","shard":1,"migrating":true,"gold":6,"items":[],"payload":[]}"#,
         ];

@@ -5,13 +5,12 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail, ensure};
 use serde_json::{Value as Json, json};
 use worldcut_core::api::{Game, REPAIR_REASON};
-use worldcut_core::audit::Ledger;
 use worldcut_core::ids::{Currency, Epoch, ItemId, ObjectId};
 
 use super::Options;
 use super::output::{format_table, format_time, print_result, start_progress};
 use crate::admin::{AdminClient, LedgerLine, ObjectChange, ObjectRecord, ObjectState};
-use crate::admin::{SnapshotReader, subtract_ledgers};
+use crate::admin::{RepairedComponent, SnapshotReader, WorldLedger};
 
 /// The most item ids in one cell of a table.
 const MAX_LISTED_ITEMS: usize = 3;
@@ -105,9 +104,9 @@ pub(super) async fn print_ledger(
     let after = open_snapshot(admin, id).await?.read_ledger().await?;
     let before = match since {
         Some(_) => open_snapshot(admin, since).await?.read_ledger().await?,
-        None => Ledger::default(),
+        None => WorldLedger::default(),
     };
-    let lines = subtract_ledgers(&after, &before);
+    let lines = after.list_lines_since(&before);
     let header = ["ASSET", "REASON", "MINTED", "DESTROYED", "NET"];
     print_result(options, &lines, format_table(header, lines.iter().map(format_ledger_line)))
 }
@@ -189,10 +188,11 @@ fn format_items(items: &[ItemId]) -> String {
 }
 
 fn format_ledger_line(line: &LedgerLine) -> [String; 5] {
-    let asset = match line.currency {
-        None => "items".into(),
-        Some(Currency::GOLD) => "gold".into(),
-        Some(Currency(number)) => format!("currency {number}"),
+    let asset = match (line.component, line.currency) {
+        (Some(RepairedComponent { object, tag }), _) => format!("component {tag} of {object}"),
+        (None, None) => "items".into(),
+        (None, Some(Currency::GOLD)) => "gold".into(),
+        (None, Some(Currency(number))) => format!("currency {number}"),
     };
     let reason =
         if line.reason == REPAIR_REASON { "repair".into() } else { line.reason.to_string() };

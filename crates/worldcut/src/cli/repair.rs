@@ -54,6 +54,23 @@ pub(super) struct AssetArguments {
     currency: u16,
     #[arg(long, value_name = "ID,...", value_delimiter = ',')]
     items: Vec<ItemId>,
+    /// Take them from this escrow pocket; `snapshot history --json` shows the keys
+    #[arg(long, value_name = "KEY")]
+    escrow: Option<u64>,
+}
+
+impl AssetArguments {
+    /// Returns the repair that moves the assets to `to`, or destroys them if that is `None`.
+    fn into_repair(self, to: Option<ObjectId>) -> (ObjectId, Repair) {
+        let (currency, amount, items) =
+            (Currency(self.currency), self.amount.unwrap_or(0), self.items);
+        let repair = match (self.escrow, to) {
+            (Some(key), to) => Repair::TakeEscrow { key, currency, amount, items, to },
+            (None, Some(to)) => Repair::Move { currency, amount, items, to },
+            (None, None) => Repair::Destroy { currency, amount, items },
+        };
+        (self.object, repair)
+    }
 }
 
 pub(super) async fn run_command(
@@ -83,13 +100,14 @@ async fn build_repair(admin: &AdminClient, command: RepairCommand) -> Result<(Ob
         RepairCommand::Mint { object, amount, currency } => {
             (object, Repair::Mint { currency: Currency(currency), amount })
         }
-        RepairCommand::Destroy(AssetArguments { object, amount, currency, items }) => {
-            let (currency, amount) = (Currency(currency), amount.unwrap_or(0));
-            (object, Repair::Destroy { currency, amount, items })
-        }
-        RepairCommand::Move { assets: AssetArguments { object, amount, currency, items }, to } => {
-            let (currency, amount) = (Currency(currency), amount.unwrap_or(0));
-            (object, Repair::Move { currency, amount, items, to })
+        RepairCommand::Destroy(assets) => assets.into_repair(None),
+        RepairCommand::Move { assets, to } => {
+            // The assets of a failed move return to the main pocket, and not to the escrow.
+            if assets.escrow.is_some() {
+                let target = admin.open_snapshot(None).await?.find_object(to).await?;
+                ensure!(target.is_some(), "object {to} does not exist");
+            }
+            assets.into_repair(Some(to))
         }
         RepairCommand::Component { object, tag, from_snapshot } => {
             let record =

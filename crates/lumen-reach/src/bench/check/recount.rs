@@ -182,6 +182,7 @@ mod tests {
             migrating: false,
             assets: create_assets(gold, items),
             payload: None,
+            escrow: [].into(),
         })
     }
 
