@@ -4,7 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::json;
 
 use super::*;
-use crate::api::{Asset, Blob, Error, Message, Stored, ZONE_KIND};
+use crate::api::{Asset, Blob, Error, Message, Sender, Stored, ZONE_KIND};
 use crate::api::{MAX_EVENT_BYTES, MAX_MESSAGE_BYTES, MAX_OBJECT_BYTES, MAX_TAG};
 use crate::protocol::session::RequestKind;
 use crate::protocol::traffic::Pressure;
@@ -179,6 +179,27 @@ fn unacknowledged_results_do_not_shield_a_player_from_writes_or_migration() {
     set_blob(&mut world, 0, &half_full).unwrap();
     expect_code(set_blob(&mut world, 1, &half_full), Error::LIMIT_EXCEEDED);
     world.run_handler(player, |cx| cx.migrate_to(ShardId(1))).unwrap();
+}
+
+#[test]
+fn pipelined_calls_cannot_store_results_without_bound() {
+    let (mut world, player) = create_world(|cx, run| match cx.get_sender() {
+        Sender::Player => cx.call(cx.get_id(), run, &[]),
+        _ => cx.reply("x".repeat(run.text.parse().unwrap())),
+    });
+    let lengths = std::iter::repeat_n(1_000_000, 80).chain([500]);
+    let submit = |length: usize| {
+        world.submit_action(player, json!({"kind": "run", "text": length.to_string()}))
+    };
+    let actions: Vec<_> = lengths.map(submit).collect();
+    world.deliver_all_messages();
+    let get_code = |action| match world.get_action_state(action) {
+        ActionState::Provisional(result) => result.err().map(|error| error.code.into_owned()),
+        state => panic!("the action is {state:?}"),
+    };
+    let refused = Some(Error::LIMIT_EXCEEDED.to_owned());
+    let expected = [vec![None; 50], vec![refused; 30], vec![None]].concat();
+    assert_eq!(Vec::from_iter(actions.into_iter().map(get_code)), expected);
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use super::session::MAX_RESULT_COST;
 use crate::api::{ATTACHED_POCKET, CallRow, Context, Error, MAIN_POCKET, MAX_OBJECT_BYTES};
 use crate::api::{MAX_SENT_BYTES, Origin, Result, Sender, Zone, check_size};
 use crate::archive::IdCounters;
@@ -222,11 +221,6 @@ fn check_object_limits(context: &Context) -> Result<()> {
     check_size("a handler's messages", staging.message_bytes.len(), MAX_SENT_BYTES)?;
     if staging.is_destroyed {
         return context.check_destructible();
-    }
-    if staging.migration_target.is_some() {
-        // Actions that were under way at the limit can have added results of any total size.
-        let result_cost = context.object.get_result_cost();
-        check_size("a migrating object's results", result_cost, 2 * MAX_RESULT_COST)?;
     }
     // Credits cannot be refused, so an object can be above the limit. It may shrink, but not move.
     let may_stay_large = staging.migration_target.is_none();

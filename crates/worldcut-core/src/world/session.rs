@@ -21,7 +21,11 @@ pub(super) const CONNECTION_KEY: RowKey = RowKey::new(tag::SESSIONS, 0);
 /// A new session evicts the oldest of an object that has this many.
 const MAX_SESSION_COUNT: usize = 8;
 /// An object starts no action while the results of all its sessions cost more than this.
-pub(super) const MAX_RESULT_COST: usize = 32 << 20;
+const MAX_RESULT_COST: usize = 32 << 20;
+/// Actions that are under way at that limit still finish. Their results stop here, except for small
+/// ones: at most 32,768 actions are under way, so those add 16 MiB, and the total is 64 MiB.
+const MAX_LARGE_RESULT_COST: usize = 48 << 20;
+const MAX_SMALL_RESULT_BYTES: usize = 512;
 /// An action row's key is its session's number, followed by this many bits of its `seq`.
 const SEQ_BITS: u32 = 36;
 
@@ -255,7 +259,6 @@ impl Context<'_> {
             return Ok(None);
         }
         self.acknowledge_results(number, &mut session, ack_seq);
-        // Results cannot be refused, so only starting fewer actions bounds their size.
         let is_full = seq - session.ack_seq > MAX_UNACKNOWLEDGED_ACTIONS
             || seq >> SEQ_BITS != 0
             || self.object.get_result_cost() > MAX_RESULT_COST;
@@ -280,7 +283,7 @@ impl Context<'_> {
         }
         let json = match outcome {
             Ok(value) => self.encode_result(value)?,
-            Err(error) => serde_json::to_vec(error).expect("an error consists of strings"),
+            Err(error) => self.encode_error(error),
         };
         let (epoch, is_ok) = (self.executor.epoch, outcome.is_ok());
         self.write_row(row_key, &ActionRow::Finished { epoch, is_ok, json: Slice(&json) });
@@ -295,7 +298,22 @@ impl Context<'_> {
     fn encode_result(&mut self, value: Typed) -> Result<Vec<u8>> {
         let game = self.game;
         let json = self.call_game(value.tag, |_| game.convert_to_json(value))?;
-        check_size("a result's JSON", json.len(), MAX_RESULT_BYTES).map(|()| json)
+        check_size("a result's JSON", json.len(), MAX_RESULT_BYTES)?;
+        self.check_result_space(&json).map(|()| json)
+    }
+
+    fn encode_error(&self, error: &Error) -> Vec<u8> {
+        let encode = |error: &Error| serde_json::to_vec(error).expect("an error has only strings");
+        let json = encode(error);
+        self.check_result_space(&json).map_or_else(|error| encode(&error), |()| json)
+    }
+
+    fn check_result_space(&self, json: &[u8]) -> Result<()> {
+        if json.len() <= MAX_SMALL_RESULT_BYTES {
+            return Ok(());
+        }
+        let cost = self.object.get_result_cost() + json.len();
+        check_size("the unacknowledged results", cost, MAX_LARGE_RESULT_COST)
     }
 
     fn repeat_result(&mut self, caller: Caller, number: u64, seq: u64) -> Result<()> {
