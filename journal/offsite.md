@@ -37,6 +37,17 @@ generations and 2^20 epochs, but it has the stores to tell it where the cluster 
 restore skips 1,024 generations and 2^32 epochs. A fixed skip alone gives two restores of one copy the same ids, so each
 also creates a claim in the backup, conditionally, above every earlier claim.
 
+That left two holes: two copies of a backup have no common claim, and the lost cluster can outrun the skip. Neither
+can be closed with certainty, because the clusters cannot communicate.
+
+| Option | Verdict |
+|---|---|
+| Derive the generation from the wall clock | 20 bits give one generation per quarter of an hour, which a crash loop outruns, and two restores in one quarter collide. |
+| Refuse a backup that is not at the location of its push | Blocks the recovery from the only surviving copy, and misses equal paths on two hosts. |
+| Stop generating ids 1,024 rollbacks after a push | Stops a game whose owner has merely given up backups. |
+| Permute all ids with a random key | Scattered ids collide sooner than ranges: 10 million in a shard of each cluster give about 9%. |
+| **A random skip, and a random start of the 30-bit counter** | Chosen. The start is the restore's first epoch modulo 2^29, so no stored format changes. A collision needs the same generation and overlapping counter ranges. It halves the ids of one shard in one generation at worst, and leaves 340 restores of 1,024. |
+
 A third number was not in the plan: session rows hold connection ids, whose high part is the Raft term. A new cluster
 starts at term 1, so a player with a higher stored id is refused as `replaced`, as the test shows without the fix. Removing the session rows
 would orphan started actions and change the digests of migrating objects. The leader adds the first epoch to the term.

@@ -21,6 +21,9 @@ pub type Incarnation = u64;
 const SHARD_BITS: u32 = 14;
 const COUNTER_BITS: u32 = 30;
 
+/// The highest generation in which ids can be generated.
+pub const MAX_GENERATION: Generation = (1 << (u64::BITS - SHARD_BITS - COUNTER_BITS)) - 1;
+
 /// The largest number of shards in a world.
 pub const MAX_SHARD_COUNT: usize = 1 << SHARD_BITS;
 
@@ -47,8 +50,15 @@ impl fmt::Display for ShardId {
 /// Returns `None` if `counter` or `generation` does not fit.
 pub(crate) fn pack_unique_id(shard: ShardId, generation: Generation, counter: u64) -> Option<u64> {
     let serial = u64::from(generation) << COUNTER_BITS | counter;
-    let fits = counter >> COUNTER_BITS == 0 && serial >> (u64::BITS - SHARD_BITS) == 0;
+    let fits = counter >> COUNTER_BITS == 0 && generation <= MAX_GENERATION;
     fits.then(|| serial << SHARD_BITS | u64::from(shard.0))
+}
+
+/// Returns the counter at which each generation's ids start, after a restore that began at
+/// `first_epoch`. A restore from a backup draws that epoch at random, so two clusters that cannot
+/// know of each other generate different ids even if they reach the same generation.
+pub(crate) fn get_first_counter(first_epoch: Epoch) -> u64 {
+    first_epoch % (1 << (COUNTER_BITS - 1))
 }
 
 /// Declares a `u64` id that is a decimal string in JSON, whose numbers are not exact to 64 bits.

@@ -66,6 +66,31 @@ fn check_disaster_recovery(location: &str) {
     }
 }
 
+#[test]
+fn clusters_from_two_copies_of_a_backup_share_no_id_even_in_one_generation() {
+    let original = TestCluster::start("");
+    let [character, _] = original.find_characters();
+    let backup = tempfile::tempdir().unwrap();
+    original.run_command("snapshot create");
+    original.run_command(&format!("backup push {}", backup.path().display()));
+    drop(original);
+    let [first, second] = [(); 2].map(|()| {
+        let cluster = TestCluster::new();
+        cluster.run_command(&format!("backup restore {}", backup.path().display()));
+        // The other copy has no record of this restore.
+        std::fs::remove_dir_all(backup.path().join("origins")).unwrap();
+        // The worst case: one cluster has rolled back until it reached the other's generation.
+        let path = cluster.get_directory().join("origin.json");
+        let mut origin: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        origin["restore"]["generation"] = 2_000.into();
+        std::fs::write(path, origin.to_string()).unwrap();
+        cluster.run_command("up --detach");
+        let player = cluster.connect_player(&character);
+        BTreeSet::from_iter((0..8).map(|_| player.mint_item()))
+    });
+    assert!(first.is_disjoint(&second), "{first:?} and {second:?}");
+}
+
 fn get_totals(verification: &Value) -> [Value; 5] {
     ["id", "object_count", "item_count", "gold_supply", "in_flight_count"]
         .map(|key| verification[key].clone())

@@ -111,13 +111,14 @@ impl Context<'_> {
 
     /// Returns the data of an item in any of this object's pockets.
     pub fn get_item_data<D: Stored>(&self, item: ItemId) -> Result<D> {
+        self.game.check_tag_owner::<D>(D::TAG);
         decode_item_row(self.read_item_row(item)?).data.decode()
     }
 
     /// Replaces the data of an item in any of this object's pockets. It travels with the item.
     pub fn set_item_data<D: Stored>(&mut self, item: ItemId, data: D) -> Result<()> {
         let pocket = decode_item_row(self.read_item_row(item)?).pocket;
-        self.write_item(item, pocket, Typed::encode(&data, &mut Vec::new()));
+        self.write_item(item, pocket, self.game.encode_value(&data, &mut Vec::new()));
         Ok(())
     }
 
@@ -150,7 +151,7 @@ impl Context<'_> {
     /// Creates an item in the main pocket.
     pub fn mint_item<D: Stored>(&mut self, data: D, reason: u16) -> Result<ItemId> {
         let item = ItemId(self.generate_id()?.0);
-        self.write_item(item, MAIN_POCKET, Typed::encode(&data, &mut Vec::new()));
+        self.write_item(item, MAIN_POCKET, self.game.encode_value(&data, &mut Vec::new()));
         self.executor.staging.mints.push((Holding::Item(item), reason));
         Ok(item)
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Blob, Component, Error, Game, Key, MAX_TAG, Message, Origin, Result, ZONE_KIND};
 use crate::codec;
-use crate::ids::{ObjectId, Tick, UniqueId, pack_unique_id};
+use crate::ids::{ObjectId, Tick, UniqueId, get_first_counter, pack_unique_id};
 use crate::protocol::session::Principal;
 use crate::quarantine::HandlerId;
 use crate::rows::{Holding, Meta, RowKey, Typed, tag};
@@ -105,13 +105,13 @@ impl<'a> Context<'a> {
 
     /// Returns a copy of a component's row, if it exists.
     pub fn find<C: Component>(&self, key: C::Key) -> Result<Option<C>> {
-        let row = self.read_row(get_component_key::<C>(key));
+        let row = self.read_row(RowKey::new(self.get_component_tag::<C>(), key.to_u64()));
         row.map(|row| Typed::from_row(C::TAG, row)?.decode()).transpose()
     }
 
     /// Returns the row with the lowest key above `after`, or the first row if that is `None`.
     pub fn get_next<C: Component>(&self, after: Option<C::Key>) -> Result<Option<(C::Key, C)>> {
-        let row = self.read_next_row(const { get_row_tag(C::TAG) }, after.map(Key::to_u64));
+        let row = self.read_next_row(self.get_component_tag::<C>(), after.map(Key::to_u64));
         let Some((key, row)) = row else { return Ok(None) };
         Ok(Some((Key::from_u64(key), Typed::from_row(C::TAG, row)?.decode()?)))
     }
@@ -119,37 +119,39 @@ impl<'a> Context<'a> {
     /// Adds or replaces a component's row.
     ///
     /// # Panics
-    /// In a debug build, if `C` is not registered: its tag could then be another type's too.
+    /// If `C` is not registered: its tag could then be another type's too.
     pub fn set<C: Component>(&mut self, key: C::Key, value: C) {
-        debug_assert!(
-            self.game.is_registered::<C>(),
+        assert!(
+            self.game.check_tag_owner::<C>(C::TAG),
             "call `game.add_component::<{}>()` before setting that component",
-            std::any::type_name::<C>()
+            type_name::<C>()
         );
-        self.write_row(get_component_key::<C>(key), &(C::VERSION, value));
+        let key = RowKey::new(const { get_row_tag(C::TAG) }, key.to_u64());
+        self.write_row(key, &(C::VERSION, value));
     }
 
     /// Removes a component's row and returns it, or returns a `not_found` error.
     pub fn remove<C: Component>(&mut self, key: C::Key) -> Result<C> {
         let value = self.get(key)?;
-        self.remove_row(get_component_key::<C>(key));
+        self.remove_row(RowKey::new(self.get_component_tag::<C>(), key.to_u64()));
         Ok(value)
     }
 
     pub fn get_blob<B: Blob>(&self, key: u64) -> Option<&[u8]> {
-        self.read_row(get_blob_key::<B>(key))?.get(1..)
+        self.read_row(self.get_blob_key::<B>(key))?.get(1..)
     }
 
     pub fn set_blob<B: Blob>(&mut self, key: u64, bytes: &[u8]) {
         // The leading 0 is the version that starts every component's row.
         let value = Value::from_parts(&[&[0], bytes], &mut self.executor.scratch);
-        self.executor.staging.stage_row(get_blob_key::<B>(key), Some(value));
+        let row_key = self.get_blob_key::<B>(key);
+        self.executor.staging.stage_row(row_key, Some(value));
     }
 
     /// Overwrites part of a blob. A snapshot saves only the range that changed.
     pub fn patch_blob<B: Blob>(&mut self, key: u64, offset: usize, bytes: &[u8]) -> Result<()> {
         let range = offset.saturating_add(1)..offset.saturating_add(1 + bytes.len());
-        let row_key = get_blob_key::<B>(key);
+        let row_key = self.get_blob_key::<B>(key);
         let row = self.read_row(row_key).filter(|row| range.end <= row.len()).ok_or_else(|| {
             let message = format!("blob {key} has no {} bytes at offset {offset}", bytes.len());
             Error::new(Error::NOT_FOUND, message)
@@ -161,7 +163,7 @@ impl<'a> Context<'a> {
     }
 
     pub fn remove_blob<B: Blob>(&mut self, key: u64) {
-        self.remove_row(get_blob_key::<B>(key));
+        self.remove_row(self.get_blob_key::<B>(key));
     }
 
     /// Starts or stops running the kind's tick handler on this object.
@@ -228,7 +230,19 @@ impl<'a> Context<'a> {
         self.executor.staging.mints.push((Holding::Object(id), 0));
     }
 
+    fn get_component_tag<C: Component>(&self) -> u32 {
+        self.game.check_tag_owner::<C>(C::TAG);
+        const { get_row_tag(C::TAG) }
+    }
+
+    fn get_blob_key<B: Blob>(&self, key: u64) -> RowKey {
+        self.game.check_tag_owner::<B>(B::TAG);
+        RowKey::new(const { get_row_tag(B::TAG) }, key)
+    }
+
     fn pack_id(&self, counter: u64) -> Result<u64> {
+        let restore = self.executor.restores.last();
+        let counter = counter + restore.map_or(0, |restore| get_first_counter(restore.first_epoch));
         pack_unique_id(self.shard.id, self.executor.generation, counter).ok_or_else(|| {
             let message = format!("shard {} has no ids left until a restart", self.shard.id);
             Error::new(Error::LIMIT_EXCEEDED, message)
@@ -274,12 +288,4 @@ impl<'a> Context<'a> {
 const fn get_row_tag(type_tag: u32) -> u32 {
     assert!(type_tag <= MAX_TAG, "the tag of a component or blob is above MAX_TAG");
     tag::FIRST_COMPONENT + type_tag
-}
-
-fn get_component_key<C: Component>(key: C::Key) -> RowKey {
-    RowKey::new(const { get_row_tag(C::TAG) }, key.to_u64())
-}
-
-fn get_blob_key<B: Blob>(key: u64) -> RowKey {
-    RowKey::new(const { get_row_tag(B::TAG) }, key)
 }

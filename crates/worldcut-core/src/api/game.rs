@@ -266,12 +266,34 @@ impl Game {
     }
 
     /// Panics if `T` has a tag that is reserved for the engine, and is not the engine's type.
-    pub(crate) fn check_tag<T: Stored>(&self) {
+    fn check_tag<T: Stored>(&self) {
         if T::TAG > MAX_TAG && self.has_builtins {
             let owner = self.types.get(&T::TAG).map(|entry| entry.id);
             let name = type_name::<T>();
             assert!(owner == Some(TypeId::of::<T>()), "the tag of {name} is above MAX_TAG");
         }
+    }
+
+    /// Panics if values of `T` could be mistaken for those of the type that registered `tag`.
+    /// Returns whether `T` is that type.
+    pub(crate) fn check_tag_owner<T: 'static>(&self, tag: u32) -> bool {
+        let name = type_name::<T>();
+        let Some(owner) = self.types.get(&tag) else {
+            assert!(tag <= MAX_TAG, "the tag of {name} is above MAX_TAG");
+            return false;
+        };
+        assert!(owner.id == TypeId::of::<T>(), "{name} and {} both have tag {tag}", owner.name);
+        true
+    }
+
+    /// Encodes `value` into `buffer`, unless another type has registered its tag.
+    pub(crate) fn encode_value<'a, T: Stored>(
+        &self,
+        value: &T,
+        buffer: &'a mut Vec<u8>,
+    ) -> Typed<'a> {
+        self.check_tag_owner::<T>(T::TAG);
+        Typed::encode(value, buffer)
     }
 
     fn insert_handler<M: Message>(
@@ -329,10 +351,6 @@ impl Game {
     pub(crate) fn run_tick_handler(&self, context: &mut Context) -> Result<()> {
         let handler = self.tick_handlers.get(context.get_kind());
         handler.map_or(Ok(()), |handler| context.call_game(HandlerId::TICK_TAG, handler))
-    }
-
-    pub(crate) fn is_registered<T: Stored>(&self) -> bool {
-        self.types.get(&T::TAG).is_some_and(|entry| entry.id == TypeId::of::<T>())
     }
 
     pub(crate) fn convert_to_json(&self, value: Typed) -> Result<Vec<u8>> {

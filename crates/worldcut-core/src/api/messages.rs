@@ -71,7 +71,11 @@ impl Context<'_> {
     pub fn reply<R: Stored>(&mut self, value: R) -> Result<Step<R>> {
         // A handler may ignore the error, so failing must leave an earlier reply intact.
         let (staging, buffer) = (&mut self.executor.staging, &mut self.executor.request_buffer);
-        check_size("a reply", Typed::encode(&value, buffer).bytes.0.len(), MAX_MESSAGE_BYTES)?;
+        check_size(
+            "a reply",
+            self.game.encode_value(&value, buffer).bytes.0.len(),
+            MAX_MESSAGE_BYTES,
+        )?;
         std::mem::swap(&mut staging.reply_bytes, buffer);
         staging.reply_type = Some((R::TAG, R::VERSION));
         staging.step_count += 1;
@@ -94,7 +98,7 @@ impl Context<'_> {
         continuation: C,
     ) -> Outcome<C> {
         let mut buffer = Vec::new();
-        let continuation = Some(Typed::encode(&continuation, &mut buffer));
+        let continuation = Some(self.game.encode_value(&continuation, &mut buffer));
         self.start_call(to, &request, attach, continuation).map(|()| Step(PhantomData))
     }
 
@@ -124,11 +128,10 @@ impl Context<'_> {
     /// Runs this object's handler for `message` after `delay_ticks`. The timer is saved with the
     /// object and migrates with it.
     pub fn start_timer<M: Message>(&mut self, delay_ticks: u64, message: M) -> TimerId {
-        self.game.check_tag::<M>();
         let id = self.generate_internal_id();
         let due = self.get_tick().saturating_add(delay_ticks.max(1));
         let mut buffer = Vec::new();
-        let message = Typed::encode(&message, &mut buffer);
+        let message = self.game.encode_value(&message, &mut buffer);
         self.write_row(RowKey::new(tag::TIMER, id), &TimerRow { due, message });
         TimerId(id)
     }
@@ -160,11 +163,10 @@ impl Context<'_> {
         attach: &[Asset],
         call_id: Option<u64>,
     ) -> Result<()> {
-        self.game.check_tag::<M>();
         let shard = self.guess_destination(to)?;
         self.check_capacity(shard)?;
         let mut buffer = std::mem::take(&mut self.executor.request_buffer);
-        let message = Typed::encode(request, &mut buffer);
+        let message = self.game.encode_value(request, &mut buffer);
         let result = self.withdraw_assets(MAIN_POCKET, attach).and_then(|withdrawal| {
             let cargo = withdrawal.to_cargo();
             let byte_count = message.bytes.0.len() + withdrawal.get_byte_count();

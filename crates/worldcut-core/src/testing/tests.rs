@@ -304,18 +304,33 @@ fn an_invalid_field_is_named_and_a_unit_action_ignores_unknown_fields() {
 }
 
 #[test]
-#[cfg(debug_assertions)]
-fn an_unregistered_component_cannot_overwrite_another_with_its_tag() {
+#[expect(clippy::unit_arg)]
+fn an_unregistered_type_cannot_act_as_another_with_its_tag() {
     #[derive(Serialize, Deserialize, Component)]
     #[worldcut(tag = 1, crate = crate::api)]
     struct Mana(u32);
 
+    impl crate::api::Message for Mana {
+        type Reply = ();
+    }
+
+    impl crate::api::Blob for Mana {
+        const TAG: u32 = 1;
+    }
+
     let mut world = TestWorld::new(register);
     let player = create_player(&mut world, 0.0, 0.0);
-    let result = world.run_handler(player, |context| {
-        context.set((), Mana(1));
-        Ok(())
-    });
-    assert_eq!(result.unwrap_err().code, Error::INTERNAL);
+    let misuses: [fn(&mut Context) -> Result<()>; 7] = [
+        |context| Ok(context.set((), Mana(1))),
+        |context| context.get::<Mana>(()).map(drop),
+        |context| context.get_next::<Mana>(None).map(drop),
+        |context| Ok(context.set_blob::<Mana>(0, &[1])),
+        |context| Ok(context.remove_blob::<Mana>(0)),
+        |context| context.mint_item(Mana(1), 0).map(drop),
+        |context| context.send(context.get_id(), Mana(1), &[]),
+    ];
+    for misuse in misuses {
+        assert_eq!(world.run_handler(player, misuse).unwrap_err().code, Error::INTERNAL);
+    }
     assert_eq!(world.run_handler(player, |context| context.get(())).ok(), Some(Health(7)));
 }

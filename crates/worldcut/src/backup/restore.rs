@@ -1,12 +1,14 @@
 //! Reads a copied snapshot, to verify it or to start a new cluster from it.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use object_store::ObjectStoreExt;
 use worldcut_core::archive::{Block, LayerId, ShardImage};
 use worldcut_core::codec;
-use worldcut_core::ids::{Epoch, Generation, ShardId};
+use worldcut_core::ids::{Epoch, Generation, MAX_GENERATION, ShardId};
 use worldcut_core::origin::Origin;
 use worldcut_core::placement::Restore;
 
@@ -15,10 +17,11 @@ use super::{Backup, MAX_CONCURRENT_REQUESTS, Manifest, ORIGINS_PREFIX};
 use crate::admin::{Recount, Verification};
 
 /// The lost cluster went on after its last push, so a restore skips numbers that it may have used.
-/// An id has 20 bits for its generation, which leaves room for about a thousand restores.
-const SKIPPED_GENERATIONS: Generation = 1024;
-/// Thirteen years of snapshots at the default interval.
-const SKIPPED_EPOCHS: Epoch = 1 << 32;
+/// The skip is random, because another copy of the backup may be restored too. An id has 20 bits
+/// for its generation, which leaves room for about 340 restores.
+const SKIPPED_GENERATIONS: Range<Generation> = 1_024..5_120;
+/// At least nine years of snapshots at the default interval. The epoch also sets the id counters.
+const SKIPPED_EPOCHS: Range<Epoch> = 1 << 32..1 << 40;
 
 impl Backup {
     /// Passes the blocks of `shard` to `apply`, one layer at a time.
@@ -80,7 +83,12 @@ impl Backup {
             (generation, epoch) =
                 (generation.max(claimed.generation), epoch.max(claimed.first_epoch));
         }
-        let (generation, first_epoch) = (generation + SKIPPED_GENERATIONS, epoch + SKIPPED_EPOCHS);
+        let generation = generation + rand::random_range(SKIPPED_GENERATIONS);
+        ensure!(
+            generation + SKIPPED_GENERATIONS.start <= MAX_GENERATION,
+            "the backup's restores have used up the {MAX_GENERATION} generations that an id can name"
+        );
+        let first_epoch = epoch + rand::random_range(SKIPPED_EPOCHS);
         let restore = Restore { snapshot, generation, first_epoch };
         let origin = Origin { restore, earlier_restores: newest.restores };
         self.create_json(ORIGINS_PREFIX, generation.into(), &origin).await?;
