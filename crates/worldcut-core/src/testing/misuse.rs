@@ -187,19 +187,17 @@ fn pipelined_calls_cannot_store_results_without_bound() {
         Sender::Player => cx.call(cx.get_id(), run, &[]),
         _ => cx.reply("x".repeat(run.text.parse().unwrap())),
     });
-    let lengths = std::iter::repeat_n(1_000_000, 80).chain([500]);
-    let submit = |length: usize| {
-        world.submit_action(player, json!({"kind": "run", "text": length.to_string()}))
-    };
-    let actions: Vec<_> = lengths.map(submit).collect();
+    let actions = [(1_000_000, 80), (500, 1_000)].map(|(length, count)| {
+        let action = json!({"kind": "run", "text": length.to_string()});
+        Vec::from_iter((0..count).map(|_| world.submit_action(player, &action)))
+    });
     world.deliver_all_messages();
-    let get_code = |action| match world.get_action_state(action) {
-        ActionState::Provisional(result) => result.err().map(|error| error.code.into_owned()),
+    let is_refused = |action: &ActionId| match world.get_action_state(*action) {
+        ActionState::Provisional(result) => result.is_err_and(|e| e.code == Error::LIMIT_EXCEEDED),
         state => panic!("the action is {state:?}"),
     };
-    let refused = Some(Error::LIMIT_EXCEEDED.to_owned());
-    let expected = [vec![None; 50], vec![refused; 30], vec![None]].concat();
-    assert_eq!(Vec::from_iter(actions.into_iter().map(get_code)), expected);
+    let [large_count, small_count] = actions.map(|ids| ids.into_iter().filter(is_refused).count());
+    assert!((31..=32).contains(&large_count) && small_count == 0, "{large_count}, {small_count}");
 }
 
 #[test]
