@@ -30,10 +30,27 @@ after 2,256 ms.
 With 15 s added to every `fsync` of two of four stores, one of them was replaced in the groups that had both,
 `durable` resumed after 4.6 s, and nothing was rolled back.
 
-For broken links between servers, the leader bans the server with the most until none is left. Only traffic
-shows whether a link has healed, and an empty member has none. So a permanent partial partition still costs
-a rollback per readmission, with the ban doubling from 10 s to 10 minutes. Probing links before a refill
-would remove these; it is not built.
+For broken links between servers, the leader bans the server with the most until none is left. At first it took
+the servers' word for it, and readmitted the server when the ban ended. That had two faults.
+
+**Overload looked like a partition.** A saturated `local-1000` rolled back with "cannot exchange messages": acknowledgements
+wait in the same relay queues as the traffic, and those held over 2 s.
+
+| Option | Verdict |
+|---|---|
+| A longer timeout, or no ban while many servers report | Any threshold is a guess about the load, and a real partition of many machines looks the same. |
+| Each server pings its silent peers directly | Under overload every peer is silent, so 1,000 servers would open a full mesh. |
+| A direct probe with a timeout | Starved processes miss any timeout. |
+| **A direct probe beside a reference probe through the leader** | Chosen. The verdict counts eight returned references and not time, so it slows down with the load. One link per server is tested, and another at most once per timeout. |
+
+Probes carry their route, so servers and stores only forward them, and all the logic is in the leader. A link whose
+probes return but which carries nothing is still banned after 15 timeouts; otherwise the missing messages would count
+as an inconsistency at 30, and a second one halts the world.
+
+**A permanent partial partition cost a rollback at each readmission,** because an empty member has no traffic that
+could show the fault. Probing only the peers that the banned server had reported would miss links that had no traffic, and a new
+leader does not know of the ban. So every newcomer is probed against every member, 64 at a time, which costs a healthy
+one about 50 ms. A rollback does not wait for that, but takes no newcomer that was banned or has been failing its probes.
 
 ## A new leader
 

@@ -35,7 +35,10 @@ pub enum EventKind {
     Kill {},
     PowerLoss {},
     Pause {},
-    Partition {},
+    Partition {
+        /// Makes the partition partial: the target reaches every node but these.
+        peer: Option<Target>,
+    },
     WipeDisk {},
     StaleDisk {},
     CorruptDisk {},
@@ -48,6 +51,9 @@ pub enum EventKind {
         delay_ms: f64,
         #[serde(default)]
         loss_fraction: f64,
+        /// Spares all but the world's traffic, as the queues of an overloaded cluster do.
+        #[serde(default)]
+        world_only: bool,
     },
     ClockStep {
         offset_ms: f64,
@@ -81,7 +87,8 @@ fn get_one() -> f64 {
 }
 
 /// The nodes that an event acts on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
 pub enum Target {
     Machine(u32),
     Rack(u32),
@@ -138,7 +145,7 @@ impl EventKind {
             Self::Kill {} => "kill",
             Self::PowerLoss {} => "power_loss",
             Self::Pause {} => "pause",
-            Self::Partition {} => "partition",
+            Self::Partition { .. } => "partition",
             Self::WipeDisk {} => "wipe_disk",
             Self::StaleDisk {} => "stale_disk",
             Self::CorruptDisk {} => "corrupt_disk",
@@ -159,8 +166,10 @@ impl EventKind {
     pub fn validate(&self) -> Result<()> {
         match *self {
             Self::SlowDisk { delay_ms } => check_non_negative("delay_ms", delay_ms),
-            Self::SlowNet { delay_ms, loss_fraction } => check_non_negative("delay_ms", delay_ms)
-                .and(check_fraction("loss_fraction", loss_fraction)),
+            Self::SlowNet { delay_ms, loss_fraction, .. } => {
+                check_non_negative("delay_ms", delay_ms)
+                    .and(check_fraction("loss_fraction", loss_fraction))
+            }
             Self::ClockStep { offset_ms } => check_range("offset_ms", offset_ms, -1e12, 1e12),
             Self::Disconnect { fraction, over_s } => {
                 check_fraction("fraction", fraction).and(check_non_negative("over_s", over_s))
@@ -170,6 +179,14 @@ impl EventKind {
                 .and(check_range("size_factor", size_factor, 0.0, 1000.0)),
             _ => Ok(()),
         }
+    }
+}
+
+impl TryFrom<String> for Target {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
     }
 }
 

@@ -1,15 +1,20 @@
 //! Finds servers that send heartbeats but keep snapshots from completing, and bans them for a time.
 //!
-//! Only traffic shows whether the fault has healed. So a banned server is admitted again, and each
-//! further ban lasts twice as long.
+//! After its ban a server must pass the probes of `admission`. A link that works now and then
+//! passes them too, so each further ban lasts twice as long.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::admission::Admissions;
 use super::health::Health;
 use super::leader::View;
+use super::links::{Link, LinkTests};
 use crate::ids::{Epoch, NodeId, Role};
+use crate::node::Effects;
+use crate::protocol::Lane;
 use crate::protocol::control::ServerStatus;
+use crate::protocol::probe::{Probe, ProbePath};
 
 // These are multiples of the failure timeout.
 const FIRST_BAN_TIMEOUTS: u32 = 5;
@@ -29,12 +34,18 @@ struct Ban {
     cause: String,
     end_time: Duration,
     duration: Duration,
+    /// The stores that the server could not use, and on which lane.
+    stores: BTreeMap<NodeId, Lane>,
 }
 
 #[derive(Default)]
 pub struct Evictions {
     bans: BTreeMap<NodeId, Ban>,
-    /// Since when some member has reported another as unreachable.
+    link_tests: LinkTests,
+    admissions: Admissions,
+    /// The probes that the last review has asked for.
+    due_probes: Vec<(Link, ProbePath)>,
+    /// Since when some link between members has been known to be broken.
     partition_time: Option<Duration>,
     stalls: BTreeMap<NodeId, (Stall, Duration)>,
     /// The oldest cut that is not sealed, and since when.
@@ -46,6 +57,39 @@ impl Evictions {
     pub fn get_cause(&self, server: NodeId, health: &Health) -> Option<&str> {
         let ban = self.bans.get(&server).filter(|ban| health.clock < ban.end_time);
         ban.map(|ban| ban.cause.as_str())
+    }
+
+    /// Returns whether `server`, which is not a member, may become one. A rollback does not wait
+    /// for probes, since it may need the newcomers' memory, but it takes none that is in doubt.
+    pub fn is_admissible(&self, server: NodeId, is_rolling_back: bool, health: &Health) -> bool {
+        self.admissions.has_passed(server)
+            || is_rolling_back
+                && !self.bans.contains_key(&server)
+                && self.admissions.list_unreached(server, health).is_empty()
+    }
+
+    /// Returns why `server` is kept out of the cluster, if it is.
+    pub fn describe_exclusion(&self, server: NodeId, health: &Health) -> Option<String> {
+        let ban = self.get_cause(server, health);
+        ban.map(|cause| format!("{server} is banned for now: {cause}")).or_else(|| {
+            let peers = self.admissions.list_unreached(server, health);
+            let names = super::join_names(peers);
+            (!peers.is_empty()).then(|| format!("{server} cannot join until it reaches {names}"))
+        })
+    }
+
+    pub fn send_probes<E>(&mut self, leader: NodeId, health: &Health, effects: &mut Effects<E>) {
+        for (link, path) in self.due_probes.drain(..) {
+            Probe::new(leader, link, path, health.clock).forward(effects);
+        }
+    }
+
+    pub fn handle_probe<E>(&mut self, probe: Probe, health: &Health, effects: &mut Effects<E>) {
+        if !probe.has_returned() {
+            return probe.forward(effects);
+        }
+        self.link_tests.handle_probe(&probe, health);
+        self.admissions.handle_probe(&probe);
     }
 
     /// Reports a snapshot whose messages have not all arrived although every server is reachable.
@@ -69,42 +113,79 @@ impl Evictions {
         let statuses: BTreeMap<_, _> = statuses.collect();
         self.review_links(view, &statuses);
         self.review_stalls(view, &statuses);
+        self.review_newcomers(view, &statuses);
         let is_unexplained =
             rounds.sealed < rounds.cut && statuses.len() == placement.members.len();
         let last = self.unsealed.filter(|(epoch, _)| *epoch == rounds.sealed + 1);
         self.unsealed = is_unexplained.then(|| last.unwrap_or((rounds.sealed + 1, health.clock)));
     }
 
-    /// Bans the servers with the most broken links until the rest are connected.
     fn review_links(&mut self, view: View, statuses: &BTreeMap<NodeId, &ServerStatus>) {
-        let mut links = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
-        for (server, status) in statuses {
+        let reports = statuses.iter().filter_map(|(server, status)| {
             let peers = status.unreachable.iter().filter(|peer| statuses.contains_key(peer));
-            for peer in peers.filter(|_| status.generation == view.placement.generation) {
-                links.entry(*server).or_default().insert(*peer);
-                links.entry(*peer).or_default().insert(*server);
+            let peers: Vec<_> = peers.copied().collect();
+            let is_current = status.generation == view.placement.generation;
+            (is_current && !peers.is_empty()).then_some((*server, peers))
+        });
+        let (reports, health) = (reports.collect(), view.health);
+        for link in self.link_tests.review(&reports, health) {
+            let paths = [ProbePath::Link(Lane::Control), ProbePath::Reference];
+            self.due_probes.extend(paths.map(|path| (link, path)));
+        }
+        let broken = self.link_tests.list_broken_links(health);
+        self.partition_time =
+            (!broken.is_empty()).then(|| self.partition_time.unwrap_or(health.clock));
+        // The delay lets the other servers' tests finish, so that one rollback covers them all.
+        if self.partition_time.is_some_and(|time| health.clock >= time + health.timeout / 4) {
+            self.ban_partitioned_servers(view, &reports, broken);
+        }
+    }
+
+    /// Bans an end of each `broken` link. Only some links are tested, so all `reports` choose the
+    /// end: the one that has the most silent peers.
+    fn ban_partitioned_servers(
+        &mut self,
+        view: View,
+        reports: &BTreeMap<NodeId, Vec<NodeId>>,
+        mut broken: BTreeSet<Link>,
+    ) {
+        let mut silent = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+        for (server, peers) in reports {
+            for peer in peers {
+                silent.entry(*server).or_default().insert(*peer);
+                silent.entry(*peer).or_default().insert(*server);
             }
         }
-        let clock = view.health.clock;
-        self.partition_time = (!links.is_empty()).then(|| self.partition_time.unwrap_or(clock));
-        // The delay collects the other servers' reports, and outlasts a pause that has just ended.
-        if self.partition_time.is_none_or(|time| clock < time + view.health.timeout / 2) {
-            return;
-        }
-        while let Some((server, peers)) = links.iter().max_by_key(|(server, peers)| {
-            (peers.len(), self.bans.contains_key(server), !view.rounds.is_essential(**server))
+        while let Some(server) = broken.iter().flat_map(|link| [link.0, link.1]).max_by_key(|it| {
+            (silent[it].len(), self.bans.contains_key(it), !view.rounds.is_essential(*it), *it)
         }) {
-            let (server, peers) = (*server, super::join_names(peers));
-            self.ban_server(
-                server,
-                format!("{server} cannot exchange messages with {peers}"),
-                view.health,
-            );
-            links.retain(|other, peers| {
-                peers.remove(&server);
-                *other != server && !peers.is_empty()
-            });
+            let peers = silent.remove(&server).unwrap_or_default();
+            silent.values_mut().for_each(|peers| _ = peers.remove(&server));
+            broken.retain(|link| link.0 != server && link.1 != server);
+            let cause =
+                format!("{server} cannot exchange messages with {}", super::join_names(peers));
+            self.ban_server(server, cause, BTreeMap::new(), view.health);
         }
+    }
+
+    /// Probes each server that could join, from and to `members` and the stores that it failed on.
+    fn review_newcomers(&mut self, view: View, members: &BTreeMap<NodeId, &ServerStatus>) {
+        let View { placement, health, .. } = view;
+        let is_banned =
+            |server| self.bans.get(&server).is_some_and(|it| health.clock < it.end_time);
+        let servers = health.servers.iter().map(|(id, record)| (*id, record.status.incarnation));
+        let newcomers = servers.filter(|(server, incarnation)| {
+            let member = placement.members.get(server);
+            member.is_none_or(|member| member.incarnation != *incarnation)
+                && health.is_up(*server)
+                && !is_banned(*server)
+        });
+        let list_peers = |server| {
+            let stores = self.bans.get(&server).into_iter().flat_map(|ban| ban.stores.clone());
+            let peers = members.keys().map(|member| (*member, Lane::World)).chain(stores);
+            peers.filter(|(peer, _)| health.is_up(*peer))
+        };
+        self.due_probes.extend(self.admissions.review(newcomers, list_peers, health));
     }
 
     fn review_stalls(&mut self, view: View, statuses: &BTreeMap<NodeId, &ServerStatus>) {
@@ -139,18 +220,40 @@ impl Evictions {
                 Stall::Write => "cannot write to stores that are up",
                 Stall::Read => "cannot read from stores that are up",
             };
-            self.ban_server(server, format!("{server} {failure}"), health);
+            let stores = list_failed_stores(view, statuses[&server], stall);
+            self.ban_server(server, format!("{server} {failure}"), stores, health);
         }
     }
 
-    fn ban_server(&mut self, server: NodeId, cause: String, health: &Health) {
+    fn ban_server(
+        &mut self,
+        server: NodeId,
+        cause: String,
+        stores: BTreeMap<NodeId, Lane>,
+        health: &Health,
+    ) {
         let max_duration = health.timeout * MAX_BAN_TIMEOUTS;
         let recent =
             self.bans.get(&server).filter(|ban| health.clock < ban.end_time + max_duration);
         let duration = recent.map_or(health.timeout * FIRST_BAN_TIMEOUTS, |ban| 2 * ban.duration);
         let duration = duration.min(max_duration);
         tracing::warn!("banning {server} for {duration:.0?}: {cause}");
-        self.bans.insert(server, Ban { cause, end_time: health.clock + duration, duration });
+        self.bans
+            .insert(server, Ban { cause, end_time: health.clock + duration, duration, stores });
+    }
+}
+
+fn list_failed_stores(view: View, status: &ServerStatus, stall: Stall) -> BTreeMap<NodeId, Lane> {
+    match stall {
+        Stall::Leader { .. } => BTreeMap::new(),
+        Stall::Write => {
+            let stores = status.unreachable.iter().filter(|node| node.role == Role::Store);
+            stores.map(|store| (*store, Lane::Archive)).collect()
+        }
+        Stall::Read => {
+            let groups = status.missing_shards.iter().map(|shard| view.placement.get_group(*shard));
+            groups.flat_map(|group| &group.stores).map(|store| (*store, Lane::Bulk)).collect()
+        }
     }
 }
 

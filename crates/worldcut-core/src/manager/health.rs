@@ -210,6 +210,11 @@ impl Health {
         self.get_silence(node) + (3 * HEARTBEAT_PERIOD).min(self.timeout / 4) > self.timeout
     }
 
+    /// Returns the shortest time between two probes of one link.
+    pub fn get_probe_period(&self) -> Duration {
+        self.timeout / 20
+    }
+
     /// Returns whether `node` has missed no more than two heartbeats.
     pub fn is_responsive(&self, node: NodeId) -> bool {
         self.is_up(node) && self.get_silence(node) < 3 * HEARTBEAT_PERIOD

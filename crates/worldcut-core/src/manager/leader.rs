@@ -171,6 +171,13 @@ impl Leader {
             (Role::Gateway, Message::TicketRequest { request_id, count }) => {
                 return self.tickets.add_request(from, request_id, count);
             }
+            (_, Message::Probe(probe)) => {
+                return self.recovery.evictions.handle_probe(
+                    *probe,
+                    &self.observed.health,
+                    effects,
+                );
+            }
             (_, Message::AdminRequest { request_id, request }) => {
                 let reply = self.answer_admin_request(now, (from, request_id), request, replica);
                 if let Some(reply) = reply {
@@ -320,6 +327,8 @@ impl Leader {
         if replica.can_propose() && has_quorum_contact {
             self.is_placement_pending = false;
             self.propose_next_entry(now, replica, effects);
+            let Observations { config, health, .. } = &self.observed;
+            self.recovery.evictions.send_probes(config.id, health, effects);
             deadline = self.next_review_time.max(now + Duration::from_millis(1));
         }
         let is_authoritative = self.observed.is_authoritative(&replica.catalog);

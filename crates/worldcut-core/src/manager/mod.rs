@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `rounds` | Cuts snapshots, adds up their batch counts, and audits them. |
 //! | `health`, `eviction` | Detect servers that are lost, or alive but unusable. |
+//! | `links`, `admission` | Probe the links of servers before they are removed or admitted. |
 //! | `recovery` | Starts generations and maintains their membership. |
 //! | `failover` | Chooses the servers that load a lost server's shards. |
 //! | `groups` | Chooses the stores that replicate each shard. |
@@ -15,6 +16,7 @@
 //! | `broadcast`, `tickets`, `admin`, `status` | Talk to the other nodes and to tools. |
 
 mod admin;
+mod admission;
 mod balancer;
 mod broadcast;
 mod catalog;
@@ -25,6 +27,7 @@ mod groups;
 mod handoff;
 mod health;
 mod leader;
+mod links;
 mod recovery;
 mod retention;
 mod rounds;

@@ -172,7 +172,7 @@ impl Recovery {
                 && health.is_up(server)
                 && !health.is_nearly_lost(server)
                 && !view.catalog.is_departing(server)
-                && self.evictions.get_cause(server, health).is_none()
+                && self.evictions.is_admissible(server, is_rolling_back, health)
         });
         Roster { survivors, newcomers: newcomers.map(|(server, _)| *server).collect(), lost }
     }

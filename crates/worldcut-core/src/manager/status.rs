@@ -158,9 +158,7 @@ fn list_node_warnings(
         warnings.push(format!("only {voter_count} voting managers are in service"));
     }
     for (node, status) in nodes {
-        if let Some(cause) = recovery.evictions.get_cause(*node, &observed.health) {
-            warnings.push(format!("{node} is banned for now: {cause}"));
-        }
+        warnings.extend(recovery.evictions.describe_exclusion(*node, &observed.health));
         let server = observed.health.servers.get(node).map(|record| &record.status);
         if let Some(error) = server.filter(|s| s.is_loaded).and_then(|s| s.load_error.as_ref()) {
             warnings.push(format!("{node} cannot take shards: {error}"));

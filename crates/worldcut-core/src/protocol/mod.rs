@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod control;
+pub mod probe;
 pub mod session;
 pub mod storage;
 pub mod traffic;
@@ -58,6 +59,8 @@ pub enum Message {
     AdminReply { request_id: u64, reply: admin::AdminReply },
     /// Tool to any node. The node's driver returns; its state machine does not see this.
     Stop,
+    /// From the leader, through a server and one of its peers, back to the leader.
+    Probe(Box<probe::Probe>),
 }
 
 /// A class of messages with its own connections, so that one class never queues behind another.
@@ -80,6 +83,7 @@ impl Message {
             Self::Write(write) if write.is_bulk() => Lane::Bulk,
             Self::Write(_) | Self::Written(_) => Lane::Archive,
             Self::Fetch(_) | Self::Fetched(_) => Lane::Bulk,
+            Self::Probe(probe) => probe.lane,
             _ => Lane::Control,
         }
     }

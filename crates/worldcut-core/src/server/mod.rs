@@ -195,6 +195,7 @@ impl Node for Server {
                 self.run.uploader.handle_written(now, from, &written);
                 self.run.rewrite.handle_written(now, from, &written);
             }
+            Message::Probe(probe) => probe.forward(effects),
             Message::Fetched(reply) => self.handle_fetched(now, from, reply),
             _ => {}
         }

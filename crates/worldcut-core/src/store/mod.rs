@@ -456,6 +456,7 @@ impl Node for Store {
                 let graph = self.index.get_graph(request.shard);
                 self.streams.handle_request(now, from, request, graph, effects);
             }
+            Message::Probe(probe) => probe.forward(effects),
             Message::Fetched(reply) => self.repairer.handle_reply(now, from, reply),
             Message::Directive(directive) => self.handle_directive(now, from, directive),
             Message::Placement(placement) => self.handle_placement(now, placement, effects),

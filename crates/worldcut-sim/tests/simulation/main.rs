@@ -3,6 +3,7 @@
 mod cuts;
 mod defects;
 mod outages;
+mod partitions;
 mod regressions;
 mod reports;
 mod rules;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use worldcut_core::ids::Role;
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
-use worldcut_sim::{Fault, Outage, Plan, StopMode};
+use worldcut_sim::{Fault, Plan, StopMode};
 
 use crate::support::*;
 
@@ -57,31 +57,6 @@ fn survivors_load_a_silent_servers_shards_before_the_rollback() -> Result {
     assert!(has_progress(&mut simulation, milliseconds(1_000))?);
     simulation.release_messages();
     assert_eq!(simulation.finish()?.rollback_count, 1);
-    Ok(())
-}
-
-#[test]
-fn a_lasting_one_way_partition_ends_in_progress_and_not_in_a_rollback_loop() -> Result {
-    const DURATION: Duration = Duration::from_secs(40);
-    for (senders, receivers) in [
-        (&SERVERS[..1], &SERVERS[1..2]),
-        (&SERVERS[..1], &MANAGERS[..]),
-        (&MANAGERS[..], &SERVERS[..1]),
-        (&SERVERS[..1], &STORES[..]),
-        (&MANAGERS[..1], &SERVERS[..]),
-    ] {
-        let plan = Plan { mean_action_gap: milliseconds(200), ..Plan::without_faults(4) };
-        let mut simulation = start_loaded_cluster(plan)?;
-        let outage =
-            Outage { is_two_way: false, ..Outage::between(senders.into(), receivers.into()) };
-        simulation.inject_fault(Fault::Outage(outage), DURATION);
-        simulation.run_for(DURATION)?;
-        let statistics = simulation.get_statistics();
-        let description = format!("{senders:?} to {receivers:?}: {statistics:?}");
-        assert!(statistics.rollback_count <= 3, "{description}");
-        assert!(statistics.snapshot_count >= 50, "{description}");
-        simulation.finish()?;
-    }
     Ok(())
 }
 

@@ -46,6 +46,8 @@ pub enum Partition {
 pub struct SlowNet {
     pub delay_ms: f64,
     pub loss_fraction: f64,
+    /// Spares every lane but the world lane.
+    pub is_world_only: bool,
 }
 
 impl Faults {

@@ -19,6 +19,8 @@ pub struct Injector {
     cluster: Cluster,
     /// The faults in force and their nodes, by event index.
     active: BTreeMap<usize, (Event, Vec<NodeId>)>,
+    /// The other side of each partial partition, by event index.
+    peers: BTreeMap<usize, Vec<NodeId>>,
     copies: BTreeMap<(usize, NodeId), DiskCopy>,
     generator: Pcg64Mcg,
 }
@@ -26,7 +28,13 @@ pub struct Injector {
 impl Injector {
     pub fn new(cluster: Cluster, seed: u64) -> Self {
         let generator = Pcg64Mcg::seed_from_u64(seed);
-        Self { cluster, active: BTreeMap::new(), copies: BTreeMap::new(), generator }
+        Self {
+            cluster,
+            active: BTreeMap::new(),
+            peers: BTreeMap::new(),
+            copies: BTreeMap::new(),
+            generator,
+        }
     }
 
     /// Keeps the disks of `nodes` for the `stale_disk` event with `index`.
@@ -41,8 +49,15 @@ impl Injector {
         Ok(())
     }
 
-    pub fn inject_fault(&mut self, index: usize, event: &Event, nodes: &[NodeId]) -> Result<()> {
+    pub fn inject_fault(
+        &mut self,
+        index: usize,
+        event: &Event,
+        nodes: &[NodeId],
+        peers: Vec<NodeId>,
+    ) -> Result<()> {
         self.active.insert(index, (event.clone(), nodes.to_vec()));
+        self.peers.insert(index, peers);
         match event.kind {
             EventKind::Kill {} | EventKind::WipeDisk {} | EventKind::StaleDisk {} => {
                 self.cluster.kill_nodes(nodes)?;
@@ -104,10 +119,16 @@ impl Injector {
 
     fn combine_faults(&self, node: NodeId) -> Result<Faults> {
         let mut faults = Faults::default();
-        for (event, nodes) in self.list_faults(node) {
+        for (index, (event, nodes)) in self.active.iter().filter(|it| it.1.1.contains(&node)) {
             match event.kind {
+                EventKind::Partition { peer: Some(_) } => {
+                    let partition = faults.partition.get_or_insert(Partition::Nodes([].into()));
+                    if let Partition::Nodes(others) = partition {
+                        others.extend(&self.peers[index]);
+                    }
+                }
                 // The nodes of one machine or rack still reach each other.
-                EventKind::Partition {} => {
+                EventKind::Partition { peer: None } => {
                     let is_group = matches!(event.target, Target::Machine(_) | Target::Rack(_));
                     let mut others = BTreeSet::from_iter(self.cluster.list_nodes(None)?);
                     others.retain(|other| !nodes.contains(other));
@@ -115,8 +136,10 @@ impl Injector {
                     faults.partition =
                         Some(if is_alone { Partition::All } else { Partition::Nodes(others) });
                 }
-                EventKind::SlowNet { delay_ms, loss_fraction } => {
-                    let slow_net = faults.slow_net.get_or_insert(SlowNet::default());
+                EventKind::SlowNet { delay_ms, loss_fraction, world_only } => {
+                    let slow_net = SlowNet { is_world_only: true, ..SlowNet::default() };
+                    let slow_net = faults.slow_net.get_or_insert(slow_net);
+                    slow_net.is_world_only &= world_only;
                     slow_net.delay_ms += delay_ms;
                     slow_net.loss_fraction += (1.0 - slow_net.loss_fraction) * loss_fraction;
                 }

@@ -161,23 +161,32 @@ impl<'a> EventRunner<'a> {
     }
 
     async fn run_fault(&self, index: usize, event: &Event, nodes: Vec<NodeId>) -> Result<()> {
+        let peers = match event.kind {
+            EventKind::Partition { peer: Some(peer) } => resolve_target(self.plan, peer).await?,
+            _ => Vec::new(),
+        };
         let (impact, is_instant) =
             (get_impact(&event.kind), event.kind == EventKind::CorruptDisk {});
         let duration_s = if is_instant { Some(0.0) } else { event.duration_s };
-        if duration_s.is_none() && matches!(impact, Impact::Silences | Impact::Terminates) {
+        let is_loss = peers.is_empty() && matches!(impact, Impact::Silences | Impact::Terminates);
+        if duration_s.is_none() && is_loss {
             self.permanently_lost.borrow_mut().extend(&nodes);
         }
         let end_s = self.clock.get_time_s() + duration_s.unwrap_or(f64::INFINITY);
         // If the target has most of the voters, the cluster goes on there and loses the others.
         let manager_count = nodes.iter().filter(|node| node.role == Role::Manager).count();
-        let is_split = event.kind == EventKind::Partition {} && manager_count > 1;
-        let affected = if is_split { self.plan.cluster.list_nodes(None)? } else { nodes.clone() };
+        let is_split = event.kind == EventKind::Partition { peer: None } && manager_count > 1;
+        let affected = match is_split {
+            true => self.plan.cluster.list_nodes(None)?,
+            false => [&nodes[..], &peers].concat(),
+        };
         self.update_record(index, |record| {
             (record.nodes, record.interval.end_s) = (affected, end_s);
             record.is_external = self.injector.is_none();
         });
         let (fault, order) = (event.clone(), Order::Event { index, nodes: nodes.clone() });
-        self.call_injector(move |injector| injector.inject_fault(index, &fault, &nodes)).await?;
+        self.call_injector(move |injector| injector.inject_fault(index, &fault, &nodes, peers))
+            .await?;
         self.workers.send_order(&order).await;
         if end_s.is_finite() && self.injector.is_some() {
             self.clock.sleep_until(end_s.min(self.plan.workload.duration_s)).await;
@@ -290,7 +299,7 @@ fn get_impact(kind: &EventKind) -> Impact {
     use EventKind::{Disconnect, FillDisk, Partition, Pause, Restore, SlowDisk, SlowNet};
     match kind {
         _ if is_termination(kind) => Impact::Terminates,
-        Pause {} | Partition {} => Impact::Silences,
+        Pause {} | Partition { .. } => Impact::Silences,
         FillDisk {} | SlowDisk { .. } | SlowNet { .. } | Disconnect { .. } => Impact::Degrades,
         Restore { .. } => Impact::Restores,
         _ => Impact::None,

@@ -341,7 +341,14 @@ impl Cluster {
             let inbox = self.inboxes.remove(id).unwrap_or_default();
             let is_due = !inbox.is_empty()
                 || (step_count + u128::from(id.index) * 7).is_multiple_of(HEARTBEAT_STEPS);
-            inbox.into_iter().for_each(|(from, message)| node.handle_message(from, message));
+            let mut effects = Effects::<()>::default();
+            for (from, message) in inbox {
+                match message {
+                    Message::Probe(probe) => probe.forward(&mut effects),
+                    message => node.handle_message(from, message),
+                }
+            }
+            sends.extend(effects.sends.into_iter().map(|(to, message)| (*id, to, message)));
             if let Some(leader) = node.leader.filter(|_| is_due) {
                 let mut status = node.build_status(&self.busy_fractions);
                 self.status_edits.get(id).inspect(|edit| edit(&mut status));

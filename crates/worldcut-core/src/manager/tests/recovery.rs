@@ -133,7 +133,7 @@ fn a_server_that_was_declared_lost_rejoins_empty_and_gets_its_shards_back() {
 }
 
 #[test]
-fn a_partial_partition_removes_one_server_with_growing_bans() {
+fn only_a_link_that_also_fails_probes_removes_a_server_and_only_once() {
     let mut cluster = Cluster::launch(3, 4);
     for index in 0..4 {
         let peers = if index == 1 { vec![0, 2, 3] } else { vec![1] };
@@ -141,11 +141,14 @@ fn a_partial_partition_removes_one_server_with_growing_bans() {
             status.unreachable = peers.iter().copied().map(to_server).collect();
         });
     }
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.get_status().rollbacks, []);
+    cluster.broken_links.extend([0, 2, 3].map(|peer| (to_server(1), to_server(peer))));
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_status().rollbacks[0].lost_servers, [to_server(1)]);
     cluster.run_for(120 * SECOND);
     cluster.expect_progress(SECOND);
-    let rollbacks = cluster.get_status().rollbacks;
-    assert!((1..=4).contains(&rollbacks.len()), "{rollbacks:?}");
-    assert!(rollbacks.iter().all(|info| info.lost_servers == [to_server(1)]));
+    assert_eq!(cluster.get_status().rollbacks.len(), 1);
 }
 
 #[test]

@@ -180,7 +180,8 @@ impl Transport {
         if to == self.host.id {
             return self.loopback.push(message);
         }
-        match self.host.hooks.read_faults(|faults| faults.slow_net) {
+        let fault = self.host.hooks.read_faults(|faults| faults.slow_net);
+        match fault.filter(|fault| !fault.is_world_only || message.get_lane() == Lane::World) {
             None => self.route_message(now, to, message),
             Some(fault) if rand::random::<f64>() < fault.loss_fraction => {}
             Some(_) if self.delayed.len() == MAX_DELAYED_MESSAGE_COUNT => {}

@@ -105,7 +105,7 @@ fn a_partition_hides_messages_and_refusals_until_it_heals() {
 fn slow_net_delays_and_drops_what_a_node_sends() {
     let (_cluster, [a, b]) = start_pair();
     let set_slow_net = |delay_ms, loss_fraction| {
-        let slow_net = Some(SlowNet { delay_ms, loss_fraction });
+        let slow_net = Some(SlowNet { delay_ms, loss_fraction, is_world_only: false });
         a.hooks.set_faults(Faults { slow_net, ..Faults::default() });
     };
     set_slow_net(150.0, 0.0);

@@ -1,0 +1,85 @@
+//! Admits a server only once it has shown that it reaches the members.
+//!
+//! An empty member has no traffic, so a broken link would show only after it got shards, and cost a
+//! rollback. Every newcomer is probed, because a new leader does not know which were banned.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::health::Health;
+use super::links::Link;
+use crate::ids::{Incarnation, NodeId};
+use crate::protocol::Lane;
+use crate::protocol::probe::{Probe, ProbePath};
+
+/// The most links of one newcomer that are probed in one period.
+const MAX_PROBE_COUNT: usize = 64;
+
+struct Candidate {
+    incarnation: Incarnation,
+    start_time: Duration,
+    next_send_time: Duration,
+    reached: BTreeSet<NodeId>,
+    /// The required peers that were not in `reached` at the last review.
+    missing: Vec<NodeId>,
+}
+
+#[derive(Default)]
+pub struct Admissions {
+    candidates: BTreeMap<NodeId, Candidate>,
+}
+
+impl Admissions {
+    /// Follows `newcomers`, each of which must reach `list_peers` of it. Returns the probes to send.
+    pub fn review<I: Iterator<Item = (NodeId, Lane)>>(
+        &mut self,
+        newcomers: impl Iterator<Item = (NodeId, Incarnation)>,
+        list_peers: impl Fn(NodeId) -> I,
+        health: &Health,
+    ) -> Vec<(Link, ProbePath)> {
+        let (clock, mut previous) = (health.clock, std::mem::take(&mut self.candidates));
+        let mut due = Vec::new();
+        for (server, incarnation) in newcomers {
+            let known = previous.remove(&server).filter(|known| known.incarnation == incarnation);
+            let mut candidate = known.unwrap_or_else(|| Candidate {
+                incarnation,
+                start_time: clock,
+                next_send_time: clock,
+                reached: BTreeSet::new(),
+                missing: Vec::new(),
+            });
+            let missing = list_peers(server).filter(|(peer, _)| !candidate.reached.contains(peer));
+            let missing: Vec<_> = missing.collect();
+            if clock >= candidate.next_send_time {
+                // The period grows with the wait, so that a lasting partition costs few messages.
+                let period = (clock - candidate.start_time) / 4;
+                candidate.next_send_time =
+                    clock + period.clamp(health.get_probe_period(), health.timeout / 2);
+                let peers = missing.iter().take(MAX_PROBE_COUNT);
+                due.extend(peers.map(|(peer, lane)| ((server, *peer), ProbePath::Link(*lane))));
+            }
+            candidate.missing = missing.into_iter().map(|(peer, _)| peer).collect();
+            self.candidates.insert(server, candidate);
+        }
+        due
+    }
+
+    pub fn handle_probe(&mut self, probe: &Probe) {
+        if let Some(candidate) = self.candidates.get_mut(&probe.server)
+            && probe.send_time >= candidate.start_time
+            && matches!(probe.path, ProbePath::Link(lane) if lane != Lane::Control)
+        {
+            candidate.reached.insert(probe.peer);
+        }
+    }
+
+    pub fn has_passed(&self, server: NodeId) -> bool {
+        self.candidates.get(&server).is_some_and(|candidate| candidate.missing.is_empty())
+    }
+
+    /// Returns the peers that `server` has failed to reach for longer than the failure timeout.
+    pub fn list_unreached(&self, server: NodeId, health: &Health) -> &[NodeId] {
+        let is_overdue = |it: &&Candidate| health.clock > it.start_time + health.timeout;
+        self.candidates.get(&server).filter(is_overdue).map_or(&[], |it| &it.missing)
+    }
+}

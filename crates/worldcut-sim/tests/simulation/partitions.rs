@@ -1,0 +1,91 @@
+//! Links that break while both ends keep running, and links that are only slow.
+
+use std::time::Duration;
+
+use worldcut_core::ids::NodeId;
+use worldcut_core::protocol::Lane;
+use worldcut_sim::{Fault, Outage, Plan, Simulation, StopMode};
+
+use crate::support::*;
+
+fn start_cluster_with_outage(outage: Outage, duration: Duration) -> Result<Simulation> {
+    let plan = Plan { mean_action_gap: milliseconds(200), ..Plan::without_faults(4) };
+    let mut simulation = start_loaded_cluster(Plan { shards_per_server: 2, ..plan })?;
+    simulation.inject_fault(Fault::Outage(outage), duration);
+    Ok(simulation)
+}
+
+fn build_one_way_outage(senders: &[NodeId], receivers: &[NodeId]) -> Outage {
+    Outage { is_two_way: false, ..Outage::between(senders.into(), receivers.into()) }
+}
+
+fn wait_for_all_members(simulation: &mut Simulation) -> Result {
+    simulation.run_until("every server is a member", |it| it.get_placement().members.len() == 3)
+}
+
+#[test]
+fn a_lasting_one_way_partition_costs_one_rollback_at_most() -> Result {
+    const DURATION: Duration = Duration::from_secs(60);
+    for (senders, receivers) in [
+        (&SERVERS[..1], &SERVERS[1..2]),
+        (&SERVERS[..1], &MANAGERS[..]),
+        (&MANAGERS[..], &SERVERS[..1]),
+        (&SERVERS[..1], &STORES[..]),
+        (&STORES[..], &SERVERS[..1]),
+        (&MANAGERS[..1], &SERVERS[..]),
+    ] {
+        let outage = build_one_way_outage(senders, receivers);
+        let mut simulation = start_cluster_with_outage(outage, DURATION)?;
+        simulation.run_for(DURATION)?;
+        let statistics = simulation.get_statistics();
+        let description = format!("{senders:?} to {receivers:?}: {statistics:?}");
+        assert!(statistics.rollback_count <= 1, "{description}");
+        assert!(statistics.snapshot_count >= 50, "{description}");
+        wait_for_all_members(&mut simulation)?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_leader_does_not_readmit_a_partitioned_server() -> Result {
+    let outage = build_one_way_outage(&SERVERS[..1], &SERVERS[1..2]);
+    let mut simulation = start_cluster_with_outage(outage, Duration::from_secs(40))?;
+    simulation.run_for(Duration::from_secs(10))?;
+    let leader = simulation.get_status()?.leader;
+    simulation.inject_fault(Fault::Stop(vec![leader], StopMode::Crash), Duration::from_secs(5));
+    simulation.run_for(Duration::from_secs(25))?;
+    let warnings = simulation.get_status()?.warnings;
+    assert_eq!(warnings, ["server-1 cannot join until it reaches server-0"]);
+    wait_for_all_members(&mut simulation)?;
+    assert_eq!(simulation.finish()?.rollback_count, 1);
+    Ok(())
+}
+
+#[test]
+fn a_backlog_of_world_traffic_causes_no_rollback() -> Result {
+    for (senders, is_buffered) in [(&SERVERS[..], true), (&SERVERS[..1], true), (&SERVERS, false)] {
+        let outage = build_one_way_outage(senders, &SERVERS);
+        let outage = Outage { lane: Some(Lane::World), is_buffered, ..outage };
+        let mut simulation = start_cluster_with_outage(outage, Duration::from_secs(20))?;
+        assert!(!has_progress_after(&mut simulation, Duration::from_secs(10))?);
+        assert_eq!(simulation.finish()?.rollback_count, 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_link_that_carries_only_probes_counts_as_broken_after_a_long_timeout() -> Result {
+    let outage = build_one_way_outage(&SERVERS[..1], &SERVERS[1..2]);
+    let outage = Outage { lane: Some(Lane::World), ..outage };
+    let mut simulation = start_cluster_with_outage(outage, Duration::from_secs(70))?;
+    assert!(has_progress_after(&mut simulation, Duration::from_secs(65))?);
+    assert_eq!(simulation.finish()?.rollback_count, 1);
+    Ok(())
+}
+
+/// Returns whether a snapshot completes in the second after `delay`.
+fn has_progress_after(simulation: &mut Simulation, delay: Duration) -> Result<bool> {
+    simulation.run_for(delay)?;
+    has_progress(simulation, Duration::from_secs(1))
+}
