@@ -23,7 +23,7 @@ const LEASE_DURATION: Duration = Duration::from_secs(60);
 
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 
-/// The time that stores get to reclaim a snapshot before the disk budget removes another.
+/// The time that stores get to reclaim a snapshot before the disk budget removes more.
 const RECLAIM_DELAY: Duration = Duration::from_secs(30);
 
 /// Returns the retained snapshots and the newest one, oldest first.
@@ -102,17 +102,15 @@ impl Retention {
         let max_bytes = view.settings.retention.max_store_bytes;
         let is_over_budget =
             view.health.stores.values().any(|store| store.status.disk_bytes > max_bytes);
-        if is_over_budget
-            && expired.is_empty()
-            && automatic.len() > 1
-            && clock >= self.next_reclaim_time
-        {
-            tracing::warn!(
-                "a store exceeds retention.max_store_bytes: removing snapshot {}",
-                automatic[0].id
-            );
+        if is_over_budget && automatic.len() > 1 && clock >= self.next_reclaim_time {
+            // One more than are retained during the delay, or the stores would never shrink.
+            let count = 1 + RECLAIM_DELAY.as_secs() / view.settings.retention.period_s.max(1);
+            let oldest = &automatic[..(count as usize).min(automatic.len() - 1)];
+            let ids = super::join_names(oldest.iter().map(|info| info.id));
+            tracing::warn!("a store exceeds retention.max_store_bytes: removing snapshots {ids}");
             self.next_reclaim_time = clock + RECLAIM_DELAY;
-            expired.push(automatic[0]);
+            expired.retain(|info| !oldest.contains(info));
+            expired.extend(oldest);
         }
         self.lease_end_times.retain(|_, end_time| clock < *end_time);
         // Leases are not replicated, so a new leader waits until its predecessor's have ended.
