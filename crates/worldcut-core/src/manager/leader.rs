@@ -11,6 +11,7 @@ use super::consensus::Replica;
 use super::groups::GroupMaintenance;
 use super::handoff::Handoffs;
 use super::health::Health;
+use super::queries::Queries;
 use super::recovery::{self, Recovery};
 use super::retention::{self, Retention};
 use super::rounds::Rounds;
@@ -102,6 +103,7 @@ pub struct Leader {
     handoffs: Handoffs,
     retention: Retention,
     admin: Admin,
+    queries: Queries,
     tickets: Tickets,
     broadcaster: Broadcaster,
 }
@@ -136,6 +138,7 @@ impl Leader {
             handoffs: Handoffs::default(),
             retention: Retention::default(),
             admin: Admin::default(),
+            queries: Queries::default(),
             tickets: Tickets::default(),
             broadcaster: Broadcaster::default(),
         }
@@ -179,11 +182,13 @@ impl Leader {
                 );
             }
             (_, Message::AdminRequest { request_id, request }) => {
-                let reply = self.answer_admin_request(now, (from, request_id), request, replica);
-                if let Some(reply) = reply {
-                    effects.send(from, Message::AdminReply { request_id, reply });
-                }
-                return;
+                let key = (from, request_id);
+                return match request {
+                    AdminRequest::GetStatus | AdminRequest::ListSnapshots => {
+                        self.queries.add_query(key, request);
+                    }
+                    request => self.serve_admin_request(now, key, request, replica, effects),
+                };
             }
             _ => return,
         };
@@ -252,6 +257,19 @@ impl Leader {
             // The heartbeat provokes a refusal from every other server that exited with this one.
             self.broadcaster.expedite_heartbeat();
             self.next_review_time = Time::ZERO;
+        }
+    }
+
+    fn serve_admin_request(
+        &mut self,
+        now: Time,
+        key @ (tool, request_id): (NodeId, u64),
+        request: AdminRequest,
+        replica: &Replica,
+        effects: &mut Effects<Event>,
+    ) {
+        if let Some(reply) = self.answer_admin_request(now, key, request, replica) {
+            effects.send(tool, Message::AdminReply { request_id, reply });
         }
     }
 
@@ -331,6 +349,11 @@ impl Leader {
             self.recovery.evictions.send_probes(config.id, health, effects);
             deadline = self.next_review_time.max(now + Duration::from_millis(1));
         }
+        let node_count = self.observed.get_topology().nodes.len();
+        if let Some((key, request)) = self.queries.pop_query(now, node_count) {
+            self.serve_admin_request(now, key, request, replica, effects);
+        }
+        deadline = deadline.min(self.queries.get_deadline());
         let is_authoritative = self.observed.is_authoritative(&replica.catalog);
         if is_authoritative && !self.is_placement_pending {
             deadline = deadline.min(self.cut_if_due(now));

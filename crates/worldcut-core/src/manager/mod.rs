@@ -13,7 +13,7 @@
 //! | `groups` | Chooses the stores that replicate each shard. |
 //! | `handoff`, `balancer` | Move shards between servers without a rollback. |
 //! | `retention` | Chooses the snapshots to keep. |
-//! | `broadcast`, `tickets`, `admin`, `status` | Talk to the other nodes and to tools. |
+//! | `broadcast`, `tickets`, `admin`, `queries`, `status` | Talk to the other nodes and to tools. |
 
 mod admin;
 mod admission;
@@ -28,6 +28,7 @@ mod handoff;
 mod health;
 mod leader;
 mod links;
+mod queries;
 mod recovery;
 mod retention;
 mod rounds;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::{Cluster, SECOND, to_manager, to_server, to_store};
 use crate::ids::{Epoch, NodeId, Role};
+use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
 use crate::topology::{Machine, NodeAddress, Topology};
 
@@ -230,4 +231,37 @@ fn a_live_or_dead_machine_is_replaced_and_only_a_dead_server_costs_a_rollback() 
         assert_eq!(status.placement.unwrap().topology, cluster.topology);
         assert_eq!(cluster.count_shards(to_server(3)), 4);
     }
+}
+
+#[test]
+fn a_tool_that_floods_the_leader_with_queries_gets_few_answers_and_delays_no_other() {
+    let mut cluster = Cluster::launch(3, 3);
+    let (leader, flooder) = (cluster.get_leader(), NodeId::new(Role::Tool, 7));
+    for request_id in 1..=1_000 {
+        let query = Message::AdminRequest { request_id, request: AdminRequest::GetStatus };
+        cluster.send_message(flooder, leader, query);
+    }
+    let query = Message::AdminRequest { request_id: 0, request: AdminRequest::GetStatus };
+    cluster.send_message(NodeId::new(Role::Tool, 8), leader, query);
+    cluster.replies.clear();
+    cluster.run_for(SECOND / 10);
+    let ids = cluster.replies.iter().filter_map(|reply| match reply {
+        Message::AdminReply { request_id, .. } => Some(*request_id),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(ids), [1, 2, 3, 4, 0]);
+}
+
+#[test]
+fn the_disk_budget_removes_snapshots_faster_than_a_short_period_adds_them() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.settings.retention.period_s = 10;
+    let mut cluster = cluster.create_world();
+    cluster.run_for(300 * SECOND);
+    cluster.edit_store_status(to_store(0), |status| status.disk_bytes = u64::MAX);
+    cluster.run_for(290 * SECOND);
+    let AdminReply::Snapshots(snapshots) = cluster.run_request(AdminRequest::ListSnapshots) else {
+        panic!("expected a list of snapshots");
+    };
+    assert!((15..=22).contains(&snapshots.len()), "{}", snapshots.len());
 }
