@@ -31,3 +31,23 @@ It is three static files without a framework or a build step, so `cargo install`
 map is a canvas, since it has up to 16,384 cells. Rates divide by a server's own tick count rather than
 the browser's clock, because load reports arrive once a second and would alias with the polling. The
 layout for 1,000 servers was checked in Chromium with a synthetic answer, not with a live cluster.
+
+## The admin token on the network
+
+The first release served plain HTTP to every host, so a Prometheus on another machine sent a token that can restore
+snapshots in clear text every five seconds.
+
+| Option | Verdict |
+|---|---|
+| TLS by default, with the cluster's own certificate | Its Ed25519 key and its name suit no browser, and the authority's key is discarded, so no other can be issued. |
+| Bind to loopback | Load balancers need the health checks, and a refused connection explains nothing. |
+| A second, read-only token for metrics | Leaves the dashboard and the API as they were. |
+| **The operator's certificate; without one, 403 for other hosts** | Chosen. A client that is set up wrongly still sends the token, but it fails at once and is told why. `manager.allow_plain_http` restores the old behavior. |
+
+## Polling
+
+A status describes every node and is built on the thread that runs the snapshot rounds. The HTTP routes shared one
+answer among callers, but tools reach the leader directly. Dropping excess queries would have let one flooding tool
+starve the others, and a cached answer would let `status` fall behind a `durable` notice. Queries therefore wait in a
+queue with four entries for each tool, and are answered fresh, spaced by the size of the cluster. The spacing was
+chosen by estimate, not measured.

@@ -77,6 +77,14 @@ define_section!(ManagerSettings {
     /// The bytes of Raft entries above which a manager compacts its log, if they also exceed the
     /// size of its catalog.
     max_log_bytes: usize = 128 << 10,
+    /// A PEM certificate chain. With it and `tls_key`, managers serve `https://`.
+    tls_certificate: Option<PathBuf> = None,
+    /// The PEM private key of `tls_certificate`.
+    tls_key: Option<PathBuf> = None,
+    /// Serves the admin API and the dashboard to other hosts without TLS. It is off because the
+    /// admin token would then cross the network in clear text. Turn it on only if that network is
+    /// encrypted or trusted (`journal/monitoring.md`).
+    allow_plain_http: bool = false,
 });
 
 define_section!(RetentionSettings {

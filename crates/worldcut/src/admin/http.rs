@@ -1,4 +1,4 @@
-//! The HTTP listener of each manager: admin API, health checks, metrics and dashboard.
+//! The HTTP routes of each manager: admin API, health checks, metrics and dashboard.
 //!
 //! It is a client of the leader like any other tool, so every manager gives the same answers.
 
@@ -71,14 +71,14 @@ type ServiceState = State<Arc<Service>>;
 type ApiResult<T> = Result<T, ApiError>;
 
 #[derive(Serialize, ToSchema)]
-struct ApiError {
+pub(super) struct ApiError {
     #[serde(skip)]
     status: StatusCode,
     error: String,
 }
 
 impl ApiError {
-    fn new(status: StatusCode, error: impl Into<String>) -> Self {
+    pub(super) fn new(status: StatusCode, error: impl Into<String>) -> Self {
         Self { status, error: error.into() }
     }
 }

@@ -14,7 +14,7 @@ use worldcut_core::server::Server;
 use worldcut_core::store::Store;
 
 use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory};
-use crate::admin::{AdminClient, build_router};
+use crate::admin::{AdminClient, build_router, build_server};
 use crate::gateway::run_gateway;
 use crate::runtime::{FaultHooks, FileDisk, bind_public_listener, run_node, start_watchdog};
 
@@ -132,7 +132,7 @@ impl Cluster {
         let listener = runtime.block_on(bind_public_listener(config))?;
         let admin = runtime.block_on(self.connect_admin())?;
         let router = build_router(self.clone(), admin.clone(), config.id)?;
-        runtime.spawn(axum::serve(listener, router).into_future());
+        runtime.spawn(build_server(listener, router, &config.settings.manager)?);
 
         let cluster = self.clone();
         std::thread::Builder::new().name("admin".into()).spawn(move || {

@@ -134,7 +134,9 @@ impl Cluster {
                 .map(|(node, _)| format_public_url(&topology, *node, scheme))
                 .collect()
         };
-        let dashboards: Vec<String> = list_urls(Role::Manager, "http");
+        let has_tls = self.get_config().get_settings().manager.tls_certificate.is_some();
+        let dashboards: Vec<String> =
+            list_urls(Role::Manager, if has_tls { "https" } else { "http" });
         Ok(Status {
             state,
             reason,

@@ -3,7 +3,6 @@
 mod mailbox;
 mod pacer;
 mod socket;
-mod tls;
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -20,6 +19,7 @@ use worldcut_core::settings::GatewaySettings;
 
 use self::mailbox::Mailboxes;
 use self::pacer::Pacer;
+use crate::runtime::tls::load_acceptor;
 use crate::runtime::{
     Credentials, Driver, FaultHooks, bind_public_listener, block_on_with_idle_hook,
 };
@@ -50,7 +50,7 @@ pub fn run_gateway(
     let on_idle = move || idle_pacer.wait_for_next_pass();
     block_on_with_idle_hook(on_idle, async {
         let settings = config.settings.gateway.clone();
-        let tls = tls::load_acceptor(&settings)?;
+        let tls = load_acceptor("gateway", &settings.tls_certificate, &settings.tls_key)?;
         let listener = bind_public_listener(config).await?;
         let driver = Driver::bind(Gateway::new(config.clone()), config, credentials, hooks).await?;
         let shared = Rc::new(Shared {

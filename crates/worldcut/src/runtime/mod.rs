@@ -5,6 +5,7 @@ mod disk;
 mod driver;
 mod faults;
 mod threads;
+pub(crate) mod tls;
 mod tool;
 mod transport;
 #[cfg(target_os = "linux")]
