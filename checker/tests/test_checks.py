@@ -19,6 +19,7 @@ OFFER = {
     "take": {"gold": 1, "items": []},
 }
 ACCEPTANCE = {"kind": "trade_accept", "from": "A", "offer": "o"}
+OTHER_EXPORT = {"event": "export", "snapshot": 7, "digest": "other"}
 EXCHANGE = {"paid": OFFER["take"], "received": OFFER["give"]}
 
 
@@ -54,7 +55,8 @@ def build_status(generation: int, snapshot_id: int) -> Json:
     node |= {"data_directory": "d", "object_count": 3, "max_tick_gap_ms": 100}
     status = {"state": "running", "generation": generation, "gateways": [], "dashboard": ""}
     return run_command(
-        "status", status | {"newest_complete_snapshot": snapshot_id, "nodes": [node]}
+        "status",
+        status | {"newest_complete_snapshot": snapshot_id, "nodes": [node], "warnings": []},
     )
 
 
@@ -62,7 +64,8 @@ def build_export(
     gold: tuple[int, int], items: tuple[list[str], list[str]], in_flight_gold: int = 0
 ) -> list[Json]:
     """Returns the records of characters A and B, a migrating chest, a message and the ledger."""
-    common = {"type": "object", "kind": "character", "server": "s", "migrating": False}
+    common: Json = {"type": "object", "kind": "character", "server": "s", "migrating": False}
+    common |= {"payload": {"size": 4}}
     ledger = {"gold_minted": 205, "gold_destroyed": 5, "items_minted": 3, "items_destroyed": 1}
     return [
         common | {"id": "A", "gold": gold[0], "items": items[0]},
@@ -102,7 +105,7 @@ class Run:
         (directory / "exports").mkdir()
         events = [
             *self.events.values(),
-            *({"event": "export", "snapshot": i} for i in self.exports),
+            *({"event": "export", "snapshot": i, "digest": "d"} for i in self.exports),
         ]
         events = [{"time": t, "start_time": t, **event} for t, event in enumerate(events, 1)]
         files = {get_export_path(directory, id_): lines for id_, lines in self.exports.items()}
@@ -135,7 +138,7 @@ def build_run() -> Run:
         "lost": send_action(1, 1, 3, payment),
         "lost result": receive_result(1, 3, 5, {"amount": 10}),
         "fault": {"event": "fault_start", "name": "kill_server"},
-        "kill": {"event": "disruption", "kind": "kill", "role": "server", "pid": 2},
+        "kill": {"event": "disruption", "kind": "kill", "nodes": [{"role": "server", "pid": 2}]},
         "rollback A": receive_sync(1, 2, 3),
         "rollback B": receive_sync(2, 2, 2),
         "steal": send_action(2, 2, 2, {"kind": "steal", "from": "A", "max_amount": 7}),
@@ -182,6 +185,34 @@ def include_later_action(run: Run) -> None:
     run.move_gold(7, 20)
 
 
+def fail_payment(run: Run, code: str) -> None:
+    run.edit_frame("lost result", ok=False, error={"code": code, "message": ""})
+
+
+def fail_verification(run: Run, violation: str) -> None:
+    command = run_command("snapshot verify 7", {"violations": [violation]})
+    run.insert_events("steal", command | {"exit_status": 1, "stderr": "invalid"})
+
+
+def add_warning(run: Run, text: str) -> None:
+    run.events["status"]["output"]["warnings"].append(text)
+
+
+def block_cluster(run: Run, reason: str) -> None:
+    run.events["status"] = build_status(1, 3)
+    run.events["status"]["output"].update(state="blocked", reason=reason)
+
+
+def kill_machine_with_two_rollbacks(run: Run) -> None:
+    run.events["kill"]["nodes"].append({"role": "server", "pid": 3})
+    run.events["last status"] = build_status(4, 10)
+
+
+def recover_managers(run: Run, generation: int) -> None:
+    command = {"event": "command_start", "arguments": ["manager", "recover"]}
+    run.insert_events("settled", command, build_status(generation, 10))
+
+
 FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     # Snapshots
     ("P2: snapshot 2 has 190 gold", lambda run: run.exports[2].pop(3)),
@@ -193,6 +224,9 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("P3: character A in snapshot 2 is missing", lambda run: run.exports[2][0].update(id="D")),
     ("a record of snapshot 2 has the wrong", lambda run: run.exports[2][0].update(gold=-1)),
     ("no snapshots with assets in flight", lambda run: run.exports.pop(2)),
+    ("another payload size for ['A']", lambda run: run.exports[8][0].update(payload={"size": 3})),
+    ("P1: snapshot 7 differs", lambda run: run.insert_events("steal", OTHER_EXPORT)),
+    ("shard 1 differs", lambda run: fail_verification(run, "shard 1 differs on a and b")),
     # Holdings: a lost action applied, a durable one undone, half of one, and a revoked one kept.
     ("A in snapshot 7 has 78 gold", lambda run: run.move_gold(7, 10)),
     ("A in snapshot 8 has 88 gold", lambda run: run.move_gold(8, -7)),
@@ -212,7 +246,8 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("contradicts durable", lambda run: run.insert_events("steal", receive_result(1, 1, 8, {}))),
     ("has no preceding result", lambda run: run.remove_events("pay result")),
     ("has no preceding result", lambda run: run.insert_events("steal", receive_durable(1, 1, 3))),
-    ("is older than", lambda run: run.edit_frame("pay durable", snapshot=2)),
+    ("has another epoch", lambda run: run.edit_frame("pay durable", snapshot=2)),
+    ("has another epoch", lambda run: run.edit_frame("pay durable", snapshot=4)),
     ("precedes epoch 3, seen before it", lambda run: run.edit_frame("offer result", epoch=2)),
     ("has no outcome", lambda run: run.remove_events("steal durable", "restored B")),
     (
@@ -227,8 +262,19 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("matches no durable offer", lambda run: run.edit_frame("offer", action=OFFER | {"to": "C"})),
     ("closes its offer a second time", accept_twice),
     ("both created ('offer', 'o')", reuse_offer_id),
+    ("failed with not_found", lambda run: fail_payment(run, "not_found")),
+    ("failed with internal", lambda run: fail_payment(run, "internal")),
     # Status and faults
-    ("had 2 rollbacks for 1 causes", lambda run: run.events["kill"].update(role="store")),
+    ("had 3 rollbacks for 2 causes", kill_machine_with_two_rollbacks),
+    ("had 4 rollbacks for 3 causes", lambda run: recover_managers(run, generation=21)),
+    (
+        "snapshot 7, after 8 was saved",
+        lambda run: run.insert_events("restore start", build_status(2, 7)),
+    ),
+    ("snapshot 3, after 4 was saved", lambda run: block_cluster(run, "no replica of shards")),
+    ("explains the warning", lambda run: add_warning(run, "store-0 has found 1 corrupt blocks")),
+    ("explains the warning", lambda run: add_warning(run, "rolled back after an inconsistency")),
+    ("had 2 rollbacks for 1 causes", lambda run: run.events["kill"].update(nodes=[])),
     ("had 2 rollbacks for 1 causes", lambda run: run.events["kill"].update(kind="short_pause")),
     ("closed without an error", lambda run: run.insert_events("steal", receive_frame(1, "closed"))),
     ("`down` lost the accepted", lambda run: run.events["fault"].update(name="down_up")),
@@ -244,8 +290,20 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
 ]
 
 
-def test_a_correct_history_has_no_violation(tmp_path: Path) -> None:
-    assert build_run().list_violations(tmp_path) == []
+VARIATIONS: list[Callable[[Run], object]] = [
+    lambda _: None,
+    lambda run: fail_payment(run, "overloaded"),
+    lambda run: fail_verification(run, "store-0 has no intact replica of 3 shards"),
+    lambda run: block_cluster(run, "the catalog ends at 3"),
+    lambda run: recover_managers(run, generation=20),
+]
+
+
+@pytest.mark.parametrize("vary", VARIATIONS)
+def test_a_correct_history_has_no_violation(vary: Callable[[Run], object], tmp_path: Path) -> None:
+    run = build_run()
+    vary(run)
+    assert run.list_violations(tmp_path) == []
 
 
 def test_an_unfinished_payment_may_already_be_credited(tmp_path: Path) -> None:
@@ -255,12 +313,15 @@ def test_an_unfinished_payment_may_already_be_credited(tmp_path: Path) -> None:
     assert run.list_violations(tmp_path) == expected
 
 
-@pytest.mark.parametrize(("gold", "is_allowed"), [(10, True), (9, False)])
+@pytest.mark.parametrize(
+    ("code", "gold", "is_allowed"),
+    [("not_found", 10, True), ("not_found", 9, False), ("insufficient_funds", 10, False)],
+)
 def test_a_refused_purchase_may_have_its_price_in_flight(
-    gold: int, is_allowed: bool, tmp_path: Path
+    code: str, gold: int, is_allowed: bool, tmp_path: Path
 ) -> None:
     run = build_run()
-    error = {"code": "not_found", "message": ""}
+    error = {"code": code, "message": ""}
     run.insert_events(
         "restore start",
         send_action(2, 2, 3, {"kind": "buy", "shop": "S"}),

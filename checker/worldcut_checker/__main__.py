@@ -7,13 +7,16 @@ import signal
 import sys
 import tempfile
 from pathlib import Path
+from random import Random
 
 from .acceptance import run_acceptance
 from .checks import check_history
 from .cluster import Cluster
-from .faults import FAULTS
+from .faults import FAULTS, HOST_FAULTS
 from .history import History
+from .hosts import HostCluster, enter_namespaces
 from .runs import run_attached, run_faults
+from .upgrade import run_upgrade
 
 MAX_PRINTED_VIOLATIONS = 20
 
@@ -22,18 +25,23 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="worldcut_checker", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     faults = commands.add_parser("faults", help="inject faults into a new local cluster")
-    faults.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS), metavar="NAME")
+    hosts = commands.add_parser("hosts", help="the same, with a network namespace for each machine")
+    for command, table in [(faults, FAULTS), (hosts, HOST_FAULTS)]:
+        command.add_argument("--faults", nargs="+", choices=table, default=[*table], metavar="NAME")
+        command.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    upgrade = commands.add_parser("upgrade", help="continue a cluster of an earlier release")
+    upgrade.add_argument("--earlier-binary", type=Path, required=True)
     acceptance = commands.add_parser("acceptance", help="test commands, sessions and bad input")
     attach = commands.add_parser("attach", help="load a running cluster that has no other players")
     attach.add_argument("--dir", type=Path, required=True, help="a copy of its cluster directory")
     attach.add_argument("--duration-s", type=float, default=60)
     offline = commands.add_parser("offline", help="check a recorded history again")
     offline.add_argument("output", type=Path)
-    for command in (faults, acceptance, attach):
+    for command in (faults, hosts, upgrade, acceptance, attach):
         command.add_argument("--binary", type=Path, required=True, help="the worldcut executable")
         command.add_argument("--output", type=Path, help="a new directory for the history")
         command.add_argument("--seed", type=int, default=1)
-    for command in (faults, acceptance, attach, offline):
+    for command in (faults, hosts, upgrade, acceptance, attach, offline):
         command.add_argument(
             "--max-tick-gap-ms", type=float, default=100, help="the limit of P4; inf to ignore it"
         )
@@ -47,10 +55,16 @@ async def record_history(arguments: argparse.Namespace, directory: Path) -> None
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     history = History(directory)
     cluster_directory = getattr(arguments, "dir", directory / "cluster")
-    cluster = Cluster(arguments.binary.resolve(), cluster_directory.resolve(), history)
+    is_on_hosts = arguments.command == "hosts"
+    cluster_type, table = (HostCluster, HOST_FAULTS) if is_on_hosts else (Cluster, FAULTS)
+    cluster = cluster_type(arguments.binary.resolve(), cluster_directory.resolve(), history)
     try:
-        if arguments.command == "faults":
-            await run_faults(cluster, arguments.seed, arguments.faults)
+        if arguments.command in ("faults", "hosts"):
+            names = Random(arguments.seed).sample(arguments.faults, len(arguments.faults))
+            options = [word for override in arguments.set for word in ("--set", override)]
+            await run_faults(cluster, arguments.seed, [(n, table[n]) for n in names], options)
+        elif arguments.command == "upgrade":
+            await run_upgrade(cluster, arguments.seed, arguments.earlier_binary.resolve())
         elif arguments.command == "attach":
             await run_attached(cluster, arguments.seed, arguments.duration_s)
         else:
@@ -61,7 +75,9 @@ async def record_history(arguments: argparse.Namespace, directory: Path) -> None
 
 def main() -> int:
     arguments = parse_arguments()
-    directory = arguments.output or Path(tempfile.mkdtemp(prefix="worldcut-checker-"))
+    if arguments.command == "hosts":
+        enter_namespaces()
+    directory = (arguments.output or Path(tempfile.mkdtemp(prefix="worldcut-checker-"))).resolve()
     if arguments.command != "offline":
         asyncio.run(record_history(arguments, directory))
     report, costs = check_history(directory, arguments.max_tick_gap_ms)

@@ -2,11 +2,12 @@
 
 import asyncio
 import json
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from .exports import hash_records, summarize_payload
 from .history import History, Json, get_export_path
 
 WORKLOAD_PATH = Path(__file__).parent.parent / "workload.toml"
@@ -16,6 +17,10 @@ TIMEOUT_S = 60.0
 
 class RunError(Exception):
     """The cluster failed to do something that the rest of the run depends on."""
+
+
+class CommandError(RunError):
+    """A command exited with an error, as opposed to not exiting."""
 
 
 @dataclass
@@ -40,13 +45,14 @@ class Cluster:
         self.directory = directory
         self.history = history
         self.gateway_urls: list[str] = []
+        self.created_snapshot_ids: list[int] = []
+
+    def build_command_line(self, words: list[str]) -> list[str]:
+        return [str(self.binary), *words, "--dir", str(self.directory)]
 
     async def start_command(self, *arguments: object) -> asyncio.subprocess.Process:
         return await asyncio.create_subprocess_exec(
-            self.binary,
-            *map(str, arguments),
-            "--dir",
-            self.directory,
+            *self.build_command_line([str(argument) for argument in arguments]),
             stdin=asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
@@ -82,11 +88,25 @@ class Cluster:
         result = await self.try_command(*arguments)
         if result.exit_status != 0:
             command = " ".join(map(str, arguments))
-            raise RunError(f"`{command}` exited with {result.exit_status}: {result.stderr.strip()}")
+            cause = result.stderr.strip()
+            raise CommandError(f"`{command}` exited with {result.exit_status}: {cause}")
         return result.stdout
 
     async def query_json(self, *arguments: object) -> Any:
         return parse_output(await self.run_command(*arguments, "--json"))
+
+    async def create_world(self, options: list[str]) -> None:
+        """Starts a new cluster with fault hooks. Its nodes stay down when they exit."""
+        self.enable_fault_hooks()
+        arguments = ("--detach", "--no-restart", "--workload", WORKLOAD_PATH)
+        await self.run_command("up", *arguments, *options)
+
+    def enable_fault_hooks(self) -> None:
+        (self.directory / "run").mkdir(parents=True, exist_ok=True)
+        (self.directory / "run" / "fault-hooks").touch()
+
+    async def start_missing_nodes(self) -> None:
+        await self.run_command("up", "--detach", "--no-restart")
 
     async def get_status(self) -> Json:
         status: Json = await self.query_json("status")
@@ -108,16 +128,29 @@ class Cluster:
         return (await self.run_command("token", "--actor", actor, *options)).strip()
 
     async def create_snapshot(self, *options: str) -> int:
-        return int((await self.query_json("snapshot", "create", *options))["id"])
+        snapshot_id = int((await self.query_json("snapshot", "create", *options))["id"])
+        self.created_snapshot_ids.append(snapshot_id)
+        return snapshot_id
+
+    async def read_records(self, snapshot_id: int, *options: str) -> list[Json]:
+        text = await self.run_command("snapshot", "export", snapshot_id, *options)
+        return [json.loads(line) for line in text.splitlines()]
 
     async def export_snapshot(self, snapshot_id: int) -> list[Json]:
-        text = await self.run_command("snapshot", "export", snapshot_id, "--no-payload")
+        """Adds a snapshot to the history, with a summary in place of each payload."""
+        records = await self.read_records(snapshot_id)
+        self.history.record_event("export", snapshot=snapshot_id, digest=hash_records(records))
+        records = [summarize_payload(record) for record in records]
+        text = "".join(json.dumps(record) + "\n" for record in records)
         get_export_path(self.history.directory, snapshot_id).write_text(text)
-        self.history.record_event("export", snapshot=snapshot_id)
-        return [json.loads(line) for line in text.splitlines()]
+        return records
 
     async def export_new_snapshot(self) -> list[Json]:
         return await self.export_snapshot(await self.create_snapshot())
+
+
+def build_overrides(values: Mapping[str, object]) -> list[str]:
+    return [word for key, value in values.items() for word in ("--set", f"{key}={value}")]
 
 
 def parse_output(stdout: str) -> Any:

@@ -63,5 +63,8 @@ class Connection:
                 pass
         return frame
 
+    def pause_reading(self) -> None:
+        self._websocket.transport.pause_reading()
+
     def abort(self) -> None:
         self._websocket.transport.abort()

@@ -1,17 +1,22 @@
-"""The operations from which faults are composed: signals to nodes, and changes to their disks."""
+"""The operations from which faults are composed: signals to nodes, and their fault hooks."""
 
 import asyncio
+import contextlib
+import json
 import os
 import select
-import shutil
 import signal
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
+from .checks.timeline import LASTING_WARNINGS
 from .cluster import TIMEOUT_S, Cluster, RunError, wait_until
 from .history import Json
 from .players import Players
+
+ABORT_HANDLER_DELAY_S = 0.1
 
 
 def open_node_process(cluster: Cluster, node: Json) -> int:
@@ -26,6 +31,10 @@ def open_node_process(cluster: Cluster, node: Json) -> int:
     return descriptor
 
 
+def wait_for_exit(pidfd: int) -> None:
+    select.select([pidfd], [], [], TIMEOUT_S)
+
+
 def send_signal(cluster: Cluster, nodes: list[Json], number: signal.Signals) -> None:
     """Signals all `nodes` at once. After SIGKILL it waits until they have exited."""
     descriptors = [open_node_process(cluster, node) for node in nodes]
@@ -33,7 +42,7 @@ def send_signal(cluster: Cluster, nodes: list[Json], number: signal.Signals) -> 
         signal.pidfd_send_signal(descriptor, number)
     for descriptor in descriptors:
         if number == signal.SIGKILL:
-            select.select([descriptor], [], [], TIMEOUT_S)
+            wait_for_exit(descriptor)
         os.close(descriptor)
 
 
@@ -67,24 +76,51 @@ class Nemesis:
             nodes = [node for node in nodes if node not in selection]
         return selections
 
-    def _record_disruption(self, kind: str, nodes: list[Json]) -> None:
-        for node in nodes:
-            fields = {key: node[key] for key in ("name", "role", "pid")}
-            self.cluster.history.record_event("disruption", kind=kind, **fields)
+    def record_disruption(self, kind: str, nodes: list[Json]) -> None:
+        """`checks.timeline` derives from `kind` what the disruption may cost."""
+        summaries = [{key: node[key] for key in ("name", "role", "pid")} for node in nodes]
+        self.cluster.history.record_event("disruption", kind=kind, nodes=summaries)
 
     def kill_nodes(self, nodes: list[Json]) -> None:
-        self._record_disruption("kill", nodes)
+        self.record_disruption("kill", nodes)
         send_signal(self.cluster, nodes, signal.SIGKILL)
         self._killed += nodes
 
+    async def abort_node(self, node: Json) -> None:
+        """Acts like `abort`, which runs the handler of SIGABRT and then ends the process."""
+        self.record_disruption("abort", [node])
+        descriptor = open_node_process(self.cluster, node)
+        signal.pidfd_send_signal(descriptor, signal.SIGABRT)
+        await asyncio.sleep(ABORT_HANDLER_DELAY_S)
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+        wait_for_exit(descriptor)
+        os.close(descriptor)
+        self._killed.append(node)
+
     def pause_nodes(self, nodes: list[Json], kind: str = "pause") -> None:
-        self._record_disruption(kind, nodes)
+        self.record_disruption(kind, nodes)
         send_signal(self.cluster, nodes, signal.SIGSTOP)
         self._paused += nodes
 
     def resume_nodes(self) -> None:
         paused, self._paused = self._paused, []
         send_signal(self.cluster, paused, signal.SIGCONT)
+
+    def set_hooks(self, nodes: list[Json], faults: Json) -> None:
+        """Replaces the fault hooks of running `nodes`; see docs/transport.md."""
+        for node in nodes:
+            path = self.cluster.directory / "run" / f"{node['name']}.faults"
+            path.with_suffix(".new").write_text(json.dumps(faults))
+            path.with_suffix(".new").rename(path)
+        send_signal(self.cluster, nodes, signal.SIGURG)
+
+    async def clear_hooks(self) -> None:
+        paths = list(self.cluster.directory.glob("run/*.faults"))
+        for path in paths:
+            path.unlink()
+        if paths:
+            send_signal(self.cluster, await self.cluster.list_nodes(up=True), signal.SIGURG)
 
     async def start_nodes(self, nodes: list[Json]) -> None:
         self.forget_nodes(nodes)
@@ -97,10 +133,11 @@ class Nemesis:
 
     async def start_cluster(self) -> None:
         self._killed = []
-        await self.cluster.run_command("up", "--detach", "--no-restart")
+        await self.cluster.start_missing_nodes()
 
     async def repair_nodes(self) -> None:
         self.resume_nodes()
+        await self.clear_hooks()
         await self.start_nodes(self._killed)
 
     async def wait_until_healthy(self) -> None:
@@ -109,8 +146,7 @@ class Nemesis:
 
         async def is_healthy() -> bool:
             status = await self.cluster.get_status()
-            # The count of corrupt blocks is cumulative, so it outlasts their repair.
-            warnings = [text for text in status["warnings"] if "corrupt blocks" not in text]
+            warnings = [text for text in status["warnings"] if not is_lasting_warning(text)]
             if status["state"] != "running" or warnings:
                 return False
             newest = (await self.cluster.query_json("snapshot", "list"))[-1]
@@ -119,40 +155,13 @@ class Nemesis:
 
         await wait_until("`status` has no warning and `snapshot verify` passes", is_healthy)
 
-    def copy_disks(self, nodes: list[Json], label: str) -> None:
-        """Copies the data directories of `nodes`, which must be paused or dead."""
-        for node in nodes:
-            copy = self._get_copy_path(node, label)
-            shutil.rmtree(copy, ignore_errors=True)
-            shutil.copytree(node["data_directory"], copy)
 
-    def replace_disks(self, nodes: list[Json], label: str) -> None:
-        self.wipe_disks(nodes)
-        for node in nodes:
-            copy = self._get_copy_path(node, label)
-            shutil.copytree(copy, node["data_directory"], dirs_exist_ok=True)
-            shutil.rmtree(copy)
+Fault = Callable[[Nemesis], Awaitable[None]]
 
-    def _get_copy_path(self, node: Json, label: str) -> Path:
-        return self.cluster.history.directory / "disks" / f"{node['name']}-{label}"
 
-    def wipe_disks(self, nodes: list[Json]) -> None:
-        for node in nodes:
-            shutil.rmtree(node["data_directory"])
-            Path(node["data_directory"]).mkdir()
-
-    def corrupt_disks(self, nodes: list[Json]) -> None:
-        """Flips bits in every file of dead `nodes`, and truncates or deletes some files."""
-        paths = [path for node in nodes for path in Path(node["data_directory"]).rglob("*")]
-        for path in sorted(path for path in paths if path.is_file() and path.stat().st_size):
-            content = bytearray(path.read_bytes())
-            for _ in range(self.random.randint(1, 20)):
-                content[self.random.randrange(len(content))] ^= 1 << self.random.randrange(8)
-            if self.random.random() < 0.2:
-                del content[self.random.randrange(len(content)) :]
-            path.write_bytes(content)
-            if self.random.random() < 0.1:
-                path.unlink()
+def is_lasting_warning(text: str) -> bool:
+    """Such a warning outlasts the repair. The offline check requires a cause for it."""
+    return any(phrase in text for phrase in LASTING_WARNINGS)
 
 
 def matches_target(node: Json, target: str) -> bool:

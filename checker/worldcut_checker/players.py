@@ -50,13 +50,17 @@ class Players:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             for actor in self._actors:
-                token = await self._cluster.issue_token(actor)
+                # A token must outlast every step of a gateway's clock.
+                token = await self._cluster.issue_token(actor, "--lifetime", "10years")
                 random = Random(self._random.random())
                 handle_value = partial(self._remember_value, actor)
                 session = Session(self._cluster, actor, token, random, handle_value)
                 self.sessions.append(session)
                 tasks.create_task(session.run())
                 tasks.create_task(self._submit_actions(session, random))
+
+    def list_idle_characters(self) -> list[str]:
+        return [id_ for id_ in self._characters if id_ not in self._actors]
 
     async def wait_for_progress(self) -> None:
         """Waits until every player has a durable action that it sent after this call."""
@@ -67,6 +71,10 @@ class Players:
             return len(times) == PLAYER_COUNT and min(times) > start_time
 
         await wait_until("every player has a new durable action", has_progress)
+
+    def has_progress_since(self, time: float) -> bool:
+        """Returns whether any action that was sent after `time` is durable."""
+        return any(session.durable_send_time > time for session in self.sessions)
 
     @contextlib.asynccontextmanager
     async def pause_actions(self) -> AsyncIterator[None]:

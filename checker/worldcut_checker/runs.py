@@ -7,18 +7,21 @@ import signal
 from collections.abc import AsyncIterator, Awaitable, Callable
 from random import Random
 
-from .cluster import WORKLOAD_PATH, Cluster, RunError
+from .cluster import Cluster, CommandError, RunError, build_overrides
 from .connection import CONNECTION_ERRORS
-from .faults import FAULTS
-from .nemesis import Nemesis, send_signal
+from .nemesis import Fault, Nemesis, send_signal
 from .players import Players
 
 STATUS_PERIOD_S = 0.5
 MEAN_EXPORT_PERIOD_S = 0.5
+# Parsing a larger export, as after an overload, would stall the players for seconds.
+MAX_EXPORTED_MESSAGE_COUNT = 50_000
 # With an interval that is not a multiple of the tick, cuts meet every phase of a tick.
-INTERVAL_OPTIONS = ["--set", "snapshot.interval_ms=63"]
+SNAPSHOT_INTERVAL_MS = 63
 # Odd seeds use the transport of a large cluster, in which many more messages cross each cut.
-RELAY_OPTIONS = ["--set", "transport.mode=relay", "--set", "transport.linger_us=15000"]
+RELAY_OVERRIDES = {"transport.mode": "relay", "transport.linger_us": 15_000}
+# A node ignores a fault file that it cannot parse, and the fault would then test nothing.
+FORBIDDEN_LOG_PHRASES = {"P6": "panicked at", "coverage": "cannot read fault file"}
 
 
 @contextlib.asynccontextmanager
@@ -36,35 +39,42 @@ async def own_cluster(cluster: Cluster) -> AsyncIterator[None]:
     try:
         yield
     finally:
-        if (cluster.directory / "run").exists():
+        if (cluster.directory / "logs").exists():
             send_signal(cluster, await cluster.list_nodes(up=True), signal.SIGKILL)
             await cluster.try_command("down", "--timeout", "1s")
             logs = cluster.history.directory / f"{cluster.directory.name}-logs"
             shutil.move(cluster.directory / "logs", logs)
+            for promise, phrase in FORBIDDEN_LOG_PHRASES.items():
+                names = [path.name for path in logs.iterdir() if phrase in path.read_text()]
+                cluster.history.record_observation(promise, f"logs with {phrase!r}", names, [[]])
         shutil.rmtree(cluster.directory, ignore_errors=True)
         shutil.rmtree(cluster.history.directory / "disks", ignore_errors=True)
 
 
-async def run_faults(cluster: Cluster, seed: int, fault_names: list[str]) -> None:
-    """Creates a cluster, and injects each fault in an order that `seed` chooses."""
+def build_options(seed: int) -> list[str]:
+    overrides = {"seed": seed, "snapshot.interval_ms": SNAPSHOT_INTERVAL_MS}
+    return build_overrides(overrides | (RELAY_OVERRIDES if seed % 2 else {}))
+
+
+async def run_faults(
+    cluster: Cluster, seed: int, faults: list[tuple[str, Fault]], options: list[str]
+) -> None:
+    """Creates a cluster with `options`, and injects `faults` in their order."""
     random = Random(seed)
 
     async def inject_faults(players: Players) -> None:
         nemesis = Nemesis(cluster, players, Random(random.random()))
         await nemesis.wait_until_healthy()
-        for name in random.sample(fault_names, len(fault_names)):
+        for name, fault in faults:
             print(f"seed {seed}, {cluster.history.get_time():5.1f} s: {name}", flush=True)
             cluster.history.record_event("fault_start", name=name)
-            await FAULTS[name](nemesis)
+            await fault(nemesis)
             await nemesis.repair_nodes()
             await nemesis.wait_until_healthy()
             cluster.history.record_event("fault_end")
 
     async with own_cluster(cluster), record_failure(cluster, "P6", "the run finishes"):
-        options = ["--workload", WORKLOAD_PATH, "--set", f"seed={seed}", *INTERVAL_OPTIONS]
-        if seed % 2:
-            options += RELAY_OPTIONS
-        await cluster.run_command("up", "--detach", "--no-restart", *options)
+        await cluster.create_world(build_options(seed) + options)
         await run_load(cluster, Random(random.random()), inject_faults)
 
 
@@ -97,11 +107,11 @@ async def run_load(
         await players.wait_for_progress()
         await scenario(players)
         async with players.pause_actions():
-            final_id = await cluster.create_snapshot()
-            await cluster.export_snapshot(final_id)
-            await cluster.query_json("snapshot", "verify", final_id)
-            # The oldest retained snapshot must have outlasted every fault and compaction.
-            await cluster.query_json("snapshot", "verify", baseline_id)
+            await cluster.create_snapshot()
+            # Every retained snapshot must have outlasted the faults and compaction unchanged.
+            for snapshot_id in cluster.created_snapshot_ids:
+                await cluster.export_snapshot(snapshot_id)
+                await cluster.query_json("snapshot", "verify", snapshot_id)
             cluster.history.record_event("settled")
             for task in background:
                 task.cancel()
@@ -117,6 +127,7 @@ async def sample_snapshots(cluster: Cluster, random: Random) -> None:
     """Exports the newest snapshot again and again. During a fault an export may fail."""
     while True:
         await asyncio.sleep(random.uniform(0, 2 * MEAN_EXPORT_PERIOD_S))
-        with contextlib.suppress(RunError):
+        with contextlib.suppress(CommandError):
             for snapshot in (await cluster.query_json("snapshot", "list"))[-1:]:
-                await cluster.export_snapshot(snapshot["id"])
+                if snapshot["in_flight_count"] <= MAX_EXPORTED_MESSAGE_COUNT:
+                    await cluster.export_snapshot(snapshot["id"])

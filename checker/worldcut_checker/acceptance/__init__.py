@@ -1,16 +1,14 @@
 """Directed tests of the external interface, written as an outside user would, without faults."""
 
-from ..cluster import WORKLOAD_PATH, Cluster
+from ..cluster import WORKLOAD_PATH, Cluster, build_overrides
 from ..runs import own_cluster, record_failure
-from . import bad_input, commands, game, protocol
-from .client import World
+from . import bad_input, commands, game, protocol, quarantine
+from .world import World
 
 # No background load, so that only a test's own actions change the world.
-QUIET_OPTIONS = [
-    word
-    for key in ("simulation_messages_per_s", "migrations_per_min", "spawns_per_s")
-    for word in ("--set", f"load.{key}=0")
-]
+QUIET_OPTIONS = build_overrides(
+    {"load.simulation_messages_per_s": 0, "load.migrations_per_min": 0, "load.spawns_per_s": 0}
+)
 WORLD_TESTS = [
     commands.check_listings,
     commands.check_snapshot_commands,
@@ -36,6 +34,7 @@ LIFECYCLE_TESTS = [
     commands.check_init,
     commands.check_bench,
     bad_input.check_configuration,
+    quarantine.check_hung_system,
 ]
 
 

@@ -5,10 +5,11 @@ import base64
 import json
 from typing import Any
 
+from ..client import describe_answer
 from ..cluster import WORKLOAD_PATH, Cluster, list_object_ids
 from ..history import Json
 from ..players import MISSING_OBJECT_ID
-from .client import World, describe_answer
+from .world import World
 
 
 def encode_segment(value: Json) -> str:

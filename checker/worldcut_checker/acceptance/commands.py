@@ -1,7 +1,6 @@
 """The command line: each command's effect and output."""
 
 import asyncio
-import json
 import signal
 import urllib.error
 import urllib.request
@@ -11,7 +10,7 @@ from ..checks.shapes import BENCH_REPORT, STATUS, has_shape
 from ..cluster import TIMEOUT_S, WORKLOAD_PATH, Cluster, parse_output, wait_until
 from ..history import Json
 from ..nemesis import send_signal
-from .client import World
+from .world import World
 
 KINDS = {"character", "chest", "shop", "bank_account"}
 # A script needs a moment between reading an id and using it. Many snapshots complete in this time.
@@ -63,10 +62,10 @@ async def check_snapshot_commands(world: World) -> None:
     world.expect("created snapshots are listed", set(ids[:2]) <= set(listed_ids))
     await asyncio.sleep(SCRIPT_DELAY_S)
     for snapshot_id in [*reversed(ids), max(listed_ids)]:
-        records = await cluster.export_snapshot(snapshot_id)
+        await cluster.export_snapshot(snapshot_id)
         await cluster.run_command("snapshot", "verify", snapshot_id)
-    lines = (await cluster.run_command("snapshot", "export", max(listed_ids))).splitlines()
-    with_payload = [json.loads(line) for line in lines]
+    with_payload = await cluster.read_records(max(listed_ids))
+    records = await cluster.read_records(max(listed_ids), "--no-payload")
     payloads = [record.pop("payload", None) for record in with_payload]
     world.expect("an export has payloads", any(payloads))
     world.expect("`--no-payload` omits only payloads", with_payload == records)

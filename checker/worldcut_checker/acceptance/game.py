@@ -1,7 +1,8 @@
 """Every action of the reference game, with only the fields that the interface names."""
 
+from ..client import describe_answer
 from ..cluster import list_object_ids
-from .client import World, describe_answer
+from .world import World
 
 
 async def check_transfers(world: World) -> None:

@@ -1,6 +1,7 @@
 """Sessions: order, repeats, reconnects, replacement, eviction and restore."""
 
-from .client import World, describe_answer
+from ..client import describe_answer
+from .world import World
 
 MAX_SESSION_COUNT = 8
 

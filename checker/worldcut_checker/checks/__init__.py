@@ -6,10 +6,10 @@ from pathlib import Path
 
 from ..history import Json, get_export_path, read_json_lines
 from . import timeline
-from .economy import HoldingsModel, check_results
+from .economy import HoldingsModel, check_failures, check_results
 from .report import Report
 from .sessions import Action, replay_sessions
-from .snapshots import audit_snapshot
+from .snapshots import audit_snapshot, check_digests, check_payload_sizes
 
 # A history under load that has none of one of these proves too little.
 REQUIRED_COUNTS = [
@@ -30,9 +30,11 @@ def check_history(directory: Path, max_tick_gap_ms: float) -> tuple[Report, list
     actions = replay_sessions(events, report)
     check_results(actions, report)
     check_exports(directory, events, actions, report)
+    check_digests(events, report)
     costs = []
     if any(event["event"] == "baseline" for event in events):
         timeline.check_statuses(events, report)
+        timeline.check_warnings(events, report)
         timeline.check_tick_gaps(events, max_tick_gap_ms, report)
         costs = check_faults(events, actions, report)
         for name in REQUIRED_COUNTS:
@@ -59,11 +61,15 @@ def check_exports(
         elif timeline.is_command(event, ["snapshot", "restore"]) and event.get("output"):
             origin_ids[event["output"]["id"]] = int(event["arguments"][2])
     models: dict[int, HoldingsModel] = {}
+    payload_sizes: dict[str, int] = {}
     for snapshot_id in sorted({e["snapshot"] for e in events if e["event"] == "export"}):
         records = read_json_lines(get_export_path(directory, snapshot_id))
         characters = audit_snapshot(snapshot_id, records, report)
+        if origin_ids:
+            check_payload_sizes(snapshot_id, records, payload_sizes, report)
         if snapshot_id in origin_ids.values():
             descendants = [action for action in actions if action.origin == snapshot_id]
+            check_failures(descendants, set(characters), report)
             models[snapshot_id] = HoldingsModel(characters, descendants)
         if first_ids := [first_id for first_id in origin_ids if first_id <= snapshot_id]:
             models[origin_ids[max(first_ids)]].check_snapshot(snapshot_id, characters, report)

@@ -9,6 +9,10 @@ from .report import Report
 from .sessions import Action
 
 BUY_PRICE = 10
+# Only these failures are decided after an action's goods may have left its actor.
+REFUND_CODES = {"not_found", "overloaded", "offer_not_found", "quarantined"}
+# The players send only well-formed actions, and the reference game has no faulty handler.
+ENGINE_FAULT_CODES = {"internal", "unreadable", "unsupported", "invalid_action", "forbidden"}
 
 
 @dataclass
@@ -57,6 +61,8 @@ def list_changes(actor: str, request: Json, value: Json) -> list[Change]:
 def list_refunded_changes(action: Action, offers: dict[str, Action]) -> list[Change]:
     """Returns what a failed action may have taken from its actor until the refusal arrived."""
     request = action.request
+    if action.result and action.result["error"]["code"] not in REFUND_CODES:
+        return []
     match request["kind"]:
         case "pay" | "give" | "deposit":
             return list_changes(action.actor, request, {})[:1]
@@ -106,6 +112,17 @@ def check_results(actions: list[Action], report: Report) -> None:
                 is_match = matches_offer(action, value, offers.get(request["offer"]))
                 report.require(is_match, "P5", f"{subject} matches no durable offer")
     check_id_reuse(actions, report)
+
+
+def check_failures(actions: list[Action], character_ids: set[str], report: Report) -> None:
+    """A character is never destroyed, so it must be found wherever it has migrated to."""
+    for action in actions:
+        target = action.request.get("to") or action.request.get("from")
+        for code in (result["error"]["code"] for result in action.results if not result["ok"]):
+            report.counts[f"failures with {code}"] += 1
+            is_misrouted = code == "not_found" and target in character_ids
+            is_wrong = is_misrouted or code in ENGINE_FAULT_CODES
+            report.require(not is_wrong, "P6", f"{action} failed with {code}")
 
 
 def matches_offer(action: Action, value: Json, offer: Action | None) -> bool:

@@ -126,8 +126,10 @@ class SessionReplay:
         if not (action and action.result and seq in self.answered_seqs):
             self.report.require(False, "P5", f"{subject} has no preceding result for seq {seq}")
             return
-        is_covered = snapshot_id >= action.result["epoch"]
-        self.report.require(is_covered, "P5", f"{subject} is older than {action.result}")
+        is_same_epoch = snapshot_id == action.result["epoch"]
+        self.report.require(
+            is_same_epoch, "P5", f"{subject} has another epoch than {action.result}"
+        )
         if action.outcome == "open":
             action.outcome, action.outcome_time = "durable", time
 
@@ -159,7 +161,7 @@ def replay_sessions(events: list[Json], report: Report) -> list[Action]:
                     owner.handle_frame(frame, time)
             elif owner and is_current and frame["type"] == "action":
                 owner.handle_action(frame, time)
-            elif sessions and not is_current:
+            elif sessions and not is_current and (owner or frame["type"] == "hello"):
                 report.counts[f"late {frame['type']} frames"] += 1
     report.counts.update(f"actions {action.outcome}" for action in actions)
     return actions

@@ -40,3 +40,28 @@ def audit_snapshot(snapshot_id: int, records: list[Json], report: Report) -> dic
     )
     report.counts["snapshots with migrating objects"] += any(o["migrating"] for o in objects)
     return {record["id"]: record for record in objects if record["kind"] == "character"}
+
+
+def check_payload_sizes(
+    snapshot_id: int, records: list[Json], sizes: dict[str, int], report: Report
+) -> None:
+    """The load overwrites payloads in place. `sizes` holds each object's first size."""
+    changed_ids = [
+        record["id"]
+        for record in records
+        if "payload" in record
+        and sizes.setdefault(record["id"], record["payload"]["size"]) != record["payload"]["size"]
+    ]
+    description = f"snapshot {snapshot_id} has another payload size for {changed_ids[:5]}"
+    report.require(not changed_ids, "P3", description)
+
+
+def check_digests(events: list[Json], report: Report) -> None:
+    """A snapshot never changes, whichever replica, compaction or binary it is read through."""
+    digests: dict[int, str] = {}
+    for event in events:
+        if event["event"] == "export":
+            snapshot_id = event["snapshot"]
+            report.counts["repeated exports"] += snapshot_id in digests
+            is_same = digests.setdefault(snapshot_id, event["digest"]) == event["digest"]
+            report.require(is_same, "P1", f"snapshot {snapshot_id} differs at {event['time']} s")

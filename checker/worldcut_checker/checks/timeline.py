@@ -9,10 +9,22 @@ from .report import Report
 from .sessions import Action
 from .shapes import ROLES, STATUS, check_shape
 
-# Commands that start a generation.
-ROLLBACK_COMMANDS = [["up"], ["snapshot", "restore"], ["manager", "recover"]]
+# Commands that start a generation, or in the case of `down` make the next `up` start one.
+ROLLBACK_COMMANDS = [["down"], ["snapshot", "restore"], ["manager", "recover"]]
 # Commands that stop gateways.
 DISCONNECTING_COMMANDS = [["down"], ["machine"]]
+# `manager recover` skips this many generations, which the lost managers may have used.
+SKIPPED_GENERATION_COUNT = 16
+# The kinds of disruption that may cost one rollback if they include servers, however many.
+ROLLBACK_DISRUPTIONS = {"kill", "abort", "pause", "partition"}
+# Those that may close client connections if they include a gateway.
+DISCONNECTING_DISRUPTIONS = {"kill", "pause", "reset"}
+# Those that may stop a server's ticks.
+STALLING_DISRUPTIONS = {"pause", "short_pause", "overload"}
+# Warnings that outlast a repair, each with the kind of damage or disruption that may cause it.
+LASTING_WARNINGS = {"corrupt blocks": "corrupt", "quarantined": "abort"}
+# What `snapshot verify` may report until the replicas are rebuilt. Anything else is wrong data.
+MISSING_REPLICA_PHRASES = ("has no intact replica", "intact replicas; expected")
 
 
 @dataclass
@@ -24,6 +36,7 @@ class Period:
     max_rollback_count: float = 0
     rollback_count: int = 0
     can_disconnect: bool = False
+    can_skip_generations: bool = False
     events: list[Json] = field(default_factory=list)
 
 
@@ -47,17 +60,20 @@ def split_periods(events: list[Json]) -> list[Period]:
         period.events.append(event)
         if period.name == "external":
             period.max_rollback_count, period.can_disconnect = math.inf, True
-        elif event["event"] == "disruption" and event["kind"] != "short_pause":
-            period.max_rollback_count += event["role"] == "server"
-            period.can_disconnect |= event["role"] == "gateway"
+        elif event["event"] == "disruption":
+            kind, roles = event["kind"], {node["role"] for node in event["nodes"]}
+            period.max_rollback_count += kind in ROLLBACK_DISRUPTIONS and "server" in roles
+            period.can_disconnect |= kind in DISCONNECTING_DISRUPTIONS and "gateway" in roles
         elif event["event"] == "command_start":
             period.max_rollback_count += is_command(event, *ROLLBACK_COMMANDS)
             period.can_disconnect |= is_command(event, *DISCONNECTING_COMMANDS)
+            period.can_skip_generations |= is_command(event, ["manager", "recover"])
         source = event["frame"] if event["event"] == "receive" else get_status_output(event)
         if source.get("generation", 0) > generation:
             step = source["generation"] - generation if generation else 0
-            # `manager recover` skips the numbers that the lost managers may have used.
-            period.rollback_count += min(step, 1) if period.name == "recover_managers" else step
+            if period.can_skip_generations and step > SKIPPED_GENERATION_COUNT:
+                step, period.can_skip_generations = step - SKIPPED_GENERATION_COUNT, False
+            period.rollback_count += step
             generation = source["generation"]
     return periods
 
@@ -85,11 +101,13 @@ def check_statuses(events: list[Json], report: Report) -> None:
     """`status` must report every generation and snapshot that anyone knew of before it ran."""
     times: list[float] = [0]
     known = [(0, 0)]
-    # A restore makes an older snapshot the newest until it is republished.
-    restored_ids = {
-        int(e["arguments"][2]) for e in events if is_command(e, ["snapshot", "restore"])
-    }
+    restored_id = None
     for event in events:
+        # A restore makes an older snapshot the newest, until it is republished within its fault.
+        if is_command(event, ["snapshot", "restore"]):
+            restored_id = int(event["arguments"][2])
+        elif event["event"] == "fault_start":
+            restored_id = None
         generation, snapshot_id = 0, 0
         if event["event"] == "receive":
             generation = event["frame"].get("generation", 0)
@@ -98,9 +116,8 @@ def check_statuses(events: list[Json], report: Report) -> None:
             generation, snapshot_id = status["generation"], status["newest_complete_snapshot"]
             earlier = known[bisect.bisect_left(times, event["start_time"]) - 1]
             subject = f"`status` at {event['time']} s"
-            # A blocked cluster may have no leader, or an old catalog.
-            if status["state"] != "blocked":
-                is_current = snapshot_id >= earlier[1] or snapshot_id in restored_ids
+            if has_current_catalog(status):
+                is_current = snapshot_id >= earlier[1] or snapshot_id == restored_id
                 description = f"{subject} has snapshot {snapshot_id}, after {earlier[1]} was saved"
                 report.require(is_current, "P1", description)
                 description = f"{subject} has generation {generation}, after {earlier[0]}"
@@ -109,6 +126,26 @@ def check_statuses(events: list[Json], report: Report) -> None:
         if newest != known[-1]:
             times.append(event["time"])
             known.append(newest)
+
+
+def has_current_catalog(status: Json) -> bool:
+    """A blocked cluster may have no leader, or say that its catalog is old."""
+    is_unknown = status["generation"] == status["newest_complete_snapshot"] == 0
+    return status["state"] != "blocked" or not (is_unknown or "catalog" in status["reason"])
+
+
+def check_warnings(events: list[Json], report: Report) -> None:
+    causes: set[str] = set()
+    unexplained: set[str] = set()
+    for event in events:
+        if event["event"] in ("damage", "disruption"):
+            causes.add(event["kind"])
+        for text in get_status_output(event).get("warnings", []):
+            has_no_cause = any(p in text and c not in causes for p, c in LASTING_WARNINGS.items())
+            if has_no_cause or "inconsistency" in text:
+                unexplained.add(text)
+    for text in sorted(unexplained):
+        report.require(False, "P6", f"no fault explains the warning {text!r}")
 
 
 def check_status_shape(status: Json, report: Report) -> bool:
@@ -124,8 +161,8 @@ def check_tick_gaps(events: list[Json], limit_ms: float, report: Report) -> None
     paused_pids: set[int] = set()
     gaps_ms: dict[str, float] = {}
     for event in events:
-        if event["event"] == "disruption" and event["kind"] != "kill":
-            paused_pids.add(event["pid"])
+        if event["event"] == "disruption" and event["kind"] in STALLING_DISRUPTIONS:
+            paused_pids.update(node["pid"] for node in event["nodes"])
         for node in get_status_output(event).get("nodes", []):
             if node["role"] == "server" and node["pid"] not in paused_pids:
                 gaps_ms[node["name"]] = max(gaps_ms.get(node["name"], 0), node["max_tick_gap_ms"])
@@ -138,7 +175,11 @@ def check_commands(events: list[Json], report: Report) -> None:
     """A command may fail during a fault, but it must say why, and must not crash."""
     for event in events:
         if event["event"] == "command" and event["exit_status"] != 0:
-            cause = event["stderr"].strip() or (event["output"] or {}).get("violations")
+            violations = (event["output"] or {}).get("violations", [])
+            cause = event["stderr"].strip() or (is_command(event, ["bench"]) and violations)
             is_clean = event["exit_status"] in (1, 2) and cause
             description = f"{event['arguments']} exited with {event['exit_status']}"
             report.require(is_clean, "interface", f"{description}: {event['stderr']!r}")
+            for text in violations if is_command(event, ["snapshot", "verify"]) else []:
+                is_missing = any(phrase in text for phrase in MISSING_REPLICA_PHRASES)
+                report.require(is_missing, "P2", f"{description}: {text}")

@@ -1,0 +1,40 @@
+"""Changes the reference game's background simulation through its operator action."""
+
+import asyncio
+import contextlib
+import tomllib
+from collections.abc import AsyncIterator
+
+from .client import open_client
+from .cluster import WORKLOAD_PATH, Cluster
+from .history import Json
+from .players import Players
+
+QUIET_LOAD = dict.fromkeys(
+    ["simulation_messages_per_s", "payload_writes_per_s", "migrations_per_min", "spawns_per_s"], 0
+)
+# The time in which a new load reaches every zone, and the old one's messages arrive.
+PROPAGATION_DELAY_S = 0.5
+
+
+async def set_load(cluster: Cluster, overrides: Json) -> None:
+    """Sets the workload's `[load]` with `overrides`, durably."""
+    load = tomllib.loads(WORKLOAD_PATH.read_text())["load"] | overrides
+    async with open_client(cluster, "0", "--operator") as operator:
+        await operator.get_value("set_load", load=load)
+        await operator.wait_until_durable()
+    await asyncio.sleep(PROPAGATION_DELAY_S)
+
+
+@contextlib.asynccontextmanager
+async def override_load(cluster: Cluster, overrides: Json) -> AsyncIterator[None]:
+    await set_load(cluster, overrides)
+    yield
+    await set_load(cluster, {})
+
+
+@contextlib.asynccontextmanager
+async def freeze_world(cluster: Cluster, players: Players) -> AsyncIterator[None]:
+    """Stops everything that changes assets or payloads, so that later snapshots are equal."""
+    async with players.pause_actions(), override_load(cluster, QUIET_LOAD):
+        yield

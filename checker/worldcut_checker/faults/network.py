@@ -1,0 +1,87 @@
+"""Partitions and message loss through the fault hooks. Clients and tools reach every node."""
+
+import asyncio
+from functools import partial
+
+from ..history import Json
+from ..nemesis import Fault, Nemesis
+from .processes import LONG_FAULT_S, SHORT_FAULT_S
+
+
+def separate_nodes(nemesis: Nemesis, first: list[Json], second: list[Json]) -> None:
+    for nodes, peers in [(first, second), (second, first)]:
+        ids = [{"role": peer["role"], "index": int(peer["name"].split("-")[1])} for peer in peers]
+        nemesis.set_hooks(nodes, {"partition": {"nodes": ids}})
+
+
+async def outlast_partition(nemesis: Nemesis) -> None:
+    """The world must continue while the partition lasts."""
+    await asyncio.sleep(LONG_FAULT_S)
+    await nemesis.players.wait_for_progress()
+
+
+async def isolate_target(nemesis: Nemesis, target: str) -> None:
+    nodes, others = await nemesis.select_nodes(target, "all")
+    nemesis.record_disruption("partition", nodes)
+    separate_nodes(nemesis, nodes, others)
+    await outlast_partition(nemesis)
+
+
+async def isolate_briefly(nemesis: Nemesis, target: str) -> None:
+    nodes, others = await nemesis.select_nodes(target, "all")
+    separate_nodes(nemesis, nodes, others)
+    await asyncio.sleep(SHORT_FAULT_S)
+
+
+async def mute_target(nemesis: Nemesis, target: str) -> None:
+    """The target receives everything, and all that it sends is lost."""
+    [nodes] = await nemesis.select_nodes(target)
+    nemesis.record_disruption("partition", nodes)
+    nemesis.set_hooks(nodes, {"slow_net": {"loss_fraction": 1.0}})
+    await outlast_partition(nemesis)
+
+
+async def cut_link(nemesis: Nemesis, targets: tuple[str, str]) -> None:
+    """Two nodes cannot reach each other, but both reach all others."""
+    first, second = await nemesis.select_nodes(*targets)
+    nemesis.record_disruption("partition", first + second)
+    separate_nodes(nemesis, first, second)
+    await outlast_partition(nemesis)
+
+
+async def split_in_half(nemesis: Nemesis) -> None:
+    """Neither half has a quorum of every replica group, so progress is due only after the heal."""
+    first, second, others = await nemesis.select_nodes("machine", "machine", "all")
+    nemesis.record_disruption("partition", first + second + others)
+    separate_nodes(nemesis, first + second, others)
+    await asyncio.sleep(2 * LONG_FAULT_S)
+
+
+async def lose_messages(nemesis: Nemesis) -> None:
+    [nodes] = await nemesis.select_nodes("all")
+    nemesis.set_hooks(nodes, {"slow_net": {"delay_ms": 10, "loss_fraction": 0.05}})
+    await outlast_partition(nemesis)
+
+
+LINKS = [
+    ("server", "server"),
+    ("server", "leader"),
+    ("server", "store"),
+    ("server", "gateway"),
+    ("leader", "follower"),
+    ("leader", "store"),
+    ("leader", "gateway"),
+    ("gateway", "gateway"),
+]
+
+FAULTS: dict[str, Fault] = {
+    **{
+        f"{verb}_{target}": partial(fault, target=target)
+        for verb, fault in [("isolate", isolate_target), ("mute", mute_target)]
+        for target in ("server", "store", "gateway", "leader", "leader_machine")
+    },
+    "short_isolate_machine": partial(isolate_briefly, target="machine"),
+    **{"cut_{}_{}".format(*targets): partial(cut_link, targets=targets) for targets in LINKS},
+    "split_in_half": split_in_half,
+    "lose_messages": lose_messages,
+}

@@ -1,0 +1,90 @@
+"""More work than the cluster can do. It must refuse some, with bounded memory."""
+
+import asyncio
+import re
+from pathlib import Path
+
+from ..background import override_load
+from ..client import describe_answer, open_client
+from ..cluster import RunError, wait_until
+from ..history import Json
+from ..nemesis import Fault, Nemesis
+
+# More than a gateway accepts without an acknowledgement.
+FLOOD_ACTION_COUNT = 20_000
+UNREAD_ACTION_COUNT = 10_000
+HEAVY_LOAD = {"simulation_messages_per_s": 600_000, "migrations_per_min": 0}
+MEMORY_PERIOD_S = 5.0
+MAX_MEMORY_GROWTH_BYTES = 8 << 20
+
+
+async def flood_gateway(nemesis: Nemesis) -> None:
+    """One client pipelines payments and acknowledges none, until it is refused."""
+    session, other = nemesis.random.sample(nemesis.players.sessions, 2)
+    actions: list[Json] = [
+        {"kind": "pay", "to": other.actor, "amount": 1},
+        {"kind": "steal", "from": other.actor, "max_amount": 1},
+    ]
+    session.error_codes.clear()
+    session.is_acknowledging = False
+    count = 0
+    while "overloaded" not in session.error_codes:
+        if count > 2 * FLOOD_ACTION_COUNT:
+            raise RunError(f"{count} unacknowledged actions were not refused as `overloaded`")
+        for index in range(200 if session.is_synchronized() else 0):
+            await session.submit_action(actions[index % 2])
+            count += 1
+        await asyncio.sleep(0.01)
+    session.is_acknowledging = True
+
+
+async def stop_reading(nemesis: Nemesis) -> None:
+    """One client pipelines actions and reads nothing, while the others must make progress."""
+    actor = nemesis.random.choice(nemesis.players.list_idle_characters())
+    async with open_client(nemesis.cluster, actor) as client:
+        client.connection.pause_reading()
+        for index in range(UNREAD_ACTION_COUNT):
+            await client.send_action({"kind": "inspect"})
+            if index % 100 == 0:
+                await asyncio.sleep(0.01)
+        await nemesis.players.wait_for_progress()
+
+
+def read_resident_bytes(node: Json) -> int:
+    status = Path(f"/proc/{node['pid']}/status").read_text()
+    return int(re.findall(r"RssAnon:\s+(\d+) kB", status)[0]) << 10
+
+
+async def fill_queues(nemesis: Nemesis) -> None:
+    """Pauses a server under a heavy load, and the managers, so that nobody removes that server."""
+    cluster = nemesis.cluster
+    actor = nemesis.random.choice(nemesis.players.list_idle_characters())
+    nodes = await cluster.list_nodes()
+    # Tick gaps under this load are the game's.
+    nemesis.record_disruption("overload", nodes)
+    async with override_load(cluster, HEAVY_LOAD), open_client(cluster, actor) as client:
+        records = await cluster.export_new_snapshot()
+        owner = next(record["server"] for record in records if record.get("id") == actor)
+        server = next(node for node in nodes if node.get("shard_count") and node["name"] != owner)
+        nemesis.pause_nodes([server, *(node for node in nodes if node["role"] == "manager")])
+
+        async def is_refused() -> bool:
+            return describe_answer(await client.run_action({"kind": "inspect"})) == "overloaded"
+
+        await wait_until("an action is refused as `overloaded`", is_refused)
+        await asyncio.sleep(MEMORY_PERIOD_S)
+        sizes = [read_resident_bytes(node) for node in nodes]
+        await asyncio.sleep(MEMORY_PERIOD_S)
+        for node, size in zip(nodes, sizes, strict=True):
+            growth = read_resident_bytes(node) - size
+            subject = f"{node['name']} grows by {growth} bytes from {size} under overload"
+            cluster.history.record_observation("P6", subject, growth <= MAX_MEMORY_GROWTH_BYTES)
+        nemesis.resume_nodes()
+        await nemesis.players.wait_for_progress()
+
+
+FAULTS: dict[str, Fault] = {
+    "flood": flood_gateway,
+    "stop_reading": stop_reading,
+    "overload": fill_queues,
+}

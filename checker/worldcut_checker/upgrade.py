@@ -1,0 +1,116 @@
+"""A cluster that an earlier release created and loaded must continue whole with this build."""
+
+from functools import partial
+from pathlib import Path
+
+from .background import freeze_world, set_load
+from .cluster import Cluster, build_overrides
+from .exports import list_different_objects
+from .faults import FAULTS
+from .history import History, Json
+from .nemesis import Fault, Nemesis
+from .runs import own_cluster, run_faults
+
+# The documented settings that the workload file leaves out, each of which must stay accepted.
+RELEASED_SETTINGS = {
+    "cluster.machines_per_rack": 1,
+    "snapshot.rewrite_mib_per_s": 64,
+    "failure.timeout_ms": 2000,
+    "server.max_journal_bytes": 1 << 30,
+    "manager.balance": "true",
+    "manager.voter_count": 3,
+    "retention.period_s": 5,
+    "retention.max_store_bytes": 256 << 30,
+    "store.commit_delay_ms": 25,
+    "store.segment_bytes": 128 << 20,
+    "store.fold_percent": 100,
+    "store.merge_delay_ms": 10_000,
+    "store.repair_bytes_per_s": 64 << 20,
+    "store.scrub_bytes_per_s": 8 << 20,
+    "gateway.max_frame_bytes": 64 << 10,
+    "gateway.max_frames_per_s": 20_000,
+    "gateway.max_connections": 16_384,
+    "gateway.max_linger_us": 5000,
+    "transport.relay_count": 0,
+    "transport.relay_control": "true",
+}
+# These leave every kind of record in the archive and the catalog.
+EARLIER_FAULTS = ["kill_machine", "add_server", "restore", "full_snapshot", "replace_machine"]
+LATER_FAULTS = ["kill_machine", "wipe_store", "compare_memory_with_archive", "restore", "kill_all"]
+
+
+async def push_backup(nemesis: Nemesis, location: Path) -> tuple[int, list[Json]]:
+    """Returns the id and the records of a backed-up snapshot in which nothing changes."""
+    cluster = nemesis.cluster
+    async with freeze_world(cluster, nemesis.players):
+        snapshot_id = await cluster.create_snapshot("--name", "backed-up")
+        await cluster.run_command("backup", "push", location)
+        return snapshot_id, await cluster.export_snapshot(snapshot_id)
+
+
+async def check_backup(
+    cluster: Cluster, location: Path, snapshot_id: int, expected: list[Json]
+) -> None:
+    await cluster.run_command("backup", "verify", location, "--snapshot", snapshot_id)
+    # The copy has its own history, because its generations and snapshots are unrelated.
+    history = History(cluster.history.directory / f"backup-{snapshot_id}")
+    copy = Cluster(cluster.binary, history.directory / "cluster", history)
+    async with own_cluster(copy):
+        await copy.run_command("backup", "restore", location, "--snapshot", snapshot_id)
+        await copy.start_missing_nodes()
+        ids = list_different_objects(expected, await copy.export_new_snapshot())
+    history.close()
+    cluster.history.record_observation("P2", f"objects unlike backup {snapshot_id}", ids, [[]])
+
+
+async def run_upgrade(cluster: Cluster, seed: int, earlier_binary: Path) -> None:
+    """Seeds 1 and 2 modulo 4 stop the earlier release with `down`, and the others kill it."""
+    binary, cluster.binary = cluster.binary, earlier_binary
+    location = cluster.history.directory / "disks" / "backup"
+    location.mkdir(parents=True)
+    backups = []
+
+    async def back_up(nemesis: Nemesis) -> None:
+        backups.append(await push_backup(nemesis, location))
+
+    async def replace_binary(nemesis: Nemesis, is_clean: bool) -> None:
+        retained = await list_retained_snapshots(cluster)
+        for snapshot_id in retained:
+            await cluster.export_snapshot(snapshot_id)
+        if is_clean:
+            await cluster.run_command("down")
+        else:
+            nemesis.kill_nodes(await cluster.list_nodes())
+        cluster.binary = binary
+        await nemesis.start_cluster()
+        is_kept = retained.items() <= (await list_retained_snapshots(cluster)).items()
+        cluster.history.record_observation("P1", f"the snapshots {retained} are kept", is_kept)
+        for snapshot_id in retained:
+            await cluster.export_snapshot(snapshot_id)
+
+    async def restore_earlier_snapshot(nemesis: Nemesis) -> None:
+        await cluster.query_json("snapshot", "restore", backups[0][0])
+        await nemesis.players.wait_for_progress()
+        await set_load(cluster, {})
+
+    async def restore_backups(_: Nemesis) -> None:
+        for snapshot_id, records in backups:
+            await check_backup(cluster, location, snapshot_id, records)
+
+    is_clean = seed % 4 in (1, 2)
+    faults: list[tuple[str, Fault]] = [
+        *((name, FAULTS[name]) for name in EARLIER_FAULTS),
+        ("backup", back_up),
+        ("down_up" if is_clean else "kill_all", partial(replace_binary, is_clean=is_clean)),
+        *((name, FAULTS[name]) for name in LATER_FAULTS),
+        ("backup", back_up),
+        ("restore_earlier_snapshot", restore_earlier_snapshot),
+        ("restore_backups", restore_backups),
+    ]
+    await run_faults(cluster, seed, faults, build_overrides(RELEASED_SETTINGS))
+
+
+async def list_retained_snapshots(cluster: Cluster) -> dict[int, tuple[str | None, int]]:
+    """Returns the name and the time of each retained snapshot, by id."""
+    snapshots = await cluster.query_json("snapshot", "list")
+    return {s["id"]: (s["name"], s["unix_time_ms"]) for s in snapshots if s["retained"]}
