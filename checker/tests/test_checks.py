@@ -266,7 +266,7 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("failed with internal", lambda run: fail_payment(run, "internal")),
     # Status and faults
     ("had 3 rollbacks for 2 causes", kill_machine_with_two_rollbacks),
-    ("had 4 rollbacks for 3 causes", lambda run: recover_managers(run, generation=21)),
+    ("had 4 rollbacks for 3 causes", lambda run: recover_managers(run, generation=20)),
     (
         "snapshot 7, after 8 was saved",
         lambda run: run.insert_events("restore start", build_status(2, 7)),
@@ -295,7 +295,7 @@ VARIATIONS: list[Callable[[Run], object]] = [
     lambda run: fail_payment(run, "overloaded"),
     lambda run: fail_verification(run, "store-0 has no intact replica of 3 shards"),
     lambda run: block_cluster(run, "the catalog ends at 3"),
-    lambda run: recover_managers(run, generation=20),
+    lambda run: recover_managers(run, generation=19),
 ]
 
 

@@ -21,6 +21,13 @@ from .upgrade import run_upgrade
 MAX_PRINTED_VIOLATIONS = 20
 
 
+def parse_part(text: str) -> slice:
+    number, count = map(int, text.split("/"))
+    if not 1 <= number <= count:
+        raise argparse.ArgumentTypeError(f"expected K/N with K from 1 to N, received {text}")
+    return slice(number - 1, None, count)
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="worldcut_checker", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
@@ -29,6 +36,13 @@ def parse_arguments() -> argparse.Namespace:
     for command, table in [(faults, FAULTS), (hosts, HOST_FAULTS)]:
         command.add_argument("--faults", nargs="+", choices=table, default=[*table], metavar="NAME")
         command.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+        command.add_argument(
+            "--part",
+            type=parse_part,
+            default=slice(None),
+            metavar="K/N",
+            help="inject only every Nth fault, from the Kth on",
+        )
     upgrade = commands.add_parser("upgrade", help="continue a cluster of an earlier release")
     upgrade.add_argument("--earlier-binary", type=Path, required=True)
     acceptance = commands.add_parser("acceptance", help="test commands, sessions and bad input")
@@ -62,7 +76,8 @@ async def record_history(arguments: argparse.Namespace, directory: Path) -> None
         if arguments.command in ("faults", "hosts"):
             names = Random(arguments.seed).sample(arguments.faults, len(arguments.faults))
             options = [word for override in arguments.set for word in ("--set", override)]
-            await run_faults(cluster, arguments.seed, [(n, table[n]) for n in names], options)
+            faults = [(name, table[name]) for name in names[arguments.part]]
+            await run_faults(cluster, arguments.seed, faults, options)
         elif arguments.command == "upgrade":
             await run_upgrade(cluster, arguments.seed, arguments.earlier_binary.resolve())
         elif arguments.command == "attach":

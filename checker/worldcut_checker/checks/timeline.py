@@ -14,7 +14,7 @@ ROLLBACK_COMMANDS = [["down"], ["snapshot", "restore"], ["manager", "recover"]]
 # Commands that stop gateways.
 DISCONNECTING_COMMANDS = [["down"], ["machine"]]
 # `manager recover` skips this many generations, which the lost managers may have used.
-SKIPPED_GENERATION_COUNT = 16
+SKIPPED_GENERATION_COUNT = 15
 # The kinds of disruption that may cost one rollback if they include servers, however many.
 ROLLBACK_DISRUPTIONS = {"kill", "abort", "pause", "partition"}
 # Those that may close client connections if they include a gateway.

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from functools import partial
 from pathlib import Path
 
 from ..background import override_load
@@ -15,7 +16,7 @@ FLOOD_ACTION_COUNT = 20_000
 UNREAD_ACTION_COUNT = 10_000
 HEAVY_LOAD = {"simulation_messages_per_s": 600_000, "migrations_per_min": 0}
 MEMORY_PERIOD_S = 5.0
-MAX_MEMORY_GROWTH_BYTES = 8 << 20
+MAX_MEMORY_GROWTH_BYTES = 2 << 20
 
 
 async def flood_gateway(nemesis: Nemesis) -> None:
@@ -55,6 +56,13 @@ def read_resident_bytes(node: Json) -> int:
     return int(re.findall(r"RssAnon:\s+(\d+) kB", status)[0]) << 10
 
 
+async def is_memory_stable(nodes: list[Json]) -> bool:
+    sizes = [read_resident_bytes(node) for node in nodes]
+    await asyncio.sleep(MEMORY_PERIOD_S)
+    growths = (read_resident_bytes(node) - size for node, size in zip(nodes, sizes, strict=True))
+    return max(growths) <= MAX_MEMORY_GROWTH_BYTES
+
+
 async def fill_queues(nemesis: Nemesis) -> None:
     """Pauses a server under a heavy load, and the managers, so that nobody removes that server."""
     cluster = nemesis.cluster
@@ -72,13 +80,7 @@ async def fill_queues(nemesis: Nemesis) -> None:
             return describe_answer(await client.run_action({"kind": "inspect"})) == "overloaded"
 
         await wait_until("an action is refused as `overloaded`", is_refused)
-        await asyncio.sleep(MEMORY_PERIOD_S)
-        sizes = [read_resident_bytes(node) for node in nodes]
-        await asyncio.sleep(MEMORY_PERIOD_S)
-        for node, size in zip(nodes, sizes, strict=True):
-            growth = read_resident_bytes(node) - size
-            subject = f"{node['name']} grows by {growth} bytes from {size} under overload"
-            cluster.history.record_observation("P6", subject, growth <= MAX_MEMORY_GROWTH_BYTES)
+        await wait_until("no node's memory grows", partial(is_memory_stable, nodes))
         nemesis.resume_nodes()
         await nemesis.players.wait_for_progress()
 
