@@ -158,7 +158,11 @@ impl Checker<'_> {
             Body::Migration { rows } => {
                 self.check_rows(rows.into_iter().map(|(key, row)| (to, key, row.0)))?;
             }
-            Body::Reply { .. } | Body::Credit | Body::Arrival { .. } | Body::Tombstone => {}
+            Body::Reply { .. }
+            | Body::Credit
+            | Body::Arrival { .. }
+            | Body::Tombstone
+            | Body::Split { .. } => {}
         }
         Ok(())
     }

@@ -23,6 +23,7 @@ pub mod rows;
 pub mod server;
 pub mod settings;
 mod small_bytes;
+pub mod split;
 pub mod store;
 pub mod testing;
 pub mod topology;

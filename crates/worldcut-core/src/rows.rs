@@ -17,7 +17,7 @@ pub mod tag {
     pub const BALANCE: u32 = 1;
     /// Key the item id, [`super::ItemRow`].
     pub const ITEM: u32 = 2;
-    /// Key 0, the object's position.
+    /// Key 0, the object's position. Key 1, its zone, if that is not the zone of its shard.
     pub const POSITION: u32 = 3;
     /// Key 0, empty. The object's kind's tick handler runs on every tick.
     pub const TICKING: u32 = 4;
@@ -39,6 +39,8 @@ pub mod tag {
     pub const ESCROW_COUNT: u32 = 12;
     /// Key 0, in a zone object: the [`crate::compatibility::Build`] that last ran the shard.
     pub const BUILD: u32 = 13;
+    /// Key a zone, in every zone object: that zone's [`crate::split::Split`], if it was ever split.
+    pub const SPLIT: u32 = 14;
     /// In a zone object: a [`crate::api::ComponentRepair`], under a key that is never reused.
     pub const REPAIR: u32 = 15;
     /// The tag of the game's component 0.
@@ -54,6 +56,8 @@ pub struct RowKey {
 
 impl RowKey {
     pub const META: Self = Self::new(tag::META, 0);
+    pub const POSITION: Self = Self::new(tag::POSITION, 0);
+    pub const GUEST_ZONE: Self = Self::new(tag::POSITION, 1);
 
     pub const fn new(tag: u32, key: u64) -> Self {
         Self { tag, key }
@@ -153,6 +157,11 @@ pub enum Body<'a> {
     Arrival { shard: ShardId, migration_count: u64 },
     /// Tells the home of `to` that it has been destroyed.
     Tombstone,
+    /// Gives the zone object `to` a new [`tag::SPLIT`] row.
+    Split {
+        #[serde(borrow)]
+        row: Slice<'a>,
+    },
 }
 
 /// Something that the audit counts.

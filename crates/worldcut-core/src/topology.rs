@@ -108,6 +108,19 @@ pub struct Position {
     pub y: f32,
 }
 
+/// A rectangle that does not cross an edge of the map.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Area {
+    pub min: Position,
+    pub max: Position,
+}
+
+impl Area {
+    pub fn get_center(self) -> Position {
+        Position { x: self.min.x.midpoint(self.max.x), y: self.min.y.midpoint(self.max.y) }
+    }
+}
+
 /// The side of a zone, in map units.
 pub const ZONE_SIZE: f32 = 100.0;
 
@@ -220,13 +233,33 @@ impl WorldMap {
 
     /// Returns whether `position` is in the zone of `shard`, once that is grown by `margin`.
     pub fn is_near_zone(&self, position: Position, shard: ShardId, margin: f32) -> bool {
-        let Position { x, y } = self.measure_offset(self.get_zone_center(shard), position);
-        x.abs().max(y.abs()) <= ZONE_SIZE / 2.0 + margin
+        self.is_near_area(position, self.get_zone_area(shard), margin)
+    }
+
+    /// Returns whether `position` is in `area`, once that is grown by `margin`.
+    pub fn is_near_area(&self, position: Position, area: Area, margin: f32) -> bool {
+        let center = area.get_center();
+        let Position { x, y } = self.measure_offset(center, position);
+        x.abs() <= area.max.x - center.x + margin && y.abs() <= area.max.y - center.y + margin
+    }
+
+    /// Returns the point of `area` that is nearest to `position`.
+    pub fn clamp_position(&self, position: Position, area: Area) -> Position {
+        let center = area.get_center();
+        let Position { x, y } = self.measure_offset(center, position);
+        Position {
+            x: (center.x + x).max(area.min.x).min(area.max.x),
+            y: (center.y + y).max(area.min.y).min(area.max.y),
+        }
+    }
+
+    pub fn get_zone_area(&self, shard: ShardId) -> Area {
+        let min = self.get_zone_origin(shard);
+        Area { min, max: Position { x: min.x + ZONE_SIZE, y: min.y + ZONE_SIZE } }
     }
 
     pub fn get_zone_center(&self, shard: ShardId) -> Position {
-        let Position { x, y } = self.get_zone_origin(shard);
-        Position { x: x + ZONE_SIZE / 2.0, y: y + ZONE_SIZE / 2.0 }
+        self.get_zone_area(shard).get_center()
     }
 
     /// Returns the corner of the zone of `shard` that has the smallest coordinates.

@@ -41,6 +41,8 @@ pub struct Plan {
     pub has_early_faults: bool,
     /// Whether a machine is lost for good, once the cluster has recovered from the other faults.
     pub loses_a_machine: bool,
+    /// After the first load has finished, zones are split and merged under more load and faults.
+    pub has_splits: bool,
     /// Whether the trace hash covers the contents of messages, which costs their encoding.
     pub hashes_messages: bool,
 }
@@ -73,6 +75,7 @@ impl Plan {
             fault_weights: Vec::new(),
             has_early_faults: false,
             loses_a_machine: false,
+            has_splits: false,
             hashes_messages: false,
         }
     }
@@ -107,6 +110,7 @@ impl Plan {
             fault_weights: draw_weights(&FaultKind::ALL, 0.4, random),
             has_early_faults: random.draw_bool(0.1),
             loses_a_machine: random.draw_bool(0.05),
+            has_splits: random.draw_bool(0.05),
             hashes_messages: false,
         }
     }

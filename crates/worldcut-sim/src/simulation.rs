@@ -29,6 +29,8 @@ use crate::workload::Workload;
 pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often the convergence phase tests its conditions, some of which read whole disks.
 const CONVERGENCE_PERIOD: Duration = Duration::from_millis(100);
+/// The splits and merges of a plan that has them.
+const SPLIT_CHANGE_COUNT: usize = 3;
 
 /// Longer than a manager needs to join the quorum again after a restart or a disk error.
 const MANAGER_JOIN_DELAY: Duration = Duration::from_secs(1);
@@ -105,12 +107,26 @@ impl Simulation {
         }
         self.start_load();
         self.run_for(self.plan.load_duration)?;
-        let statistics = self.finish()?;
+        let mut statistics = self.finish()?;
+        for _ in 0..if self.plan.has_splits { SPLIT_CHANGE_COUNT } else { 0 } {
+            statistics = self.change_split()?;
+        }
         let machine = self.faults.choose_expendable_machine(&self.cluster.topology);
         match machine.filter(|_| self.plan.loses_a_machine) {
             Some(nodes) => self.lose_machine(nodes),
             None => Ok(statistics),
         }
+    }
+
+    /// Splits or merges a zone. That takes seconds, so load and faults start at a random step of it.
+    fn change_split(&mut self) -> Result<Statistics, Violation> {
+        let (request, delay) = self.faults.draw_split_request();
+        self.send_admin_request(request);
+        self.run_for(delay)?;
+        self.start_faults();
+        self.start_load();
+        self.run_for(self.plan.load_duration)?;
+        self.finish()
     }
 
     /// Destroys `nodes` under load, and checks that the cluster recovers without them.
@@ -240,6 +256,7 @@ impl Simulation {
             in_flight_count: sum_snapshots(|snapshot| snapshot.in_flight_count),
             migrating_object_count: sum_snapshots(Snapshot::count_migrating_objects),
             parked_message_count: sum_snapshots(|snapshot| snapshot.parked_count),
+            guest_count: sum_snapshots(|snapshot| snapshot.guest_count),
             durable_action_count: count_outcomes(|o| matches!(o, Outcome::Durable(_))) as u64,
             lost_action_count: count_outcomes(|o| matches!(o, Outcome::Lost)) as u64,
             trace_hash: self.trace.finish(),

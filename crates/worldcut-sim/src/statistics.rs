@@ -11,10 +11,11 @@ pub struct Statistics {
     pub rollback_count: u64,
     pub handoff_count: u64,
     pub snapshot_count: u64,
-    /// This and the next two are sums over all complete snapshots.
+    /// This and the next three are sums over all complete snapshots.
     pub in_flight_count: u64,
     pub migrating_object_count: u64,
     pub parked_message_count: u64,
+    pub guest_count: u64,
     pub durable_action_count: u64,
     pub lost_action_count: u64,
     /// Covers the time, sender and receiver of every message; see
@@ -34,6 +35,7 @@ impl Statistics {
         self.in_flight_count += other.in_flight_count;
         self.migrating_object_count += other.migrating_object_count;
         self.parked_message_count += other.parked_message_count;
+        self.guest_count += other.guest_count;
         self.durable_action_count += other.durable_action_count;
         self.lost_action_count += other.lost_action_count;
         self.trace_hash ^= other.trace_hash;

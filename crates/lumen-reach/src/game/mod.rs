@@ -47,6 +47,8 @@ pub fn register(game: &mut Game) {
     trade::register(game);
     movement::register(game);
     simulation::register(game, &blueprint);
+    // No system depends on which zone the objects of its shard are in.
+    game.allow_zone_splits();
 }
 
 /// Registers an action that fails unless the actor is a character.

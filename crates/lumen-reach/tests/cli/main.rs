@@ -7,6 +7,7 @@ mod membership;
 mod repair;
 mod snapshots;
 mod support;
+mod zones;
 
 #[test]
 fn every_setting_is_documented() {

@@ -50,6 +50,9 @@ pub struct Game {
     continuations: Map<u32, Continuation>,
     tick_handlers: Map<&'static str, TickHandler>,
     pub(crate) systems: Vec<System>,
+    /// The game has registered a system, which may expect to see exactly the objects of its zone.
+    has_own_systems: bool,
+    has_allowed_splits: bool,
     pub(crate) genesis: Option<System>,
     /// `None` turns the check of stored values off, as in a simulation.
     build: Option<Build>,
@@ -68,6 +71,8 @@ impl Game {
             continuations: Map::default(),
             tick_handlers: Map::default(),
             systems: Vec::new(),
+            has_own_systems: false,
+            has_allowed_splits: false,
             genesis: None,
             build: None,
         };
@@ -196,20 +201,36 @@ impl Game {
 
     /// Registers a function that runs once per tick in every zone. The server serves the network
     /// only between two such calls, so each should take about a millisecond at most.
+    ///
+    /// No zone of a game with a system is split, unless it calls [`Game::allow_zone_splits`].
     pub fn add_system(&mut self, system: impl Fn(&mut Zone) + Send + Sync + 'static) {
+        self.has_own_systems = true;
         self.systems.push(Box::new(system));
+    }
+
+    /// Lets the engine split crowded zones although this game has systems.
+    ///
+    /// A system still runs once per tick for each zone, with the zone's object, and each object is
+    /// still seen by one such run. But that run can be another zone's: a [`Zone`] has the objects
+    /// that its shard holds. Use [`Context::get_shard`] for the zone that an object is in.
+    pub fn allow_zone_splits(&mut self) {
+        self.has_allowed_splits = true;
+    }
+
+    pub(crate) fn allows_splits(&self) -> bool {
+        self.has_allowed_splits || !self.has_own_systems
     }
 
     /// Lets objects and players see up to `radius` around them, across zone borders: calls
     /// [`Zone::refresh_views`] 10 times a second, for up to 64 objects in a frame.
     pub fn enable_views(&mut self, radius: f32) {
         assert!(radius <= MAX_VIEW_RADIUS, "the view radius {radius} is above {MAX_VIEW_RADIUS}");
-        self.add_system(move |zone| {
+        self.systems.push(Box::new(move |zone| {
             // The shard's number spreads the zones of a server over both ticks.
             if (zone.get_tick() + u64::from(zone.get_shard().0)).is_multiple_of(2) {
                 zone.refresh_views(radius, 64);
             }
-        });
+        }));
     }
 
     /// Sets the function that populates each zone of a new world. It may take as long as it needs.

@@ -2,7 +2,7 @@
 
 use super::{Component, Context, Error, Key, Result, ZONE_KIND};
 use crate::ids::{ObjectId, ShardId};
-use crate::rows::{RowKey, tag};
+use crate::rows::RowKey;
 use crate::topology::{Position, WorldMap, ZONE_SIZE};
 
 /// How far an object can be outside its zone before it migrates. An object that walks along a
@@ -12,16 +12,14 @@ pub const BORDER_HYSTERESIS: f32 = 4.0;
 /// The farthest that objects and players can see. Whatever they see is in an adjacent zone.
 pub const MAX_VIEW_RADIUS: f32 = ZONE_SIZE - 2.0 * BORDER_HYSTERESIS;
 
-const POSITION_KEY: RowKey = RowKey::new(tag::POSITION, 0);
-
 impl Context<'_> {
     pub fn get_map(&self) -> WorldMap {
         self.executor.map
     }
 
-    /// Returns the shard, and so the zone, that holds this object.
+    /// Returns the zone that this object is in. If that is split, another shard may hold the object.
     pub fn get_shard(&self) -> ShardId {
-        self.shard.id
+        self.shard.get_zone(self.id)
     }
 
     /// Places this object on the map, which wraps at its edges. If `position` is more than
@@ -34,18 +32,16 @@ impl Context<'_> {
             let message = format!("the position ({x}, {y}) is not finite");
             return Err(Error::new(Error::LIMIT_EXCEEDED, message));
         }
-        let (map, shard) = (self.get_map(), self.shard.id);
+        let (map, zone) = (self.get_map(), self.get_shard());
         let position = map.wrap_position(position);
-        let stays = map.is_near_zone(position, shard, BORDER_HYSTERESIS);
-        self.stage_migration(if stays { shard } else { map.find_shard(position) })?;
-        self.write_row(POSITION_KEY, &position);
-        Ok(())
+        let stays = map.is_near_zone(position, zone, BORDER_HYSTERESIS);
+        self.stage_position(if stays { zone } else { map.find_shard(position) }, position)
     }
 
     /// Returns the position of this object, or that of another one's replica.
     pub fn get_position(&self, object: ObjectId) -> Option<Position> {
         match object == self.id {
-            true => self.decode_row(POSITION_KEY).ok()?,
+            true => self.decode_row(RowKey::POSITION).ok()?,
             false => Some(self.shard.replicas.get_replica(object)?.position),
         }
     }
@@ -72,34 +68,64 @@ impl Context<'_> {
         rows.find(|(other, value)| (value.tag, *other) == (C::TAG, key.to_u64()))?.1.decode().ok()
     }
 
-    /// Migrates this object to `shard` when the handler returns. An object with a position keeps
+    /// Migrates this object to the zone of `shard` when the handler returns. An object with a position keeps
     /// its offset within the zone.
     pub fn migrate_to(&mut self, shard: ShardId) -> Result<()> {
         if shard.to_index() >= self.executor.owners.len() {
             return Err(Error::new(Error::NOT_FOUND, format!("shard {shard} does not exist")));
         }
-        self.stage_migration(shard)?;
-        if let Some(position) = self.get_position(self.id) {
-            let (map, limit) = (self.get_map(), ZONE_SIZE / 2.0 - 1.0);
-            let Position { x, y } =
-                map.measure_offset(map.get_zone_center(self.shard.id), position);
-            let center = map.get_zone_center(shard);
-            let [x, y] = [x, y].map(|offset| offset.clamp(-limit, limit));
-            let position = Position { x: center.x + x, y: center.y + y };
-            self.write_row(POSITION_KEY, &position);
-        }
+        let Some(position) = self.get_position(self.id) else {
+            return self.stage_migration(shard, shard);
+        };
+        let (map, limit) = (self.get_map(), ZONE_SIZE / 2.0 - 1.0);
+        let Position { x, y } = map.measure_offset(map.get_zone_center(self.get_shard()), position);
+        let center = map.get_zone_center(shard);
+        let [x, y] = [x, y].map(|offset| offset.clamp(-limit, limit));
+        self.stage_position(shard, Position { x: center.x + x, y: center.y + y })
+    }
+
+    fn stage_position(&mut self, zone: ShardId, position: Position) -> Result<()> {
+        self.stage_migration(zone, self.choose_holder(zone, position))?;
+        self.write_row(RowKey::POSITION, &position);
         Ok(())
     }
 
-    fn stage_migration(&mut self, shard: ShardId) -> Result<()> {
-        let target = Some(shard).filter(|shard| *shard != self.shard.id);
+    /// Returns the shard that should hold this object once it is at `position` in `zone`.
+    fn choose_holder(&self, zone: ShardId, position: Position) -> ShardId {
+        let (map, tick, shard) = (self.get_map(), self.get_tick(), self.shard.id);
+        let indexes = &self.shard.table.indexes;
+        let Some(split) = indexes.splits.get(&zone).filter(|_| self.get_kind() != ZONE_KIND) else {
+            return zone;
+        };
+        let is_near = |position| split.is_near_cell(map, &split.layout, shard, position);
+        // The objects in an area that changes shards leave at the engine's pace, not all at once.
+        let awaits_migration = || {
+            let is_outside = indexes.positions.get(&self.id).is_some_and(|old| !is_near(*old));
+            (tick < split.start_tick || is_outside) && split.covers_position(map, shard, position)
+        };
+        match is_near(position) || awaits_migration() {
+            true => shard,
+            false => split.find_holder(map, split.get_layout(tick), position),
+        }
+    }
+
+    /// Puts this object in `zone`, and migrates it to `holder` when the handler returns.
+    pub(crate) fn stage_migration(&mut self, zone: ShardId, holder: ShardId) -> Result<()> {
+        let target = Some(holder).filter(|holder| *holder != self.shard.id);
+        if self.get_kind() == ZONE_KIND && (zone, holder) != (self.shard.id, self.shard.id) {
+            return Err(Error::new(Error::FORBIDDEN, "a zone object cannot migrate"));
+        }
         if target.is_some() {
-            if self.get_kind() == ZONE_KIND {
-                return Err(Error::new(Error::FORBIDDEN, "a zone object cannot migrate"));
-            }
-            self.check_capacity(shard)?;
+            self.check_capacity(holder)?;
         }
         self.executor.staging.migration_target = target;
+        let guest_zone = (zone != holder).then_some(zone);
+        if self.decode_row(RowKey::GUEST_ZONE)? != guest_zone {
+            match guest_zone {
+                Some(zone) => self.write_row(RowKey::GUEST_ZONE, &zone),
+                None => self.remove_row(RowKey::GUEST_ZONE),
+            }
+        }
         Ok(())
     }
 }

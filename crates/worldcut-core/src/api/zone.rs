@@ -8,6 +8,9 @@ use crate::topology::{Position, WorldMap};
 use crate::world::{Executor, Invocation, PREFETCH_COUNT, Shard, prefetch_objects};
 
 /// Access to the objects of one zone, for systems and for world creation.
+///
+/// In a game that calls [`Game::allow_zone_splits`], "the objects of this zone" are those that its
+/// shard holds: it can lack some of its own, and have some of a crowded zone elsewhere.
 pub struct Zone<'a> {
     pub(crate) game: &'a Game,
     pub(crate) shard: &'a mut Shard,

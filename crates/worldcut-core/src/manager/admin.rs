@@ -16,11 +16,13 @@ use super::catalog::{
 use super::leader::{Observations, View};
 use super::recovery::{Obstacle, Recovery};
 use super::retention::{self, Retention};
+use super::splitter::{self, Progress};
 use super::status::find_blockage;
-use crate::ids::{Epoch, NodeId, Role};
+use crate::ids::{Epoch, NodeId, Role, ShardId};
 use crate::node::Effects;
 use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
+use crate::split::MAX_CELL_COUNT;
 use crate::topology::Topology;
 
 const MAX_WAITING_REQUESTS: usize = 256;
@@ -35,7 +37,13 @@ const NOT_STARTED: Step = Step::Wait { finished_steps: 0, total_steps: 1 };
 enum Step {
     Reply(AdminReply),
     Propose(Vec<Change>),
-    Wait { finished_steps: u64, total_steps: u64 },
+    Send(NodeId, Message),
+    /// Waits until the snapshot of this epoch is complete, and has it cut early.
+    AwaitSnapshot(Epoch),
+    Wait {
+        finished_steps: u64,
+        total_steps: u64,
+    },
 }
 
 /// The error is the message of [`AdminReply::Failed`].
@@ -53,6 +61,8 @@ pub struct Admin {
     waiting: BTreeMap<RequestKey, WaitingRequest>,
     /// Something has changed since the waiting requests were evaluated.
     pub has_news: bool,
+    /// The highest epoch for whose snapshot a request without an order has waited.
+    pub awaited_epoch: Epoch,
 }
 
 impl Admin {
@@ -94,8 +104,13 @@ impl Admin {
         // Until a store has reported, the catalog may be stale without the leader knowing.
         let is_checked = observed.is_authoritative(catalog) && !observed.health.stores.is_empty();
         let view = observed.get_view(catalog).filter(|_| is_checked);
-        let mut evaluator =
-            view.map(|view| Evaluator { view, recovery, retention, blockage: &blockage });
+        let mut evaluator = view.map(|view| Evaluator {
+            view,
+            recovery,
+            retention,
+            blockage: &blockage,
+            claimed_zones: BTreeSet::new(),
+        });
         let mut proposal = None;
         self.waiting.retain(|key, waiting| {
             let step = match &mut evaluator {
@@ -108,6 +123,8 @@ impl Admin {
                     return false;
                 }
                 Step::Propose(changes) => drop(proposal.get_or_insert(changes)),
+                Step::Send(server, message) => effects.send(server, message),
+                Step::AwaitSnapshot(epoch) => self.awaited_epoch = self.awaited_epoch.max(epoch),
                 Step::Wait { finished_steps, total_steps } => {
                     (waiting.finished_steps, waiting.total_steps) = (finished_steps, total_steps);
                 }
@@ -127,6 +144,8 @@ struct Evaluator<'a> {
     recovery: &'a Recovery,
     retention: &'a mut Retention,
     blockage: &'a Option<String>,
+    /// The zones of the requests evaluated so far. Two for one zone could undo each other forever.
+    claimed_zones: BTreeSet<ShardId>,
 }
 
 impl<'a> Evaluator<'a> {
@@ -144,6 +163,13 @@ impl<'a> Evaluator<'a> {
             AdminRequest::RestoreSnapshot { id } => self.restore_snapshot(key, *id),
             AdminRequest::DrainServer { server } => self.drain_server(*server),
             AdminRequest::UndrainServer { server } => self.undrain_server(*server),
+            AdminRequest::SplitZone { cell_count, .. }
+                if !(2..=MAX_CELL_COUNT).contains(cell_count) =>
+            {
+                Err(format!("a split has 2 to {MAX_CELL_COUNT} cells, not {cell_count}"))
+            }
+            AdminRequest::SplitZone { zone, cell_count } => self.divide_zone(*zone, *cell_count),
+            AdminRequest::MergeZone { zone } => self.divide_zone(*zone, 1),
             AdminRequest::SetTopology { expected, topology } => {
                 self.set_topology(expected, topology)
             }
@@ -283,6 +309,24 @@ impl<'a> Evaluator<'a> {
         Ok(match self.view.catalog.drained.contains(&server) {
             true => Step::Propose(vec![Change::SetDrained { server, is_drained: false }]),
             false => Step::Reply(AdminReply::Done),
+        })
+    }
+
+    fn divide_zone(&mut self, zone: ShardId, cell_count: usize) -> StepResult {
+        check_unblocked(self.blockage)?;
+        if !self.claimed_zones.insert(zone) {
+            return Ok(NOT_STARTED);
+        }
+        Ok(match splitter::plan_request(self.view, zone, cell_count)? {
+            Progress::Waiting => NOT_STARTED,
+            Progress::Order(order) => {
+                let (server, message) = splitter::address_order(self.view, order);
+                Step::Send(server, message)
+            }
+            Progress::Finished(epoch) if epoch > self.view.catalog.newest.id => {
+                Step::AwaitSnapshot(epoch)
+            }
+            Progress::Finished(_) => Step::Reply(AdminReply::Done),
         })
     }
 

@@ -1,20 +1,24 @@
 //! Chooses which shards to move: off servers that are leaving, onto empty ones, and away from
 //! those whose measured load is far above the median.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::leader::View;
 use crate::ids::{NodeId, ShardId};
 
 /// Servers measure their load about once a second.
-const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
+pub const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
 
 /// A server is relieved once its load has exceeded this multiple of the median in
 /// `REQUIRED_SAMPLES` consecutive samples, and until it is down to `TARGET_RATIO`.
 const TRIGGER_RATIO: f64 = 1.5;
 const TARGET_RATIO: f64 = 1.15;
-const REQUIRED_SAMPLES: u32 = 5;
+pub const REQUIRED_SAMPLES: u32 = 5;
+
+/// Below 10 ms of work in each 50 ms tick no player gains from a move, and the scheduler's noise is
+/// as large as the differences between servers.
+pub const MIN_BUSY_FRACTION: f64 = 0.2;
 
 /// A server is refilled if its shard count and its load are below this fraction of the usual ones.
 const UNDERFILL_RATIO: f64 = 0.7;
@@ -37,11 +41,9 @@ impl Metric {
     }
 
     /// Returns the load up to which a server is never overloaded, however idle the others are.
-    /// Below 10 ms of work in each 50 ms tick no player gains from a move, and the scheduler's
-    /// noise is as large as the differences between servers.
     fn get_floor(self) -> f64 {
         match self {
-            Self::BusyFraction => 0.2,
+            Self::BusyFraction => MIN_BUSY_FRACTION,
             Self::LiveBytes => 0.0,
         }
     }
@@ -57,8 +59,13 @@ pub struct Balancer {
 }
 
 impl Balancer {
-    /// Returns the shards to move and their targets, if there are any.
-    pub fn plan_moves(&mut self, view: View) -> Option<BTreeMap<ShardId, NodeId>> {
+    /// Returns the shards to move and their targets, if there are any. The load of the servers in
+    /// `splitting` is about to change, so it is no reason for a move.
+    pub fn plan_moves(
+        &mut self,
+        view: View,
+        splitting: &BTreeSet<NodeId>,
+    ) -> Option<BTreeMap<ShardId, NodeId>> {
         let View { health, catalog, placement, rounds, .. } = view;
         let is_sample_due = health.clock >= self.next_sample_time;
         let is_misplaced =
@@ -72,7 +79,7 @@ impl Balancer {
         if is_sample_due {
             self.next_sample_time = health.clock + SAMPLE_PERIOD;
             if layout.moves.is_empty() && view.settings.manager.balance {
-                self.relieve_overloaded_servers(&mut layout);
+                self.relieve_overloaded_servers(&mut layout, splitting);
             }
         }
         if layout.moves.is_empty() {
@@ -82,13 +89,14 @@ impl Balancer {
         Some(layout.moves)
     }
 
-    fn relieve_overloaded_servers(&mut self, layout: &mut Layout) {
+    fn relieve_overloaded_servers(&mut self, layout: &mut Layout, splitting: &BTreeSet<NodeId>) {
         let previous_counts = std::mem::take(&mut self.overload_counts);
         if !layout.is_measured {
             return;
         }
         for metric in [Metric::BusyFraction, Metric::LiveBytes] {
-            for server in layout.list_overloaded(metric) {
+            let overloaded = layout.list_overloaded(metric).into_iter();
+            for server in overloaded.filter(|server| !splitting.contains(server)) {
                 let count = previous_counts.get(&server).unwrap_or(&0) + 1;
                 self.overload_counts.insert(server, count);
                 if count >= REQUIRED_SAMPLES {

@@ -7,7 +7,7 @@ use super::balancer::Balancer;
 use super::catalog::{Change, edit_placement};
 use super::join_names;
 use super::leader::View;
-use crate::ids::Epoch;
+use crate::ids::{Epoch, NodeId};
 use crate::placement::Handoff;
 use crate::protocol::control::ServerStatus;
 
@@ -21,10 +21,15 @@ pub struct Handoffs {
 }
 
 impl Handoffs {
-    /// Every member has reported this leader's term, and none is lost.
-    pub fn plan_changes(&mut self, view: View) -> Option<Vec<Change>> {
+    /// Every member has reported this leader's term, and none is lost. See
+    /// [`Balancer::plan_moves`] for `splitting`.
+    pub fn plan_changes(
+        &mut self,
+        view: View,
+        splitting: &BTreeSet<NodeId>,
+    ) -> Option<Vec<Change>> {
         let change = match &view.placement.handoff {
-            None => self.start_handoff(view),
+            None => self.start_handoff(view, splitting),
             Some(handoff @ Handoff { last_epoch: None, .. }) => self.finish_preload(view, handoff),
             Some(handoff @ Handoff { last_epoch: Some(last), .. }) => {
                 finish_handoff(view, handoff, *last)
@@ -33,12 +38,12 @@ impl Handoffs {
         change.map(|change| vec![change])
     }
 
-    fn start_handoff(&mut self, view: View) -> Option<Change> {
+    fn start_handoff(&mut self, view: View, splitting: &BTreeSet<NodeId>) -> Option<Change> {
         let preload = view.catalog.newest.id;
         if preload < view.placement.first_epoch || view.catalog.get_rewrite_id().is_some() {
             return None;
         }
-        let targets = self.balancer.plan_moves(view)?;
+        let targets = self.balancer.plan_moves(view, splitting)?;
         let servers = join_names(targets.values().collect::<BTreeSet<_>>());
         tracing::info!(
             "preloading snapshot {preload} to move {} shards to {servers}",

@@ -15,6 +15,7 @@ use super::queries::Queries;
 use super::recovery::{self, Recovery};
 use super::retention::{self, Retention};
 use super::rounds::Rounds;
+use super::splitter::{self, Splitter};
 use super::tickets::Tickets;
 use super::{Event, ManagerOptions, status};
 use crate::ids::{Epoch, Generation, NodeId, Role};
@@ -101,6 +102,7 @@ pub struct Leader {
     recovery: Recovery,
     groups: GroupMaintenance,
     handoffs: Handoffs,
+    splitter: Splitter,
     retention: Retention,
     admin: Admin,
     queries: Queries,
@@ -136,6 +138,7 @@ impl Leader {
             recovery: Recovery::default(),
             groups: GroupMaintenance::default(),
             handoffs: Handoffs::default(),
+            splitter: Splitter::default(),
             retention: Retention::default(),
             admin: Admin::default(),
             queries: Queries::default(),
@@ -371,7 +374,8 @@ impl Leader {
     fn cut_if_due(&mut self, now: Time) -> Time {
         let Some(rounds) = &mut self.observed.rounds else { return Time::MAX };
         let interval = Duration::from_millis(self.observed.config.settings.snapshot.interval_ms);
-        match rounds.get_next_cut_time(interval, self.requested_epoch) {
+        match rounds.get_next_cut_time(interval, self.requested_epoch.max(self.admin.awaited_epoch))
+        {
             Some(time) if time > now => return time,
             Some(_) => rounds.announce_cut(now),
             None => {}
@@ -409,7 +413,7 @@ impl Leader {
                     effects,
                 )
             })
-            .or_else(|| is_review_due.then(|| self.plan_maintenance(replica)).flatten())
+            .or_else(|| is_review_due.then(|| self.plan_maintenance(replica, effects)).flatten())
             .or_else(|| self.plan_completion(&replica.catalog));
         if let Some(changes) = changes {
             let is_placement = |change: &Change| matches!(change, Change::SetPlacement(_));
@@ -443,15 +447,24 @@ impl Leader {
         changes
     }
 
-    fn plan_maintenance(&mut self, replica: &Replica) -> Option<Vec<Change>> {
+    fn plan_maintenance(
+        &mut self,
+        replica: &Replica,
+        effects: &mut Effects<Event>,
+    ) -> Option<Vec<Change>> {
         let view = self.observed.get_view(&replica.catalog)?;
         if !self.observed.is_authoritative(view.catalog) || view.health.stores.is_empty() {
             return None;
         }
         let is_steady = view.rounds.is_fenced() && !self.recovery.is_pending();
+        if is_steady {
+            let orders = self.splitter.plan_orders(view).into_iter();
+            effects.sends.extend(orders.map(|order| splitter::address_order(view, order)));
+        }
+        let splitting = &self.splitter.affected_servers;
         self.groups
             .plan_changes(view)
-            .or_else(|| is_steady.then(|| self.handoffs.plan_changes(view)).flatten())
+            .or_else(|| is_steady.then(|| self.handoffs.plan_changes(view, splitting)).flatten())
             .or_else(|| is_steady.then(|| admin::finish_rewrite(view)).flatten())
             .or_else(|| admin::finish_topology_change(view, &replica.list_members()))
             .or_else(|| self.retention.plan_changes(view))

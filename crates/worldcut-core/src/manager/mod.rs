@@ -12,6 +12,7 @@
 //! | `failover` | Chooses the servers that load a lost server's shards. |
 //! | `groups` | Chooses the stores that replicate each shard. |
 //! | `handoff`, `balancer` | Move shards between servers without a rollback. |
+//! | `splitter` | Divides crowded zones among shards, and merges them. |
 //! | `retention` | Chooses the snapshots to keep. |
 //! | `broadcast`, `tickets`, `admin`, `queries`, `status` | Talk to the other nodes and to tools. |
 
@@ -32,6 +33,7 @@ mod queries;
 mod recovery;
 mod retention;
 mod rounds;
+mod splitter;
 mod status;
 #[cfg(test)]
 mod tests;

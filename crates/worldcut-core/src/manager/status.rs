@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use super::catalog::Catalog;
 use super::consensus::Replica;
-use super::join_names;
 use super::leader::{Observations, View};
 use super::recovery::{Obstacle, Recovery};
+use super::{join_names, splitter};
 use crate::ids::{NodeId, Role};
 use crate::node::Time;
 use crate::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
@@ -70,6 +70,7 @@ pub fn build_status(
         recent_snapshots: catalog.recent_snapshots.iter().cloned().collect(),
         rollbacks: catalog.rollbacks.iter().cloned().collect(),
         nodes,
+        split_zones: observed.get_view(catalog).map(splitter::list_split_zones).unwrap_or_default(),
         warnings,
     }
 }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::control::{GatewayStatus, ServerLoad, StoreStatus};
-use crate::ids::{Epoch, Generation, NodeId, Tick};
+use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
 use crate::placement::Placement;
+use crate::split::ZoneLoad;
 use crate::topology::Topology;
 
 /// Starts the failure of a full snapshot that a rollback interrupted.
@@ -39,6 +40,11 @@ pub enum AdminRequest {
     DrainServer { server: NodeId },
     /// Lets a drained server take shards again. Answered by `Done`.
     UndrainServer { server: NodeId },
+    /// Divides a zone into at least `cell_count` cells on as many servers, which the balancer does
+    /// not merge. Answered by `Done` when the objects have moved and a complete snapshot has that.
+    SplitZone { zone: ShardId, cell_count: usize },
+    /// Makes a zone whole again. Answered like `SplitZone`.
+    MergeZone { zone: ShardId },
     /// Adds and removes machines and nodes. Answered by `Done` once removed nodes hold no shard,
     /// replica or vote. `expected` makes a concurrent change fail instead of being overwritten.
     SetTopology { expected: Arc<Topology>, topology: Arc<Topology> },
@@ -96,6 +102,8 @@ pub struct ClusterStatus {
     /// The most recent rollbacks, oldest first.
     pub rollbacks: Vec<RollbackInfo>,
     pub nodes: BTreeMap<NodeId, NodeStatus>,
+    /// The zones that are split, or are being split or merged.
+    pub split_zones: Vec<ZoneLoad>,
     /// Conditions that need an operator, such as a failing disk or a missing replica.
     pub warnings: Vec<String>,
 }

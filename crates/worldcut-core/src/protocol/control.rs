@@ -15,6 +15,7 @@ use crate::audit::Audit;
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
 use crate::placement::Pins;
 use crate::quarantine::HandlerId;
+use crate::split::{CellLoad, Split};
 
 /// The leader announces no cut above `max(complete, first_epoch - 1) + MAX_OPEN_SNAPSHOTS`, which
 /// lets the next generation choose a first epoch that was never used.
@@ -151,6 +152,10 @@ pub struct PartReport {
 /// Measurements of a server. Counters run from the start of its process.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ServerLoad {
+    /// The generation in which `shards` were measured.
+    pub generation: Generation,
+    /// The game works with split zones.
+    pub allows_splits: bool,
     pub shards: Vec<ShardLoad>,
     /// The fraction of the last second that the tick thread spent in handlers and tick functions.
     pub busy_fraction: f32,
@@ -169,7 +174,7 @@ pub struct ServerLoad {
     pub changed_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ShardLoad {
     pub shard: ShardId,
     pub object_count: u32,
@@ -177,6 +182,10 @@ pub struct ShardLoad {
     pub live_bytes: u64,
     /// This shard's share of [`ServerLoad::busy_fraction`].
     pub busy_fraction: f32,
+    /// The split of the shard's own zone, if that was ever split.
+    pub split: Option<Box<Split>>,
+    /// Its cell of its own zone, which is all of a whole one, and the cells that it hosts.
+    pub cells: Vec<CellLoad>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

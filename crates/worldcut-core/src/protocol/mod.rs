@@ -25,6 +25,8 @@ pub enum Message {
     Placement(Arc<Placement>),
     /// Leader to a server, on each heartbeat while another server is suspected.
     Preload(control::Preload),
+    /// Leader to the server of a zone, until its load report shows the effect.
+    SplitOrder(crate::split::FencedOrder),
     /// Server to the leader, on each change and each heartbeat.
     ServerStatus(Box<control::ServerStatus>),
     /// Leader to a server whose status has batch counts, once it has those of every server.

@@ -114,9 +114,13 @@ impl Server {
                 object_count: owned.shard.table.indexes.object_count as u32,
                 live_bytes: owned.shard.table.get_byte_count() as u64,
                 busy_fraction: busy_time.div_duration_f32(elapsed),
+                split: owned.shard.read_split(*shard).map(Box::new),
+                cells: owned.shard.measure_cells(self.executor.map, self.executor.tick),
             });
         }
         ServerLoad {
+            generation: self.executor.generation,
+            allows_splits: self.game.allows_splits(),
             busy_fraction: shards.iter().map(|shard| shard.busy_fraction).sum(),
             shards,
             tick_count: meter.tick_count,

@@ -29,7 +29,7 @@ use self::rewrite::Rewrite;
 use self::status::Reporter;
 use self::ticks::{MAX_LATE_TICKS, Ticker};
 use self::upload::Uploader;
-use crate::api::Game;
+use crate::api::{Game, Zone};
 use crate::ids::{NodeId, ShardId};
 use crate::node::{JobClass, Node, NodeConfig, Time};
 use crate::origin::OriginReader;
@@ -37,6 +37,7 @@ use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::control::{Directive, Preload};
 use crate::quarantine::{HandlerId, Probe};
+use crate::split::FencedOrder;
 use crate::world::Executor;
 
 type Effects = crate::node::Effects<Event>;
@@ -158,6 +159,17 @@ impl Server {
         self.follow_directive(effects);
     }
 
+    fn handle_split_order(&mut self, FencedOrder { generation, order }: &FencedOrder) {
+        if self.run.is_running
+            && *generation == self.executor.generation
+            && self.executor.owns_shard(order.zone)
+            && let Some(owned) = self.shards.get_mut(&order.zone)
+        {
+            let (game, executor) = (&*self.game, &mut self.executor);
+            Zone { game, shard: &mut owned.shard, executor }.obey_split_order(order);
+        }
+    }
+
     /// Acts on the newest directive, once the placement that it names is here.
     fn follow_directive(&mut self, effects: &mut Effects) {
         let (Some((_, directive)), Some(placement)) = (self.directive, self.get_placement()) else {
@@ -189,6 +201,7 @@ impl Node for Server {
             Message::Placement(placement) => self.handle_placement(placement, effects),
             Message::BatchTotal(total) => self.handle_batch_total(total),
             Message::Preload(preload) => self.handle_preload(now, preload, effects),
+            Message::SplitOrder(order) => self.handle_split_order(&order),
             Message::Traffic(traffic) => self.handle_traffic(from, traffic, effects),
             Message::SessionRequests(requests) => self.handle_requests(from, &requests, effects),
             Message::Written(written) if written.generation == self.executor.generation => {

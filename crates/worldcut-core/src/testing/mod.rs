@@ -4,6 +4,9 @@
 mod misuse;
 mod sessions;
 #[cfg(test)]
+mod split_tests;
+mod splits;
+#[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
@@ -128,7 +131,8 @@ impl TestWorld {
         self.run_handler(object, |context| context.get(key))
     }
 
-    /// Returns the shard that holds `object`, or `None` if it does not exist.
+    /// Returns the shard that holds `object`, or `None` if it does not exist. In a split zone that
+    /// can be a host.
     pub fn find_shard(&mut self, object: ObjectId) -> Option<ShardId> {
         for _ in 0..MAX_DELIVERY_COUNT {
             let mut shards = self.shards.iter();
@@ -165,6 +169,7 @@ impl TestWorld {
             let mut progress = TickProgress::default();
             self.run_system(shard, |zone| while !zone.run_tick_step(&mut progress) {});
         }
+        self.settle_splits();
     }
 
     /// Runs `tick_count` ticks, and delivers all messages after each.

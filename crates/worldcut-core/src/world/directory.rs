@@ -183,7 +183,7 @@ impl Zone<'_> {
         rows
     }
 
-    fn send_body(&mut self, shard: ShardId, to: ObjectId, body: Body) {
+    pub(super) fn send_body(&mut self, shard: ShardId, to: ObjectId, body: Body) {
         self.send_envelope(&Envelope { shard, to, stamp: None, cargo: Cargo::default(), body });
     }
 

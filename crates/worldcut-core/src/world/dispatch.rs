@@ -47,6 +47,7 @@ impl Zone<'_> {
                 self.record_arrival(envelope.to, shard, migration_count);
             }
             Body::Tombstone => self.set_location(envelope.to, None),
+            Body::Split { row } => self.store_split(row.0),
             _ => match self.shard.table.find_object(envelope.to) {
                 Some(slot) => self.deliver_message(slot, &envelope),
                 None => self.forward_message(envelope),
@@ -178,8 +179,8 @@ impl Zone<'_> {
         let (staging, shard) = (&mut self.executor.staging, &mut *self.shard);
         shard.summary.counters = staging.counters;
         shard.table.write_rows(id, staging.rows.drain(..));
-        for (new_id, meta) in staging.new_objects.drain(..) {
-            shard.table.write_row(new_id, RowKey::META, Some(meta));
+        for (new_id, key, row) in staging.new_objects.drain(..) {
+            shard.table.write_row(new_id, key, Some(row));
         }
         for (key, row) in staging.outbox_rows.drain(..) {
             shard.table.write_row(ObjectId::from_zone(shard.id), key, Some(row));

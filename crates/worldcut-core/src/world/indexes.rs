@@ -1,6 +1,6 @@
 //! Lookup structures derived from a shard's rows. Loading and undo rebuild them as a side effect.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::fast::FixedState;
 use indexmap::{IndexMap, IndexSet};
@@ -9,8 +9,9 @@ use super::Value;
 use super::session::{CONNECTION_KEY, ConnectionRow};
 use super::table::get_row_bytes;
 use crate::codec;
-use crate::ids::{ObjectId, Tick};
+use crate::ids::{ObjectId, ShardId, Tick};
 use crate::rows::{RowKey, tag};
+use crate::split::Split;
 use crate::topology::Position;
 
 #[derive(Default)]
@@ -22,6 +23,10 @@ pub(crate) struct Indexes {
     pub timers: BTreeSet<(Tick, ObjectId, u64)>,
     pub ticking: IndexSet<ObjectId, FixedState>,
     pub positions: IndexMap<ObjectId, Position, FixedState>,
+    /// The zone of each object that is in another zone than this shard's own.
+    pub guests: IndexMap<ObjectId, ShardId, FixedState>,
+    /// The zones of the world that are not whole.
+    pub splits: BTreeMap<ShardId, Split>,
     /// Connections that have not been closed. Those of an earlier generation are stale.
     pub connections: IndexMap<ObjectId, ConnectionRow, FixedState>,
 }
@@ -54,6 +59,15 @@ impl Indexes {
             }
             tag::TICKING if after.is_some() => drop(self.ticking.insert(id)),
             tag::TICKING => drop(self.ticking.swap_remove(&id)),
+            tag::SPLIT => {
+                let split = after.and_then(|row| codec::decode::<Split>(row).ok());
+                self.splits.remove(&ShardId(key.key as u16));
+                let divided = split.filter(|split| !split.is_whole());
+                self.splits.extend(divided.map(|split| (split.zone, split)));
+            }
+            tag::POSITION if key == RowKey::GUEST_ZONE => {
+                set_entry(&mut self.guests, id, after.and_then(|row| codec::decode(row).ok()));
+            }
             tag::POSITION => {
                 set_entry(&mut self.positions, id, after.and_then(|row| codec::decode(row).ok()));
             }

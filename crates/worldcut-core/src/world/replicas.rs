@@ -1,23 +1,23 @@
 //! Read-only copies of the objects in and around a zone.
 //!
 //! In each *round* a zone copies its own positioned objects, and sends those near a border to the
-//! zone across it. Each such set replaces the one before, so a lost set costs only freshness, and
+//! zone across it, or to the shard of each nearby cell of a split zone. Each such set replaces the one before, so a lost set costs only freshness, and
 //! nothing here is saved. An object that emigrates stays in the sets of the zone that it left
 //! until the next zone's copy appears, so that observers see neither a gap nor a duplicate.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
+use indexmap::map::Entry;
 use serde::{Deserialize, Serialize};
 
-use super::{Object, Value};
+use super::{Object, Shard, Value};
 use crate::api::{BORDER_HYSTERESIS, Game, Zone};
 use crate::codec;
 use crate::ids::{ObjectId, ShardId, Tick};
 use crate::rows::{Meta, RowKey, Typed, tag};
-use crate::topology::{Position, WorldMap, ZONE_SIZE};
+use crate::topology::{Area, Position, WorldMap, ZONE_SIZE};
 
 /// Replicas are sorted into horizontal strips of this height, which divides [`ZONE_SIZE`].
 const STRIP_HEIGHT: f32 = 10.0;
@@ -55,6 +55,10 @@ impl Replica {
 
     pub fn get_meta(&self) -> Meta<'_> {
         codec::decode(&self.meta).expect("only the engine writes meta rows")
+    }
+
+    fn is_newer_than(&self, other: &Self) -> bool {
+        self.get_meta().migration_count > other.get_meta().migration_count
     }
 
     /// Lists the key and value of each visible row, in order of type tag.
@@ -124,22 +128,21 @@ impl Replicas {
     fn drop_outdated(&mut self, tick: Tick) {
         self.received.retain(|_, (round, _)| self.round_count - *round < EXPIRY_ROUNDS);
         self.departed.retain(|(departure, departed)| {
-            let mut reported = self.received.values().flat_map(|(_, set)| &set.replicas);
-            let is_newer = |replica: &Replica| {
-                replica.id == departed.id
-                    && replica.get_meta().migration_count > departed.get_meta().migration_count
-            };
-            tick < departure + DEPARTURE_TICKS && !reported.any(is_newer)
+            let reported = self.current.get(&departed.id);
+            tick < departure + DEPARTURE_TICKS
+                && !reported.is_some_and(|replica| replica.is_newer_than(departed))
         });
     }
 
     /// Makes `current` the newest copy of each object in `own` and in the neighbors' sets.
-    fn rebuild_current(&mut self, mut own: Vec<Replica>) {
-        own.extend(self.received.values().flat_map(|(_, set)| &set.replicas).cloned());
-        own.sort_by_cached_key(|replica| Reverse(replica.get_meta().migration_count));
+    fn rebuild_current(&mut self, own: Vec<Replica>) {
+        let received = self.received.values().flat_map(|(_, set)| &set.replicas).cloned();
         self.current.clear();
-        for replica in own {
-            self.current.entry(replica.id).or_insert(replica);
+        for replica in own.into_iter().chain(received) {
+            match self.current.entry(replica.id) {
+                Entry::Occupied(known) if !replica.is_newer_than(known.get()) => {}
+                entry => drop(entry.insert_entry(replica)),
+            }
         }
         self.current.sort_unstable_by(|first_id, first, second_id, second| {
             let ((first_strip, first_x), (second_strip, second_x)) =
@@ -168,21 +171,34 @@ fn list_intervals(x: f32, radius: f32, width: f32) -> impl Iterator<Item = (f32,
     [(min, max)].into_iter().chain(left.or(right))
 }
 
-/// Lists each other zone that shares an edge or a corner with the zone of `shard` once.
-fn list_adjacent_shards(map: WorldMap, shard: ShardId) -> Vec<ShardId> {
-    let (center, steps) = (map.get_zone_center(shard), [-ZONE_SIZE, 0.0, ZONE_SIZE]);
+/// Lists `zone` and those that share an edge or a corner with it. On a small map they repeat.
+fn list_surrounding_zones(map: WorldMap, zone: ShardId) -> impl Iterator<Item = ShardId> {
+    let (center, steps) = (map.get_zone_center(zone), [-ZONE_SIZE, 0.0, ZONE_SIZE]);
     let points = steps.map(|x| steps.map(|y| Position { x: center.x + x, y: center.y + y }));
-    let mut shards: Vec<_> = points.as_flattened().iter().map(|p| map.find_shard(*p)).collect();
-    shards.sort_unstable();
-    shards.dedup();
-    shards.retain(|adjacent| *adjacent != shard);
-    shards
+    points.into_iter().flatten().map(move |point| map.find_shard(point))
+}
+
+/// Lists the areas from which an object of `shard` may be visible, by the other shard that has them.
+fn list_neighbors(map: WorldMap, shard: &Shard) -> Vec<(ShardId, Area)> {
+    let own_zones = shard.list_own_splits().map(|split| split.zone).chain([shard.id]);
+    let zones = own_zones.flat_map(|zone| list_surrounding_zones(map, zone));
+    let mut neighbors = Vec::new();
+    for zone in BTreeSet::from_iter(zones) {
+        match shard.table.indexes.splits.get(&zone) {
+            Some(split) => neighbors.extend(split.list_cells(map)),
+            None => neighbors.push((zone, map.get_zone_area(zone))),
+        }
+    }
+    neighbors.retain(|(neighbor, _)| *neighbor != shard.id);
+    neighbors.sort_by_key(|(neighbor, _)| *neighbor);
+    neighbors
 }
 
 impl Zone<'_> {
     /// Runs one round, for observers that see as far as `radius`.
     pub(crate) fn refresh_replicas(&mut self, radius: f32) {
         let (map, tick, from) = (self.executor.map, self.executor.tick, self.shard.id);
+        let neighbors = list_neighbors(map, self.shard);
         let (table, replicas) = (&self.shard.table, &mut self.shard.replicas);
         replicas.round_count += 1;
         replicas.drop_outdated(tick);
@@ -193,17 +209,22 @@ impl Zone<'_> {
         let departed = replicas.departed.iter().map(|(_, replica)| replica.clone());
         let own: Vec<_> = present.chain(departed).collect();
 
-        let previously_served = std::mem::take(&mut replicas.served);
-        for to in list_adjacent_shards(map, from) {
+        let mut outdated = std::mem::take(&mut replicas.served);
+        for areas in neighbors.chunk_by(|(first, _), (second, _)| first == second) {
             let is_visible = |replica: &&Replica| {
-                map.is_near_zone(replica.position, to, BORDER_HYSTERESIS + radius)
+                let margin = BORDER_HYSTERESIS + radius;
+                areas.iter().any(|(_, area)| map.is_near_area(replica.position, *area, margin))
             };
-            let set: Vec<_> = own.iter().filter(is_visible).cloned().collect();
-            replicas.served.extend((!set.is_empty()).then_some(to));
-            if !set.is_empty() || previously_served.contains(&to) {
+            let (to, set) = (areas[0].0, Vec::from_iter(own.iter().filter(is_visible).cloned()));
+            if !set.is_empty() {
+                outdated.retain(|shard| *shard != to);
+                replicas.served.push(to);
                 self.executor.border_sets.push(BorderSet { to, from, tick, replicas: set });
             }
         }
+        let empty =
+            outdated.into_iter().map(|to| BorderSet { to, from, tick, replicas: Vec::new() });
+        self.executor.border_sets.extend(empty);
         replicas.rebuild_current(own);
     }
 

@@ -19,6 +19,8 @@ pub(crate) struct Shard {
     pub table: Table,
     pub summary: Summary,
     pub replicas: Replicas,
+    /// Objects that another shard should hold, as of the last search. Each is checked again.
+    pub misplaced: Vec<ObjectId>,
 }
 
 impl Shard {
@@ -28,6 +30,7 @@ impl Shard {
             table: Table::default(),
             summary: Summary::default(),
             replicas: Replicas::default(),
+            misplaced: Vec::new(),
         }
     }
 

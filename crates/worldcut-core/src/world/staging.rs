@@ -22,8 +22,8 @@ pub(crate) struct Staging {
     /// Ledger entries and their reasons.
     pub mints: Vec<(Holding, u16)>,
     pub destructions: Vec<(Holding, u16)>,
-    /// New objects and their meta rows.
-    pub new_objects: Vec<(ObjectId, Value)>,
+    /// The first rows of new objects.
+    pub new_objects: Vec<(ObjectId, RowKey, Value)>,
     /// Events and records of repairs to add to the zone's object.
     pub outbox_rows: Vec<(RowKey, Value)>,
     pub counters: IdCounters,

@@ -29,6 +29,9 @@ impl Zone<'_> {
     /// Runs the next step of the current tick, and returns whether it was the last.
     pub(crate) fn run_tick_step(&mut self, progress: &mut TickProgress) -> bool {
         let game = self.game;
+        if matches!(progress, TickProgress::Starting) {
+            self.migrate_misplaced_objects();
+        }
         loop {
             let indexes = &self.shard.table.indexes;
             *progress = match progress {

@@ -56,6 +56,10 @@ impl Zone<'_> {
         let mut nearest = Vec::new();
         for (player, connection) in &self.shard.table.indexes.connections {
             let Some(own) = replicas.get_replica(*player) else { continue };
+            if !self.shard.covers_object(executor.map, *player, own.position) {
+                // An outdated split has sent it here, and its frame could have a gap.
+                continue;
+            }
             for search_radius in [radius.min(crowd_radius), radius] {
                 nearest.clear();
                 nearest.extend(replicas.find_nearby(executor.map, own.position, search_radius));

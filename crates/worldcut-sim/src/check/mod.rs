@@ -7,6 +7,7 @@ mod disk_index;
 mod history;
 mod recount;
 mod replicas;
+mod splits;
 #[cfg(test)]
 mod tests;
 mod ticks;

@@ -10,7 +10,9 @@ use worldcut_core::archive::ShardImage;
 use worldcut_core::codec;
 use worldcut_core::ids::{Currency, Epoch, Generation, ItemId, ObjectId, ShardId};
 use worldcut_core::rows::{Body, Envelope, Meta, RowKey, tag, unpack_balance_key};
+use worldcut_core::split::Split;
 
+use super::splits::check_splits;
 use super::{Check, Violation, ensure};
 use crate::game::{self, ActionIndex, Canvas, CanvasDigest, Change, Effect, Receipt, Stage, Visit};
 use crate::plan::Plan;
@@ -63,7 +65,11 @@ pub struct Snapshot {
     pub item_owners: BTreeMap<ItemId, ObjectId>,
     pub in_flight_count: u64,
     pub parked_count: u64,
-    /// Messages, calls, timers and chests: everything that must be gone in the end.
+    /// Shard 0's copy of the split of each zone that was ever split.
+    pub splits: BTreeMap<ShardId, Split>,
+    /// The objects that another shard than that of their zone holds.
+    pub guest_count: u64,
+    /// Messages, calls, timers, chests and changes of splits: everything that must be gone in the end.
     pub unfinished_count: u64,
     pub(crate) actions: BTreeMap<ActionIndex, Trace>,
     /// The [`compute_digest`] of each shard.
@@ -112,13 +118,15 @@ pub(super) fn recount_snapshot<'a>(
     let result = result.and_then(|()| recount.check_objects(plan));
     let result = result.and_then(|()| recount.check_actions(plan));
     let result = result.and_then(|()| recount.check_replica_reads());
+    let result =
+        result.and_then(|()| check_splits(plan.get_map(), images.clone(), &mut recount.snapshot));
     match result.and_then(|()| recount.check_ledgers(images)) {
         Ok(()) => Ok(recount.snapshot),
         Err(Violation { check, detail }) => Err(check.fail(format!("snapshot {epoch}: {detail}"))),
     }
 }
 
-fn decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Violation> {
+pub(super) fn decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Violation> {
     codec::decode(bytes).map_err(|error| Check::ReplicaContents.fail(error))
 }
 

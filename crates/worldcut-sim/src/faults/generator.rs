@@ -267,6 +267,17 @@ impl FaultGenerator {
         }
     }
 
+    /// Returns a request for one of the first zones, which have players, and how far it gets
+    /// before the faults start.
+    pub fn draw_split_request(&mut self) -> (AdminRequest, Duration) {
+        let zone = self.plan.get_player(self.random.draw_index(2)).get_home();
+        let request = match self.random.choose_one(&[1, 2, 2, 3]) {
+            1 => AdminRequest::MergeZone { zone },
+            cell_count => AdminRequest::SplitZone { zone, cell_count },
+        };
+        (request, self.random.draw_duration(Duration::from_millis(2_500)))
+    }
+
     /// Drains a server, but never the last one.
     fn draw_drain_request(&mut self, topology: &Topology) -> Option<AdminRequest> {
         let server = self.choose_node(topology, Role::Server);

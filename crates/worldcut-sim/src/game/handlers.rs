@@ -98,6 +98,7 @@ pub(crate) fn build_game(plan: &Arc<Plan>, system_run_count: Arc<AtomicU64>) -> 
     game.add_system(move |zone| (0..credit_count).for_each(|_| send_credit(zone)));
     game.set_genesis(move |zone| create_players(zone, &plan));
     game.add_system(move |_| _ = system_run_count.fetch_add(1, Ordering::Relaxed));
+    game.allow_zone_splits();
     game.add_action("run", start_action);
     game.add_handler(PLAYER_KIND, visit_player);
     game.add_continuation(settle_call);

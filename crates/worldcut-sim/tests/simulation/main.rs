@@ -8,4 +8,5 @@ mod regressions;
 mod reports;
 mod rules;
 mod seeds;
+mod splits;
 mod support;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use tokio::time::{Instant, sleep, timeout_at};
-use worldcut_core::ids::{Epoch, NodeId, Role};
+use worldcut_core::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{
     AdminReply, AdminRequest, ClusterState, ClusterStatus, SnapshotInfo,
@@ -108,6 +108,16 @@ impl AdminClient {
     /// Lets a drained server take shards again.
     pub async fn undrain_server(&self, server: NodeId) -> Result<()> {
         self.wait_until_done(AdminRequest::UndrainServer { server }).await
+    }
+
+    /// Waits until `zone` has at least `cell_count` cells, and that is durable.
+    pub async fn split_zone(&self, zone: ShardId, cell_count: usize) -> Result<()> {
+        self.wait_until_done(AdminRequest::SplitZone { zone, cell_count }).await
+    }
+
+    /// Waits until `zone` is whole, and that is durable.
+    pub async fn merge_zone(&self, zone: ShardId) -> Result<()> {
+        self.wait_until_done(AdminRequest::MergeZone { zone }).await
     }
 
     /// Replaces the topology if it still equals `expected`, and waits until the removed nodes hold

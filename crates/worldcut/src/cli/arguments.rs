@@ -9,6 +9,7 @@ use worldcut_core::topology::MachineIndex;
 use super::backup::BackupCommand;
 use super::nodes::SHUTDOWN_TIMEOUT;
 use super::repair::RepairCommand;
+use super::zones::ZoneCommand;
 use crate::cluster::{DEFAULT_TOKEN_LIFETIME, NodeOptions};
 
 /// A multi-server game world that saves consistent snapshots many times a second
@@ -97,6 +98,9 @@ pub(super) enum AdminCommand {
     /// Change one object's assets or components, and wait until that is durable
     #[command(subcommand)]
     Repair(RepairCommand),
+    /// Split a crowded zone among servers, or merge it, without a rollback
+    #[command(subcommand)]
+    Zone(ZoneCommand),
     /// Add or drain a server, without a rollback
     #[command(subcommand)]
     Server(ServerCommand),

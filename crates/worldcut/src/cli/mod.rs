@@ -8,6 +8,7 @@ mod output;
 mod repair;
 mod snapshots;
 mod up;
+mod zones;
 
 use std::fs::File;
 use std::io::{self, IsTerminal};

@@ -14,7 +14,7 @@ use super::arguments::{
     AdminCommand, MachineCommand, ManagerCommand, ServerCommand, TokenArguments,
 };
 use super::output::{format_table, print_result, start_progress};
-use super::{Options, inspect, repair, snapshots};
+use super::{Options, inspect, repair, snapshots, zones};
 use crate::admin::AdminClient;
 use crate::cluster::{Cluster, NodeDetails, NodeReport, Status, format_machine};
 
@@ -43,7 +43,10 @@ pub(super) async fn run_admin_command(
             let status = cluster.get_status(admin).await?;
             let header = ["NAME", "MACHINE", "UP", "PID", "DETAILS"];
             let table = format_table(header, status.nodes.iter().map(format_node));
-            print_result(options, &status, format!("{}\n\n{table}", format_summary(&status)))
+            let mut sections = vec![format_summary(&status), table];
+            let splits = Some(&status.split_zones).filter(|splits| !splits.is_empty());
+            sections.extend(splits.map(|splits| zones::format_splits(splits)));
+            print_result(options, &status, sections.join("\n\n"))
         }
         AdminCommand::Snapshot(command) => {
             snapshots::run_command(admin, options, command, build_game).await
@@ -57,6 +60,7 @@ pub(super) async fn run_admin_command(
                 json!({"object": object, "server": to_server.to_string(), "snapshot": snapshot});
             print_result(options, value, format!("Migrated object {object} to {to_server}."))
         }
+        AdminCommand::Zone(command) => zones::run_command(admin, options, command).await,
         AdminCommand::Server(command) => run_server_command(cluster, admin, options, command).await,
         AdminCommand::Machine(command) => {
             run_machine_command(cluster, admin, options, command, build_game).await

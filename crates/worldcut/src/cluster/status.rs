@@ -11,7 +11,7 @@ use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
 use worldcut_core::topology::Topology;
 
 use super::node::get_incarnation_pid;
-use super::{Cluster, format_machine, format_public_url};
+use super::{Cluster, SplitReport, format_machine, format_public_url};
 use crate::admin::AdminClient;
 
 /// Longer than an election, so that a change of leader does not look like a lost quorum.
@@ -42,6 +42,7 @@ pub struct Status {
     pub dashboard: String,
     pub warnings: Vec<String>,
     pub nodes: Vec<NodeReport>,
+    pub split_zones: Vec<SplitReport>,
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -147,6 +148,7 @@ impl Cluster {
             dashboard: dashboards.into_iter().next().unwrap_or_default(),
             warnings: view.map(|view| view.warnings.clone()).unwrap_or_default(),
             nodes,
+            split_zones: view.map(SplitReport::list_from_status).unwrap_or_default(),
         })
     }
 

@@ -8,6 +8,7 @@ mod nodes;
 mod placement;
 mod recovery;
 mod rounds;
+mod splits;
 
 use std::time::Duration;
 

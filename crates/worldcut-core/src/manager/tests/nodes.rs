@@ -11,6 +11,7 @@ use crate::protocol::control::{
     BatchCounts, BatchTotal, Directive, GatewayStatus, PartReport, ServerLoad, ServerStatus,
     ShardLoad, StoreStatus,
 };
+use crate::split::SplitOrder;
 
 pub struct FakeNode {
     id: NodeId,
@@ -23,6 +24,7 @@ pub struct FakeNode {
     pub directive: Directive,
     /// The newest total of each epoch of the current generation.
     pub totals: BTreeMap<Epoch, BatchTotal>,
+    pub split_orders: Vec<SplitOrder>,
     /// A store keeps this across restarts.
     pub newest_known: (Generation, Epoch),
 }
@@ -31,6 +33,7 @@ impl FakeNode {
     pub fn new(id: NodeId, incarnation: Incarnation, newest_known: (Generation, Epoch)) -> Self {
         let directive = Directive::default();
         Self {
+            split_orders: Vec::new(),
             id,
             incarnation,
             sequence: 0,
@@ -71,6 +74,7 @@ impl FakeNode {
                     };
                 }
             }
+            Message::SplitOrder(fenced) => self.split_orders.push(fenced.order),
             _ => {}
         }
     }

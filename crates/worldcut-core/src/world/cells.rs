@@ -1,0 +1,163 @@
+//! A shard's part in zone splitting: it stores every split, migrates the objects that are outside
+//! its cells, and measures those cells for the leader. See [`crate::split`].
+
+use super::{Invocation, Shard, Value};
+use crate::api::{Origin, Sender, Zone};
+use crate::codec::{self, Slice};
+use crate::ids::{ObjectId, ShardId, Tick};
+use crate::rows::{Body, RowKey, tag};
+use crate::split::{ANNOUNCEMENT_TICKS, CellLoad, Line, Split, SplitOrder};
+use crate::topology::{Position, WorldMap};
+
+/// The ticks between two searches for objects that are outside their cells.
+const SEARCH_PERIOD_TICKS: Tick = 10;
+
+/// In one tick a shard migrates at most this many objects, or stops once it has passed this many
+/// bytes. That is well under a millisecond on each side.
+const TICK_MIGRATION_COUNT: usize = 32;
+const TICK_MIGRATION_BYTES: usize = 256 << 10;
+
+/// The number of positions from which a cell's median is estimated.
+const SAMPLE_COUNT: usize = 128;
+
+fn get_split_key(zone: ShardId) -> RowKey {
+    RowKey::new(tag::SPLIT, zone.0.into())
+}
+
+impl Shard {
+    /// Returns the zone that an object of this shard is in.
+    pub fn get_zone(&self, object: ObjectId) -> ShardId {
+        self.table.indexes.guests.get(&object).copied().unwrap_or(self.id)
+    }
+
+    /// Returns this shard's copy of the split of `zone`, unless that zone was never split.
+    pub fn read_split(&self, zone: ShardId) -> Option<Split> {
+        let row = self.table.get_row(ObjectId::from_zone(self.id), get_split_key(zone))?;
+        Some(codec::decode(row).expect("only the engine writes split rows"))
+    }
+
+    /// Lists the splits in which this shard has a cell.
+    pub fn list_own_splits(&self) -> impl Iterator<Item = &Split> {
+        self.table.indexes.splits.values().filter(|split| split.involves_shard(self.id))
+    }
+
+    /// Returns whether this shard gets every replica that `object` can see from `position`.
+    pub fn covers_object(&self, map: WorldMap, object: ObjectId, position: Position) -> bool {
+        let zone = self.get_zone(object);
+        match self.table.indexes.splits.get(&zone) {
+            Some(split) => split.covers_position(map, self.id, position),
+            None => zone == self.id,
+        }
+    }
+
+    /// Measures this shard's cell of its own zone, and those that it hosts.
+    pub fn measure_cells(&self, map: WorldMap, tick: Tick) -> Vec<CellLoad> {
+        let own = self.read_split(self.id).unwrap_or_else(|| Split::new(self.id));
+        let hosted = self.list_own_splits().filter(|split| split.zone != self.id);
+        let splits = std::iter::once(&own).chain(hosted);
+        splits.map(|split| self.measure_cell(map, tick, split)).collect()
+    }
+
+    fn measure_cell(&self, map: WorldMap, tick: Tick, split: &Split) -> CellLoad {
+        let positions = || self.list_movable().filter(|(id, _)| self.get_zone(*id) == split.zone);
+        let object_count = positions().count();
+        let area = split.layout.find_area(map.get_zone_area(split.zone), self.id);
+        let sample = positions().step_by(object_count.div_ceil(SAMPLE_COUNT).max(1));
+        let sample = sample.filter_map(|(_, position)| Some(map.clamp_position(position, area?)));
+        // By then no shard still sends objects to where the previous layout would put them.
+        let is_drained = split.previous.is_some()
+            && tick >= split.start_tick + ANNOUNCEMENT_TICKS
+            && positions().all(|(_, at)| split.is_near_cell(map, &split.layout, self.id, at));
+        CellLoad {
+            zone: split.zone,
+            shard: self.id,
+            version: split.version,
+            object_count: object_count as u32,
+            median: Line::from_positions(&Vec::from_iter(sample)),
+            is_drained,
+        }
+    }
+
+    /// Lists the objects that have a position and can migrate.
+    fn list_movable(&self) -> impl Iterator<Item = (ObjectId, Position)> {
+        let positions = self.table.indexes.positions.iter().map(|(id, position)| (*id, *position));
+        positions.filter(|(id, _)| *id != ObjectId::from_zone(self.id))
+    }
+
+    /// Returns the shard that should hold `object`, if that is not this one.
+    fn find_new_holder(&self, map: WorldMap, tick: Tick, object: ObjectId) -> Option<ShardId> {
+        let (indexes, zone) = (&self.table.indexes, self.get_zone(object));
+        let (Some(split), Some(&position)) =
+            (indexes.splits.get(&zone), indexes.positions.get(&object))
+        else {
+            return (zone != self.id).then_some(zone);
+        };
+        let is_near = |layout| split.is_near_cell(map, layout, self.id, position);
+        let stays = match &split.previous {
+            // A shard whose tick is ahead may have started already.
+            Some(_) if tick < split.start_tick => split.covers_position(map, self.id, position),
+            // A new border has no hysteresis at first, or it would not halve a dense crowd.
+            Some(previous) if split.find_holder(map, previous, position) == self.id => false,
+            _ => is_near(&split.layout),
+        };
+        let holder = split.find_holder(map, split.get_layout(tick), position);
+        (!stays && holder != self.id).then_some(holder)
+    }
+}
+
+impl Zone<'_> {
+    /// Changes the split of this shard's own zone if `order` applies, and tells every other shard.
+    pub(crate) fn obey_split_order(&mut self, order: &SplitOrder) {
+        let (zone, executor) = (self.shard.id, &*self.executor);
+        let split = self.shard.read_split(zone).unwrap_or_else(|| Split::new(zone));
+        let Some(split) = split.apply_order(order, executor.epoch, executor.tick) else { return };
+        let row = codec::encode(&split);
+        self.store_split(&row);
+        for shard in self.executor.map.list_shards().filter(|shard| *shard != zone) {
+            self.send_body(shard, ObjectId::from_zone(shard), Body::Split { row: Slice(&row) });
+        }
+    }
+
+    /// Stores an encoded split, unless a newer one has overtaken it. The row of a merged zone stays
+    /// for that comparison.
+    pub(super) fn store_split(&mut self, row: &[u8]) {
+        let split: Split = codec::decode(row).expect("only the engine writes split rows");
+        if self.shard.read_split(split.zone).is_none_or(|known| known.version < split.version) {
+            let (object, key) = (self.get_zone_object(), get_split_key(split.zone));
+            self.shard.table.write_row(object, key, Some(Value::from(row)));
+        }
+    }
+
+    /// Migrates one tick's worth of the objects that another shard should hold.
+    pub(super) fn migrate_misplaced_objects(&mut self) {
+        let (map, tick) = (self.executor.map, self.executor.tick);
+        if self.shard.misplaced.is_empty() && tick.is_multiple_of(SEARCH_PERIOD_TICKS) {
+            self.shard.misplaced = self.list_misplaced_objects();
+        }
+        let (mut object_count, mut byte_count) = (0, 0);
+        while object_count < TICK_MIGRATION_COUNT
+            && byte_count < TICK_MIGRATION_BYTES
+            && let Some(object) = self.shard.misplaced.pop()
+        {
+            object_count += 1;
+            let Some(slot) = self.shard.table.find_object(object) else { continue };
+            let Some(holder) = self.shard.find_new_holder(map, tick, object) else { continue };
+            byte_count += self.shard.table.get_slot(slot).1.get_byte_count();
+            let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
+            // It fails while a server is full or the object is too large. The next search retries.
+            _ = self.execute_handler(invocation, |context| {
+                context.stage_migration(context.get_shard(), holder)
+            });
+        }
+    }
+
+    fn list_misplaced_objects(&self) -> Vec<ObjectId> {
+        let (shard, indexes) = (&*self.shard, &self.shard.table.indexes);
+        let is_split = indexes.splits.contains_key(&shard.id);
+        let own = is_split.then(|| shard.list_movable()).into_iter().flatten();
+        let own = own.map(|(id, _)| id).filter(|id| !indexes.guests.contains_key(id));
+        let (map, tick) = (self.executor.map, self.executor.tick);
+        let objects = own.chain(indexes.guests.keys().copied());
+        objects.filter(|object| shard.find_new_holder(map, tick, *object).is_some()).collect()
+    }
+}
