@@ -136,3 +136,14 @@ fn invalid_input_is_named_and_creates_nothing() {
     cluster.expect_error("status", "not a cluster directory");
     assert!(!cluster.get_directory().exists());
 }
+
+#[test]
+fn sigabrt_ends_a_server_and_blames_no_handler() {
+    let cluster = TestCluster::start("--no-restart --set load.tick_cpu_ms=30");
+    let server = "server-1".parse().unwrap();
+    let nodes = worldcut::cluster::Cluster::open(cluster.get_directory()).unwrap();
+    nodes.signal_node(server, worldcut::cluster::Signal::ABORT).unwrap();
+    wait_until(|| nodes.get_pid(server).unwrap().is_none());
+    let record = std::fs::read(nodes.get_data_directory(server).join("fatal-handler")).unwrap();
+    assert_eq!(record, [0_u8; 0]);
+}

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 use rustix::time::{ClockId, clock_gettime};
+use signal_hook_registry::register_sigaction;
 use worldcut_core::ids::ObjectId;
 use worldcut_core::quarantine::{HandlerId, Probe};
 
@@ -17,6 +18,10 @@ const CHECKS_PER_TIMEOUT: u32 = 4;
 
 /// How many timeouts a handler that uses no CPU may take.
 const BLOCKED_TIMEOUT_FACTOR: u32 = 10;
+
+/// Linux's `si_code` of a signal to one thread, as from `abort`. An operator's `kill` has another,
+/// and says nothing about the handler that happens to be running.
+const SI_TKILL: i32 = -6;
 
 /// The object id and the tag, each as a little-endian `u64`.
 type Record = [[u8; 8]; 2];
@@ -38,17 +43,19 @@ pub(crate) fn start_watchdog(
 
     IS_TICK_THREAD.set(true);
     let (signal_probe, signal_file) = (probe.clone(), file.clone());
-    let record_abort = move || {
-        if let Some((_, handler)) =
-            signal_probe.get_running_handler().filter(|_| IS_TICK_THREAD.get())
+    let handle_abort = move |signal_code| {
+        if signal_code == SI_TKILL
+            && IS_TICK_THREAD.get()
+            && let Some((_, handler)) = signal_probe.get_running_handler()
         {
             write_record(&signal_file, handler);
         }
+        _ = signal_hook::low_level::emulate_default_handler(Signal::ABORT.as_raw());
     };
     // SAFETY: the action is async-signal-safe. It loads atomics and a constant-initialized
-    // thread-local without a destructor, and calls `pwrite`.
+    // thread-local without a destructor, and calls `pwrite`, `sigaction` and `raise`.
     #[expect(unsafe_code, reason = "a signal handler is the only code that runs after an abort")]
-    unsafe { signal_hook_registry::register(Signal::ABORT.as_raw(), record_abort) }?;
+    unsafe { register_sigaction(Signal::ABORT.as_raw(), move |info| handle_abort(info.si_code)) }?;
 
     let watch = move || {
         let handler = wait_for_hang(&probe, timeout);
