@@ -113,12 +113,14 @@ impl Zone<'_> {
     }
 
     /// Creates an object and runs `initialize` on it. If that fails, the object is destroyed.
+    /// Like a send, it fails with `overloaded` while the server's queues or journals are full.
     pub fn create_object(
         &mut self,
         kind: &'static str,
         initialize: impl FnOnce(&mut Context) -> Result<()>,
     ) -> Result<ObjectId> {
         let id = self.run_handler(self.get_zone_object(), |context| {
+            context.check_capacity(context.shard.id)?;
             context.allocate_object_id(kind).inspect(|id| context.stage_object(*id, kind))
         })?;
         if let Err(error) = self.run_handler(id, initialize) {

@@ -224,6 +224,14 @@ fn a_handler_of_work_under_way_can_credit_when_the_queues_are_full() {
     assert_eq!(world.get_balance(ObjectId::from_zone(ShardId(1)), GOLD), 10);
 }
 
+#[test]
+fn a_system_cannot_create_objects_under_pressure() {
+    let (mut world, _) = create_world(|cx, run| cx.reply(run.text));
+    world.executor.pressure = Pressure::High;
+    let result = world.run_system(ShardId(0), |zone| zone.create_object("chest", |_| Ok(())));
+    expect_code(result, Error::OVERLOADED);
+}
+
 /// A type whose deserialization stands for one that hangs or overflows the stack.
 #[derive(Serialize, Message)]
 #[worldcut(tag = 3, reply = Fatal, crate = crate::api)]
