@@ -80,7 +80,11 @@ impl Broadcaster {
             if recipient_count == usize::MAX {
                 *heartbeat_time = now + period;
             }
-            for node in topology.list_nodes(role).take(recipient_count) {
+            // A gateway that only receives must stop answering pings, so that its clients leave.
+            // It needs no directive to come back, since it then reports to every manager.
+            let is_served =
+                |node: &NodeId| role != Role::Gateway || !observed.health.is_lost(*node);
+            for node in topology.list_nodes(role).take(recipient_count).filter(is_served) {
                 if let Some(placement) = new_placement.filter(|_| observed.health.is_up(node)) {
                     self.placement_send_times.insert(node, now);
                     effects.send(node, Message::Placement(placement.clone()));

@@ -63,6 +63,20 @@ fn a_new_leader_does_not_readmit_a_partitioned_server() -> Result {
 }
 
 #[test]
+fn clients_leave_a_gateway_that_can_only_receive() -> Result {
+    let mut simulation = start_cluster(Plan { player_count: 6, ..Plan::without_faults(4) })?;
+    let nodes = vec![GATEWAYS[0]];
+    let fault = Fault::Isolate { nodes, is_deaf: false, is_mute: true, is_buffered: false };
+    simulation.inject_fault(fault, Duration::from_secs(30));
+    simulation.run_for(Duration::from_secs(3))?;
+    force_rollback(&mut simulation, SERVERS[0])?;
+    let actions = Vec::from_iter((0..6).map(|player| submit_loot(&mut simulation, player)));
+    simulation.run_for(Duration::from_secs(10))?;
+    assert!(actions.into_iter().all(|action| simulation.get_outcome(action).is_some()));
+    simulation.finish().map(drop)
+}
+
+#[test]
 fn a_backlog_of_world_traffic_causes_no_rollback() -> Result {
     for (senders, is_buffered) in [(&SERVERS[..], true), (&SERVERS[..1], true), (&SERVERS, false)] {
         let outage = build_one_way_outage(senders, &SERVERS);
