@@ -9,10 +9,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::Change;
 use crate::audit::{Audit, Ledger, Tally, Totals};
-use crate::codec::{self, DecodeError, Slice};
-use crate::ids::{Epoch, Generation, ObjectId, ShardId, Tick};
-use crate::rows::{Envelope, RowKey};
+use crate::codec::{self, DecodeError};
+use crate::ids::{Epoch, Generation, ShardId, Tick};
+use crate::rows::Envelope;
 
 pub const FORMAT_VERSION: u8 = 1;
 
@@ -30,28 +31,6 @@ pub struct LayerId {
     pub shard: ShardId,
     pub from: Epoch,
     pub to: Epoch,
-}
-
-/// One change to one row. The changes of a layer apply in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Change<'a> {
-    pub object: ObjectId,
-    pub key: RowKey,
-    #[serde(borrow)]
-    pub operation: Operation<'a>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Operation<'a> {
-    Put(#[serde(borrow)] Slice<'a>),
-    /// Removing a row that does not exist has no effect.
-    Remove,
-    /// Overwrites part of a component's row, whose length does not change.
-    Patch {
-        offset: usize,
-        #[serde(borrow)]
-        bytes: Slice<'a>,
-    },
 }
 
 /// The state of a shard's id allocators.
@@ -188,7 +167,7 @@ impl BlockContents {
     pub fn list_changes(&self) -> impl Iterator<Item = Result<Change<'_>, DecodeError>> {
         let mut rest = &self.changes[..];
         std::iter::from_fn(move || {
-            (!rest.is_empty()).then(|| codec::decode_next(&mut rest).inspect_err(|_| rest = &[]))
+            (!rest.is_empty()).then(|| Change::decode_next(&mut rest).inspect_err(|_| rest = &[]))
         })
     }
 }
@@ -206,9 +185,10 @@ impl LayerWriter {
     }
 
     /// Adds a change, and returns a block if that filled one.
+    #[inline]
     #[must_use]
     pub fn push_change(&mut self, change: &Change) -> Option<Block> {
-        codec::encode_into(change, &mut self.changes);
+        change.encode_into(&mut self.changes);
         (self.changes.len() >= TARGET_BODY_BYTES).then(|| self.build_block(None))
     }
 
@@ -240,6 +220,10 @@ impl LayerWriter {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::archive::Operation;
+    use crate::codec::Slice;
+    use crate::ids::ObjectId;
+    use crate::rows::RowKey;
 
     const LAYER: LayerId = LayerId { shard: ShardId(3), from: 4, to: 9 };
 

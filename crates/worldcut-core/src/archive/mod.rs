@@ -6,12 +6,14 @@
 //! Rollbacks, restores, compaction, full snapshots and repair only add and remove edges.
 
 mod block;
+mod change;
 mod fetch;
 mod image;
 
 pub use block::{
-    Block, BlockContents, BlockError, Change, FORMAT_VERSION, IdCounters, LayerId, LayerWriter,
-    Operation, Summary, Tail,
+    Block, BlockContents, BlockError, FORMAT_VERSION, IdCounters, LayerId, LayerWriter, Summary,
+    Tail,
 };
+pub use change::{Change, Operation};
 pub use fetch::{Fetch, FetchEvent};
 pub use image::{ImageError, ShardImage};

@@ -70,6 +70,8 @@ pub(super) struct Merger {
     patched_rows: Vec<PatchedRow>,
     patch_bytes: Vec<u8>,
     row_buffer: Vec<u8>,
+    /// Room for the changes of the next block, if it resembles the last.
+    change_capacity: usize,
 }
 
 impl Merger {
@@ -82,6 +84,7 @@ impl Merger {
             patched_rows: Vec::new(),
             patch_bytes: Vec::new(),
             row_buffer: Vec::new(),
+            change_capacity: 0,
         }
     }
 
@@ -95,8 +98,12 @@ impl Merger {
         if self.tail.is_none() {
             self.tail = contents.tail.take();
         }
-        let changes: Result<Vec<_>, _> = contents.list_changes().collect();
-        for change in changes.map_err(BlockError::from)?.iter().rev() {
+        let mut changes = Vec::with_capacity(self.change_capacity);
+        for change in contents.list_changes() {
+            changes.push(change.map_err(BlockError::from)?);
+        }
+        self.change_capacity = changes.len() * 2;
+        for change in changes.iter().rev() {
             output.extend(self.add_older_change(change)?);
         }
         Ok(())
@@ -105,6 +112,10 @@ impl Merger {
     fn add_older_change(&mut self, change: &Change) -> Result<Option<Block>, ImageError> {
         let Change { object, key, operation } = *change;
         let invalid_patch = ImageError::InvalidPatch { object, key };
+        // Most changes are to a hot row that has been written, and a lookup is cheaper than `entry`.
+        if let Some(RowState::Written) = self.rows.get(&(object, key)) {
+            return Ok(None);
+        }
         let entry = self.rows.entry((object, key));
         if let Operation::Patch { offset, bytes } = operation {
             offset.checked_add(bytes.0.len()).ok_or(invalid_patch)?;
