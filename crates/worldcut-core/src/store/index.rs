@@ -10,17 +10,23 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::file::StoredBlock;
-use super::frame::{Covers, Entry, LayerKey};
+use super::frame::{Entry, LayerKey};
 use crate::ids::{Epoch, ShardId};
 use crate::node::Time;
 
-/// Like [`slice::partition_point`], but it tries the end first.
+/// How many items at each end [`partition_from_end`] tries first.
+const END_ITEM_COUNT: usize = 3;
+
+/// Like [`slice::partition_point`], but it tries the end first, and then the start, where the
+/// retained snapshots are. A binary search of a log's hundreds of layers misses the cache each time.
 fn partition_from_end<T>(items: &[T], is_before: impl Fn(&T) -> bool) -> usize {
-    match items {
-        [.., last] if is_before(last) => items.len(),
-        [.., second_last, _] if is_before(second_last) => items.len() - 1,
-        _ => items.partition_point(is_before),
+    let last_start = items.len().saturating_sub(END_ITEM_COUNT);
+    if let Some(offset) = items[last_start..].iter().rposition(&is_before) {
+        return last_start + offset + 1;
     }
+    let rest = &items[..last_start];
+    let first_after = rest.iter().take(END_ITEM_COUNT).position(|item| !is_before(item));
+    first_after.unwrap_or_else(|| rest.partition_point(is_before))
 }
 
 /// Returns the `items`, which are sorted by epoch, whose epochs are in `range`.
@@ -40,20 +46,27 @@ pub(super) struct Layer {
     pub byte_count: u64,
     /// A path from epoch 0 ends with this layer.
     is_reachable: bool,
+    /// The layer covers no epochs and is confirmed, so a path search need not visit its blocks.
+    is_plain: bool,
+}
+
+fn is_plain(block: &StoredBlock) -> bool {
+    block.entry.covers.is_empty() && block.is_confirmed()
 }
 
 impl Layer {
     fn new(key: LayerKey, blocks: SmallVec<[Arc<StoredBlock>; 1]>) -> Self {
         let byte_count = blocks.iter().map(|block| u64::from(block.entry.length)).sum();
-        Self { key, blocks, byte_count, is_reachable: false }
+        let is_plain = blocks.iter().all(|block| is_plain(block));
+        Self { key, blocks, byte_count, is_reachable: false, is_plain }
     }
 
     fn get_to(&self) -> Epoch {
         self.key.id.to
     }
 
-    pub fn get_covers(&self) -> &Covers {
-        &self.blocks[self.blocks.len() - 1].entry.covers
+    pub fn get_covers(&self) -> &[RangeInclusive<Epoch>] {
+        if self.is_plain { &[] } else { &self.blocks[self.blocks.len() - 1].entry.covers }
     }
 
     /// Returns the ranges of epochs to which the layer applies.
@@ -142,8 +155,11 @@ impl Graph {
     }
 
     fn has_reachable(layers: &[Layer], epochs: RangeInclusive<Epoch>) -> bool {
+        let end = || partition_from_end(layers, |layer| layer.get_to() <= *epochs.end());
         epochs.contains(&0)
-            || slice_by_epoch(layers, epochs, Layer::get_to).iter().any(|layer| layer.is_reachable)
+            || (layers[..end()].iter().rev())
+                .take_while(|layer| layer.get_to() >= *epochs.start())
+                .any(|layer| layer.is_reachable)
     }
 
     /// Returns the reachable epochs up to `limit`, newest first, without epoch 0.
@@ -187,7 +203,9 @@ impl Graph {
         let position = match self.search_layer(key) {
             Err(position) => position,
             Ok(position) => {
-                if let Some(location) = self.layers[position].blocks.get_mut(index as usize) {
+                let layer = &mut self.layers[position];
+                if let Some(location) = layer.blocks.get_mut(index as usize) {
+                    layer.is_plain &= is_plain(&block);
                     *location = block;
                 }
                 return;
@@ -272,7 +290,8 @@ impl Graph {
     /// A layer that may not be durable displaces none.
     pub fn find_kept_paths(&self) -> Paths<'_> {
         self.find_paths(&[0], |layer| {
-            let is_unconfirmed = layer.blocks.iter().any(|block| !block.is_confirmed());
+            let is_unconfirmed =
+                !layer.is_plain && layer.blocks.iter().any(|block| !block.is_confirmed());
             u128::from(is_unconfirmed) << 96 | 1 << 64 | u128::from(layer.byte_count)
         })
     }

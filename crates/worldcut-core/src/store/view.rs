@@ -102,7 +102,8 @@ impl View {
     pub fn find_head(&self, graph: &Graph) -> Option<Epoch> {
         let Placement { base, first_epoch, .. } = *self.placement;
         let newest = graph.list_reachable(self.complete).next().filter(|e| *e >= first_epoch);
-        newest.or(graph.is_reachable(base).then_some(base)).filter(|head| *head >= self.recent)
+        let head = newest.or_else(|| graph.is_reachable(base).then_some(base));
+        head.filter(|head| *head >= self.recent)
     }
 
     pub fn list_missing_pins(&self, graph: &Graph) -> impl Iterator<Item = Epoch> {
