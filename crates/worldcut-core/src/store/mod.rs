@@ -51,7 +51,7 @@ use self::view::{View, has_same_replicas};
 use crate::archive::{Block, LayerId};
 use crate::defect::Defect;
 use crate::disk::Disk;
-use crate::ids::{Generation, NodeId};
+use crate::ids::{Generation, NodeId, Role};
 use crate::node::{Effects, JobClass, Node, NodeConfig, Time};
 use crate::placement::Placement;
 use crate::protocol::Message;
@@ -303,6 +303,9 @@ impl Store {
     ) {
         if self.placement.as_ref().is_none_or(|old| old.version < new.version) {
             effects.topology = Some(new.topology.clone());
+            if self.placement.as_ref().is_some_and(|old| old.generation < new.generation) {
+                self.throttle.record_recovery(now);
+            }
             self.generation = self.generation.max(new.generation);
             self.pin_file.follow_placement(&new);
             self.placement = Some(new);
@@ -453,6 +456,9 @@ impl Node for Store {
         match message {
             Message::Write(write) => self.handle_write(now, from, write, effects),
             Message::Fetch(request) => {
+                if from.role == Role::Server {
+                    self.throttle.record_recovery(now);
+                }
                 let graph = self.index.get_graph(request.shard);
                 self.streams.handle_request(now, from, request, graph, effects);
             }

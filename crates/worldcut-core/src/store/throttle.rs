@@ -1,5 +1,5 @@
 //! Slows a store's background work while its log is slow, because both use one disk and snapshots
-//! wait only for the log.
+//! wait only for the log. It also yields to a recovery, which needs the disk and the processors.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -12,6 +12,8 @@ use crate::settings::StoreSettings;
 const SLOW_FRAME_DURATION: Duration = Duration::from_millis(100);
 /// How long the log counts as congested after a slow frame.
 const CONGESTION_DURATION: Duration = Duration::from_secs(2);
+/// How long a recovery counts as going on after its last sign. Clients resubmit in this time.
+const RECOVERY_DURATION: Duration = Duration::from_secs(2);
 /// Compaction and scrubbing may start a step this often, however congested the log is.
 const MAX_DEFERRAL: Duration = Duration::from_secs(1);
 /// The longest pause between two bulk frames. It is below the writers' retransmission timeout.
@@ -22,13 +24,19 @@ const EXTRA_SEGMENT_COUNT: u64 = 8;
 pub(super) struct Throttle {
     extra_log_bytes: u64,
     congested_until: Time,
+    recovering_until: Time,
     next_step: Time,
 }
 
 impl Throttle {
     pub fn new(settings: &StoreSettings) -> Self {
         let extra_log_bytes = settings.segment_bytes.saturating_mul(EXTRA_SEGMENT_COUNT);
-        Self { extra_log_bytes, congested_until: Time::ZERO, next_step: Time::ZERO }
+        Self {
+            extra_log_bytes,
+            congested_until: Time::ZERO,
+            recovering_until: Time::ZERO,
+            next_step: Time::ZERO,
+        }
     }
 
     /// Records that a log frame took `duration` to write and sync.
@@ -36,6 +44,15 @@ impl Throttle {
         if duration >= SLOW_FRAME_DURATION {
             self.congested_until = now + CONGESTION_DURATION;
         }
+    }
+
+    /// Defers the next step because a generation has started or a server is loading a shard. Steps
+    /// still start at the rate for a congested log, however long that goes on.
+    pub fn record_recovery(&mut self, now: Time) {
+        if now >= self.recovering_until {
+            self.next_step = now + RECOVERY_DURATION;
+        }
+        self.recovering_until = now + RECOVERY_DURATION;
     }
 
     /// Returns the pause after a bulk frame that took `duration`. While the log is congested, this
@@ -47,8 +64,9 @@ impl Throttle {
     /// Returns whether compaction and scrubbing may start a step now. They always may once the logs
     /// are larger than the rest of the archive, so deferring them about doubles disk use at most.
     pub fn admit_step(&mut self, now: Time, files: &FileTable) -> bool {
-        let is_admitted =
-            now >= self.congested_until || now >= self.next_step || self.has_excess_logs(files);
+        let is_admitted = now >= self.congested_until.max(self.recovering_until)
+            || now >= self.next_step
+            || self.has_excess_logs(files);
         if is_admitted {
             self.next_step = now + MAX_DEFERRAL;
         }
@@ -88,6 +106,18 @@ mod tests {
         assert!(throttle.admit_step(Time::ZERO + MAX_DEFERRAL, &files));
         assert!(!throttle.admit_step(Time::ZERO + MAX_DEFERRAL, &files));
         assert_eq!(throttle.get_bulk_pause(Time::ZERO, Duration::MAX), MAX_BULK_PAUSE);
+    }
+
+    #[test]
+    fn an_endless_recovery_defers_steps_without_starving_them() {
+        let mut throttle = Throttle::new(&StoreSettings::default());
+        let files = FileTable::new(Arc::new(MemoryDisk::new(0)));
+        let admitted = (0..10).map(|step| MAX_DEFERRAL / 2 * step).filter(|now| {
+            throttle.record_recovery(*now);
+            throttle.admit_step(*now, &files)
+        });
+        let expected = [0, 1, 2].map(|step| RECOVERY_DURATION + MAX_DEFERRAL * step);
+        assert_eq!(admitted.collect::<Vec<_>>(), expected);
     }
 
     #[test]
