@@ -20,6 +20,10 @@ use crate::settings::HEARTBEAT_PERIOD;
 /// A server is suspected after the failure timeout divided by this, and three missed heartbeats.
 const SUSPICION_DIVISOR: u32 = 5;
 
+/// After a false suspicion there is no new one for this many failure timeouts. Overload silences
+/// servers briefly and often, and loading their shards each time would add to it.
+const BACKOFF_TIMEOUTS: u32 = 5;
+
 /// The server that is preloading each of the suspects' shards.
 pub type Targets = BTreeMap<ShardId, NodeId>;
 
@@ -28,12 +32,24 @@ pub struct Preloads {
     suspects: BTreeSet<NodeId>,
     pub targets: Targets,
     next_send_time: Duration,
+    /// No further server is suspected before this time.
+    resume_time: Duration,
 }
 
 impl Preloads {
     /// Follows the set of suspects, and renews each target's [`Preload`].
     pub fn review(&mut self, view: View, effects: &mut Effects<Event>) {
-        let suspects = list_suspects(view);
+        let (mut suspects, health) = (list_suspects(view), view.health);
+        if self
+            .suspects
+            .iter()
+            .any(|server| view.placement.members.contains_key(server) && !suspects.contains(server))
+        {
+            self.resume_time = health.clock + health.timeout * BACKOFF_TIMEOUTS;
+        }
+        if health.clock < self.resume_time {
+            suspects.retain(|server| self.suspects.contains(server));
+        }
         if suspects != self.suspects {
             self.targets = choose_targets(view, &suspects, &self.targets);
             if !suspects.is_subset(&self.suspects) {
@@ -41,10 +57,10 @@ impl Preloads {
             }
             (self.suspects, self.next_send_time) = (suspects, Duration::ZERO);
         }
-        if view.health.clock < self.next_send_time {
+        if health.clock < self.next_send_time {
             return;
         }
-        self.next_send_time = view.health.clock + HEARTBEAT_PERIOD;
+        self.next_send_time = health.clock + HEARTBEAT_PERIOD;
         let mut shards_by_target = BTreeMap::<NodeId, Vec<ShardId>>::new();
         for (shard, target) in &self.targets {
             shards_by_target.entry(*target).or_default().push(*shard);
