@@ -18,6 +18,8 @@ struct ServerTicks {
     generation: Generation,
     /// `None` while the server has a reason not to run the game's systems.
     last_tick_time: Option<Time>,
+    /// A handoff takes every shard of the server, which may tick a few more times before that.
+    is_being_emptied: bool,
 }
 
 #[derive(Default)]
@@ -35,10 +37,17 @@ impl Ticks {
         if placement.generation > ticks.generation || placement.handoff.is_some() {
             (ticks.generation, ticks.last_tick_time) = (placement.generation, None);
         }
+        ticks.is_being_emptied = placement.handoff.as_ref().is_some_and(|handoff| {
+            let mut shards = placement.topology.map.list_shards();
+            shards.all(|shard| {
+                placement.get_owner(shard, 0) != server || handoff.targets.contains_key(&shard)
+            })
+        });
     }
 
     pub fn check_tick(&mut self, server: NodeId, now: Time) -> Result<(), Violation> {
-        let last_time = self.0.entry(server).or_default().last_tick_time.replace(now);
+        let ticks = self.0.entry(server).or_default();
+        let last_time = ticks.last_tick_time.replace(now).filter(|_| !ticks.is_being_emptied);
         let gap = now - last_time.unwrap_or(now);
         ensure!(gap <= MAX_TICK_GAP, TickGap, "{server} did not tick for {gap:?}");
         Ok(())
