@@ -47,6 +47,21 @@ fn a_server_that_returns_after_it_was_declared_lost_is_fenced() -> Result {
 }
 
 #[test]
+fn repeated_short_pauses_cause_one_preload() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(3))?;
+    let fetch_counts = SERVERS.map(|server| -> Result<usize> {
+        simulation.hold_messages(|_, _, message| matches!(message, Message::Fetch(_)));
+        simulation.inject_fault(Fault::Pause(vec![server]), milliseconds(900));
+        simulation.run_for(milliseconds(1_500))?;
+        let fetch_count = simulation.get_held_messages().len();
+        simulation.release_messages();
+        Ok(fetch_count)
+    });
+    assert!(matches!(fetch_counts, [Ok(1..), Ok(0), Ok(0)]), "{fetch_counts:?}");
+    Ok(())
+}
+
+#[test]
 fn survivors_load_a_silent_servers_shards_before_the_rollback() -> Result {
     let plan = Plan { shards_per_server: 3, ..Plan::without_faults(3) };
     let mut simulation = start_loaded_cluster(plan)?;
