@@ -243,7 +243,11 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("P5: durable action 2 of A", lambda run: run.edit_frame("rollback A", next_seq=2)),
     ("lost without a rollback", lambda run: run.edit_frame("rollback A", generation=1)),
     ("for a lost or unsent", lambda run: run.insert_events("steal", receive_result(1, 3, 8, {}))),
-    ("contradicts durable", lambda run: run.insert_events("steal", receive_result(1, 1, 8, {}))),
+    (
+        "contradicts durable",
+        lambda run: run.insert_events("steal", receive_result(1, 1, 8, {"amount": 10})),
+    ),
+    ("is not a result of", lambda run: run.edit_frame("pay result", value={"offer": "o"})),
     ("has no preceding result", lambda run: run.remove_events("pay result")),
     ("has no preceding result", lambda run: run.insert_events("steal", receive_durable(1, 1, 3))),
     ("has another epoch", lambda run: run.edit_frame("pay durable", snapshot=2)),

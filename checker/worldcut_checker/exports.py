@@ -7,6 +7,9 @@ from .history import Json
 
 # The reference game's bulk component, whose size changes only with the action `rewrite`.
 PAYLOAD_TAG = 41
+# `server` is the shard's current owner. The first release did not export `escrow`, which is also
+# part of `gold` and `items`.
+IGNORED_FIELDS = {"server": None, "escrow": None}
 
 
 def hash_value(value: object) -> str:
@@ -14,8 +17,8 @@ def hash_value(value: object) -> str:
 
 
 def hash_records(records: list[Json]) -> str:
-    """Ignores their order, and `server`, which is the shard's current owner."""
-    return hash_value(sorted(hash_value(record | {"server": ""}) for record in records))
+    """Ignores their order."""
+    return hash_value(sorted(hash_value(record | IGNORED_FIELDS) for record in records))
 
 
 def summarize_payload(record: Json) -> Json:

@@ -14,6 +14,9 @@ from .session import Session
 PLAYER_COUNT = 16
 MEAN_BURST_PERIOD_S = 0.12
 MAX_UNSETTLED_ACTIONS = 48
+# Half of all moves lead into this zone, whose square starts at the origin.
+CROWDED_ZONE = 0
+ZONE_SIZE = 100
 MISSING_OBJECT_ID = str(16384 * 10**9)
 ACTION_WEIGHTS = {
     "pay": 20,
@@ -139,7 +142,8 @@ class Players:
             case "consume":
                 fields = {"gold": gold, **({"item": items[0]} if items else {})}
             case "move":
-                fields = {"x": random.uniform(0, 5000), "y": random.uniform(0, 5000)}
+                limit = random.choice([ZONE_SIZE, 50 * ZONE_SIZE])
+                fields = {"x": random.uniform(0, limit), "y": random.uniform(0, limit)}
             case "loot":
                 pass
             case _:
@@ -152,6 +156,6 @@ class Players:
 
     def _remember_value(self, actor: str, action: Json, value: Json) -> None:
         if action["kind"] == "inspect":
-            self._items[actor] = value["items"]
-        elif action["kind"] == "trade_offer":
+            self._items[actor] = value.get("items", [])
+        elif action["kind"] == "trade_offer" and "offer" in value:
             self._offers[action["to"]].append({"from": actor, "offer": value["offer"]})

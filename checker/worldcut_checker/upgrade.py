@@ -36,7 +36,14 @@ RELEASED_SETTINGS = {
 }
 # These leave every kind of record in the archive and the catalog.
 EARLIER_FAULTS = ["kill_machine", "add_server", "restore", "full_snapshot", "replace_machine"]
-LATER_FAULTS = ["kill_machine", "wipe_store", "compare_memory_with_archive", "restore", "kill_all"]
+LATER_FAULTS = [
+    "kill_machine",
+    "split_zone",
+    "wipe_store",
+    "compare_memory_with_archive",
+    "restore",
+    "kill_all",
+]
 
 
 async def push_backup(nemesis: Nemesis, location: Path) -> tuple[int, list[Json]]:

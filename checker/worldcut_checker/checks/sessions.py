@@ -5,7 +5,7 @@ from typing import Literal
 
 from ..history import Json
 from .report import Report
-from .shapes import check_frame_shape
+from .shapes import VALUES, check_frame_shape, has_shape
 
 # An action is `unknown` if a restore interrupted it.
 Outcome = Literal["open", "durable", "lost", "unknown"]
@@ -109,6 +109,9 @@ class SessionReplay:
         require = self.report.require
         if not (action := self.actions.get(frame["seq"])):
             require(False, "P5", f"{subject} is for a lost or unsent action")
+            return
+        is_fitting = not frame["ok"] or has_shape(frame["value"], VALUES[action.request["kind"]])
+        if not require(is_fitting, "P5", f"{subject} is not a result of {action}"):
             return
         is_same = action.result in (None, frame)
         if not require(is_same, "P5", f"{subject} contradicts {action.outcome} {action.result}"):

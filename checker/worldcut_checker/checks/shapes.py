@@ -18,6 +18,16 @@ FRAMES: dict[str, Json] = {
     },
 }
 FAILED_RESULT = {"error": {"code": str, "message": str}}
+# The value of a successful action, by its kind.
+VALUES: dict[str, Json] = {
+    **dict.fromkeys(["give", "trade_cancel", "deposit", "withdraw", "loot", "consume"], GOODS),
+    **{kind: {"amount": int} for kind in ("pay", "steal")},
+    **{kind: {"item": str, "price": int} for kind in ("buy", "sell")},
+    "inspect": GOODS,
+    "trade_offer": {"offer": str},
+    "trade_accept": {"paid": GOODS, "received": GOODS},
+    "move": {"x": float, "y": float},
+}
 RECORDS: dict[str, Json] = {
     "object": {"id": str, "kind": str, "server": str, "migrating": bool, **GOODS},
     "message": {"to": str, **GOODS},

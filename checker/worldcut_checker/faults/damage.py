@@ -73,8 +73,7 @@ async def expect_blocked_state(nemesis: Nemesis, cause: str) -> None:
 
     await wait_until(f"the state is blocked, with a reason that contains {cause!r}", names_cause)
     await expect_no_progress(nemesis)
-    state = (await cluster.get_status())["state"]
-    cluster.history.record_observation("P1", f"state with {cause!r}", state, ["blocked"])
+    cluster.history.record_observation("P1", f"still blocked with {cause!r}", await names_cause())
 
 
 async def hide_current_replicas(nemesis: Nemesis) -> None:
@@ -107,6 +106,18 @@ async def hide_current_disks(nemesis: Nemesis, damage: str, roles: tuple[str, ..
     nemesis.kill_nodes(nodes)
     replace_disks(damaged, get_copy_directory(nemesis, "current"))
     await nemesis.start_cluster()
+
+
+async def wipe_last_current_voter(nemesis: Nemesis) -> None:
+    """A voter with an empty disk must not form a majority with one that has missed commits."""
+    leaders, current, others = await nemesis.select_nodes("leader", "follower", "all")
+    nemesis.pause_nodes([node for node in others if node["role"] == "manager"])
+    await nemesis.players.wait_for_progress()
+    nemesis.kill_nodes(leaders + current)
+    damage_disk(nemesis, current[0], "wipe")
+    await nemesis.start_nodes(current)
+    nemesis.resume_nodes()
+    await expect_blocked_state(nemesis, "waits for")
 
 
 async def recover_managers(nemesis: Nemesis) -> None:
@@ -142,6 +153,7 @@ FAULTS: dict[str, Fault] = {
     "stale_all_stores": partial(hide_current_disks, damage="stale", roles=("store",)),
     "stale_all_managers": partial(hide_current_disks, damage="stale", roles=("manager",)),
     "wipe_all_disks": partial(hide_current_disks, damage="wipe", roles=("store", "manager")),
+    "wipe_last_current_voter": wipe_last_current_voter,
     "recover_managers": recover_managers,
     "power_loss": cut_power,
 }

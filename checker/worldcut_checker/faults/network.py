@@ -7,6 +7,8 @@ from ..history import Json
 from ..nemesis import Fault, Nemesis
 from .processes import LONG_FAULT_S, SHORT_FAULT_S
 
+FIRST_BAN_S = 10
+
 
 def separate_nodes(nemesis: Nemesis, first: list[Json], second: list[Json]) -> None:
     for nodes, peers in [(first, second), (second, first)]:
@@ -49,6 +51,13 @@ async def cut_link(nemesis: Nemesis, targets: tuple[str, str]) -> None:
     await outlast_partition(nemesis)
 
 
+async def outlast_readmission(nemesis: Nemesis) -> None:
+    """A partial partition that outlasts the first ban must still cost only one rollback."""
+    await cut_link(nemesis, ("server", "server"))
+    await asyncio.sleep(FIRST_BAN_S + LONG_FAULT_S)
+    await outlast_partition(nemesis)
+
+
 async def split_in_half(nemesis: Nemesis) -> None:
     """Neither half has a quorum of every replica group, so progress is due only after the heal."""
     first, second, others = await nemesis.select_nodes("machine", "machine", "all")
@@ -82,6 +91,7 @@ FAULTS: dict[str, Fault] = {
     },
     "short_isolate_machine": partial(isolate_briefly, target="machine"),
     **{"cut_{}_{}".format(*targets): partial(cut_link, targets=targets) for targets in LINKS},
+    "lasting_partial_partition": outlast_readmission,
     "split_in_half": split_in_half,
     "lose_messages": lose_messages,
 }
