@@ -46,7 +46,7 @@ pub struct Settings {
 define_section!(SnapshotSettings {
     /// The shortest time between two cuts.
     interval_ms: u64 = 70,
-    /// How fast each server rewrites its state for a full snapshot.
+    /// The highest rate at which each server rewrites its state for a full snapshot.
     rewrite_mib_per_s: u64 = 64,
 });
 
@@ -62,6 +62,8 @@ impl FailureSettings {
 }
 
 define_section!(ServerSettings {
+    /// Whether a late tick gets real-time priority, where the host permits it.
+    boost_late_ticks: bool = true,
     /// The bytes of queued messages above which new actions and requests fail with `overloaded`.
     max_queue_bytes: usize = 32 << 20,
     /// The bytes of unsaved changes above which new actions and requests fail with `overloaded`.

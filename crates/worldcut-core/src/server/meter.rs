@@ -10,6 +10,7 @@ use super::Server;
 use crate::ids::ShardId;
 use crate::node::Time;
 use crate::protocol::control::{ServerLoad, ShardLoad};
+use crate::settings::TICK_PERIOD;
 
 /// Longer tick gaps are counted as this long, which bounds the histogram.
 const MAX_GAP_MS: u32 = 1_000;
@@ -86,6 +87,9 @@ impl Meter {
         self.last_tick = now;
         if let Some(gap) = gap {
             let gap_ms = gap.as_micros().div_ceil(1_000).min(MAX_GAP_MS.into()) as u32;
+            if gap > 2 * TICK_PERIOD {
+                tracing::warn!(gap_ms = gap.as_millis() as u64, "a tick gap exceeded two periods");
+            }
             *self.tick_gaps_ms.entry(gap_ms).or_default() += 1;
             self.max_tick_gap = self.max_tick_gap.max(gap);
         }

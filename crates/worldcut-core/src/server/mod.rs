@@ -10,6 +10,7 @@ mod delivery;
 mod inbox;
 mod loading;
 mod meter;
+mod pace;
 mod part;
 mod recovery;
 mod rewrite;

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::pace::Pace;
 use super::part::OpenPart;
 use super::upload::Upload;
 use super::{Effects, Event, JobResult, Server};
@@ -20,8 +21,8 @@ use crate::protocol::storage::Written;
 use crate::world::RowImage;
 
 /// One step collects about this many rows or bytes on the tick thread.
-const STEP_ROW_COUNT: usize = 8192;
-const STEP_BYTES: usize = 4 << 20;
+const STEP_ROW_COUNT: usize = 2048;
+const STEP_BYTES: usize = 1 << 20;
 /// Encoding pauses while a store has this many blocks to acknowledge.
 const MAX_BACKLOG: usize = 12;
 /// A store that is silent for this long is left to repair itself, if a quorum is not.
@@ -35,8 +36,7 @@ pub(super) struct Rewrite {
     bases: VecDeque<Base>,
     requested_id: u64,
     pub finished_id: u64,
-    /// The earliest time for the next step.
-    paced_until: Time,
+    pub pace: Pace,
 }
 
 struct Base {
@@ -95,6 +95,7 @@ impl Server {
         if rewrite_id != 0 && rewrite_id != rewrite.requested_id && self.loaders.is_empty() {
             rewrite.requested_id = rewrite_id;
             rewrite.bases.clear();
+            rewrite.pace.reset_rate();
             rewrite.waiting = self.shards.keys().copied().collect();
             self.reporter.request_status();
         }
@@ -122,6 +123,9 @@ impl Server {
         effects: &mut Effects,
     ) -> Time {
         let rewrite = &mut self.run.rewrite;
+        let (cut, is_rewriting) =
+            (self.executor.epoch.saturating_sub(1), !rewrite.bases.is_empty());
+        rewrite.pace.record_epochs(now, cut, self.executor.complete, is_rewriting);
         let Some(base) = rewrite.bases.front_mut() else {
             if rewrite.waiting.is_empty() && rewrite.finished_id != rewrite.requested_id {
                 rewrite.finished_id = rewrite.requested_id;
@@ -165,8 +169,8 @@ impl Server {
         let (EncoderState::Idle(_), Some(tail)) = (&base.state, base.tail.clone()) else {
             return Time::MAX;
         };
-        if now < rewrite.paced_until {
-            return rewrite.paced_until;
+        if now < rewrite.pace.next_step {
+            return rewrite.pace.next_step;
         }
         let (EncoderState::Idle(writer), Some(owned)) = (
             std::mem::replace(&mut base.state, EncoderState::InJob),
@@ -186,9 +190,8 @@ impl Server {
         }
         // A world that is not running yet has no ticks or snapshots to protect.
         if self.run.is_running {
-            let bytes_per_second = self.config.settings.snapshot.rewrite_mib_per_s.max(1) << 20;
-            rewrite.paced_until =
-                now + Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64);
+            let max_mib_per_s = self.config.settings.snapshot.rewrite_mib_per_s;
+            rewrite.pace.record_step(now, byte_count, max_mib_per_s);
         }
         let base_id = base.id;
         effects.spawn(JobClass::Background, move || {

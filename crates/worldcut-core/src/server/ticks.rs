@@ -1,5 +1,7 @@
 //! The tick loop. A tick is a sequence of short steps, and messages are applied between them.
 
+use std::time::Duration;
+
 use super::Server;
 use super::meter::Activity;
 use crate::api::Zone;
@@ -17,6 +19,9 @@ const PHASE_COUNT: u32 = 25;
 
 /// The most ticks that a server runs without waiting, to keep its schedule.
 pub(super) const MAX_LATE_TICKS: u64 = 2;
+
+/// A tick should start within this time of being due, and end this long before the next one is.
+const TICK_MARGIN: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Ticker {
@@ -38,6 +43,15 @@ impl Ticker {
 }
 
 impl Server {
+    /// Returns the time by which the current tick should end, or else the next one start.
+    pub fn get_tick_deadline(&self) -> Time {
+        match self.run.ticker.due {
+            Some(due) if self.run.ticker.is_in_tick() => due.saturating_sub(TICK_MARGIN),
+            Some(due) => due + TICK_MARGIN,
+            None => Time::MAX,
+        }
+    }
+
     /// Applies some messages, or runs one step of the tick, and returns when there is more to do.
     pub(super) fn run_world(&mut self, now: Time) -> Time {
         if !self.run.is_running {
@@ -63,6 +77,7 @@ impl Server {
     }
 
     fn start_tick(&mut self, now: Time, due: Time) {
+        self.run.rewrite.pace.record_tick(now - due);
         let ticker = &mut self.run.ticker;
         self.meter.record_tick(now, ticker.last_start.replace(now).map(|start| now - start));
         // A late tick shortens the next gap, which keeps the rate; a long delay is not made up.

@@ -16,7 +16,9 @@ use worldcut_core::store::Store;
 use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory};
 use crate::admin::{AdminClient, build_router, build_server};
 use crate::gateway::run_gateway;
-use crate::runtime::{FaultHooks, FileDisk, bind_public_listener, run_node, start_watchdog};
+use crate::runtime::{
+    FaultHooks, FileDisk, bind_public_listener, run_node, run_server, start_watchdog,
+};
 
 /// The only file of a server. See [`worldcut_core::quarantine`].
 const FATAL_HANDLER_FILE: &str = "fatal-handler";
@@ -87,7 +89,7 @@ impl Cluster {
                 if let Some(handler) = start_watchdog(server.get_probe(), &path, timeout)? {
                     server.report_fatal_handler(handler);
                 }
-                run_node(server, &config, credentials, &hooks)?;
+                run_server(server, &config, credentials, &hooks)?;
             }
             Role::Store => {
                 let store = Store::open(config.clone(), self.open_disk(id, &hooks)?);

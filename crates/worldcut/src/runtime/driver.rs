@@ -64,6 +64,11 @@ impl<N: Node> Driver<N> {
         Ok(Self { node, start, transport, effects, event_sender, events })
     }
 
+    /// Returns the instant from which the node's times count.
+    pub fn get_start(&self) -> std::time::Instant {
+        self.start.into_std()
+    }
+
     /// Returns a sender of inputs for [`Node::handle_event`].
     pub fn get_event_sender(&self) -> mpsc::Sender<N::Event> {
         self.event_sender.clone()

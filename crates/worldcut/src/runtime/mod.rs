@@ -4,6 +4,8 @@ mod credentials;
 mod disk;
 mod driver;
 mod faults;
+#[cfg(target_os = "linux")]
+mod priority;
 mod threads;
 pub(crate) mod tls;
 mod tool;
@@ -15,8 +17,12 @@ mod watchdog;
 pub(crate) use credentials::AUTHORITY_FILE;
 pub use credentials::Credentials;
 pub use disk::FileDisk;
+#[cfg(not(target_os = "linux"))]
+pub(crate) use driver::run_node as run_server;
 pub use driver::{Driver, run_node};
 pub use faults::{FaultHooks, Faults, Partition, SlowNet};
+#[cfg(target_os = "linux")]
+pub(crate) use priority::run_server;
 pub use threads::block_on;
 pub(crate) use threads::block_on_with_idle_hook;
 pub use tool::ToolClient;

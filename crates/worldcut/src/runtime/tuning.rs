@@ -1,4 +1,4 @@
-//! Adapts a node's process to a host that runs very many nodes (`journal/transport.md`).
+//! Adapts a node's process to the number of nodes on its host (`journal/transport.md`).
 
 use std::io;
 
@@ -15,11 +15,19 @@ const MAX_NODES_PER_CORE: usize = 16;
 
 const CROWDED_SERVER_NICE_VALUE: i32 = 10;
 
+/// Returns whether the host of `id` has a core left if each of its servers occupies one.
+pub(super) fn has_spare_core(id: NodeId, topology: &Topology) -> bool {
+    list_host_nodes(id, topology).filter(|node| node.role == Role::Server).count() < count_cores()
+}
+
+fn list_host_nodes(id: NodeId, topology: &Topology) -> impl Iterator<Item = NodeId> {
+    let get_host = |node| Some(&topology.machines.get(&topology.get_machine(node)?)?.host);
+    topology.nodes.keys().copied().filter(move |node| get_host(*node) == get_host(id))
+}
+
 /// Call this before the process starts threads, which inherit the priority.
 pub(crate) fn tune_process(id: NodeId, topology: &Topology) -> io::Result<()> {
-    let get_host = |node| Some(&topology.machines.get(&topology.get_machine(node)?)?.host);
-    let node_count = topology.nodes.keys().filter(|node| get_host(**node) == get_host(id)).count();
-
+    let node_count = list_host_nodes(id, topology).count();
     let system = rustix::system::sysinfo();
     let memory_bytes = system.totalram as u64 * u64::from(system.mem_unit);
     if node_count as u64 * HUGE_PAGE_OVERHEAD_BYTES > memory_bytes / 4 {

@@ -1,0 +1,113 @@
+//! Gives the tick thread the real-time scheduling class while it is late.
+//!
+//! On a host with few cores, the fair scheduler may leave the tick thread less time than its ticks
+//! need, and a nice value has no effect on other sessions and control groups. A thread that is
+//! always real-time instead delays the host's network processing by a whole tick
+//! (`journal/real-machines.md`). Another thread makes the switch, because a late one may be waiting
+//! for a core, or inside a long system.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use worldcut_core::node::{NodeConfig, Time};
+use worldcut_core::server::Server;
+use worldcut_core::settings::TICK_PERIOD;
+
+use super::tuning::has_spare_core;
+use super::{Credentials, Driver, FaultHooks, block_on};
+
+/// How often the booster checks whether the tick thread has caught up.
+const CHECK_PERIOD: Duration = Duration::from_millis(2);
+/// A server that cannot keep up is real-time for at most this many checks, and then normal for
+/// [`PAUSE`], because some kernel threads can run on no other core.
+const MAX_CHECK_COUNT: u32 = 20;
+const PAUSE: Duration = Duration::from_millis(5);
+
+/// The thread id that stands for the calling thread.
+const CURRENT_THREAD: i32 = 0;
+
+/// Like [`super::run_node`], and boosts the calling thread whenever a tick is late, if the host has
+/// a spare core and the process has the permission.
+pub(crate) fn run_server(
+    server: Server,
+    config: &NodeConfig,
+    credentials: &Credentials,
+    hooks: &FaultHooks,
+) -> Result<()> {
+    block_on(async {
+        let driver = Driver::bind(server, config, credentials, hooks).await?;
+        let booster = Arc::new(Booster::new(driver.get_start()));
+        if config.settings.server.boost_late_ticks && has_spare_core(config.id, &config.topology) {
+            booster.clone().spawn_thread()?;
+        }
+        let publish = move |server: &mut Server| booster.set_deadline(server.get_tick_deadline());
+        Ok(tokio::task::spawn_local(driver.run(publish)).await?)
+    })
+}
+
+struct Booster {
+    origin: Instant,
+    /// The time since `origin` after which the tick thread is late.
+    deadline_us: AtomicU64,
+}
+
+impl Booster {
+    fn new(origin: Instant) -> Self {
+        Self { origin, deadline_us: AtomicU64::new(u64::MAX) }
+    }
+
+    /// Call this on the tick thread.
+    fn spawn_thread(self: Arc<Self>) -> io::Result<()> {
+        let thread_id = rustix::thread::gettid().as_raw_pid();
+        let run = move || {
+            let Err(error) = self.boost_thread(thread_id);
+            tracing::info!(%error, "late ticks get no real-time priority; see RLIMIT_RTPRIO");
+        };
+        std::thread::Builder::new().name("booster".into()).spawn(run).map(drop)
+    }
+
+    fn set_deadline(&self, deadline: Time) {
+        self.deadline_us.store(deadline.as_micros().try_into().unwrap_or(u64::MAX), Relaxed);
+    }
+
+    fn get_slack(&self) -> Duration {
+        Duration::from_micros(self.deadline_us.load(Relaxed)).saturating_sub(self.origin.elapsed())
+    }
+
+    fn boost_thread(&self, thread_id: i32) -> io::Result<Infallible> {
+        set_realtime_priority(CURRENT_THREAD, 2)?;
+        loop {
+            let slack = self.get_slack();
+            if !slack.is_zero() {
+                sleep(slack.min(TICK_PERIOD));
+                continue;
+            }
+            set_realtime_priority(thread_id, 1)?;
+            let has_caught_up = (0..MAX_CHECK_COUNT).any(|_| {
+                sleep(CHECK_PERIOD);
+                !self.get_slack().is_zero()
+            });
+            set_realtime_priority(thread_id, 0)?;
+            if !has_caught_up {
+                sleep(PAUSE);
+            }
+        }
+    }
+}
+
+/// A `priority` of 0 selects the normal class, in which the thread's new threads start too.
+fn set_realtime_priority(thread_id: i32, priority: libc::c_int) -> io::Result<()> {
+    let class = if priority > 0 { libc::SCHED_RR } else { libc::SCHED_OTHER };
+    let policy = class | libc::SCHED_RESET_ON_FORK;
+    // SAFETY: the kernel's `sched_param` is one `int`, which it only reads.
+    #[expect(unsafe_code, reason = "rustix has no `sched_setscheduler`, and musl's is a stub")]
+    let result =
+        unsafe { libc::syscall(libc::SYS_sched_setscheduler, thread_id, policy, &priority) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
