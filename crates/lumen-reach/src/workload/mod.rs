@@ -52,6 +52,8 @@ pub struct Cluster {
     pub machines_per_rack: Option<u32>,
     /// Replaces the engine's default number of zones for each initial server.
     pub shards_per_server: Option<u32>,
+    #[serde(default)]
+    pub serverless_machines: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]

@@ -21,6 +21,9 @@ pub struct Shape {
     /// Without it, every machine is a rack of its own.
     pub machines_per_rack: Option<u32>,
     pub shards_per_server: Option<u32>,
+    /// This many of the first machines get no server, which leaves them to managers and relays.
+    #[serde(default)]
+    pub serverless_machines: u32,
 }
 
 impl Shape {
@@ -30,6 +33,11 @@ impl Shape {
 
     pub fn get_rack(&self, machine: u32) -> u32 {
         machine / self.machines_per_rack.unwrap_or(1)
+    }
+
+    /// Returns the machine of a new cluster's server number `server_index`.
+    pub fn get_server_machine(&self, server_index: u32) -> u32 {
+        self.serverless_machines + server_index % (self.machines - self.serverless_machines)
     }
 
     fn get_shards_per_server(&self) -> u32 {
@@ -46,6 +54,11 @@ impl Shape {
         ] {
             ensure!((1..=max).contains(&value), "cluster.{key} is {value}; expected 1 to {max}");
         }
+        let Self { serverless_machines, machines, .. } = self;
+        ensure!(
+            serverless_machines < machines,
+            "cluster.serverless_machines is {serverless_machines}; expected fewer than cluster.machines, {machines}"
+        );
         Ok(())
     }
 }
@@ -185,6 +198,13 @@ mod tests {
     }
 
     #[test]
+    fn servers_skip_the_serverless_machines() {
+        let mut config = Config::parse(WORKLOAD).unwrap();
+        config.apply_overrides(&["cluster.machines=5", "cluster.serverless_machines=3"]).unwrap();
+        assert_eq!([0, 1, 2].map(|index| config.get_shape().get_server_machine(index)), [3, 4, 3]);
+    }
+
+    #[test]
     fn an_invalid_override_names_its_key() {
         for (text, expected) in [
             ("snapshot.intervall_ms=5", "intervall_ms"),
@@ -193,6 +213,7 @@ mod tests {
             ("cluster.servers=0", "cluster.servers"),
             ("cluster.servers=100000", "cluster.servers"),
             ("cluster.shards_per_server=0", "cluster.shards_per_server"),
+            ("cluster.serverless_machines=2", "cluster.serverless_machines"),
             ("cluster.servers.count=1", "type integer"),
             ("failure.timeout_ms=0", "failure.timeout_ms"),
             ("manager.voter_count=4", "manager.voter_count"),

@@ -329,7 +329,10 @@ fn build_topology(
     let mut topology = Topology::with_voter_count(machines, layout, voter_count as u32, |_| 0);
     topology.map = shape.get_map();
     let mut ports = PortAllocator::new(directory);
-    for address in topology.nodes.values_mut() {
+    for (node, address) in &mut topology.nodes {
+        if node.role == Role::Server {
+            address.machine = shape.get_server_machine(node.index);
+        }
         for port in address.public_port.iter_mut().chain([&mut address.port]) {
             *port = ports.allocate_port(&hosts[address.machine as usize])?;
         }

@@ -217,7 +217,9 @@ impl<'a> EventRunner<'a> {
                 let _guard = self.topology_lock.lock().await;
                 let topology = cluster.get_topology();
                 let machine = match (event.target, nodes.first()) {
-                    (Target::Server(index), _) => Some(index % topology.machines.len() as u32),
+                    (Target::Server(index), _) => {
+                        Some(self.plan.config.get_shape().get_server_machine(index))
+                    }
                     (_, node) => node.and_then(|node| topology.get_machine(*node)),
                 };
                 cluster.add_server(admin, machine.context("the target has no machine")?).await?;
