@@ -216,16 +216,18 @@ impl Table {
         id: ObjectId,
         rows: impl IntoIterator<Item = (RowKey, Option<Value>)>,
     ) {
-        let scan_id = self.scan_id;
+        let (rows, scan_id) = (rows.into_iter(), self.scan_id);
         let slot = self.find_slot(id).unwrap_or_else(|| {
-            let object = Object { rows: Vec::new(), byte_count: 0, result_cost: 0, scan_id };
+            // An object that is created, loaded or received gets all its rows in one write.
+            let rows = Vec::with_capacity(rows.size_hint().0);
+            let object = Object { rows, byte_count: 0, result_cost: 0, scan_id };
             self.objects.insert_full(id, object).0
         });
         let object = &mut self.objects[slot];
         if let Some(scan) = &mut self.scan {
             capture_object(id, object, scan_id, &mut scan.images);
         }
-        let (rows, mut higher_rows) = (rows.into_iter(), Vec::new());
+        let mut higher_rows = Vec::new();
         let is_bulk = rows.size_hint().0 > BULK_ROW_COUNT;
         for (key, after) in rows {
             if is_bulk {
