@@ -1,48 +1,17 @@
 //! Immutable byte strings that need no allocation when they are short.
 
 use std::ops::Deref;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::archive::Block;
 use crate::codec::{self, Slice};
 
 /// A byte string that is cheap to clone: up to `CAPACITY` bytes are copied, and more are shared.
 #[derive(Clone, Debug)]
 pub enum SmallBytes<const CAPACITY: usize> {
-    Inline {
-        length: u8,
-        bytes: [u8; CAPACITY],
-    },
+    Inline { length: u8, bytes: [u8; CAPACITY] },
     Shared(Arc<[u8]>),
-    /// A range of the changes of a block that is decompressed when it is first read.
-    Cold {
-        block: Arc<ColdBlock>,
-        offset: u32,
-        length: u32,
-    },
-}
-
-#[derive(Debug)]
-pub struct ColdBlock {
-    compressed: Mutex<Option<Block>>,
-    changes: OnceLock<Bytes>,
-}
-
-impl ColdBlock {
-    /// `block` has been opened once.
-    pub fn new(block: Block) -> Arc<Self> {
-        Arc::new(Self { compressed: Mutex::new(Some(block)), changes: OnceLock::new() })
-    }
-
-    fn get_changes(&self) -> &[u8] {
-        self.changes.get_or_init(|| {
-            let block = self.compressed.lock().unwrap().take().expect("this runs once");
-            block.open().expect("the block has been opened before").changes
-        })
-    }
 }
 
 impl<const CAPACITY: usize> SmallBytes<CAPACITY> {
@@ -60,20 +29,11 @@ impl<const CAPACITY: usize> SmallBytes<CAPACITY> {
         Self::from(&scratch[..])
     }
 
-    /// Returns the length without decompressing anything.
-    pub fn get_length(&self) -> usize {
-        if let Self::Cold { length, .. } = self { *length as usize } else { self.len() }
-    }
-
     /// Returns the bytes for writing, after copying them if they are shared.
     pub fn make_mut(&mut self) -> &mut [u8] {
         match self {
             Self::Inline { length, bytes } => &mut bytes[..usize::from(*length)],
             Self::Shared(bytes) => Arc::make_mut(bytes),
-            Self::Cold { .. } => {
-                *self = Self::from(&self[..]);
-                self.make_mut()
-            }
         }
     }
 }
@@ -109,9 +69,6 @@ impl<const CAPACITY: usize> Deref for SmallBytes<CAPACITY> {
         match self {
             Self::Inline { length, bytes } => &bytes[..usize::from(*length)],
             Self::Shared(bytes) => bytes,
-            Self::Cold { block, offset, length } => {
-                &block.get_changes()[*offset as usize..][..*length as usize]
-            }
         }
     }
 }

@@ -159,7 +159,7 @@ fn decompress_body(body: &[u8]) -> Result<Vec<u8>, DecodeError> {
 /// The decompressed body of a block.
 pub struct BlockContents {
     pub tail: Option<Tail>,
-    pub(crate) changes: Bytes,
+    changes: Bytes,
 }
 
 impl BlockContents {

@@ -12,11 +12,7 @@ use crate::audit::Totals;
 use crate::codec::DecodeError;
 use crate::compatibility::BUILD_KEY;
 use crate::ids::{ObjectId, ShardId};
-use crate::rows::{Holding, Meta, RowKey, tag, visit_row_holdings};
-use crate::small_bytes::ColdBlock;
-
-/// A base's component rows of at least this size stay compressed until they are read.
-const MIN_COLD_ROW_BYTES: usize = 256;
+use crate::rows::{Holding, Meta, RowKey, visit_row_holdings};
 
 pub(crate) struct Shard {
     pub id: ShardId,
@@ -60,7 +56,6 @@ impl Shard {
     /// Applies the next block of a path through the archive, and returns its tail, if it has one.
     pub fn apply_block(&mut self, block: &Block) -> Result<Option<Tail>, BlockError> {
         let contents = block.open()?;
-        let cold_block = (block.layer.from == 0).then(|| ColdBlock::new(block.clone()));
         let (mut object, mut rows) = (ObjectId(0), Vec::new());
         for change in contents.list_changes() {
             let Change { object: next_object, key, operation } = change?;
@@ -68,16 +63,6 @@ impl Shard {
                 self.load_rows(std::mem::replace(&mut object, next_object), &mut rows);
             }
             match operation {
-                Operation::Put(bytes)
-                    if key.tag >= tag::FIRST_COMPONENT
-                        && bytes.0.len() >= MIN_COLD_ROW_BYTES
-                        && let Some(block) = cold_block.clone() =>
-                {
-                    let offset =
-                        (bytes.0.as_ptr().addr() - contents.changes.as_ptr().addr()) as u32;
-                    let length = bytes.0.len() as u32;
-                    rows.push((key, Some(Value::Cold { block, offset, length })));
-                }
                 Operation::Put(bytes) => rows.push((key, Some(Value::from(bytes.0)))),
                 Operation::Remove => rows.push((key, None)),
                 Operation::Patch { offset, bytes } => {
@@ -116,9 +101,7 @@ impl Shard {
     /// Counts the objects and assets in every row.
     pub fn count_holdings(&self) -> Result<Totals, DecodeError> {
         let mut totals = Totals::default();
-        for (object, key, value) in
-            self.table.list_rows().filter(|row| row.1.tag < tag::FIRST_COMPONENT)
-        {
+        for (object, key, value) in self.table.list_rows() {
             visit_row_holdings(object, key, value, &mut |holding| totals.add_holding(holding))?;
         }
         Ok(totals)

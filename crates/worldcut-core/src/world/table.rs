@@ -240,8 +240,8 @@ impl Table {
                 continue;
             }
             self.indexes.update(id, key, before, after.as_ref());
-            let old_bytes = before.map_or(0, |value| ROW_KEY_BYTES + value.get_length());
-            let new_bytes = after.as_ref().map_or(0, |value| ROW_KEY_BYTES + value.get_length());
+            let old_bytes = get_row_bytes(before.map(|value| &**value));
+            let new_bytes = get_row_bytes(after.as_deref());
             let journal = self.journal.as_mut();
             let entry_number =
                 journal.map_or(0, |journal| journal.record(id, key, old_row, &after));
