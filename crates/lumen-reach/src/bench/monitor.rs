@@ -142,9 +142,12 @@ impl StatusMonitor {
             if let Some(previous) = self.stores.insert(*node, store.clone()).filter(|_| is_measured)
             {
                 let is_same = previous.incarnation == store.incarnation;
-                let earlier_bytes = if is_same { previous.written_bytes } else { 0 };
-                let new_bytes = store.written_bytes.saturating_sub(earlier_bytes);
-                usage.archive_write_bytes_per_s += new_bytes as f64 / self.duration_s;
+                let get_rate = |get_bytes: fn(&StoreStatus) -> u64| {
+                    let earlier_bytes = if is_same { get_bytes(&previous) } else { 0 };
+                    get_bytes(store).saturating_sub(earlier_bytes) as f64 / self.duration_s
+                };
+                usage.archive_write_bytes_per_s += get_rate(|store| store.written_bytes);
+                usage.archive_repair_bytes_per_s += get_rate(|store| store.repaired_bytes);
             }
         }
         // A status from the middle of a recovery lacks nodes and shards.

@@ -203,6 +203,8 @@ pub struct StoreStatus {
     pub disk_bytes: u64,
     /// The bytes written since the process started, compaction and repair included.
     pub written_bytes: u64,
+    /// The bytes of blocks fetched from other stores since the process started.
+    pub repaired_bytes: u64,
     pub corrupt_block_count: u64,
     /// The most recent disk error, until a later write succeeds.
     pub disk_error: Option<String>,

@@ -437,6 +437,7 @@ impl Store {
             whole_groups: self.list_whole_groups(),
             disk_bytes: self.files.get_disk_bytes() + self.pin_file.byte_count,
             written_bytes: self.files.get_written_bytes(),
+            repaired_bytes: self.repairer.fetched_bytes,
             corrupt_block_count: self.scrubber.corrupt_block_count,
             disk_error: self.disk_error.clone(),
         }

@@ -63,6 +63,7 @@ pub(super) struct Repairer {
     /// The time before which no further chunk is accepted.
     next_chunk_time: Time,
     is_paced: bool,
+    pub fetched_bytes: u64,
 }
 
 impl Repairer {
@@ -75,6 +76,7 @@ impl Repairer {
             retry_times: BTreeMap::new(),
             next_chunk_time: Time::ZERO,
             is_paced: true,
+            fetched_bytes: 0,
         }
     }
 
@@ -158,6 +160,7 @@ impl Repairer {
                 match event {
                     FetchEvent::Blocks(blocks) => {
                         let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
+                        self.fetched_bytes += byte_count as u64;
                         let start = self.next_chunk_time.max(now.saturating_sub(MAX_BURST));
                         let seconds = byte_count as f64 / self.bytes_per_s as f64;
                         if self.is_paced {

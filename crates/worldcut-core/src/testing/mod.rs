@@ -83,7 +83,7 @@ impl TestWorld {
         executor.server = executor.owners[shard.to_index()];
         let value = system(&mut Zone { game, shard: &mut self.shards[shard.to_index()], executor });
         executor.mail.drain_batches(|_, batch| {
-            self.in_flight.extend(list_messages(&batch).map(<[u8]>::to_vec));
+            self.in_flight.extend(list_messages(batch).map(<[u8]>::to_vec));
         });
         for set in executor.border_sets.drain(..) {
             self.shards[set.to.to_index()].replicas.accept_set(set);

@@ -184,6 +184,8 @@ fn a_new_replica_converges_under_load_and_the_retired_one_is_emptied() {
     cluster.change_placement(|placement| placement.groups[0].retiring.clear());
     cluster.assert_replicas_converge();
     assert!(cluster.get_status(0).disk_bytes < 200);
+    let status = cluster.get_status(3);
+    assert!((1..status.written_bytes).contains(&status.repaired_bytes), "{status:?}");
 }
 
 /// Harms at most one replica's data, so that the others can always repair it.

@@ -26,6 +26,7 @@ fn disk_use_levels_off_and_compaction_writes_little() {
     cluster.assert_replicas_converge();
     let status = cluster.get_status(0);
     assert!(status.disk_bytes < cluster.block_bytes / 20, "{status:?}");
+    assert_eq!(status.repaired_bytes, 0);
     assert!(status.written_bytes < cluster.block_bytes * 3, "{status:?}");
     let files = cluster.disks[0].list_files().unwrap();
     assert!(files.len() < 10, "{files:?}");
