@@ -5,7 +5,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `rounds` | Cuts snapshots, adds up their batch counts, and audits them. |
+//! | `rounds`, `round_trip` | Cut snapshots at a rate that the cluster sustains, and audit them. |
 //! | `health`, `eviction` | Detect servers that are lost, or alive but unusable. |
 //! | `links`, `admission` | Probe the links of servers before they are removed or admitted. |
 //! | `recovery` | Starts generations and maintains their membership. |
@@ -32,6 +32,7 @@ mod links;
 mod queries;
 mod recovery;
 mod retention;
+mod round_trip;
 mod rounds;
 mod splitter;
 mod status;

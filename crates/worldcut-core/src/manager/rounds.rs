@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::catalog::Catalog;
+use super::round_trip::RoundTripMeter;
 use crate::audit::Audit;
 use crate::ids::{Currency, Epoch, NodeId, Tick};
 use crate::node::Time;
@@ -23,10 +24,13 @@ const USUAL_OPEN_SNAPSHOTS: u64 = 3;
 
 struct OpenSnapshot {
     cut_time: Time,
+    owner_count: usize,
     /// The owners whose batch counts have not arrived, and the sum of the others' counts for each
     /// receiver, indexed by server.
     uncounted: BTreeSet<NodeId>,
     batch_totals: Vec<u64>,
+    /// From the cut until the last counts.
+    counting_duration: Duration,
     /// The owners that may still be waiting for a batch.
     unsealed: BTreeSet<NodeId>,
     /// The owners whose parts are not durable yet.
@@ -52,6 +56,7 @@ pub struct Rounds {
     /// this leader has cut: its predecessor's last announcement may have reached gateways alone.
     pub is_cut_known: bool,
     last_cut_time: Option<Time>,
+    pub meter: RoundTripMeter,
     needs_cut: bool,
     has_changes: bool,
     /// The members that may still obey an earlier leader.
@@ -88,6 +93,7 @@ impl Rounds {
             is_halted: catalog.get_halting_fault().is_some(),
             is_cut_known: !is_inherited,
             last_cut_time: None,
+            meter: RoundTripMeter::default(),
             needs_cut: false,
             has_changes: false,
             unfenced: members.filter(|_| is_inherited).collect(),
@@ -164,7 +170,7 @@ impl Rounds {
             self.handle_current_status(server, status);
         }
         for counts in &status.batch_counts {
-            self.record_counts(server, counts);
+            self.record_counts(now, server, counts);
         }
         self.record_seal(server, status.sealed);
         for part in &status.parts {
@@ -183,7 +189,7 @@ impl Rounds {
     }
 
     /// The last owner's counts make every total due. A later repeat shows that one was lost.
-    fn record_counts(&mut self, server: NodeId, counts: &BatchCounts) {
+    fn record_counts(&mut self, now: Time, server: NodeId, counts: &BatchCounts) {
         let Some(snapshot) = self.open.get_mut(&counts.epoch) else { return };
         let is_repeat = !snapshot.uncounted.remove(&server);
         for (index, count) in counts.list_counts().filter(|_| !is_repeat) {
@@ -192,8 +198,14 @@ impl Rounds {
                 *total += u64::from(count);
             }
         }
+        if !is_repeat && snapshot.uncounted.len() == snapshot.owner_count / 2 {
+            self.meter.record_sample(now - snapshot.cut_time);
+        }
         if !snapshot.uncounted.is_empty() {
             return;
+        }
+        if !is_repeat {
+            snapshot.counting_duration = now - snapshot.cut_time;
         }
         let receivers = if is_repeat { &BTreeSet::from([server]) } else { &snapshot.unreported };
         self.due_totals.extend(receivers.iter().filter_map(|receiver| {
@@ -233,6 +245,13 @@ impl Rounds {
         if !snapshot.unreported.is_empty() {
             return;
         }
+        tracing::debug!(
+            epoch = part.epoch,
+            round_trip_ms = self.meter.get_round_trip().as_millis(),
+            counted_ms = snapshot.counting_duration.as_millis(),
+            durable_ms = (now - snapshot.cut_time).as_millis(),
+            "every part is durable"
+        );
         let audit = &snapshot.audit;
         if let Err(violation) = audit.check(self.placement.shards.len()) {
             return self.report_fault(part.epoch, violation);
@@ -278,7 +297,7 @@ impl Rounds {
             _ if is_urgent || is_handoff || requested_epoch > self.cut => Some(Time::ZERO),
             None => Some(Time::ZERO),
             Some(_) if self.is_idle && !self.has_changes => None,
-            Some(time) => Some(time.saturating_add(interval)),
+            Some(time) => Some(time.saturating_add(interval.max(self.meter.get_min_interval()))),
         }
     }
 
@@ -297,8 +316,10 @@ impl Rounds {
         let (id, generation, tick) = (self.cut, self.placement.generation, self.tick);
         let snapshot = OpenSnapshot {
             cut_time: now,
+            owner_count: owners.len(),
             uncounted: owners.clone(),
             batch_totals: vec![0; server_count],
+            counting_duration: Duration::ZERO,
             unsealed: owners.clone(),
             unreported: owners,
             audit: Audit::default(),

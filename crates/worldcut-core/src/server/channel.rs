@@ -20,6 +20,9 @@ use crate::protocol::traffic::{Batch, Payload, Pressure, Traffic};
 
 /// Timers count scans, not time, so that a server that was paused blames no peer.
 const SCAN_PERIOD: Duration = Duration::from_millis(50);
+/// In a saturated cluster scans are this many round trips apart. Seals then still come before the
+/// timers expire, and acknowledgements and retransmissions do not add to the load.
+const ROUND_TRIPS_PER_SCAN: u32 = 2;
 const ACKNOWLEDGEMENT_SCANS: u64 = 4;
 const RETRANSMISSION_SCANS: u64 = 7;
 /// A congested server says so on every scan, and its peers forget it after this many.
@@ -66,6 +69,8 @@ pub(super) struct Channels {
     pub pressure: Pressure,
     /// The pressure that peers have reported, and the scan of each report.
     congested: BTreeMap<NodeId, (Pressure, u64)>,
+    /// See [`crate::protocol::control::Directive::round_trip_ms`].
+    pub round_trip: Duration,
     scan: u64,
     next_scan: Time,
 }
@@ -164,7 +169,8 @@ impl Channels {
     /// Sends overdue acknowledgements and retransmissions. Snapshots up to `sealed` are sealed.
     pub fn poll(&mut self, now: Time, sealed: Epoch, sends: &mut Sends) -> Time {
         if now >= self.next_scan {
-            self.next_scan = (self.next_scan + SCAN_PERIOD).max(now + SCAN_PERIOD / 2);
+            let period = SCAN_PERIOD.max(self.round_trip * ROUND_TRIPS_PER_SCAN);
+            self.next_scan = (self.next_scan + period).max(now + period / 2);
             self.scan += 1;
             self.congested.retain(|_, (_, scan)| self.scan <= *scan + CONGESTION_SCANS);
             self.retransmit_batches(sealed, sends);
