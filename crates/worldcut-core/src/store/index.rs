@@ -144,11 +144,17 @@ pub(super) struct Graph {
     partial_layers: BTreeMap<LayerKey, PartialLayer>,
     /// The `to` of the last base that a server wrote whole, even if compaction has superseded it.
     last_written_base: Option<Epoch>,
+    /// A placement whose pins are all reachable. Every heartbeat would search for them otherwise.
+    pub checked_placement_version: Option<u64>,
 }
 
 impl Graph {
-    const EMPTY: Self =
-        Self { layers: Vec::new(), partial_layers: BTreeMap::new(), last_written_base: None };
+    const EMPTY: Self = Self {
+        layers: Vec::new(),
+        partial_layers: BTreeMap::new(),
+        last_written_base: None,
+        checked_placement_version: None,
+    };
 
     pub fn is_reachable(&self, epoch: Epoch) -> bool {
         Self::has_reachable(&self.layers, epoch..=epoch)
@@ -249,6 +255,7 @@ impl Graph {
         let layer_count = self.layers.len();
         self.layers.retain(is_kept);
         if self.layers.len() < layer_count {
+            self.checked_placement_version = None;
             self.update_reachability(0);
         }
     }

@@ -107,7 +107,9 @@ impl View {
     }
 
     pub fn list_missing_pins(&self, graph: &Graph) -> impl Iterator<Item = Epoch> {
-        self.placement.pinned.iter().copied().filter(|pin| !graph.is_reachable(*pin))
+        let is_checked = graph.checked_placement_version == Some(self.placement.version);
+        let pins = self.placement.pinned.iter().copied();
+        pins.filter(move |pin| !is_checked && !graph.is_reachable(*pin))
     }
 
     /// Returns the first open epoch that `graph` lacks although it has a delta that follows it.
@@ -162,5 +164,8 @@ impl View {
             let to = layer.key.id.to;
             needed.contains(&layer.key) || self.is_after(to, head) || to <= last_missing_pin
         });
+        if self.list_missing_pins(graph).next().is_none() {
+            graph.checked_placement_version = Some(self.placement.version);
+        }
     }
 }
