@@ -1,7 +1,6 @@
 """The operations from which faults are composed: signals to nodes, and their fault hooks."""
 
 import asyncio
-import contextlib
 import json
 import os
 import select
@@ -11,12 +10,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
-from .checks.timeline import LASTING_WARNINGS
 from .cluster import TIMEOUT_S, Cluster, RunError, wait_until
 from .history import Json
 from .players import Players
-
-ABORT_HANDLER_DELAY_S = 0.1
 
 
 def open_node_process(cluster: Cluster, node: Json) -> int:
@@ -31,19 +27,17 @@ def open_node_process(cluster: Cluster, node: Json) -> int:
     return descriptor
 
 
-def wait_for_exit(pidfd: int) -> None:
-    select.select([pidfd], [], [], TIMEOUT_S)
-
-
 def send_signal(cluster: Cluster, nodes: list[Json], number: signal.Signals) -> None:
-    """Signals all `nodes` at once. After SIGKILL it waits until they have exited."""
+    """Signals all `nodes` at once. After SIGKILL or SIGABRT it waits until they have exited."""
     descriptors = [open_node_process(cluster, node) for node in nodes]
     for descriptor in descriptors:
         signal.pidfd_send_signal(descriptor, number)
     for descriptor in descriptors:
-        if number == signal.SIGKILL:
-            wait_for_exit(descriptor)
+        is_fatal = number in (signal.SIGKILL, signal.SIGABRT)
+        has_survived = is_fatal and not select.select([descriptor], [], [], TIMEOUT_S)[0]
         os.close(descriptor)
+        if has_survived:
+            raise RunError(f"a node has survived {number.name} for {TIMEOUT_S} s")
 
 
 @dataclass
@@ -81,22 +75,10 @@ class Nemesis:
         summaries = [{key: node[key] for key in ("name", "role", "pid")} for node in nodes]
         self.cluster.history.record_event("disruption", kind=kind, nodes=summaries)
 
-    def kill_nodes(self, nodes: list[Json]) -> None:
+    def kill_nodes(self, nodes: list[Json], number: signal.Signals = signal.SIGKILL) -> None:
         self.record_disruption("kill", nodes)
-        send_signal(self.cluster, nodes, signal.SIGKILL)
+        send_signal(self.cluster, nodes, number)
         self._killed += nodes
-
-    async def abort_node(self, node: Json) -> None:
-        """Acts like `abort`, which runs the handler of SIGABRT and then ends the process."""
-        self.record_disruption("abort", [node])
-        descriptor = open_node_process(self.cluster, node)
-        signal.pidfd_send_signal(descriptor, signal.SIGABRT)
-        await asyncio.sleep(ABORT_HANDLER_DELAY_S)
-        with contextlib.suppress(ProcessLookupError):
-            signal.pidfd_send_signal(descriptor, signal.SIGKILL)
-        wait_for_exit(descriptor)
-        os.close(descriptor)
-        self._killed.append(node)
 
     def pause_nodes(self, nodes: list[Json], kind: str = "pause") -> None:
         self.record_disruption(kind, nodes)
@@ -146,7 +128,8 @@ class Nemesis:
 
         async def is_healthy() -> bool:
             status = await self.cluster.get_status()
-            warnings = [text for text in status["warnings"] if not is_lasting_warning(text)]
+            # The count of corrupt blocks is cumulative, so it outlasts their repair.
+            warnings = [text for text in status["warnings"] if "corrupt blocks" not in text]
             if status["state"] != "running" or warnings:
                 return False
             newest = (await self.cluster.query_json("snapshot", "list"))[-1]
@@ -157,11 +140,6 @@ class Nemesis:
 
 
 Fault = Callable[[Nemesis], Awaitable[None]]
-
-
-def is_lasting_warning(text: str) -> bool:
-    """Such a warning outlasts the repair. The offline check requires a cause for it."""
-    return any(phrase in text for phrase in LASTING_WARNINGS)
 
 
 def matches_target(node: Json, target: str) -> bool:

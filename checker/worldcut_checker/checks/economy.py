@@ -10,9 +10,16 @@ from .sessions import Action
 
 BUY_PRICE = 10
 # Only these failures are decided after an action's goods may have left its actor.
-REFUND_CODES = {"not_found", "overloaded", "offer_not_found", "quarantined"}
+REFUND_CODES = {"not_found", "overloaded", "offer_not_found"}
 # The players send only well-formed actions, and the reference game has no faulty handler.
-ENGINE_FAULT_CODES = {"internal", "unreadable", "unsupported", "invalid_action", "forbidden"}
+ENGINE_FAULT_CODES = {
+    "internal",
+    "unreadable",
+    "unsupported",
+    "invalid_action",
+    "forbidden",
+    "quarantined",
+}
 
 
 @dataclass

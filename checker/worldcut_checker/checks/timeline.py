@@ -16,13 +16,13 @@ DISCONNECTING_COMMANDS = [["down"], ["machine"]]
 # `manager recover` skips this many generations, which the lost managers may have used.
 SKIPPED_GENERATION_COUNT = 15
 # The kinds of disruption that may cost one rollback if they include servers, however many.
-ROLLBACK_DISRUPTIONS = {"kill", "abort", "pause", "partition"}
+ROLLBACK_DISRUPTIONS = {"kill", "pause", "partition"}
 # Those that may close client connections if they include a gateway.
 DISCONNECTING_DISRUPTIONS = {"kill", "pause", "reset"}
 # Those that may stop a server's ticks.
 STALLING_DISRUPTIONS = {"pause", "short_pause", "overload"}
-# Warnings that outlast a repair, each with the kind of damage or disruption that may cause it.
-LASTING_WARNINGS = {"corrupt blocks": "corrupt", "quarantined": "abort"}
+# None of the faults may cause a warning with one of these.
+FORBIDDEN_WARNING_PHRASES = ("inconsistency", "quarantined")
 # What `snapshot verify` may report until the replicas are rebuilt. Anything else is wrong data.
 MISSING_REPLICA_PHRASES = ("has no intact replica", "intact replicas; expected")
 
@@ -135,15 +135,13 @@ def has_current_catalog(status: Json) -> bool:
 
 
 def check_warnings(events: list[Json], report: Report) -> None:
-    causes: set[str] = set()
+    phrases: tuple[str, ...] = (*FORBIDDEN_WARNING_PHRASES, "corrupt blocks")
     unexplained: set[str] = set()
     for event in events:
-        if event["event"] in ("damage", "disruption"):
-            causes.add(event["kind"])
-        for text in get_status_output(event).get("warnings", []):
-            has_no_cause = any(p in text and c not in causes for p, c in LASTING_WARNINGS.items())
-            if has_no_cause or "inconsistency" in text:
-                unexplained.add(text)
+        if event["event"] == "damage" and event["kind"] == "corrupt":
+            phrases = FORBIDDEN_WARNING_PHRASES
+        warnings = get_status_output(event).get("warnings", [])
+        unexplained.update(text for text in warnings if any(phrase in text for phrase in phrases))
     for text in sorted(unexplained):
         report.require(False, "P6", f"no fault explains the warning {text!r}")
 

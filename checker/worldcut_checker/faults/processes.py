@@ -1,10 +1,10 @@
 """Nodes that are killed, paused or aborted, or whose clocks step."""
 
 import asyncio
+import signal
 from functools import partial
 
 from ..background import override_load
-from ..cluster import RunError
 from ..nemesis import Fault, Nemesis
 
 # Longer than the default `failure.timeout_ms`.
@@ -13,7 +13,6 @@ SHORT_FAULT_S = 0.8
 DAY_MS = 86_400_000
 # Keeps a server in game code for most of each tick.
 BUSY_LOAD = {"tick_cpu_ms": 35}
-MAX_ABORT_COUNT = 20
 
 
 async def expect_no_progress(nemesis: Nemesis) -> None:
@@ -62,17 +61,12 @@ async def kill_cluster(nemesis: Nemesis) -> None:
     await nemesis.start_cluster()
 
 
-async def abort_handler(nemesis: Nemesis) -> None:
-    """Aborts a server until the signal has met a handler, which must then be quarantined."""
+async def abort_busy_server(nemesis: Nemesis) -> None:
+    """SIGABRT from outside must end a server, and must not quarantine the handler that it meets."""
     async with override_load(nemesis.cluster, BUSY_LOAD):
-        for _ in range(MAX_ABORT_COUNT):
-            [[server]] = await nemesis.select_nodes("server")
-            await nemesis.abort_node(server)
-            await nemesis.repair_nodes()
-            await nemesis.wait_until_healthy()
-            if "quarantined" in str((await nemesis.cluster.get_status())["warnings"]):
-                return
-    raise RunError(f"{MAX_ABORT_COUNT} aborts of busy servers quarantined no handler")
+        [servers] = await nemesis.select_nodes("server")
+        nemesis.kill_nodes(servers, signal.SIGABRT)
+        await nemesis.players.wait_for_progress()
 
 
 async def step_clocks(nemesis: Nemesis) -> None:
@@ -109,6 +103,6 @@ FAULTS: dict[str, Fault] = {
         for name, targets in [("managers", ("leader", "follower")), ("stores", ("store", "store"))]
     },
     "kill_all": kill_cluster,
-    "abort_handler": abort_handler,
+    "abort_server": abort_busy_server,
     "clock_step": step_clocks,
 }
