@@ -76,3 +76,65 @@ for up to 3.5 s. The limit stays at 100 ms, so the full check needs a machine wi
 | The base of a rollback after a restore is compared with the restored snapshot | Stricter: the restore's own generation was exempt before. |
 | The benchmark accepts a full snapshot that a rollback abandoned | Right, since the rollback needs a cause. But `valid` no longer implies that any full snapshot completed. |
 | A rate's allowance is based on the time measured | Weaker than 98% when under 5 s are outside faults: 95% at 2 s. That is the resolution of counters that advance once a tick, but it also applies to actions, and the tick rate is not checked at all in such a run. Longer runs are unaffected. The flat 98% has since been put back. |
+
+## A second reading
+
+Another model, which had written neither the engine nor the checker, read the checker and its corrections.
+
+| Correction | Verdict | Now |
+|---|---|---|
+| `manager recover` skips generations | Weaker: any jump in that fault counted as one rollback, however often it happened. | Exactly 15 numbers are excused, once, after the command. |
+| A benchmark may give its violations as JSON | Weaker: it excused an empty standard error for every command. | Only for `bench`. |
+| A refused purchase or sale may have its goods in flight | Weaker: it also allowed that after a refusal by the actor itself, such as `insufficient_funds`. The load no longer sends `sell` without an item; the acceptance tests do. | Only for errors that the target decides. |
+| "quorum" instead of "leader"; `wait_for`; `close_timeout`; the benchmark's length; more delayed hellos | As strict. None changes what is compared. | Unchanged. |
+
+These checks had been weaker than the documents from the start:
+
+| Check | Gap | Now |
+|---|---|---|
+| Rollbacks | One for each server, and one for each `up`: seven for `kill_all`, where one is promised. | One for each fault. |
+| `snapshot verify` during a repair | Repeated until it passed, whatever it had found. | Anything but a missing replica is a violation. |
+| `status` | Any blocked status, and any id that was ever restored, was exempt from being current. | Only the two documented blocked cases, and the id during its restore. |
+| Exports | Without payloads. A second export overwrote the first, and one that hung was ignored. | With payloads, compared by digest. |
+| Failed actions | Any error was accepted, so a character that the directory had lost would pass. | `not_found` for a character, and the engine's own faults, are violations. |
+| `durable` | Its snapshot could be above the result's epoch. | Equal, as documented. |
+| Warnings | Corrupt blocks were always accepted. | Only after injected corruption. |
+
+### Can it fail?
+
+Each call of `require` fails in some unit test; a trace of the suite confirmed that. The checker was also run against
+a scratch build in which an environment variable enabled one of the simulator's defects.
+
+| Defect | Result |
+|---|---|
+| `EarlyDurable`, `AcceptStaleHello`, `CoalesceUndo` | Caught. `AcceptStaleHello` first crashed the checker with a result of another action's shape, which is now a check. |
+| `SkipInFlightLog`, `SkipLateMessages`, `LogInOneSnapshot`, `KeepMessageCounts` | Caught, through the engine's own audit: no wrong snapshot completed. |
+| `SkipFsync` | Caught by the new power loss. |
+| `SkipColorCheck` | Missed by kills and pauses, since the cut reaches every server before any later message. Caught with network faults. |
+| `SkipRestartRule` | Missed until `wipe_last_current_voter` was written for it. |
+| `SkipActionColor`, `ParkStaleBounce`, `CountBrokenChain` | Missed. Each needs a schedule that the runs did not produce, and only the simulator covers them. |
+
+The two defects of view replicas were not tried.
+
+### New faults
+
+| Question | Options | Choice |
+|---|---|---|
+| Partitions | The fault hooks; network namespaces | Both. Hooks cut single nodes and need no privilege, but keep TCP up. Namespaces cut whole machines with real timeouts. This kernel has no `netem` or `tc` actions, so a router namespace drops packets with `ip rule … blackhole`. |
+| TCP resets | `ss -K`; `connect(AF_UNSPEC)` on a descriptor from `pidfd_getfd` | The second, since this kernel does not support the first. |
+| Bounded memory | A limit on growth in a fixed 5 s; waiting for a period without growth | The second. The first failed on a starved machine, with 12 to 28 MB of growth; on a quieter one the same fault had levelled off at 130 MB. The second misses growth below 0.4 MB/s. |
+| An aborting handler | SIGABRT from outside | It worked only through the fault below, so the check now requires the opposite. The reference game cannot abort. It can hang, with one zone and `tick_cpu_ms` at its limit. |
+
+| Finding in the first release | Fix |
+|---|---|
+| A gateway that could receive but not send answered pings for ever, and its four players never got a result. | The leader sends no directives to a gateway that it does not hear. |
+| A killed machine cost two rollbacks when its servers' exits were seen 19 ms apart. | The rollback waits for the machine's other servers. |
+| With the stores paused, a system's spawns were not refused while its despawns were: 5 MB/s for each server, and 139,284 objects instead of 1,224. | `Zone::create_object` fails under pressure. |
+| A server survived SIGABRT from outside, after recording the running handler for quarantine. | It exits, and blames no handler. |
+
+None lost a durable action or gave a wrong snapshot.
+
+The new checks had false alarms of their own. With two stores killed, actions became durable after 3 s, as documented,
+through a copy to a spare store. Exports of the new build differed from the release's by an added `escrow` field. The
+first partition files named nodes in a form that the hooks ignored, so those faults tested nothing and passed; a node
+that logs an unreadable fault file now fails the run.

@@ -134,6 +134,7 @@ def build_run() -> Run:
         "accept": send_action(2, 1, 1, ACCEPTANCE),
         "accept result": receive_result(2, 1, 4, EXCHANGE),
         "accept durable": receive_durable(2, 1, 4),
+        "view": receive_frame(1, "update", generation=1, objects=[{"id": "A"}, {"id": "B"}]),
         "status": build_status(1, 4),
         "lost": send_action(1, 1, 3, payment),
         "lost result": receive_result(1, 3, 5, {"amount": 10}),
@@ -260,6 +261,9 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
             "lost", receive_frame(1, "error", code="replaced", message="")
         ),
     ),
+    ("is not of generation 1", lambda run: run.edit_frame("view", generation=2)),
+    ("or has a repeat", lambda run: run.edit_frame("view", objects=[{"id": "A"}] * 2)),
+    ("lacks the actor", lambda run: run.edit_frame("view", objects=[{"id": "B"}])),
     # Results
     ("is partial", lambda run: run.edit_frame("pay result", value={"amount": 9})),
     ("is out of range", lambda run: run.edit_frame("steal result", value={"amount": 8})),

@@ -29,6 +29,8 @@ def open_node_process(cluster: Cluster, node: Json) -> int:
 
 def send_signal(cluster: Cluster, nodes: list[Json], number: signal.Signals) -> None:
     """Signals all `nodes` at once. After SIGKILL or SIGABRT it waits until they have exited."""
+    # Managers come first, or a delay between two signals would let them react to the others.
+    nodes = sorted(nodes, key=lambda node: node["role"] != "manager")
     descriptors = [open_node_process(cluster, node) for node in nodes]
     for descriptor in descriptors:
         signal.pidfd_send_signal(descriptor, number)

@@ -62,7 +62,7 @@ class SessionReplay:
 
     def handle_frame(self, frame: Json, time: float) -> None:
         subject = f"{frame} for {self.actor} at {time} s"
-        if frame["type"] in ("result", "durable"):
+        if frame["type"] in ("result", "durable", "update"):
             self.report.require(self.has_sync, "P5", f"{subject} precedes `sync`")
         match frame["type"]:
             case "sync":
@@ -72,6 +72,8 @@ class SessionReplay:
             case "durable":
                 for seq in frame["seqs"]:
                     self._handle_durable(seq, frame["snapshot"], time, subject)
+            case "update":
+                self._handle_update(frame, subject)
             case "error":
                 # The session is the actor's only one, and this is its newest connection.
                 is_allowed = frame["code"] == "overloaded"
@@ -123,6 +125,14 @@ class SessionReplay:
             action.results.append(frame)
         self.answered_seqs.add(action.seq)
         self.seen_epoch = max(self.seen_epoch, frame["epoch"])
+
+    def _handle_update(self, frame: Json, subject: str) -> None:
+        is_current = frame["generation"] == self.generation
+        self.report.require(is_current, "P5", f"{subject} is not of generation {self.generation}")
+        if ids := [record["id"] for record in frame.get("objects", [])]:
+            self.report.counts["views with several objects"] += len(ids) > 1
+            is_view = ids[0] == self.actor and len(set(ids)) == len(ids)
+            self.report.require(is_view, "interface", f"{subject} lacks the actor or has a repeat")
 
     def _handle_durable(self, seq: int, snapshot_id: int, time: float, subject: str) -> None:
         action = self.actions.get(seq)

@@ -12,6 +12,7 @@ FRAMES: dict[str, Json] = {
     "sync": {"generation": int, "next_seq": int, "actor": str, "resume": str},
     "result": {"seq": int, "epoch": int, "ok": bool},
     "durable": {"snapshot": int, "seqs": [int]},
+    "update": {"generation": int},
     "error": {
         "code": {"unauthorized", "malformed", "overloaded", "session_expired", "replaced"},
         "message": str,
