@@ -179,8 +179,12 @@ impl Audit {
 
     /// Checks the sum over a whole world of `shard_count` shards, and describes the first violation.
     pub fn check(&self, shard_count: usize) -> Result<(), String> {
-        // No sum over the parts says which logged messages are in flight, so no law can be checked.
-        check_equal("shards", &shard_count, &self.shard_count)
+        let (expected, actual) = (&self.expected, &self.actual);
+        check_equal("shards", &shard_count, &self.shard_count)?;
+        check_equal("currencies", &expected.currencies, &actual.currencies)?;
+        check_equal("items", &expected.items, &actual.items)?;
+        check_equal("objects", &expected.objects, &actual.objects)?;
+        check_equal("in-flight messages", &self.outstanding, &self.in_flight)
     }
 }
 

@@ -83,10 +83,7 @@ impl CompatibilityReport {
     ) -> Result<Self> {
         let mut checker = Checker { game, report: Self::default() };
         checker.check_rows(rows)?;
-        in_flight
-            .iter()
-            .filter(|message| !crate::sender_log::is_record(message))
-            .try_for_each(|message| checker.check_message(message))?;
+        in_flight.iter().try_for_each(|message| checker.check_message(message))?;
         Ok(checker.report)
     }
 

@@ -20,7 +20,6 @@ pub mod placement;
 pub mod protocol;
 pub mod quarantine;
 pub mod rows;
-pub mod sender_log;
 pub mod server;
 pub mod settings;
 mod small_bytes;

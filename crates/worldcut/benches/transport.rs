@@ -114,7 +114,6 @@ impl Probe {
 fn wrap_bytes(color: u64, bytes: Vec<u8>) -> Message {
     let payload = Payload::Unsaved { color, bytes: bytes.into() };
     Message::Traffic(Traffic {
-        epoch: 0,
         generation: 1,
         channel_id: 1,
         acknowledged: 1_000,

@@ -73,11 +73,6 @@ impl Tail {
         audit.actual.add_totals(&self.held);
         audit.outstanding += self.summary.outstanding;
         for message in &self.in_flight {
-            if crate::sender_log::is_record(message) {
-                // A world is not idle while a batch may be in flight.
-                audit.in_flight.count += i64::from(crate::sender_log::is_sent_record(message));
-                continue;
-            }
             audit.in_flight += Tally::from_bytes(message);
             let envelope: Envelope = codec::decode(message)?;
             envelope.visit_holdings(&mut |holding| audit.actual.add_holding(holding))?;

@@ -75,7 +75,6 @@ impl Handoffs {
 
 fn finish_handoff(view: View, handoff: &Handoff, last_epoch: Epoch) -> Option<Change> {
     let is_finished = view.catalog.newest.id >= last_epoch
-        && (view.rounds.cut > last_epoch || view.rounds.is_loaded())
         && check_targets(view, handoff, |status| status.epoch > last_epoch && status.is_loaded);
     is_finished.then(|| {
         tracing::info!("moved {} shards after epoch {last_epoch}", handoff.targets.len());

@@ -145,10 +145,6 @@ impl Rounds {
         self.owners.iter().any(|owners| owners.contains(&server))
     }
 
-    pub fn is_loaded(&self) -> bool {
-        self.unloaded.is_empty()
-    }
-
     pub fn is_fenced(&self) -> bool {
         self.unfenced.is_empty()
     }
@@ -315,7 +311,7 @@ impl Rounds {
         self.cut += 1;
         let owners = self.get_owners(self.cut).clone();
         let server_count = owners.last().map_or(0, |owner| owner.index as usize + 1);
-        self.unloaded = self.get_owners(self.cut + 1) | &owners;
+        self.unloaded = self.get_owners(self.cut + 1).clone();
         (self.needs_cut, self.has_changes, self.is_idle) = (false, false, false);
         let (id, generation, tick) = (self.cut, self.placement.generation, self.tick);
         let snapshot = OpenSnapshot {

@@ -14,8 +14,6 @@ pub type Batch = SmallBytes<54>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Traffic {
     pub generation: Generation,
-    /// The sender's epoch, or 0 before its first cut.
-    pub epoch: Epoch,
     /// The later `joined_version` of the two servers. It changes when either one restarts.
     pub channel_id: u64,
     /// The sender has received every batch with a lower sequence number.

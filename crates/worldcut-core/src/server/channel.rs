@@ -12,14 +12,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::codec::Slice;
-use crate::ids::{Epoch, Generation, NodeId, Role, ShardId};
+use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::traffic::{Batch, Payload, Pressure, Traffic};
-use crate::sender_log::{Received, Record};
-use crate::world::push_message;
 
 /// Timers count scans, not time, so that a server that was paused blames no peer.
 const SCAN_PERIOD: Duration = Duration::from_millis(50);
@@ -74,10 +71,6 @@ pub(super) struct Channels {
     congested: BTreeMap<NodeId, (Pressure, u64)>,
     /// See [`crate::protocol::control::Directive::round_trip_ms`].
     pub round_trip: Duration,
-    /// The current epoch, which every packet carries.
-    pub epoch: Epoch,
-    /// This server has given away its last shard, so no part logs what it forwards.
-    pub is_drained: bool,
     scan: u64,
     next_scan: Time,
 }
@@ -107,34 +100,6 @@ impl Channels {
         self.sent_bytes
     }
 
-    fn list_unacknowledged(&self) -> impl Iterator<Item = &SentBatch> {
-        let channels = &self.channels;
-        self.sent.iter().filter(|it| it.sequence >= channels[it.peer as usize].acknowledged_below)
-    }
-
-    /// Returns whether every batch with one of `colors` has been acknowledged.
-    pub fn is_acknowledged(&self, colors: impl std::ops::RangeBounds<Epoch>) -> bool {
-        self.list_unacknowledged().all(|batch| !colors.contains(&batch.color))
-    }
-
-    /// Appends the records of a cut to `log`. `owners` is indexed by shard.
-    pub fn write_log(&self, sender: u32, own_shard: ShardId, owners: &[NodeId], log: &mut Vec<u8>) {
-        let below = self.channels.iter().map(|channel| channel.received_below).collect();
-        let early = self.received_early.iter().copied().collect();
-        push_message(log, &Record::Received(Received { below, early }).encode(own_shard));
-        let mut lowest_shards = vec![ShardId(0); self.channels.len()];
-        for (index, owner) in owners.iter().enumerate().rev() {
-            lowest_shards[owner.index as usize] = ShardId(index as u16);
-        }
-        let mut sent: Vec<_> = self.list_unacknowledged().collect();
-        sent.sort_by_key(|batch| batch.peer);
-        for same_peer in sent.chunk_by(|left, right| left.peer == right.peer) {
-            let batches = same_peer.iter().map(|it| (it.sequence, Slice(&it.messages))).collect();
-            let shard = lowest_shards[same_peer[0].peer as usize];
-            push_message(log, &Record::Sent { sender, batches }.encode(shard));
-        }
-    }
-
     /// Lists the peers that have lately reported pressure.
     pub fn list_congested(&self) -> impl Iterator<Item = (NodeId, Pressure)> {
         self.congested.iter().map(|(peer, (pressure, _))| (*peer, *pressure))
@@ -159,15 +124,11 @@ impl Channels {
     }
 
     fn send_payload(&mut self, peer: u32, payload: Payload, sends: &mut Sends) {
-        // A drained server leaves a batch in its sender's log until its new owner has it.
-        let is_withheld = self.is_drained && !self.is_acknowledged(self.epoch..);
         let channel = &mut self.channels[peer as usize];
         channel.owed_color = 0;
         let (generation, pressure) = (self.generation, self.pressure);
         let (channel_id, acknowledged) = (channel.id, channel.received_below);
-        let acknowledged = if is_withheld { 0 } else { acknowledged };
-        let traffic =
-            Traffic { epoch: self.epoch, generation, channel_id, acknowledged, pressure, payload };
+        let traffic = Traffic { generation, channel_id, acknowledged, pressure, payload };
         sends.push((NodeId::new(Role::Server, peer), Message::Traffic(traffic)));
     }
 

@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use super::counter::BatchCounter;
 use super::meter::Usage;
 use super::part::{EncodedPart, OpenPart, ShardCut};
 use super::{Effects, Event, JobResult, Server, free_value};
 use crate::archive::Tail;
 use crate::defect::{Defect, Defects};
 use crate::ids::Epoch;
+use crate::protocol::control::BatchTotal;
 use crate::world::{Journal, Replicas, Shard};
 
 /// A shard in memory, and the snapshots to which it can return without reading the archive.
@@ -80,13 +82,20 @@ pub(super) struct Cuts {
     /// Oldest first.
     open_parts: VecDeque<OpenPart>,
     is_encoding: bool,
-    pub has_cut: bool,
-    pub has_ever_given_away_shards: bool,
+    pub counter: BatchCounter,
+    /// See [`crate::protocol::control::Directive::sealed`].
+    pub sealed_everywhere: Epoch,
     pub has_sent_messages: bool,
     /// The last cut was the last one for some of this server's shards.
     pub has_given_away_shards: bool,
     /// The last cut was a new world's first. It has no delta, so only a later one can complete.
     pub needs_first_delta: bool,
+}
+
+impl Cuts {
+    pub fn acknowledge_batches(&mut self, sealed: Epoch) {
+        self.sealed_everywhere = self.sealed_everywhere.max(sealed);
+    }
 }
 
 impl Server {
@@ -117,36 +126,55 @@ impl Server {
             }
         }
         self.start_bases(&part);
-        if let Some(first) = part.shards.first() {
-            let (own_index, owners) = (self.config.id.index, &self.executor.owners);
-            self.run.channels.write_log(own_index, first.shard, owners, &mut part.in_flight);
-        }
-        self.run.cuts.has_cut = true;
-        self.run.channels.epoch = epoch + 1;
 
         self.executor.epoch += 1;
         self.update_owners();
         let cuts = &mut self.run.cuts;
         cuts.has_given_away_shards =
             part.shards.iter().any(|cut| !self.executor.owns_shard(cut.shard));
-        self.run.channels.is_drained = !self.executor.owners.contains(&self.config.id);
         if cuts.has_given_away_shards {
-            cuts.has_ever_given_away_shards = true;
             self.run.inbox.retain_shards(|shard| self.executor.owns_shard(shard));
         }
         cuts.has_sent_messages = false;
         cuts.needs_first_delta = part.shards.iter().any(|cut| cut.parent == 0);
         if !part.shards.is_empty() {
+            cuts.counter.end_epoch(epoch);
             cuts.open_parts.push_back(part);
         }
         self.reporter.request_status();
+    }
+
+    /// Logs a batch as in flight in every snapshot that was cut between its sending and now.
+    pub(super) fn log_late_batch(&mut self, color: Epoch, batch: &[u8]) {
+        let (cuts, defects) = (&mut self.run.cuts, self.config.defects);
+        if color <= cuts.counter.get_sealed() {
+            self.run.fault = Some(format!("a message of epoch {color} arrived after its seal"));
+        }
+        if defects.contains(Defect::SkipLateMessages) {
+            return;
+        }
+        for part in cuts.open_parts.iter_mut().filter(|part| part.epoch >= color) {
+            part.in_flight.extend_from_slice(batch);
+            if defects.contains(Defect::LogInOneSnapshot) {
+                break;
+            }
+        }
+    }
+
+    pub(super) fn handle_batch_total(&mut self, total: BatchTotal) {
+        if total.generation == self.executor.generation {
+            self.run.cuts.counter.record_total(total);
+            self.run.cuts.acknowledge_batches(total.sealed);
+        }
     }
 
     /// Encodes the oldest sealed part. Parts go one at a time, since each extends the totals of
     /// the one before.
     pub(super) fn start_encoding(&mut self, effects: &mut Effects) {
         let cuts = &mut self.run.cuts;
-        let is_ready = |_: &mut OpenPart| !cuts.is_encoding;
+        cuts.counter.seal_epochs();
+        let sealed = cuts.counter.get_sealed();
+        let is_ready = |part: &mut OpenPart| part.epoch <= sealed && !cuts.is_encoding;
         let Some(mut part) = cuts.open_parts.pop_front_if(is_ready) else { return };
         cuts.is_encoding = true;
         if self.config.defects.contains(Defect::SkipInFlightLog) {
@@ -186,6 +214,7 @@ impl Server {
             return;
         }
         self.executor.complete = complete;
+        self.run.cuts.counter.forget_epochs(complete);
         self.run.uploader.forget_parts(complete);
         let mut journals = Vec::new();
         for OwnedShard { checkpoints, .. } in self.shards.values_mut() {

@@ -27,10 +27,6 @@ const TICK_LINGER: Duration = Duration::from_millis(1);
 
 impl Server {
     pub(super) fn handle_traffic(&mut self, from: NodeId, traffic: Traffic, effects: &mut Effects) {
-        // An acknowledgement from after the receiver's cut must not shorten this server's log.
-        if self.run.is_member && traffic.generation == self.executor.generation {
-            self.advance_epoch(traffic.epoch, effects);
-        }
         match self.run.channels.receive(from, traffic) {
             Some(Payload::Batch { color, messages, .. }) => {
                 self.receive_batch(color, &messages, effects)
@@ -52,18 +48,13 @@ impl Server {
         if !self.config.defects.contains(Defect::SkipColorCheck) {
             self.advance_epoch(color, effects);
         }
-        if !self.run.cuts.has_cut {
-            return self.run.replay.divide_batch(batch, &mut self.run.inbox);
-        }
-        if color < self.executor.epoch && self.run.cuts.has_ever_given_away_shards {
-            let mut foreign = filter_batch(batch, |shard| !self.executor.owns_shard(shard));
-            if !foreign.is_empty() {
-                for message in crate::world::list_messages(&foreign) {
-                    self.executor.post_message(peek_destination(message).0, message);
-                }
-                self.flush_mail(effects);
-                foreign = filter_batch(batch, |shard| self.executor.owns_shard(shard));
-                return self.run.inbox.push_batch(&foreign);
+        self.run.cuts.counter.count_received(color);
+        if color < self.executor.epoch {
+            self.log_late_batch(color, batch);
+            if self.run.cuts.has_given_away_shards {
+                // Their new owner finds these messages in the snapshot.
+                let kept = filter_batch(batch, |shard| self.executor.owns_shard(shard));
+                return self.run.inbox.push_batch(&kept);
             }
         }
         self.run.inbox.push_batch(batch);
@@ -177,9 +168,9 @@ impl Server {
         let (own_id, color, run) = (self.config.id, self.executor.epoch, &mut self.run);
         run.cuts.has_sent_messages |= !self.executor.mail.is_empty();
         self.executor.mail.drain_batches(|server, batch| match server == own_id {
-            true if !run.cuts.has_cut => run.replay.divide_batch(batch, &mut run.inbox),
             true => run.inbox.push_batch(batch),
             false => {
+                run.cuts.counter.count_sent(server);
                 run.channels.send_batch(server, color, batch.into(), &mut effects.sends);
             }
         });

@@ -4,6 +4,7 @@
 //! cost grows with the world (encoding, loading, freeing) is a job.
 
 mod channel;
+mod counter;
 mod cut;
 mod delivery;
 mod inbox;
@@ -12,7 +13,6 @@ mod meter;
 mod pace;
 mod part;
 mod recovery;
-mod replay;
 mod rewrite;
 mod status;
 mod ticks;
@@ -88,7 +88,6 @@ struct Run {
     channels: Channels,
     inbox: Inbox,
     cuts: Cuts,
-    replay: replay::Replay,
     uploader: Uploader,
     rewrite: Rewrite,
     ticker: Ticker,
@@ -190,6 +189,7 @@ impl Server {
         self.run.channels.round_trip = Duration::from_millis(directive.round_trip_ms.into());
         self.request_rewrite(directive.rewrite_id);
         self.advance_epoch(directive.cut + 1, effects);
+        self.run.cuts.acknowledge_batches(directive.sealed);
         self.forget_before(directive.complete, effects);
     }
 }
@@ -202,6 +202,7 @@ impl Node for Server {
         match message {
             Message::Directive(directive) => self.handle_directive(now, from, directive, effects),
             Message::Placement(placement) => self.handle_placement(placement, effects),
+            Message::BatchTotal(total) => self.handle_batch_total(total),
             Message::Preload(preload) => self.handle_preload(now, preload, effects),
             Message::SplitOrder(order) => self.handle_split_order(&order),
             Message::Traffic(traffic) => self.handle_traffic(from, traffic, effects),
@@ -243,10 +244,8 @@ impl Node for Server {
             if self.run.is_running && !self.run.inbox.is_empty() {
                 deadline = now;
             }
-            if self.resolve_records() {
-                deadline = now;
-            }
-            deadline = deadline.min(self.run.channels.poll(now, 0, &mut effects.sends));
+            let sealed = self.run.cuts.sealed_everywhere;
+            deadline = deadline.min(self.run.channels.poll(now, sealed, &mut effects.sends));
             self.start_encoding(effects);
             deadline = deadline.min(self.poll_uploads(now, &placement, effects));
             deadline = deadline.min(self.poll_rewrite(now, &placement, effects));

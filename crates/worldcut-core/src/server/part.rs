@@ -63,9 +63,7 @@ impl OpenPart {
         for message in list_messages(&batch) {
             // A message for a foreign shard is left out, and the audit then reports it.
             let shard = peek_shard(message);
-            if crate::sender_log::is_record(message) {
-                logs[0].push(batch.slice_ref(message));
-            } else if let Ok(index) = self.shards.binary_search_by_key(&shard, |cut| cut.shard) {
+            if let Ok(index) = self.shards.binary_search_by_key(&shard, |cut| cut.shard) {
                 logs[index].push(batch.slice_ref(message));
             }
         }

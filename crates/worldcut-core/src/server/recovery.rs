@@ -11,7 +11,6 @@ use crate::node::Time;
 use crate::placement::{Member, Placement};
 use crate::protocol::control::Preload;
 use crate::protocol::traffic::Pressure;
-use crate::sender_log::Record;
 use crate::world::peek_shard;
 
 impl Server {
@@ -142,14 +141,7 @@ impl Server {
         owned.shard.record_build(&self.game);
         let tail = owned.get_tail(epoch).expect("the shard is at this snapshot");
         for message in &tail.in_flight {
-            match Record::decode(message) {
-                // After a handoff the channels are intact, and deliver those batches themselves.
-                Some(_) if epoch >= self.placement.as_ref().map_or(0, |it| it.first_epoch) => {}
-                Some((shard, Record::Received(received))) => {
-                    self.run.replay.received.insert(shard, received);
-                }
-                _ => self.executor.post_message(peek_shard(message), message),
-            }
+            self.executor.post_message(peek_shard(message), message);
         }
         self.executor.tick = self.executor.tick.max(tail.summary.tick);
         self.shards.insert(owned.shard.id, owned);

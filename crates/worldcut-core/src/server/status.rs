@@ -45,15 +45,6 @@ impl Server {
         self.reporter.due
     }
 
-    /// A replay, and the batches from before a handoff, must arrive before the next cut.
-    fn is_log_settled(&self) -> bool {
-        let handoff = self.placement.as_ref().and_then(|placement| placement.handoff.as_ref());
-        let (channels, epoch) = (&self.run.channels, self.executor.epoch);
-        (self.run.is_running || channels.is_acknowledged(..))
-            && (handoff.and_then(|handoff| handoff.last_epoch) != epoch.checked_sub(1)
-                || channels.is_acknowledged(..epoch))
-    }
-
     fn has_changes(&self) -> bool {
         self.run.cuts.has_sent_messages
             || !self.run.inbox.is_empty()
@@ -94,15 +85,15 @@ impl Server {
             placement_version: self.placement.as_ref().map_or(0, |placement| placement.version),
             epoch: self.executor.epoch,
             tick: self.executor.tick,
-            is_loaded: self.run.is_member && self.is_loaded() && self.is_log_settled(),
+            is_loaded: self.run.is_member && self.is_loaded(),
             is_preloaded: self.run.is_member
                 && self.loaders.values().all(|loader| loader.is_ready()),
             missing_shards: missing.map(|(shard, _)| *shard).collect(),
             load_error: self.loaders.values().find_map(|loader| loader.blockage.clone()),
             has_changes: self.has_changes(),
             needs_cut: self.needs_cut(),
-            batch_counts: Vec::new(),
-            sealed: self.executor.epoch.saturating_sub(1),
+            batch_counts: self.run.cuts.counter.list_unanswered(term),
+            sealed: self.run.cuts.counter.get_sealed(),
             parts: self.run.uploader.list_durable_parts(),
             finished_rewrite_id: self.run.rewrite.finished_id,
             unreachable: self.list_unreachable(now),

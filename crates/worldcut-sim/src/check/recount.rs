@@ -137,18 +137,17 @@ fn decode_component<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Violat
 impl Recount {
     fn count_shards<'a>(
         &mut self,
-        images: impl Iterator<Item = &'a ShardImage> + Clone,
+        images: impl Iterator<Item = &'a ShardImage>,
     ) -> Result<(), Violation> {
-        for (shard, image) in (0..).map(ShardId).zip(images.clone()) {
+        for (shard, image) in (0..).map(ShardId).zip(images) {
             for ((object, key), value) in &image.rows {
                 self.count_row(Location::Shard(shard), *object, *key, value)?;
             }
+            for message in &image.tail.in_flight {
+                self.snapshot.in_flight_count += 1;
+                self.count_message(message)?;
+            }
             self.snapshot.digests.push(compute_digest(image));
-        }
-        let logs = images.flat_map(|image| &image.tail.in_flight);
-        for message in worldcut_core::sender_log::resolve_in_flight(logs) {
-            self.snapshot.in_flight_count += 1;
-            self.count_message(message)?;
         }
         Ok(())
     }

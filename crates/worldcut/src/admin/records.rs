@@ -146,12 +146,7 @@ impl<F: FnMut(Record)> RecordDecoder<'_, F> {
             let object_rows = object_rows.map(|((_, key), value)| (*key, value.as_slice()));
             self.decode_object(*id, shard, None, object_rows)?;
         }
-        image
-            .tail
-            .in_flight
-            .iter()
-            .filter(|message| !worldcut_core::sender_log::is_record(message))
-            .try_for_each(|message| self.decode_message(message))
+        image.tail.in_flight.iter().try_for_each(|message| self.decode_message(message))
     }
 
     fn decode_message(&mut self, bytes: &[u8]) -> Result<()> {

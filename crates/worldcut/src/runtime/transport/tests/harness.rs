@@ -187,7 +187,6 @@ impl TestNode {
 pub fn create_batch(sequence: u64, is_retransmission: bool) -> Message {
     let payload = Payload::Batch { sequence, color: 1, is_retransmission, messages: [][..].into() };
     Message::Traffic(Traffic {
-        epoch: 0,
         generation: 1,
         channel_id: 1,
         acknowledged: 0,
