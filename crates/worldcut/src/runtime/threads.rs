@@ -6,12 +6,17 @@
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, LocalOptions, Runtime};
 use tokio::task::JoinHandle;
 
 /// The nice value of the threads that run background jobs.
 const BACKGROUND_NICE_VALUE: i32 = 10;
+
+/// A pool passes its jobs to each idle thread in rotation, and each thread keeps its own cache of
+/// freed memory. With a long timeout, all the threads of one burst would stay (`journal/soak.md`).
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Runs `future`, and every task that it spawns, on the calling thread.
 pub fn block_on<F: Future>(future: F) -> F::Output {
@@ -33,6 +38,7 @@ pub(crate) fn block_on_with_idle_hook<F: Future>(
 pub(super) fn get_io_runtime() -> &'static Handle {
     static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
         let mut builder = Builder::new_multi_thread();
+        builder.thread_keep_alive(IDLE_THREAD_TIMEOUT);
         builder.worker_threads(count_cores().min(4)).thread_name("io").enable_all();
         builder.build().expect("the process can create a runtime")
     });
@@ -57,6 +63,7 @@ pub(super) fn spawn_urgent_job(work: impl FnOnce() + Send + 'static) {
 pub(super) fn spawn_background_job(work: impl FnOnce() + Send + 'static) {
     static POOL: LazyLock<Runtime> = LazyLock::new(|| {
         let mut builder = Builder::new_current_thread();
+        builder.thread_keep_alive(IDLE_THREAD_TIMEOUT);
         builder.max_blocking_threads(count_cores().clamp(2, 8)).thread_name("background");
         // On Linux the nice value belongs to the calling thread, not to its process.
         #[cfg(target_os = "linux")]
