@@ -103,7 +103,7 @@ fn draining_a_server_under_load_loses_no_action() -> Result {
     Ok(())
 }
 
-/// A full save blocks the tick, or overlaps another snapshot and skips rows.
+/// A full save blocks the tick.
 #[test]
 fn a_full_snapshot_on_slow_disks_stops_no_tick() -> Result {
     let mut simulation =
@@ -115,6 +115,34 @@ fn a_full_snapshot_on_slow_disks_stops_no_tick() -> Result {
     wait_for_snapshot(&mut simulation, request)?;
     assert_eq!(simulation.finish()?.rollback_count, 0);
     Ok(())
+}
+
+/// Two concurrent saves share their progress, so one of them skips rows.
+#[test]
+fn overlapping_full_snapshots_are_both_whole() -> Result {
+    let mut simulation =
+        start_loaded_cluster(Plan { canvas_bytes: 20_000, ..Plan::without_faults(3) })?;
+    simulation.hold_messages(|from, _, message| {
+        from == SERVERS[0] && matches!(message, Message::Write(write) if write.is_bulk())
+    });
+    let first = request_retained_snapshot(&mut simulation, true);
+    wait_for_held_message(&mut simulation)?;
+    let second = request_retained_snapshot(&mut simulation, true);
+    simulation.run_for(milliseconds(300))?;
+    simulation.release_messages();
+    wait_for_snapshot(&mut simulation, first)?;
+    wait_for_snapshot(&mut simulation, second)?;
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
+/// A player who changes servers while the old one lags gets an older inventory.
+#[test]
+fn a_migration_from_a_slow_server_carries_the_newest_state() {
+    let operations = [OperationKind::Wander, OperationKind::Loot, OperationKind::Give];
+    let faults = [FaultKind::Pause, FaultKind::SlowJobs, FaultKind::Reconnect];
+    let total = run_seeds(0..30, |seed| focus_operations(focus_faults(seed, &faults), &operations));
+    assert!(total.migrating_object_count > 0 && total.durable_action_count > 0);
 }
 
 /// A crash leaves a full save partly written, and the restart loads it.
