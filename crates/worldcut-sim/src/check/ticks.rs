@@ -37,7 +37,8 @@ impl Ticks {
         if placement.generation > ticks.generation || placement.handoff.is_some() {
             (ticks.generation, ticks.last_tick_time) = (placement.generation, None);
         }
-        ticks.is_being_emptied = placement.handoff.as_ref().is_some_and(|handoff| {
+        let handoff = placement.handoff.as_ref().filter(|handoff| handoff.last_epoch.is_some());
+        ticks.is_being_emptied = handoff.is_some_and(|handoff| {
             let mut shards = placement.topology.map.list_shards();
             shards.all(|shard| {
                 placement.get_owner(shard, 0) != server || handoff.targets.contains_key(&shard)
