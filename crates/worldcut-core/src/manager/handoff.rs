@@ -1,22 +1,33 @@
 //! Takes one [`Handoff`] at a time through its steps. The balancer chooses the moves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::balancer::Balancer;
 use super::catalog::{Change, edit_placement};
 use super::join_names;
 use super::leader::View;
-use crate::ids::{Epoch, NodeId};
+use crate::ids::{Epoch, Generation, NodeId, ShardId};
 use crate::placement::Handoff;
 use crate::protocol::control::ServerStatus;
 
 /// A preload that takes this many failure timeouts is cancelled, so that others can proceed.
 const PRELOAD_TIMEOUTS: u32 = 150;
 
+/// One handoff brings a server about this many bytes at most, and the rest follows after
+/// [`BATCH_PAUSE`]. A moving shard is in memory twice, and its source's allocator returns the pages
+/// only after some seconds (`journal/restore.md`).
+const MAX_BATCH_BYTES: u64 = 512 << 20;
+const BATCH_PAUSE: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub struct Handoffs {
     balancer: Balancer,
+    /// The planned moves that have not started, and the generation for which they were planned.
+    queue: BTreeMap<ShardId, NodeId>,
+    generation: Generation,
+    /// When a handoff was last in progress.
+    active_time: Duration,
     start_time: Duration,
 }
 
@@ -28,6 +39,9 @@ impl Handoffs {
         view: View,
         splitting: &BTreeSet<NodeId>,
     ) -> Option<Vec<Change>> {
+        if view.placement.handoff.is_some() {
+            self.active_time = view.health.clock;
+        }
         let change = match &view.placement.handoff {
             None => self.start_handoff(view, splitting),
             Some(handoff @ Handoff { last_epoch: None, .. }) => self.finish_preload(view, handoff),
@@ -43,7 +57,19 @@ impl Handoffs {
         if preload < view.placement.first_epoch || view.catalog.get_rewrite_id().is_some() {
             return None;
         }
-        let targets = self.balancer.plan_moves(view, splitting)?;
+        let View { placement, catalog, health, .. } = view;
+        self.queue.retain(|_, target| {
+            self.generation == placement.generation
+                && placement.members.contains_key(target)
+                && catalog.is_assignable(*target)
+        });
+        if self.queue.is_empty() {
+            self.queue = self.balancer.plan_moves(view, splitting)?;
+            self.generation = placement.generation;
+        } else if health.clock < self.active_time + BATCH_PAUSE {
+            return None;
+        }
+        let targets = self.take_batch(view);
         let servers = join_names(targets.values().collect::<BTreeSet<_>>());
         tracing::info!(
             "preloading snapshot {preload} to move {} shards to {servers}",
@@ -52,6 +78,23 @@ impl Handoffs {
         self.start_time = view.health.clock;
         let handoff = Handoff { targets, preload, last_epoch: None };
         Some(edit_placement(view.placement, |next| next.handoff = Some(handoff)))
+    }
+
+    /// Takes moves from the queue: at least one for each target.
+    fn take_batch(&mut self, view: View) -> BTreeMap<ShardId, NodeId> {
+        let get_bytes = |shard: ShardId| {
+            let owner = view.health.servers.get(&view.placement.shards[shard.to_index()].server)?;
+            let mut loads = owner.load.as_ref()?.shards.iter();
+            loads.find(|load| load.shard == shard).map(|load| load.live_bytes)
+        };
+        let mut bytes_by_target = BTreeMap::<NodeId, u64>::new();
+        let batch = self.queue.extract_if(.., |shard, target| {
+            let is_first = !bytes_by_target.contains_key(target);
+            let byte_count = bytes_by_target.entry(*target).or_default();
+            *byte_count += get_bytes(*shard).unwrap_or(0);
+            is_first || *byte_count <= MAX_BATCH_BYTES
+        });
+        batch.collect()
     }
 
     fn finish_preload(&self, view: View, handoff: &Handoff) -> Option<Change> {

@@ -84,6 +84,24 @@ fn a_group_without_a_quorum_gets_new_stores_sooner() {
 }
 
 #[test]
+fn a_server_is_refilled_with_large_shards_in_batches() {
+    let mut cluster = Cluster::launch(3, 3);
+    for server in (0..3).map(to_server) {
+        cluster.edit_server_status(server, |status| {
+            let loads = status.load.iter_mut().flat_map(|load| &mut load.shards);
+            loads.for_each(|load| load.live_bytes = 200 << 20);
+        });
+    }
+    let before = cluster.get_placement();
+    cluster.start_node(to_server(0));
+    cluster.run_until(SECOND, |cluster| cluster.count_shards(to_server(0)) == 0);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.count_shards(to_server(0)), 2);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_placement().shards, before.shards);
+}
+
+#[test]
 fn a_drained_server_can_restart_without_a_rollback_and_take_shards_again() {
     let mut cluster = Cluster::launch(3, 4);
     let (server, before) = (to_server(2), cluster.get_placement());
