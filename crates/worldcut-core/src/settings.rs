@@ -72,7 +72,7 @@ define_section!(ServerSettings {
 });
 
 define_section!(ManagerSettings {
-    /// Whether the manager moves shards to even out the servers' load.
+    /// Whether the manager moves shards and splits zones to even out the servers' load.
     balance: bool = true,
     /// The number of managers that vote: 3, or 5 to outlast two simultaneous failures.
     voter_count: usize = 3,

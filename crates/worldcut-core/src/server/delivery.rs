@@ -75,7 +75,7 @@ impl Server {
         for request in &requests.requests {
             let is_owned = self.executor.owns_shard(request.shard);
             if let Some(owned) = self.shards.get_mut(&request.shard).filter(|_| is_owned) {
-                owned.usage.handler_count += 1;
+                owned.usage.request_count += 1;
                 let (game, executor) = (&*self.game, &mut self.executor);
                 Zone { game, shard: &mut owned.shard, executor }
                     .serve_session_request(gateway, request);

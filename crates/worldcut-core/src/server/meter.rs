@@ -1,7 +1,8 @@
 //! Measures tick gaps, and how much of the tick thread's time each shard takes.
 //!
 //! A state machine has no clock. To time a step, `poll` asks to be called again at once, and the
-//! `now` of the next call of any kind ends the interval.
+//! `now` of the next call of any kind ends the interval. Gateways' requests are served on arrival,
+//! and all the inputs before one poll have the same `now`, so they are timed until that poll.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,10 +16,11 @@ use crate::settings::TICK_PERIOD;
 /// Longer tick gaps are counted as this long, which bounds the histogram.
 const MAX_GAP_MS: u32 = 1_000;
 
-/// A shard's handlers for messages and actions, since the last load report.
+/// A shard's messages and gateways' requests, since the last load report.
 #[derive(Default)]
 pub(super) struct Usage {
     pub handler_count: u32,
+    pub request_count: u32,
 }
 
 /// What one poll did.
@@ -33,6 +35,10 @@ pub(super) struct Meter {
     /// A moving average over the polls that only applied messages.
     message_cost: Duration,
     tick_times: BTreeMap<ShardId, Duration>,
+    /// The arrival of the first request since the last poll.
+    request_start: Option<Time>,
+    /// The time spent on requests, which is divided among the shards by their number.
+    request_time: Duration,
     last_report: Time,
     tick_count: u64,
     last_tick: Time,
@@ -47,6 +53,8 @@ impl Default for Meter {
             interval: None,
             message_cost: Duration::from_micros(1),
             tick_times: BTreeMap::new(),
+            request_start: None,
+            request_time: Duration::ZERO,
             last_report: Time::ZERO,
             tick_count: 0,
             last_tick: Time::ZERO,
@@ -81,6 +89,14 @@ impl Meter {
         }
     }
 
+    pub fn start_requests(&mut self, now: Time) {
+        self.request_start.get_or_insert(now);
+    }
+
+    pub fn stop_requests(&mut self, now: Time) {
+        self.request_time += self.request_start.take().map_or(Duration::ZERO, |start| now - start);
+    }
+
     /// `gap` is the time since the previous tick, unless a rollback lies between them.
     pub fn record_tick(&mut self, now: Time, gap: Option<Duration>) {
         self.tick_count += 1;
@@ -107,12 +123,17 @@ impl Server {
         let elapsed =
             (now - std::mem::replace(&mut meter.last_report, now)).max(Duration::from_millis(1));
         let tick_times = std::mem::take(&mut meter.tick_times);
+        let request_count = self.shards.values().map(|owned| owned.usage.request_count).sum();
+        let request_cost =
+            std::mem::take(&mut meter.request_time).checked_div(request_count).unwrap_or_default();
         let mut shards = Vec::new();
         for (shard, owned) in
             self.shards.iter_mut().filter(|(id, _)| self.executor.owns_shard(**id))
         {
+            let usage = std::mem::take(&mut owned.usage);
             let busy_time = tick_times.get(shard).copied().unwrap_or_default()
-                + meter.message_cost * std::mem::take(&mut owned.usage).handler_count;
+                + meter.message_cost * usage.handler_count
+                + request_cost * usage.request_count;
             shards.push(ShardLoad {
                 shard: *shard,
                 object_count: owned.shard.table.indexes.object_count as u32,

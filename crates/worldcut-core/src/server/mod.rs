@@ -206,7 +206,10 @@ impl Node for Server {
             Message::Preload(preload) => self.handle_preload(now, preload, effects),
             Message::SplitOrder(order) => self.handle_split_order(&order),
             Message::Traffic(traffic) => self.handle_traffic(from, traffic, effects),
-            Message::SessionRequests(requests) => self.handle_requests(from, &requests, effects),
+            Message::SessionRequests(requests) => {
+                self.meter.start_requests(now);
+                self.handle_requests(from, &requests, effects);
+            }
             Message::Written(written) if written.generation == self.executor.generation => {
                 self.run.uploader.handle_written(now, from, &written);
                 self.run.rewrite.handle_written(now, from, &written);
@@ -235,6 +238,7 @@ impl Node for Server {
 
     fn poll(&mut self, now: Time, effects: &mut Effects) -> Time {
         self.meter.stop_interval(now);
+        self.meter.stop_requests(now);
         let mut deadline = Time::MAX;
         if let Some(placement) = self.get_placement() {
             self.expire_preload(now, &placement, effects);

@@ -292,11 +292,18 @@ fn format_node(node: &NodeReport) -> [String; 5] {
         NodeDetails::Manager { .. } => "not voting".into(),
         NodeDetails::Server { drained: true, shard_count: 0, .. } => "drained".into(),
         NodeDetails::Server {
-            object_count, shard_count, busy_fraction, max_tick_gap_ms, ..
+            object_count,
+            shard_count,
+            busy_fraction,
+            busiest_shard,
+            max_tick_gap_ms,
+            ..
         } => {
+            let busiest = busiest_shard.map(|shard| format!(" (most in shard {shard})"));
             format!(
-                "{object_count} objects in {shard_count} shards, {:.0}% busy, max tick gap {max_tick_gap_ms:.0} ms",
-                busy_fraction * 100.0
+                "{object_count} objects in {shard_count} shards, {:.0}% busy{}, max tick gap {max_tick_gap_ms:.0} ms",
+                busy_fraction * 100.0,
+                busiest.unwrap_or_default()
             )
         }
         NodeDetails::Store { disk_error: Some(error), .. } => error.clone(),

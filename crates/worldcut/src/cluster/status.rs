@@ -71,6 +71,7 @@ pub enum NodeDetails {
         object_count: u64,
         shard_count: usize,
         busy_fraction: f32,
+        busiest_shard: Option<u16>,
         max_tick_gap_ms: f32,
         drained: bool,
     },
@@ -182,6 +183,8 @@ impl Cluster {
                 let member_pid = member.map(|member| get_incarnation_pid(member.incarnation));
                 let load =
                     server.filter(|_| pid.is_none() || pid == member_pid).unwrap_or_default();
+                let busiest =
+                    load.shards.iter().max_by(|a, b| a.busy_fraction.total_cmp(&b.busy_fraction));
                 NodeDetails::Server {
                     object_count: load
                         .shards
@@ -190,6 +193,7 @@ impl Cluster {
                         .sum(),
                     shard_count: load.shards.len(),
                     busy_fraction: load.busy_fraction,
+                    busiest_shard: busiest.map(|shard| shard.shard.0),
                     max_tick_gap_ms: load.max_tick_gap_ms,
                     drained: reported.is_some_and(|node| node.is_drained),
                 }

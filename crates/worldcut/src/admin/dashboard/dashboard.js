@@ -29,6 +29,9 @@ const FIGURES = [
   ["Gold supply", formatCompact, (view) => view.recent_snapshots.at(-1)?.gold_supply],
 ].map(([label, format, getValue]) => ({ label, format, getValue, history: [] }));
 
+/** The side of a zone, in map units. */
+const ZONE_SIZE = 100;
+
 /** What the map can show besides ownership: each zone's value, and its format. */
 const MAP_SCALES = {
   load: [(zone) => zone.busy_fraction, (value) => `${formatPercent(value)} of a tick thread`],
@@ -138,6 +141,17 @@ function renderMap(view) {
     context.fillStyle = "#ffffffcc";
     context.fillText(zone.target === null ? zone.server : `${zone.server}→${zone.target}`, x + box[2] / 2, y + box[3] / 2);
   }
+  for (const cell of view.status.split_zones.flatMap((split) => split.cells)) {
+    const [left, right] = cell.x.map((x) => (x / ZONE_SIZE) * cellWidth);
+    const [top, bottom] = cell.y.map((y) => (y / ZONE_SIZE) * cellHeight);
+    // A cell has the color of the shard that holds it.
+    Object.assign(context, { fillStyle: getColor(view.zones[cell.shard]), strokeStyle: "black", lineWidth: 1 });
+    context.fillRect(left, top, right - left, bottom - top);
+    context.strokeRect(left, top, right - left, bottom - top);
+    if (Math.min(right - left, bottom - top) < 16) continue;
+    context.fillStyle = "#ffffffcc";
+    context.fillText(view.zones[cell.shard].server, (left + right) / 2, (top + bottom) / 2);
+  }
   findShardAt = (x, y) => view.zones.findIndex(
     (zone) => zone.column === Math.floor(x / cellWidth) && zone.row === Math.floor(y / cellHeight));
   const scale = getValue ? `Darkest is 0; brightest is ${formatValue(maximum)}.` : "One color for each server.";
@@ -147,7 +161,9 @@ function renderMap(view) {
 function describeZone(shard) {
   const zone = currentView.zones[shard];
   if (!zone) return "";
-  return `shard ${shard} on server-${zone.server}: ${formatCount(zone.object_count)} objects, ${formatPercent(zone.busy_fraction)} busy`;
+  const cells = currentView.status.split_zones.find((split) => split.zone === shard)?.cells;
+  const split = cells ? `; split among shards ${cells.map((cell) => cell.shard).join(", ")}` : "";
+  return `shard ${shard} on server-${zone.server}: ${formatCount(zone.object_count)} objects, ${formatPercent(zone.busy_fraction)} busy${split}`;
 }
 
 /** Returns a label and a row of cells, each given as [className, title]. */
