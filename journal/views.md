@@ -50,5 +50,22 @@ load average above 200:
 | 300 | 2.3, 1.7, 2.5 | 1.3, 2.1, 1.8 |
 | 2,000 | 42, 47, 58 | 8.8, 14.2, 9.3 |
 
-Below 300 the difference is within the noise. A refresh is still one step of the tick, and copies every
-positioned object even if none moved. A crowded zone cannot be split.
+Below 300 the difference is within the noise.
+
+A crowd of 3,000 on one server then showed tick gaps of 100 ms, because a refresh is one step of the tick. The third
+version searches a packed array of positions, ranks by one 64-bit key, and copies each object's JSON from one buffer
+by index, where the second hashed its id twice and ran the frame through serde. Its first radius comes from the
+previous player's frame. The second version's came from the number of objects over the zone's area, which is wrong
+for a cell of a [split zone](zone-splitting.md). These were measured only together. Median wall time of 15 refreshes in
+the test world, three alternating runs, load average near 280:
+
+| Players | Radius | Objects in a frame | Second (ms) | Third (ms) |
+|---|---|---|---|---|
+| 20 | 30 | 16 | 0.037, 0.023, 0.039 | 0.014, 0.021, 0.019 |
+| 300 | 30 | 16 | 1.4, 0.9, 1.1 | 0.55, 0.74, 0.53 |
+| 2,000 | 30 | 16 | 10.8, 7.1, 8.9 | 4.7, 5.1, 5.2 |
+| 3,000 | 12 | 64 | 25, 35, 27 | 15, 15, 19 |
+
+My first measurement of the last row gave 72 to 152 ms for both. That program used the system's allocator, whose
+cleanup after the test client's parsed frames fell into the timed step. A refresh still copies every positioned object,
+even if none moved.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Number;
 use worldcut_core::gateway::Identity;
 use worldcut_core::ids::ObjectId;
-use worldcut_core::protocol::session::Principal;
+pub use worldcut_core::protocol::session::Principal;
 
 const SECRET_FILE: &str = "token.secret";
 /// RFC 7518 requires an HS256 key of at least 256 bits.

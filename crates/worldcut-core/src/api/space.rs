@@ -54,7 +54,8 @@ impl Context<'_> {
         let (replicas, radius) = (&self.shard.replicas, radius.clamp(0.0, MAX_VIEW_RADIUS));
         let centers = self.get_position(self.id).into_iter();
         let nearby = centers.flat_map(move |at| replicas.find_nearby(self.get_map(), at, radius));
-        nearby.map(|(_, replica)| (replica.id, replica.position)).filter(|(id, _)| *id != self.id)
+        let nearby = nearby.map(|(_, index)| replicas.get_by_index(index));
+        nearby.map(|replica| (replica.id, replica.position)).filter(|(id, _)| *id != self.id)
     }
 
     /// Returns the kind of a nearby object.

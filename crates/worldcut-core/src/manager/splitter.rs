@@ -22,8 +22,8 @@ const MIN_CELL_OBJECT_COUNT: u32 = 4;
 /// A division must be expected to lower the load of the busier of its two servers to this share.
 const MAX_PEAK_RATIO: f64 = 0.85;
 
-/// A cell is merged if the result would have under this share of the load that divides one.
-const MERGE_RATIO: f64 = 0.5;
+/// Cells are merged if the result would have under half of the load at which one is divided.
+const MAX_MERGED_EXCESS: f64 = MIN_BUSY_FRACTION / 2.0;
 
 /// How long the balancer waits for a change of a split, whose objects may be unable to migrate.
 const CHANGE_TIMEOUT_TICKS: Tick = 600;
@@ -110,7 +110,8 @@ impl Splitter {
         layout
     }
 
-    /// Merges one cell at a time, because each merge changes the load of the others.
+    /// Merges one cell at a time, because that changes the load of the others, unless all of them
+    /// together have little load.
     fn merge_sparse_cell(&mut self, previous: &Self, loads: &Loads, zone: &ZoneLoad) -> Layout {
         let hosted = zone.cells.iter().filter(|cell| cell.shard != cell.zone);
         let due = hosted
@@ -119,6 +120,11 @@ impl Splitter {
         let Some(cell) = due.min_by_key(|cell| cell.object_count) else {
             return zone.split.layout.clone();
         };
+        let total: f64 = zone.cells.iter().map(|cell| loads.get_excess(cell.shard)).sum();
+        if total < MAX_MERGED_EXCESS {
+            tracing::info!("merging zone {}", cell.zone);
+            return Layout::Cell(cell.zone);
+        }
         tracing::info!("merging the cell of zone {} in shard {}", cell.zone, cell.shard);
         zone.split.layout.remove_cell(cell.shard)
     }
@@ -272,7 +278,7 @@ impl<'a> Loads<'a> {
         let others = zone.cells.iter().filter(|other| other.shard != cell.shard);
         let busiest = others.map(|other| self.get_excess(other.shard)).fold(0.0, f64::max);
         cell.object_count < MIN_CELL_OBJECT_COUNT
-            || self.get_excess(cell.shard) + busiest < MIN_BUSY_FRACTION * MERGE_RATIO
+            || self.get_excess(cell.shard) + busiest < MAX_MERGED_EXCESS
     }
 
     fn is_worth_dividing(&self, holder: ShardId, host: ShardId) -> bool {

@@ -6,6 +6,7 @@
 //! until the next zone's copy appears, so that observers see neither a gap nor a duplicate.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
@@ -48,11 +49,6 @@ impl Replica {
         Self { id, position, meta, rows: rows.collect() }
     }
 
-    /// Returns the replica's strip, and its coordinate along it.
-    fn locate(&self) -> (u32, f32) {
-        ((self.position.y / STRIP_HEIGHT) as u32, self.position.x)
-    }
-
     pub fn get_meta(&self) -> Meta<'_> {
         codec::decode(&self.meta).expect("only the engine writes meta rows")
     }
@@ -89,6 +85,10 @@ pub(crate) struct Replicas {
     departed: Vec<(Tick, Replica)>,
     /// The newest copy of each object as of the last round, in order of strip and then of `x`.
     current: IndexMap<ObjectId, Replica, FixedState>,
+    /// The positions of `current`, packed so that a search touches few cache lines.
+    positions: Vec<Position>,
+    /// Each strip that has a replica, and its range in `current`.
+    strips: Vec<(u32, Range<usize>)>,
 }
 
 impl Replicas {
@@ -102,25 +102,41 @@ impl Replicas {
         self.current.get(&id)
     }
 
-    /// Lists the replicas within `radius` of `center`, each with its distance.
+    pub fn get_count(&self) -> usize {
+        self.current.len()
+    }
+
+    /// An index is valid until the next round.
+    pub fn find_index(&self, id: ObjectId) -> Option<usize> {
+        self.current.get_index_of(&id)
+    }
+
+    pub fn get_by_index(&self, index: usize) -> &Replica {
+        &self.current[index]
+    }
+
+    /// Lists the distance and index of each replica within `radius` of `center`.
     pub fn find_nearby(
         &self,
         map: WorldMap,
         center: Position,
         radius: f32,
-    ) -> impl Iterator<Item = (f32, &Replica)> {
+    ) -> impl Iterator<Item = (f32, usize)> {
         let size = map.get_size();
-        let candidates = list_strips(center.y, radius, size.y).flat_map(move |strip| {
+        let strips = list_strips(center.y, radius, size.y).filter_map(|strip| {
+            let index = self.strips.binary_search_by_key(&strip, |(strip, _)| *strip).ok()?;
+            Some(&self.strips[index].1)
+        });
+        let candidates = strips.flat_map(move |strip| {
+            let positions = &self.positions[strip.clone()];
             list_intervals(center.x, radius, size.x).flat_map(move |(min_x, max_x)| {
-                let start =
-                    self.current.partition_point(|_, other| other.locate() < (strip, min_x));
-                self.current[start..]
-                    .values()
-                    .take_while(move |other| other.locate() <= (strip, max_x))
+                let start = positions.partition_point(|position| position.x < min_x);
+                let end = positions.partition_point(|position| position.x <= max_x);
+                positions[start..end].iter().zip(strip.start + start..)
             })
         });
         candidates
-            .map(move |replica| (map.measure_distance(center, replica.position), replica))
+            .map(move |(position, index)| (map.measure_distance(center, *position), index))
             .filter(move |(distance, _)| *distance <= radius)
     }
 
@@ -144,15 +160,22 @@ impl Replicas {
                 entry => drop(entry.insert_entry(replica)),
             }
         }
-        self.current.sort_unstable_by(|first_id, first, second_id, second| {
-            let ((first_strip, first_x), (second_strip, second_x)) =
-                (first.locate(), second.locate());
-            first_strip
-                .cmp(&second_strip)
-                .then(first_x.total_cmp(&second_x))
-                .then(first_id.cmp(second_id))
+        // A coordinate is not negative, so the bits of its absolute value sort as it does.
+        self.current.sort_by_cached_key(|_, Replica { position, .. }| {
+            (get_strip(*position), position.x.abs().to_bits())
         });
+        self.positions.clear();
+        self.positions.extend(self.current.values().map(|replica| replica.position));
+        self.strips.clear();
+        for strip in self.positions.chunk_by(|a, b| get_strip(*a) == get_strip(*b)) {
+            let start = self.strips.last().map_or(0, |(_, range)| range.end);
+            self.strips.push((get_strip(strip[0]), start..start + strip.len()));
+        }
     }
+}
+
+fn get_strip(position: Position) -> u32 {
+    (position.y / STRIP_HEIGHT) as u32
 }
 
 /// Lists each strip within `radius` of `y` once, on a map that wraps at `height`.

@@ -99,7 +99,7 @@ fn a_crowded_zone_is_divided_recursively_and_merged_when_the_load_has_gone() {
         assert_eq!(crowd.borrow().split, split);
     }
     crowd.borrow_mut().busy_fraction = 0.05;
-    run_crowd(&mut cluster, &crowd, 30);
+    run_crowd(&mut cluster, &crowd, 8);
     assert!(crowd.borrow().split.is_whole());
     assert_eq!(cluster.newest.generation, 1);
 }
