@@ -154,6 +154,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_stored_form_is_stable() {
+        let (zone, line) = (ShardId(5), Line { axis: Axis::Y, coordinate: 150.0 });
+        let whole = Split::new(zone);
+        let order = whole.build_order(whole.layout.divide_cell(zone, line, ShardId(9)), true);
+        let stored = [5, 1, 7, 1, 1, 1, 0, 0, 22, 67, 0, 5, 0, 9, 1, 0, 5, 120];
+        assert_eq!(crate::codec::decode(&stored).ok(), whole.apply_order(&order, 7, 100));
+    }
+
+    #[test]
     fn an_order_applies_once_and_not_during_another_change() {
         let (whole, line) = (Split::new(ShardId(0)), Line { axis: Axis::X, coordinate: 50.0 });
         let order = whole.build_order(whole.layout.divide_cell(ShardId(0), line, ShardId(7)), true);

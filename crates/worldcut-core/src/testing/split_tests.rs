@@ -143,6 +143,15 @@ fn a_guest_stays_in_its_zone_and_so_does_what_it_creates() {
 }
 
 #[test]
+fn the_zone_object_sees_objects_far_from_the_cell_of_its_shard() {
+    let (mut world, objects) = create_split_world();
+    move_object(&mut world, objects[9], 199.0, 150.0);
+    world.run_ticks(4);
+    let seen = world.run_handler(ObjectId::from_zone(ZONE), |cx| Ok(cx.get_position(objects[9])));
+    assert_eq!(seen, Ok(Some(Position { x: 199.0, y: 150.0 })));
+}
+
+#[test]
 fn a_zone_object_with_a_position_stays_and_delays_no_split() {
     let (mut world, zone_object) = (TestWorld::new(register), ObjectId::from_zone(ZONE));
     move_object(&mut world, zone_object, 190.0, 150.0);

@@ -207,10 +207,10 @@ fn list_neighbors(map: WorldMap, shard: &Shard) -> Vec<(ShardId, Area)> {
     let zones = own_zones.flat_map(|zone| list_surrounding_zones(map, zone));
     let mut neighbors = Vec::new();
     for zone in BTreeSet::from_iter(zones) {
-        match shard.table.indexes.splits.get(&zone) {
-            Some(split) => neighbors.extend(split.list_cells(map)),
-            None => neighbors.push((zone, map.get_zone_area(zone))),
-        }
+        // A zone's own shard sees all of it even if it is split, for the objects without a position.
+        neighbors.push((zone, map.get_zone_area(zone)));
+        let split = shard.table.indexes.splits.get(&zone);
+        neighbors.extend(split.into_iter().flat_map(|split| split.list_cells(map)));
     }
     neighbors.retain(|(neighbor, _)| *neighbor != shard.id);
     neighbors.sort_by_key(|(neighbor, _)| *neighbor);

@@ -182,8 +182,11 @@ impl Cluster {
         self.check_node_exists(server)?;
         let shards = placement.topology.map.list_shards();
         let shards = shards.filter(|shard| placement.shards[shard.to_index()].server == server);
-        let shards: Vec<ShardId> = shards.collect();
-        ensure!(!shards.is_empty(), "{server} has no shard to which an object can migrate");
+        // In a split zone, the object could land in a cell on another server.
+        let splits = admin.get_status().await?.split_zones;
+        let is_whole = |shard: &ShardId| splits.iter().all(|zone| zone.split.zone != *shard);
+        let shards: Vec<ShardId> = shards.filter(is_whole).collect();
+        ensure!(!shards.is_empty(), "{server} has no whole zone to which an object can migrate");
         let shard = shards[rand::random_range(0..shards.len())];
         let action = json!({"kind": "migrate_object", "object": object, "shard": shard});
         // A migration is idempotent, so one that was interrupted can be repeated.
