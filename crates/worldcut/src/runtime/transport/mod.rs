@@ -10,6 +10,7 @@ mod frame;
 mod link;
 mod listener;
 mod outbox;
+mod pending;
 mod relay;
 #[cfg(test)]
 mod tests;

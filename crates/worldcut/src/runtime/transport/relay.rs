@@ -21,6 +21,7 @@ use worldcut_core::topology::{Topology, order_by_rack};
 
 use super::frame::{Frames, RelayFrame, append_frame};
 use super::link::{Endpoint, Input, LinkId, Links};
+use super::pending::{Cadence, PendingFrames, Phase};
 use super::{Host, decode_relay_frame};
 use crate::runtime::threads::{Task, block_on};
 
@@ -142,43 +143,47 @@ struct Relay {
     /// Whether other relays should learn of a change before the next heartbeat.
     has_changed: bool,
     next_heartbeat: Instant,
-    /// The frames for each peer, until its half of the cycle.
-    pending: HashMap<Endpoint, Vec<u8>>,
+    pending: PendingFrames,
+    cadence: Cadence,
 }
 
 impl Relay {
     fn new(host: Arc<Host>, links: Links) -> Self {
         let (routes, neighbors, pending) = Default::default();
         let next_heartbeat = Instant::now();
-        Self { host, links, routes, neighbors, has_changed: false, next_heartbeat, pending }
+        let cadence = Cadence::new(host.get_linger(), 0, 0);
+        Self {
+            host,
+            links,
+            routes,
+            neighbors,
+            has_changed: false,
+            next_heartbeat,
+            pending,
+            cadence,
+        }
     }
 
-    /// Writes to each peer once per cycle: first to the nodes, and then, when they have had time
-    /// to answer, to the other relays. In between the thread sleeps instead of waiting in `epoll`,
-    /// so that no sender pays for waking it. An idle relay starts a cycle on its first input.
+    /// Each cycle writes first to nodes, and then, when they have had time to answer, to the other
+    /// relays. In between the thread sleeps instead of waiting in `epoll`, so that no sender pays
+    /// for waking it. An idle relay starts a cycle on its first input.
     async fn run(mut self, mut inputs: mpsc::Receiver<Input>) {
-        let linger = self.host.get_linger();
         loop {
-            if self.pending.values().all(Vec::is_empty)
+            if self.pending.is_empty()
                 && let Ok(Some(input)) = timeout_at(self.next_heartbeat, inputs.recv()).await
             {
                 self.handle_input(input);
             }
-            for (is_relay_phase, pause) in [(false, linger / 3), (true, linger * 2 / 3)] {
+            for (phase, third_count) in [(Phase::Nodes, 1), (Phase::Relays, 2)] {
+                let end = Instant::now() + self.cadence.cycle * third_count / 3;
                 self.read_links(&mut inputs).await;
-                for (&peer, frames) in &mut self.pending {
-                    // A snapshot waits for the leader several times, so it is served in both.
-                    let is_due = matches!(peer, Endpoint::Relay(_)) == is_relay_phase
-                        || peer.get_node().role == Role::Manager;
-                    if is_due && !frames.is_empty() {
-                        self.links
-                            .get_outbox(LinkId { peer, lane: Lane::World })
-                            .push_frames(frames);
-                    }
-                }
+                self.pending.write_due(phase, self.cadence, |peer, frames| {
+                    self.links.get_outbox(LinkId { peer, lane: Lane::World }).push_frames(frames);
+                });
                 // This runs the writers.
                 yield_now().await;
-                std::thread::sleep(pause);
+                // A phase that overran still pauses, or a busy relay would never batch.
+                std::thread::sleep((end - Instant::now()).max(self.cadence.cycle / 4));
             }
         }
     }
@@ -218,6 +223,9 @@ impl Relay {
             neighbor.silent_period_count <= MAX_SILENT_PERIOD_COUNT
         });
         self.has_changed = true;
+        let attached = self.routes.iter().filter(|(_, route)| route.is_advertised());
+        let server_count = attached.filter(|(node, _)| node.role == Role::Server).count();
+        self.cadence = Cadence::new(self.host.get_linger(), server_count, self.neighbors.len());
     }
 
     fn handle_frames(&mut self, peer: Endpoint, frames: &Frames) {
@@ -311,7 +319,7 @@ impl Relay {
     }
 
     fn queue_frame(&mut self, peer: Endpoint, write_body: impl FnOnce(&mut Vec<u8>)) {
-        append_frame(self.pending.entry(peer).or_default(), write_body);
+        append_frame(self.pending.get_buffer(peer), write_body);
     }
 }
 
