@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 
 use worldcut_core::settings::GatewaySettings;
 
-/// The period grows with the clients, so a gateway with few of them adds no latency.
-const PERIOD_PER_CONNECTION: Duration = Duration::from_micros(4);
+/// With fewer clients a pass would have about one frame, so pacing would only add latency.
+const UNPACED_CONNECTION_COUNT: u32 = 500;
+const PERIOD_PER_FURTHER_CONNECTION: Duration = Duration::from_micros(8);
 
 pub(super) struct Pacer {
     max_period: Duration,
@@ -31,7 +32,8 @@ impl Pacer {
     }
 
     pub fn set_connection_count(&self, connection_count: u32) {
-        let period = self.max_period.min(PERIOD_PER_CONNECTION * connection_count);
+        let further_count = connection_count.saturating_sub(UNPACED_CONNECTION_COUNT);
+        let period = self.max_period.min(PERIOD_PER_FURTHER_CONNECTION * further_count);
         self.state.lock().unwrap().period = period;
     }
 
