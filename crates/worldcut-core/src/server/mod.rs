@@ -87,8 +87,6 @@ struct Run {
     is_running: bool,
     channels: Channels,
     inbox: Inbox,
-    /// What gateways have sent since the last tick.
-    requests: Vec<(NodeId, crate::protocol::session::SessionRequests)>,
     cuts: Cuts,
     uploader: Uploader,
     rewrite: Rewrite,
@@ -208,7 +206,10 @@ impl Node for Server {
             Message::Preload(preload) => self.handle_preload(now, preload, effects),
             Message::SplitOrder(order) => self.handle_split_order(&order),
             Message::Traffic(traffic) => self.handle_traffic(from, traffic, effects),
-            Message::SessionRequests(requests) => self.run.requests.push((from, requests)),
+            Message::SessionRequests(requests) => {
+                self.meter.start_requests(now);
+                self.handle_requests(from, &requests, effects);
+            }
             Message::Written(written) if written.generation == self.executor.generation => {
                 self.run.uploader.handle_written(now, from, &written);
                 self.run.rewrite.handle_written(now, from, &written);
@@ -243,13 +244,10 @@ impl Node for Server {
             self.expire_preload(now, &placement, effects);
             deadline = self.poll_loaders(now, &placement, effects);
             deadline = deadline.min(self.run_world(now));
-            if self.run.ticker.is_in_tick() {
-                for (gateway, requests) in std::mem::take(&mut self.run.requests) {
-                    self.meter.start_requests(now);
-                    self.handle_requests(gateway, &requests, effects);
-                }
-            }
             self.flush_outputs(now, effects);
+            if self.run.is_running && !self.run.inbox.is_empty() {
+                deadline = now;
+            }
             let sealed = self.run.cuts.sealed_everywhere;
             deadline = deadline.min(self.run.channels.poll(now, sealed, &mut effects.sends));
             self.start_encoding(effects);

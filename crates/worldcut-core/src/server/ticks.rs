@@ -65,8 +65,7 @@ impl Server {
         if now >= due && !self.run.ticker.is_in_tick() {
             self.start_tick(now, due);
         }
-        let is_in_tick = self.run.ticker.is_in_tick();
-        let message_count = if is_in_tick { self.apply_messages() } else { 0 };
+        let message_count = self.apply_messages();
         if let Some(shard) = self.run_tick_step() {
             self.meter.start_interval(now, Activity { message_count, ticked_shard: Some(shard) });
         } else if message_count >= MIN_TIMED_MESSAGE_COUNT {
