@@ -14,34 +14,42 @@ use worldcut_core::ids::Role;
 use super::link::Endpoint;
 
 /// A shorter cycle would spend more time in the relay's own wake-ups than it saves.
-const MIN_CYCLE: Duration = Duration::from_millis(2);
+const MIN_CYCLE: Duration = Duration::from_millis(4);
 
 /// The halves of a cycle. Between them, the nodes have time to answer.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
-    Nodes,
+    /// Gateways, and at most this many servers and stores.
+    Nodes {
+        write_count: usize,
+    },
     Relays,
 }
 
 /// How a relay divides the linger.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub struct Cadence {
     pub cycle: Duration,
-    /// The most servers and stores that get a write in one cycle.
-    pub write_count: usize,
+    linger: Duration,
+    server_count: usize,
 }
 
 impl Cadence {
-    /// Makes the writes to other relays about 1.5 times as many as those to servers.
+    /// Makes the writes to other relays about as many as those to servers.
     pub fn new(linger: Duration, server_count: usize, neighbor_count: usize) -> Self {
         let max_cycle_count = linger.div_duration_f32(MIN_CYCLE) as usize;
-        let cycle_count = (server_count * 3 / (neighbor_count.max(1) * 2)).min(max_cycle_count);
-        match cycle_count {
-            0 | 1 => Self { cycle: linger, write_count: usize::MAX },
-            _ => Self {
-                cycle: linger / cycle_count as u32,
-                write_count: server_count.div_ceil(cycle_count),
-            },
+        let cycle_count = (server_count / neighbor_count.max(1)).min(max_cycle_count).max(1);
+        Self { cycle: linger / cycle_count as u32, linger, server_count }
+    }
+
+    /// Returns how many servers get a write, `elapsed` after the last ones did. It depends on the
+    /// time, so that a relay whose cycles run late still serves every server once per linger.
+    pub fn count_writes(self, elapsed: Duration) -> usize {
+        match elapsed.max(self.cycle) {
+            elapsed if elapsed >= self.linger => usize::MAX,
+            elapsed => {
+                (elapsed * self.server_count as u32).div_duration_f32(self.linger).ceil() as usize
+            }
         }
     }
 }
@@ -68,20 +76,19 @@ impl PendingFrames {
     }
 
     /// Passes the frames that are due in `phase` to `write`, which must empty the buffer.
-    pub fn write_due(
-        &mut self,
-        phase: Phase,
-        cadence: Cadence,
-        mut write: impl FnMut(Endpoint, &mut Vec<u8>),
-    ) {
-        let mut server_writes = 0..cadence.write_count;
+    pub fn write_due(&mut self, phase: Phase, mut write: impl FnMut(Endpoint, &mut Vec<u8>)) {
+        let mut written_count = 0;
         self.peers.retain(|peer| {
-            let is_due = match (*peer, peer.get_node().role) {
-                (Endpoint::Relay(_), _) => phase == Phase::Relays,
+            let is_due = match (*peer, peer.get_node().role, phase) {
+                (Endpoint::Relay(_), ..) => phase == Phase::Relays,
                 // A snapshot waits for the leader several times.
-                (_, Role::Manager) => true,
-                (_, Role::Gateway) => phase == Phase::Nodes,
-                _ => phase == Phase::Nodes && server_writes.next().is_some(),
+                (_, Role::Manager, _) => true,
+                (.., Phase::Relays) => false,
+                (_, Role::Gateway, _) => true,
+                (.., Phase::Nodes { write_count }) => {
+                    written_count += 1;
+                    written_count <= write_count
+                }
             };
             if is_due {
                 write(*peer, self.frames.get_mut(peer).expect("a listed peer has a buffer"));
@@ -107,17 +114,25 @@ mod tests {
         let (mut pending, mut write_counts) = (PendingFrames::default(), HashMap::default());
         for _ in 0..10 * LINGER.as_millis() / cadence.cycle.as_millis() {
             servers.clone().chain([gateway]).for_each(|peer| pending.get_buffer(peer).push(0));
-            pending.write_due(Phase::Nodes, cadence, |peer, frames| {
+            let phase = Phase::Nodes { write_count: cadence.count_writes(cadence.cycle) };
+            pending.write_due(phase, |peer, frames| {
                 *write_counts.entry(peer).or_insert(0) += 1;
                 frames.clear();
             });
         }
-        assert_eq!(write_counts.remove(&gateway), Some(60));
+        assert_eq!(write_counts.remove(&gateway), Some(30));
         assert_eq!(Vec::from_iter(write_counts.into_values()), [10; 30]);
     }
 
     #[test]
+    fn a_late_cycle_serves_more_servers() {
+        let cadence = Cadence::new(LINGER, 30, 7);
+        assert_eq!(cadence.count_writes(LINGER / 2), 15);
+        assert!(cadence.count_writes(LINGER) >= 30);
+    }
+
+    #[test]
     fn a_relay_with_more_neighbors_than_servers_has_one_cycle_per_linger() {
-        assert_eq!(Cadence::new(LINGER, 8, 31), Cadence { cycle: LINGER, write_count: usize::MAX });
+        assert_eq!(Cadence::new(LINGER, 8, 31).cycle, LINGER);
     }
 }

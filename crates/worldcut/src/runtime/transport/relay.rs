@@ -168,22 +168,25 @@ impl Relay {
     /// relays. In between the thread sleeps instead of waiting in `epoll`, so that no sender pays
     /// for waking it. An idle relay starts a cycle on its first input.
     async fn run(mut self, mut inputs: mpsc::Receiver<Input>) {
+        let mut cycle_start = Instant::now();
         loop {
             if self.pending.is_empty()
                 && let Ok(Some(input)) = timeout_at(self.next_heartbeat, inputs.recv()).await
             {
                 self.handle_input(input);
             }
-            for (phase, third_count) in [(Phase::Nodes, 1), (Phase::Relays, 2)] {
-                let end = Instant::now() + self.cadence.cycle * third_count / 3;
+            let elapsed = std::mem::replace(&mut cycle_start, Instant::now()).elapsed();
+            let (write_count, cycle) = (self.cadence.count_writes(elapsed), self.cadence.cycle);
+            for (phase, pause) in
+                [(Phase::Nodes { write_count }, cycle / 3), (Phase::Relays, cycle * 2 / 3)]
+            {
                 self.read_links(&mut inputs).await;
-                self.pending.write_due(phase, self.cadence, |peer, frames| {
+                self.pending.write_due(phase, |peer, frames| {
                     self.links.get_outbox(LinkId { peer, lane: Lane::World }).push_frames(frames);
                 });
                 // This runs the writers.
                 yield_now().await;
-                // A phase that overran still pauses, or a busy relay would never batch.
-                std::thread::sleep((end - Instant::now()).max(self.cadence.cycle / 4));
+                std::thread::sleep(pause);
             }
         }
     }
