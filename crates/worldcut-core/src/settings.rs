@@ -128,7 +128,7 @@ define_section!(GatewaySettings {
     /// The most client sockets of one gateway. Further ones wait in the listen backlog.
     max_connections: u32 = 16_384,
     /// The longest that a busy gateway lets input accumulate before it handles it in one pass.
-    max_linger_us: u64 = 5_000,
+    max_linger_us: u64 = 10_000,
     /// A PEM certificate chain. With it and `tls_key`, gateways serve `wss://` instead of `ws://`.
     tls_certificate: Option<PathBuf> = None,
     /// The PEM private key of `tls_certificate`.

@@ -45,7 +45,7 @@ pub fn run_gateway(
     hooks: &FaultHooks,
     token_key: TokenKey,
 ) -> Result<()> {
-    let pacer = Arc::new(Pacer::new(&config.settings.gateway));
+    let pacer = Arc::new(Pacer::new(config));
     let idle_pacer = Arc::clone(&pacer);
     let on_idle = move || idle_pacer.wait_for_next_pass();
     block_on_with_idle_hook(on_idle, async {

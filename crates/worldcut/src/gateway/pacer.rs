@@ -8,13 +8,17 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use worldcut_core::settings::GatewaySettings;
+use worldcut_core::node::NodeConfig;
+
+use crate::runtime::find_relay_linger;
 
 /// With fewer clients a pass would have about one frame, so pacing would only add latency.
 const UNPACED_CONNECTION_COUNT: u32 = 500;
-const PERIOD_PER_FURTHER_CONNECTION: Duration = Duration::from_micros(8);
+const PERIOD_PER_FURTHER_CONNECTION: Duration = Duration::from_micros(6);
 
 pub(super) struct Pacer {
+    /// Behind relays, a pass that is short beside their linger adds little latency.
+    min_period: Duration,
     max_period: Duration,
     /// Only one thread uses it, but the runtime's hooks must be `Sync`.
     state: Mutex<State>,
@@ -26,14 +30,20 @@ struct State {
 }
 
 impl Pacer {
-    pub fn new(settings: &GatewaySettings) -> Self {
+    pub fn new(NodeConfig { topology, settings, .. }: &NodeConfig) -> Self {
+        let min_period = find_relay_linger(topology, &settings.transport).unwrap_or_default() / 4;
         let state = Mutex::new(State { period: Duration::ZERO, pass_start: Instant::now() });
-        Self { max_period: Duration::from_micros(settings.max_linger_us), state }
+        Self {
+            min_period,
+            max_period: Duration::from_micros(settings.gateway.max_linger_us),
+            state,
+        }
     }
 
     pub fn set_connection_count(&self, connection_count: u32) {
         let further_count = connection_count.saturating_sub(UNPACED_CONNECTION_COUNT);
-        let period = self.max_period.min(PERIOD_PER_FURTHER_CONNECTION * further_count);
+        let period =
+            self.min_period.max(PERIOD_PER_FURTHER_CONNECTION * further_count).min(self.max_period);
         self.state.lock().unwrap().period = period;
     }
 

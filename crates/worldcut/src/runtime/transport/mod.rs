@@ -7,6 +7,7 @@ mod connection;
 mod control;
 mod detour;
 mod frame;
+mod layout;
 mod link;
 mod listener;
 mod outbox;
@@ -34,6 +35,7 @@ use worldcut_core::topology::Topology;
 use self::control::{ControlPaths, is_relayable};
 use self::detour::Detours;
 use self::frame::{Frames, RelayFrame, append_frame};
+pub(crate) use self::layout::find_relay_linger;
 use self::link::{Endpoint, Input, LinkId, Links};
 use self::uplink::Uplink;
 use super::faults::convert_delay;
@@ -83,7 +85,7 @@ impl Host {
     }
 
     fn get_linger(&self) -> Duration {
-        relay::choose_linger(&self.topology.read().unwrap(), &self.settings)
+        layout::choose_linger(&self.topology.read().unwrap(), &self.settings)
     }
 }
 
@@ -132,7 +134,7 @@ impl Transport {
         let mut transport = Self {
             links: Links::new(host.clone(), Endpoint::Node(id), input_sender.clone()),
             linger: host.get_linger(),
-            is_control_relayed: relay::is_control_relayed(&topology, &host.settings),
+            is_control_relayed: layout::is_control_relayed(&topology, &host.settings),
             host,
             input_sender,
             input_receiver,
@@ -165,7 +167,7 @@ impl Transport {
 
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
         if matches!(self.host.id.role, Role::Server | Role::Gateway | Role::Store) {
-            let relays = relay::list_relays(&topology, &self.host.settings);
+            let relays = layout::list_relays(&topology, &self.host.settings);
             let relays = uplink::sort_relays(relays, &topology, self.host.id);
             if relays != self.uplink.as_ref().map_or(&[][..], Uplink::get_relays) {
                 self.uplink = (!relays.is_empty()).then(|| Uplink::new(relays.clone()));

@@ -5,9 +5,8 @@
 //! learn their routes from heartbeats, so they hold no state that matters.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use rand::seq::IteratorRandom;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -16,8 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use worldcut_core::codec;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::Lane;
-use worldcut_core::settings::{HEARTBEAT_PERIOD, TransportMode, TransportSettings};
-use worldcut_core::topology::{Topology, order_by_rack};
+use worldcut_core::settings::HEARTBEAT_PERIOD;
 
 use super::frame::{Frames, RelayFrame, append_frame};
 use super::link::{Endpoint, Input, LinkId, Links};
@@ -31,67 +29,6 @@ pub const MAX_SILENT_PERIOD_COUNT: u32 = 3;
 
 /// The most reads, of about 16 KiB each, that a relay takes in one half of its cycle.
 const INPUT_QUEUE_CAPACITY: usize = 2048;
-
-/// In `auto` mode, a cluster with at most this many servers and hosts uses direct connections,
-/// which cost nearly a packet for each message (`journal/real-machines.md`).
-const MAX_DIRECT_SERVER_COUNT: usize = 24;
-const MAX_DIRECT_HOST_COUNT: usize = 5;
-
-/// The shortest default cycle of relays on several hosts, where a packet costs more.
-const MIN_NETWORK_LINGER_US: u64 = 5_000;
-
-/// The leader takes about 0.4 cores for direct control messages with 250 servers on one host.
-const MAX_DIRECT_CONTROL_SERVER_COUNT: usize = 400;
-
-/// Returns the gateways that relay, spread over the racks, or none if nodes connect directly.
-pub fn list_relays(topology: &Topology, settings: &TransportSettings) -> Vec<NodeId> {
-    let gateways = topology.list_nodes(Role::Gateway);
-    let gateways: HashMap<_, _> = gateways.map(|id| (topology.nodes[&id].machine, id)).collect();
-    let server_count = topology.list_nodes(Role::Server).count();
-    let is_small =
-        server_count <= MAX_DIRECT_SERVER_COUNT && count_hosts(topology) <= MAX_DIRECT_HOST_COUNT;
-    let relay_count = match (settings.mode, settings.relay_count) {
-        (TransportMode::Direct, _) => 0,
-        (TransportMode::Auto, _) if is_small => 0,
-        (_, 0) => choose_relay_count(topology, server_count, gateways.len()),
-        (_, relay_count) => relay_count as usize,
-    };
-    let machines = order_by_rack(&topology.machines).into_iter();
-    machines.filter_map(|machine| gateways.get(&machine).copied()).take(relay_count).collect()
-}
-
-/// The square root of the node count minimizes the links of one relay. A relay on every host has
-/// about as many that leave the host if there are few hosts, and saves two network hops.
-fn choose_relay_count(topology: &Topology, server_count: usize, gateway_count: usize) -> usize {
-    let root = (server_count + gateway_count).isqrt().max(2);
-    let has_own_hosts = count_hosts(topology) == topology.machines.len();
-    if has_own_hosts && gateway_count <= 2 * root { gateway_count } else { root }
-}
-
-fn count_hosts(topology: &Topology) -> usize {
-    topology.machines.values().map(|machine| &machine.host).collect::<HashSet<_>>().len()
-}
-
-/// Returns the length of a relay's cycle. Each cycle wakes every attached node, so the default
-/// trades latency for CPU time as the cluster grows (`journal/transport.md`).
-pub fn choose_linger(topology: &Topology, settings: &TransportSettings) -> Duration {
-    let server_count = topology.map.get_initial_server_count();
-    let min_us = if count_hosts(topology) > 1 { MIN_NETWORK_LINGER_US } else { 0 };
-    let default_us = min_us.max(500 * u64::from(server_count.isqrt()));
-    Duration::from_micros(settings.linger_us.unwrap_or(default_us))
-}
-
-/// Returns whether relays carry statuses and directives. That spares the leader most of its packets
-/// and lengthens each snapshot by several cycles, which pays unless the packets are few enough
-/// for one thread (`journal/speed.md`).
-pub fn is_control_relayed(topology: &Topology, settings: &TransportSettings) -> bool {
-    let server_count = topology.map.get_initial_server_count() as usize;
-    let max_direct_count = match count_hosts(topology) {
-        1 => MAX_DIRECT_CONTROL_SERVER_COUNT,
-        _ => MAX_DIRECT_SERVER_COUNT,
-    };
-    settings.relay_control.unwrap_or(server_count > max_direct_count)
-}
 
 /// A running relay, which stops when this value is dropped.
 pub struct RelayThread {
