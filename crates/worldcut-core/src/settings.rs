@@ -29,6 +29,10 @@ pub const TICK_PERIOD: Duration = Duration::from_millis(50);
 /// The longest time between two directives of the leader, or two status messages of a node.
 pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 
+/// How long a heartbeat that is due may wait for its node to wake for another reason. It is one
+/// tick, so a running server's heartbeats cost neither a wake-up nor, behind a relay, a packet.
+pub const HEARTBEAT_SLACK: Duration = TICK_PERIOD;
+
 /// Every setting of a cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

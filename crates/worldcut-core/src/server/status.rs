@@ -7,7 +7,7 @@ use crate::ids::NodeId;
 use crate::node::Time;
 use crate::protocol::Message;
 use crate::protocol::control::ServerStatus;
-use crate::settings::HEARTBEAT_PERIOD;
+use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK};
 
 const LOAD_PERIOD: Duration = Duration::from_millis(500);
 
@@ -42,7 +42,7 @@ impl Server {
             self.reporter.due = now + HEARTBEAT_PERIOD;
             effects.send(leader, Message::ServerStatus(Box::new(status)));
         }
-        self.reporter.due
+        self.reporter.due + HEARTBEAT_SLACK
     }
 
     fn has_changes(&self) -> bool {

@@ -29,7 +29,7 @@ use worldcut_core::codec;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::node::NodeConfig;
 use worldcut_core::protocol::{Lane, Message};
-use worldcut_core::settings::{Settings, TransportSettings};
+use worldcut_core::settings::{HEARTBEAT_SLACK, Settings, TransportSettings};
 use worldcut_core::topology::Topology;
 
 use self::control::{ControlPaths, is_relayable};
@@ -281,7 +281,7 @@ impl Transport {
 
     /// Returns `deadline`, or the earlier time at which [`Transport::receive_all`] has work.
     pub fn limit_deadline(&self, deadline: Option<Instant>) -> Option<Instant> {
-        let heartbeat = self.uplink.as_ref().map(|uplink| uplink.next_heartbeat);
+        let heartbeat = self.uplink.as_ref().map(|uplink| uplink.next_heartbeat + HEARTBEAT_SLACK);
         let delayed = self.delayed.front().map(|(due, ..)| *due);
         [deadline, heartbeat, delayed].into_iter().flatten().min()
     }
