@@ -175,7 +175,7 @@ impl Connection {
         let (Some(id), Some(session)) = (self.id, &mut self.session) else { return };
         while let Some(kind) = session.pop_request() {
             context.outbox.send_request(session.build_request(id, kind));
-            session.timer.start(context.now);
+            session.timer.start(context.now + context.view.estimate_action_time());
         }
     }
 
@@ -323,7 +323,7 @@ impl Session {
             self.timer = RetryTimer::default();
         } else if is_oldest {
             self.timer.record_progress();
-            self.timer.start(context.now);
+            self.timer.start(context.now + context.view.estimate_action_time());
         }
     }
 }

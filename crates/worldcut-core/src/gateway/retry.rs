@@ -41,10 +41,10 @@ impl RetryTimer {
         self.timeout_count = 0;
     }
 
-    /// Starts the timeout, unless it is running.
-    pub fn start(&mut self, now: Time) {
+    /// Starts the timeout, which counts from the `expected` time of the answer, unless it is running.
+    pub fn start(&mut self, expected: Time) {
         self.deadline.get_or_insert_with(|| {
-            let milliseconds = (now + compute_timeout(self.timeout_count)).as_millis() as u64;
+            let milliseconds = (expected + compute_timeout(self.timeout_count)).as_millis() as u64;
             Time::from_millis(milliseconds.next_multiple_of(TIMEOUT_RESOLUTION_MS))
         });
     }

@@ -33,6 +33,8 @@ pub(super) struct ClusterView {
     topology: Arc<Topology>,
     failure_timeout: Duration,
     defects: Defects,
+    /// See [`Directive::round_trip_ms`].
+    round_trip: Duration,
     term: u64,
     leader: Option<NodeId>,
     /// Heartbeats since the last directive. A clock would blame the leader for our own pauses.
@@ -49,6 +51,7 @@ impl ClusterView {
             topology: config.topology,
             failure_timeout: config.settings.failure.get_timeout(),
             defects: config.defects,
+            round_trip: Duration::ZERO,
             term: 0,
             leader: None,
             silent_heartbeat_count: 0,
@@ -63,6 +66,7 @@ impl ClusterView {
             return;
         }
         (self.term, self.leader, self.silent_heartbeat_count) = (directive.term, Some(from), 0);
+        self.round_trip = Duration::from_millis(directive.round_trip_ms.into());
         self.observe_announcement(directive.generation, directive.cut + 1);
         if directive.generation == self.generation {
             self.epochs.is_running |= directive.is_running;
@@ -114,6 +118,11 @@ impl ClusterView {
 
     pub fn get_failure_timeout(&self) -> Duration {
         self.failure_timeout
+    }
+
+    /// Returns about how long the hops of an action take in this cluster.
+    pub fn estimate_action_time(&self) -> Duration {
+        self.round_trip * 3
     }
 
     pub fn has_shard(&self, shard: ShardId) -> bool {
