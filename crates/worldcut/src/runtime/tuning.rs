@@ -11,9 +11,9 @@ use super::threads::count_cores;
 const HUGE_PAGE_OVERHEAD_BYTES: u64 = 64 << 20;
 
 /// Above this many nodes per core, servers get a lower priority, which lengthens tick gaps.
-const MAX_NODES_PER_CORE: usize = 16;
+const MAX_NODES_PER_CORE: usize = 4;
 
-const CROWDED_SERVER_NICE_VALUE: i32 = 10;
+const CROWDED_SERVER_NICE_VALUE: i32 = 4;
 
 /// Returns whether the host of `id` has a core left if each of its servers occupies one.
 pub(super) fn has_spare_core(id: NodeId, topology: &Topology) -> bool {
