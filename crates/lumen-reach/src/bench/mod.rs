@@ -101,7 +101,7 @@ pub fn run(options: &Options, command: Command) -> Result<ExitCode> {
             return runtime?.block_on(run_bench(options, &arguments));
         }
         Command::Demo { overrides } => runtime()?.block_on(demo::run_demo(options, &overrides))?,
-        Command::BenchWorker => runtime()?.block_on(load::serve_standard_input())?,
+        Command::BenchWorker => load::serve_standard_input()?,
         Command::BenchCleaner { keep } => scratch::clean_at_end_of_input(&options.directory, keep)?,
     }
     Ok(ExitCode::SUCCESS)

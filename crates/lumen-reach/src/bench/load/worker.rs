@@ -26,6 +26,10 @@ use crate::workload::{EventKind, Layout, Workload};
 
 const STEP_PERIOD: Duration = Duration::from_millis(1);
 const MAINTENANCE_PERIOD: Duration = Duration::from_millis(50);
+/// A worker with this many players sleeps for a step instead of waiting in `epoll`. Otherwise a
+/// gateway on its host pays for waking it with each frame, which it would not for remote clients.
+/// The sleeps count in the measured latencies.
+const MIN_POLLING_PLAYER_COUNT: u32 = 2_000;
 const INBOX_CAPACITY: usize = 4096;
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long after the end of the load every action must be durable.
@@ -52,7 +56,7 @@ pub enum Order {
 
 /// Runs a worker process: prints a line when its players are logged in, and ends when their
 /// actions are durable. The end of standard input means that the parent is gone.
-pub async fn serve_standard_input() -> Result<()> {
+pub fn serve_standard_input() -> Result<()> {
     let first_line = std::io::stdin().lines().next().context("no assignment")??;
     let (sender, orders) = mpsc::channel(16);
     std::thread::spawn(move || {
@@ -60,7 +64,13 @@ pub async fn serve_standard_input() -> Result<()> {
         let mut orders = lines.map_while(|line| serde_json::from_str(&line).ok());
         orders.try_for_each(|order| sender.blocking_send(order).ok())
     });
-    run_worker(serde_json::from_str(&first_line)?, orders, || println!("ready")).await
+    let assignment: Assignment = serde_json::from_str(&first_line)?;
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let player_count = Workload::parse(&assignment.parameters)?.get_max_player_count();
+    if player_count / assignment.share.count >= MIN_POLLING_PLAYER_COUNT {
+        runtime.on_thread_park(|| std::thread::sleep(STEP_PERIOD));
+    }
+    runtime.enable_all().build()?.block_on(run_worker(assignment, orders, || println!("ready")))
 }
 
 /// Logs the players in, calls `report_login`, and plays from [`Order::Start`] on.
