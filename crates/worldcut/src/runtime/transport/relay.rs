@@ -176,11 +176,10 @@ impl Relay {
             match frame {
                 RelayFrame::Data { from, to, is_rerouted } => {
                     match self.find_next_hop(to, is_from_node) {
+                        Some(Endpoint::Relay(_)) if is_rerouted => {}
                         Some(next @ Endpoint::Relay(_)) if !is_from_node => {
-                            if !is_rerouted {
-                                let frame = RelayFrame::Data { from, to, is_rerouted: true };
-                                self.send_frame(next, &frame, message);
-                            }
+                            let frame = RelayFrame::Data { from, to, is_rerouted: true };
+                            self.send_frame(next, &frame, message);
                         }
                         Some(next) => self.queue_frame(next, |frame| frame.extend_from_slice(body)),
                         None => {}
