@@ -107,3 +107,35 @@ impl Shard {
         Ok(totals)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::archive::{LayerId, LayerWriter};
+    use crate::codec::Slice;
+
+    #[test]
+    fn changes_to_one_object_load_in_their_order() {
+        let patch = Operation::Patch { offset: 1, bytes: Slice(b"X") };
+        let changes = [
+            (1, 9, Operation::Put(Slice(b"old"))),
+            (1, 2, Operation::Put(Slice(b"removed"))),
+            (1, 9, Operation::Put(Slice(b"new"))),
+            (1, 9, patch),
+            (1, 5, Operation::Remove),
+            (1, 2, Operation::Remove),
+            (1, 5, Operation::Put(Slice(b"kept"))),
+            (2, 1, Operation::Remove),
+        ];
+        let mut writer = LayerWriter::new(LayerId { shard: ShardId(0), from: 0, to: 1 });
+        for (object, key, operation) in changes {
+            let (object, key) = (ObjectId(object), RowKey::new(20, key));
+            assert_eq!(writer.push_change(&Change { object, key, operation }), None);
+        }
+        let mut shard = Shard::new(ShardId(0));
+        shard.apply_block(&writer.finish(&Tail::default())).unwrap();
+        let rows = shard.table.list_rows().map(|(object, key, row)| (object.0, key.key, &row[..]));
+        assert_eq!(Vec::from_iter(rows), [(1, 5, &b"kept"[..]), (1, 9, b"nXw")]);
+        assert_eq!(shard.table.get_slot_count(), 1);
+    }
+}
