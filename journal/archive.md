@@ -136,7 +136,7 @@ the stores' TLS. A profile cleared both: the stores used 0.5 cores, and 77% of t
 the kernel's first touch of fresh pages, at about 0.2 GB/s for each thread. A crash probably
 recovers faster because the killed server's pages are reused at once.
 
-Survivors now touch their share of memory while the timeout runs (`server/reserve.rs`), and free it
+Survivors then touched their share of memory while the timeout ran, and freed it
 when the loaders start.
 
 | From SIGSTOP of a machine until `running`, alternating | Without | With |
@@ -146,8 +146,8 @@ when the loaders start.
 | 2 GB a server, suspecting after 0.5 s instead of 1.05 s | | 2.80, 3.01 s |
 
 Memory after the restore was the same. A false suspicion holds the reserve until the server answers.
-With only three cores to spare no gain was visible. Loading the suspect's shards speculatively would
-also hide the fetch, but needs the manager to choose their owners before it commits; it was not built.
+With only three cores to spare no gain was visible. Loading the suspect's shards
+speculatively also hides the fetch, and has replaced this: see [restore.md](restore.md).
 
 Re-replication of 2 GB to each of three stores took 35 s, at the default rate limit.
 

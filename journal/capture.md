@@ -61,4 +61,4 @@ machine, one run).
 
 Each result also counts 1 KiB toward its object's limit, which leaves at most about 32,000 such rows. With both
 changes the slowest request of that sequence took 7.5 ms, and the undo 5.8 ms; they were not timed apart.
-Loading a delta from the archive still applies one row at a time, off the tick thread.
+A load had the same quadratic cost, off the tick thread. It now sorts consecutive changes to an object into one write.

@@ -99,7 +99,7 @@ The 1,000-server run lost only 370 MB and still took 6.6 s. I did not find out w
 for about 3 s, so the load of many small rows and the resubmission of 1.5 million actions are the suspects.
 
 Spreading a server's shards over many groups would make restores several times faster, and multiply the
-archive's packets by as much. It was not tried.
+archive's packets by as much. It came later: see [restore.md](restore.md).
 
 ## Left as it is
 

@@ -61,6 +61,5 @@ expected from 70 ms was therefore not seen on this workload.
 
 - **Handlers on ticks only.** They run between ticks too. A payment has three hops, so the other side
   would add up to 150 ms to a result that takes 1.4 ms. It was not built, so its CPU saving is unknown.
-- **On-demand cold rows.** Loading is eager, with memory faulted in during the failure timeout.
-- **Few or many replica groups.** There is one for each machine; no other count was measured.
+- **On-demand cold rows, and few or many replica groups,** were built later: see [restore.md](restore.md).
 - **The sender-side log.** See [cut-protocol.md](cut-protocol.md).
