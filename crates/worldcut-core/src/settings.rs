@@ -26,7 +26,7 @@ macro_rules! define_section {
 /// The time between two ticks.
 pub const TICK_PERIOD: Duration = Duration::from_millis(50);
 
-/// The longest time between two directives of the leader, or two status messages of a node.
+/// The time after which the leader repeats its directive, and a node its status.
 pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 
 /// How long a heartbeat that is due may wait for its node to wake for another reason. It is one
