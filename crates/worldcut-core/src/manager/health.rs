@@ -23,6 +23,11 @@ const MAX_CONTACT_GAP: Duration = Duration::from_millis(200);
 /// A new leader gives every node this long to report, so that no pause below a second counts.
 const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(1_400);
 
+/// The timeout is at least this many times the median server's mean heartbeat delay. On a saturated
+/// host the slowest of many servers waits far longer for a core than the median one does.
+const TIMEOUT_PER_DELAY: u32 = 32;
+const MAX_TIMEOUT_FACTOR: u32 = 10;
+
 const MAX_RETIRED_INCARNATIONS: usize = 8;
 
 #[derive(Clone, Copy, Default)]
@@ -58,6 +63,8 @@ pub struct Health {
     last_contact_time: Duration,
     /// The total of the periods in which no node reported. They count as no node's silence.
     isolation_duration: Duration,
+    configured_timeout: Duration,
+    /// `failure.timeout_ms`, or more while most servers are starved of CPU time.
     pub timeout: Duration,
     contacts: BTreeMap<NodeId, Contact>,
     /// The silence that counts against some nodes from the start, until they report.
@@ -74,6 +81,7 @@ impl Health {
             last_update_time: now,
             last_contact_time: Duration::ZERO,
             isolation_duration: Duration::ZERO,
+            configured_timeout: timeout,
             timeout,
             contacts: BTreeMap::new(),
             inherited_silences: BTreeMap::new(),
@@ -95,6 +103,18 @@ impl Health {
             self.clock += (now - self.last_update_time).min(MAX_CLOCK_STEP);
         }
         self.last_update_time = now;
+    }
+
+    /// Extends the timeout while most servers are late with their heartbeats. A silent one is then
+    /// probably starved too, and a rollback would only add its shards to the others' load.
+    pub fn adapt_timeout(&mut self) {
+        let delays = self.servers.values().map(|record| record.status.heartbeat_delay_ms);
+        let mut delays_ms: Vec<_> = delays.collect();
+        let Some(last_index) = delays_ms.len().checked_sub(1) else { return };
+        let median =
+            Duration::from_millis((*delays_ms.select_nth_unstable(last_index / 2).1).into());
+        let least = self.configured_timeout;
+        self.timeout = (median * TIMEOUT_PER_DELAY).clamp(least, least * MAX_TIMEOUT_FACTOR);
     }
 
     /// Records a status, unless it is older than the last one. Returns whether it was recorded.

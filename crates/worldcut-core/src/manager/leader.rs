@@ -394,6 +394,7 @@ impl Leader {
         if is_review_due {
             self.next_review_time = now + REVIEW_PERIOD;
             self.admin.has_news = true;
+            self.observed.health.adapt_timeout();
             self.review_managers(now, replica);
             if let Some(view) = self.observed.get_view(&replica.catalog) {
                 self.recovery.preloads.review(view, effects);

@@ -91,6 +91,8 @@ pub struct ServerStatus {
     pub parts: Vec<PartReport>,
     /// The last `rewrite_id` whose bases are all durable on a quorum.
     pub finished_rewrite_id: u64,
+    /// The recent mean of how late the server has sent its heartbeats, as when it lacks CPU time.
+    pub heartbeat_delay_ms: u32,
     /// The nodes that have been silent for the failure timeout: servers that owe an acknowledgement,
     /// stores that a part waits for, and the leader.
     pub unreachable: Vec<NodeId>,

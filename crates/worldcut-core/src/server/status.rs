@@ -11,10 +11,15 @@ use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK};
 
 const LOAD_PERIOD: Duration = Duration::from_millis(500);
 
+/// A late heartbeat loses about two thirds of its weight in the mean within this time.
+const DELAY_DECAY_TIME: Duration = Duration::from_secs(1);
+
 /// Decides when the next status is due.
 #[derive(Default)]
 pub(super) struct Reporter {
     sequence: u64,
+    last_sent: Option<Time>,
+    mean_delay: Duration,
     pub last_directive: Time,
     due: Time,
     /// The last status had `has_changes` or `needs_cut`.
@@ -24,6 +29,14 @@ pub(super) struct Reporter {
 impl Reporter {
     pub fn request_status(&mut self) {
         self.due = Time::ZERO;
+    }
+
+    /// Weights each status by the time since the last, so that a burst does not hide a stall.
+    fn update_mean_delay(&mut self, now: Time) {
+        let elapsed = now - self.last_sent.replace(now).unwrap_or(now);
+        let weight = elapsed.div_duration_f64(elapsed + DELAY_DECAY_TIME);
+        let delay = elapsed.saturating_sub(HEARTBEAT_PERIOD + HEARTBEAT_SLACK);
+        self.mean_delay = self.mean_delay.mul_f64(1.0 - weight) + delay.mul_f64(weight);
     }
 }
 
@@ -37,6 +50,7 @@ impl Server {
             self.reporter.request_status();
         }
         if now >= self.reporter.due {
+            self.reporter.update_mean_delay(now);
             let status = self.build_status(now, directive.term);
             self.reporter.has_reported = (status.has_changes, status.needs_cut);
             self.reporter.due = now + HEARTBEAT_PERIOD;
@@ -96,6 +110,7 @@ impl Server {
             sealed: self.run.cuts.counter.get_sealed(),
             parts: self.run.uploader.list_durable_parts(),
             finished_rewrite_id: self.run.rewrite.finished_id,
+            heartbeat_delay_ms: self.reporter.mean_delay.as_millis() as u32,
             unreachable: self.list_unreachable(now),
             fault: self.run.fault.clone(),
             fatal_handler: self.fatal_handler,

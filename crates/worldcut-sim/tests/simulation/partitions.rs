@@ -89,6 +89,24 @@ fn a_backlog_of_world_traffic_causes_no_rollback() -> Result {
 }
 
 #[test]
+fn the_timeout_grows_while_most_servers_are_starved_and_only_then() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(4))?;
+    for round in 0..16 {
+        simulation.inject_fault(Fault::Pause(SERVERS.into()), milliseconds(600));
+        if round == 4 {
+            simulation.inject_fault(Fault::Pause(vec![SERVERS[0]]), milliseconds(5_000));
+        }
+        simulation.run_for(milliseconds(620))?;
+    }
+    simulation.run_for(Duration::from_secs(3))?;
+    assert_eq!(simulation.get_placement().generation, 1);
+    simulation.inject_fault(Fault::Pause(vec![SERVERS[0]]), milliseconds(5_000));
+    simulation.run_for(milliseconds(2_200))?;
+    assert_eq!(simulation.get_placement().generation, 2);
+    simulation.finish().map(drop)
+}
+
+#[test]
 fn a_link_that_carries_only_probes_counts_as_broken_after_a_long_timeout() -> Result {
     let outage = build_one_way_outage(&SERVERS[..1], &SERVERS[1..2]);
     let outage = Outage { lane: Some(Lane::World), ..outage };
