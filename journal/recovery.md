@@ -52,6 +52,22 @@ could show the fault. Probing only the peers that the banned server had reported
 leader does not know of the ban. So every newcomer is probed against every member, 64 at a time, which costs a healthy
 one about 50 ms. A rollback does not wait for that, but takes no newcomer that was banned or has been failing its probes.
 
+## A saturated host
+
+With the probes in place, `local-1000` was run at eight times its message rate, on a machine that also had other load. No link
+was blamed any more, but two other faults showed, one after the other. Each row is one run of 90 to 115 s.
+
+| Code | Result |
+|---|---|
+| Probes only | Tick gaps of 1.5 s and more. Four rollbacks for "was silent", each of which gave the survivors more shards. |
+| The timeout grows to 32 times the median server's heartbeat delay | No rollback was committed, but 24 leaders followed each other. Each missed its Raft heartbeats under the statuses and new connections of 1,000 servers. |
+| Followers also back off after repeated elections | Five changes of leader, and ten rollbacks, mostly of one or two servers. The same few were silent for over 4 s while the median delay was about 130 ms. |
+
+So the factor became 128. The servers measure the delay themselves, because a measurement by the leader would be lost with
+it, and would count a partition as load. A healthy server reports more often than its heartbeat period, so its delay is zero.
+The median keeps one paused machine from slowing detection. A server whose thread does not run for ten timeouts cannot be
+told from a dead one, and still causes a rollback.
+
 ## A new leader
 
 It takes the highest cut that any member reports, once all have reported under its term. That is not quite

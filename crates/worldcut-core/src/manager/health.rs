@@ -25,7 +25,7 @@ const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(1_400);
 
 /// The timeout is at least this many times the median server's mean heartbeat delay. On a saturated
 /// host the slowest of many servers waits far longer for a core than the median one does.
-const TIMEOUT_PER_DELAY: u32 = 32;
+const TIMEOUT_PER_DELAY: u32 = 128;
 const MAX_TIMEOUT_FACTOR: u32 = 10;
 
 const MAX_RETIRED_INCARNATIONS: usize = 8;

@@ -98,7 +98,7 @@ fn the_timeout_grows_while_most_servers_are_starved_and_only_then() -> Result {
         }
         simulation.run_for(milliseconds(620))?;
     }
-    simulation.run_for(Duration::from_secs(3))?;
+    simulation.run_for(Duration::from_secs(4))?;
     assert_eq!(simulation.get_placement().generation, 1);
     simulation.inject_fault(Fault::Pause(vec![SERVERS[0]]), milliseconds(5_000));
     simulation.run_for(milliseconds(2_200))?;

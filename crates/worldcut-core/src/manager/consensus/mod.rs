@@ -3,6 +3,7 @@
 //! A manager is either restarted ([`restart`]) or a running [`Replica`]. A disk error sends it
 //! back to the first state, so one mechanism repairs an old, empty, corrupt or failing disk.
 
+mod backoff;
 mod election;
 mod image;
 mod membership;

@@ -10,6 +10,7 @@ use raft::{GetEntriesContext, INVALID_ID, SnapshotStatus, StateRole};
 use rand::RngExt;
 use rand_pcg::Pcg64Mcg;
 
+use super::backoff::ElectionBackoff;
 use super::image::{self, Append, Image, Protobuf};
 use super::{PeerMessage, apply_entry, send_to_peer, to_node_id, to_raft_id};
 use crate::codec;
@@ -51,6 +52,7 @@ pub struct Replica {
     election_ticks: usize,
     /// The last term that had a leader.
     led_term: u64,
+    backoff: ElectionBackoff,
     previous_leader: Option<NodeId>,
     pending: Batch,
     writing: Option<Batch>,
@@ -98,6 +100,7 @@ impl Replica {
             start_time: now,
             next_tick_time: now + TICK_PERIOD,
             election_ticks: ELECTION_TICKS.start,
+            backoff: ElectionBackoff::default(),
             previous_leader: None,
             pending: Batch::default(),
             writing: None,
@@ -263,16 +266,21 @@ impl Replica {
         if now < self.next_tick_time {
             return;
         }
+        let mut period = TICK_PERIOD;
         if self.get_leader().is_some() {
-            self.led_term = self.get_term();
+            if self.led_term != self.get_term() {
+                self.led_term = self.get_term();
+                self.backoff.record_election(now);
+            }
             if !self.is_leader() {
+                period *= self.backoff.get_factor(now);
                 self.previous_leader = self.get_leader();
                 self.stagger_election();
             }
         }
         // An election takes two writes, so on slow disks it needs a longer timeout.
         let failed_election_count = (self.get_term() - self.led_term).saturating_sub(1).min(8);
-        self.next_tick_time = now + TICK_PERIOD * (1 + failed_election_count as u32);
+        self.next_tick_time = now + period * (1 + failed_election_count as u32);
         self.write_tick_count += u32::from(self.writing.is_some());
         if self.is_leader() {
             self.resume_after_checkpoints();

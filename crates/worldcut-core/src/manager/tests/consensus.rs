@@ -31,6 +31,22 @@ fn losing_the_leader_causes_no_rollback() {
     assert_eq!(cluster.newest.generation, 1);
 }
 
+#[test]
+fn leaders_that_keep_stalling_are_replaced_less_and_less_often() {
+    let mut cluster = Cluster::launch(3, 3);
+    let first_term = cluster.newest.term;
+    for _ in 0..8 {
+        cluster.paused.insert(cluster.get_leader());
+        cluster.run_for(SECOND);
+        cluster.paused.clear();
+        cluster.run_for(SECOND / 4);
+    }
+    assert_eq!(cluster.newest.term - first_term, 3);
+    cluster.run_for(30 * SECOND);
+    cluster.paused.insert(cluster.get_leader());
+    cluster.expect_progress(SECOND);
+}
+
 /// Commits snapshots on the leader and one follower, gives that follower its old disk back, and
 /// lets it meet only the follower that missed them.
 fn run_stale_majority(defects: Defects) {
