@@ -148,7 +148,7 @@ impl Plan {
     }
 
     pub(crate) fn build_topology(&self) -> Topology {
-        let build_machine = |rack| Machine { host: "simulated".into(), rack };
+        let build_machine = |rack| Machine { host: format!("host-{rack}"), rack };
         let machines = (0..self.machine_count).map(build_machine).collect();
         Topology::with_voter_count(
             machines,

@@ -499,7 +499,7 @@ fn build_directive(term: u64, rounds: Option<&Rounds>, catalog: &Catalog) -> Dir
         sealed: if_announced(rounds.sealed),
         complete: catalog.newest.id,
         tick: rounds.tick,
-        round_trip_ms: rounds.meter.get_round_trip().as_millis() as u32,
+        min_interval_ms: rounds.pacer.get_min_interval().as_millis() as u32,
         rewrite_id: catalog.get_rewrite_id().unwrap_or(0),
     }
 }

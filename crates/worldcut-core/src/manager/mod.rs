@@ -5,7 +5,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `rounds`, `round_trip` | Cut snapshots at a rate that the cluster sustains, and audit them. |
+//! | `rounds`, `pacing` | Cut snapshots at a rate that the cluster sustains, and audit them. |
 //! | `health`, `eviction` | Detect servers that are lost, or alive but unusable. |
 //! | `links`, `admission` | Probe the links of servers before they are removed or admitted. |
 //! | `recovery` | Starts generations and maintains their membership. |
@@ -29,10 +29,10 @@ mod handoff;
 mod health;
 mod leader;
 mod links;
+mod pacing;
 mod queries;
 mod recovery;
 mod retention;
-mod round_trip;
 mod rounds;
 mod splitter;
 mod status;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::catalog::Catalog;
-use super::round_trip::RoundTripMeter;
+use super::pacing::Pacer;
 use crate::audit::Audit;
 use crate::ids::{Currency, Epoch, NodeId, Tick};
 use crate::node::Time;
@@ -56,7 +56,7 @@ pub struct Rounds {
     /// this leader has cut: its predecessor's last announcement may have reached gateways alone.
     pub is_cut_known: bool,
     last_cut_time: Option<Time>,
-    pub meter: RoundTripMeter,
+    pub pacer: Pacer,
     needs_cut: bool,
     has_changes: bool,
     /// The members that may still obey an earlier leader.
@@ -93,7 +93,7 @@ impl Rounds {
             is_halted: catalog.get_halting_fault().is_some(),
             is_cut_known: !is_inherited,
             last_cut_time: None,
-            meter: RoundTripMeter::default(),
+            pacer: Pacer::default(),
             needs_cut: false,
             has_changes: false,
             unfenced: members.filter(|_| is_inherited).collect(),
@@ -117,6 +117,7 @@ impl Rounds {
             shards.map(|shard| placement.get_owner(shard, epoch)).collect()
         });
         self.unfenced.retain(|server| placement.members.contains_key(server));
+        self.pacer.set_topology(&placement.topology);
         self.placement = placement;
         let members = self.placement.members.keys().copied();
         self.uninformed = members.filter(|_| self.get_last_epoch().is_some()).collect();
@@ -199,7 +200,7 @@ impl Rounds {
             }
         }
         if !is_repeat && snapshot.uncounted.len() == snapshot.owner_count / 2 {
-            self.meter.record_sample(now - snapshot.cut_time);
+            self.pacer.record_round_trip(now - snapshot.cut_time);
         }
         if !snapshot.uncounted.is_empty() {
             return;
@@ -247,7 +248,7 @@ impl Rounds {
         }
         tracing::debug!(
             epoch = part.epoch,
-            round_trip_ms = self.meter.get_round_trip().as_millis(),
+            round_trip_ms = self.pacer.get_round_trip().as_millis(),
             counted_ms = snapshot.counting_duration.as_millis(),
             durable_ms = (now - snapshot.cut_time).as_millis(),
             "every part is durable"
@@ -297,7 +298,7 @@ impl Rounds {
             _ if is_urgent || is_handoff || requested_epoch > self.cut => Some(Time::ZERO),
             None => Some(Time::ZERO),
             Some(_) if self.is_idle && !self.has_changes => None,
-            Some(time) => Some(time.saturating_add(interval.max(self.meter.get_min_interval()))),
+            Some(time) => Some(time.saturating_add(interval.max(self.pacer.get_min_interval()))),
         }
     }
 

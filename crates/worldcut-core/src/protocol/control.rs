@@ -43,8 +43,8 @@ pub struct Directive {
     pub complete: Epoch,
     /// The highest tick that a server has reported in this generation.
     pub tick: Tick,
-    /// How long the median server lately took to answer a cut. Retransmission timeouts grow with it.
-    pub round_trip_ms: u32,
+    /// The shortest interval that the cluster sustains. Retransmission timeouts grow with it.
+    pub min_interval_ms: u32,
     /// When nonzero, servers rewrite every shard as a new base, once for each value.
     pub rewrite_id: u64,
 }

@@ -20,9 +20,6 @@ use crate::protocol::traffic::{Batch, Payload, Pressure, Traffic};
 
 /// Timers count scans, not time, so that a server that was paused blames no peer.
 const SCAN_PERIOD: Duration = Duration::from_millis(50);
-/// In a saturated cluster scans are this many round trips apart. Seals then still come before the
-/// timers expire, and acknowledgements and retransmissions do not add to the load.
-const ROUND_TRIPS_PER_SCAN: u32 = 2;
 const ACKNOWLEDGEMENT_SCANS: u64 = 4;
 const RETRANSMISSION_SCANS: u64 = 7;
 /// A congested server says so on every scan, and its peers forget it after this many.
@@ -69,8 +66,8 @@ pub(super) struct Channels {
     pub pressure: Pressure,
     /// The pressure that peers have reported, and the scan of each report.
     congested: BTreeMap<NodeId, (Pressure, u64)>,
-    /// See [`crate::protocol::control::Directive::round_trip_ms`].
-    pub round_trip: Duration,
+    /// See [`crate::protocol::control::Directive::min_interval_ms`].
+    pub min_interval: Duration,
     scan: u64,
     next_scan: Time,
 }
@@ -169,7 +166,9 @@ impl Channels {
     /// Sends overdue acknowledgements and retransmissions. Snapshots up to `sealed` are sealed.
     pub fn poll(&mut self, now: Time, sealed: Epoch, sends: &mut Sends) -> Time {
         if now >= self.next_scan {
-            let period = SCAN_PERIOD.max(self.round_trip * ROUND_TRIPS_PER_SCAN);
+            // A batch is sealed within two intervals. In a saturated cluster that must still come
+            // before the timers, or acknowledgements and retransmissions would add to the load.
+            let period = SCAN_PERIOD.max(self.min_interval * 2 / 3);
             self.next_scan = (self.next_scan + period).max(now + period / 2);
             self.scan += 1;
             self.congested.retain(|_, (_, scan)| self.scan <= *scan + CONGESTION_SCANS);

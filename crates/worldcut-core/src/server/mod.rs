@@ -186,7 +186,7 @@ impl Server {
         // A late server runs its next ticks back to back. If it first adopted the highest tick, it
         // would overtake the others, they would adopt its tick, and world time would run fast.
         self.executor.tick = self.executor.tick.max(directive.tick.saturating_sub(MAX_LATE_TICKS));
-        self.run.channels.round_trip = Duration::from_millis(directive.round_trip_ms.into());
+        self.run.channels.min_interval = Duration::from_millis(directive.min_interval_ms.into());
         self.request_rewrite(directive.rewrite_id);
         self.advance_epoch(directive.cut + 1, effects);
         self.run.cuts.acknowledge_batches(directive.sealed);

@@ -1,0 +1,83 @@
+//! Finds the shortest interval between cuts that the cluster sustains (`journal/cut-protocol.md`).
+//!
+//! The measure of saturation is how long the median server takes to answer a cut. Unlike the
+//! duration of a whole round, it does not grow with a slow disk, a lost message or a straggler, for
+//! which fewer snapshots would be no remedy.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::ids::Role;
+use crate::topology::Topology;
+
+/// Only a delay that lasts for this many cuts counts.
+const SAMPLE_COUNT: usize = 4;
+/// A round takes about four round trips, so at this interval little more than one is open.
+const ROUND_TRIPS_PER_INTERVAL: u32 = 3;
+/// The CPU time that a round takes for each server is about three times this, whatever has changed.
+/// So rounds take at most about three cores of a host, however many servers it runs.
+const INTERVAL_PER_COLOCATED_SERVER: Duration = Duration::from_micros(200);
+/// A longer interval would save little more.
+const MAX_INTERVAL: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct Pacer {
+    /// Newest first.
+    round_trips: [Duration; SAMPLE_COUNT],
+    /// The most servers that share a host.
+    colocated_server_count: u32,
+}
+
+impl Pacer {
+    pub fn set_topology(&mut self, topology: &Topology) {
+        let mut counts = BTreeMap::<_, u32>::new();
+        for server in topology.list_nodes(Role::Server) {
+            let machine = topology.machines.get(&topology.nodes[&server].machine);
+            *counts.entry(machine.map(|machine| &machine.host)).or_default() += 1;
+        }
+        self.colocated_server_count = counts.into_values().max().unwrap_or(0);
+    }
+
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
+        self.round_trips.rotate_right(1);
+        self.round_trips[0] = round_trip;
+    }
+
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trips.into_iter().fold(Duration::MAX, Duration::min)
+    }
+
+    pub fn get_min_interval(&self) -> Duration {
+        let for_hosts = INTERVAL_PER_COLOCATED_SERVER * self.colocated_server_count;
+        (self.get_round_trip() * ROUND_TRIPS_PER_INTERVAL).max(for_hosts).min(MAX_INTERVAL)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::topology::{Machine, WorldMap};
+
+    #[test]
+    fn the_interval_rises_only_with_a_lasting_delay_and_falls_at_once() {
+        let mut pacer = Pacer::default();
+        let intervals_ms = [900, 900, 900, 900, 5, 40, 50, 60, 70].map(|round_trip_ms| {
+            pacer.record_round_trip(Duration::from_millis(round_trip_ms));
+            pacer.get_min_interval().as_millis()
+        });
+        assert_eq!(intervals_ms, [0, 0, 0, 300, 15, 15, 15, 15, 120]);
+    }
+
+    #[test]
+    fn the_interval_grows_with_the_servers_of_a_host_and_not_with_those_of_the_cluster() {
+        let intervals_ms = [1, 100].map(|host_count| {
+            let build_machine =
+                |rack| Machine { host: format!("host-{}", rack % host_count), rack };
+            let machines = (0..100).map(build_machine).collect();
+            let mut pacer = Pacer::default();
+            pacer.set_topology(&Topology::new(machines, WorldMap::new(1_000, 1), |_| 0));
+            pacer.get_min_interval().as_millis()
+        });
+        assert_eq!(intervals_ms, [200, 2]);
+    }
+}
