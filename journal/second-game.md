@@ -47,3 +47,19 @@ browser test sets the interval to an hour and takes snapshots itself.
 
 Screenshots found what the test had not: a refused payment had a green "saved" label (true, since failures are
 durable too, but misleading), and the minimap covered the title in a narrow window.
+
+## A game with a crowd
+
+"Festival" is about 90 lines in another crate outside the repository. Guests dance on a tick handler, tip their nearest
+neighbor through `find_nearby`, and earn a wage from a system while they are in the square. Unlike orchard it was written by the
+model that had just built zone splitting and written its docs, so it tests that the documented calls suffice, and not how the
+docs read to a newcomer. The game compiled at the first attempt, and its Rust load client at the second. It survived a killed
+server in the middle of a split, twice: see [zone-splitting.md](zone-splitting.md#on-a-running-cluster).
+
+| What was awkward or wrong | Change |
+|---|---|
+| The reference binary sets an allocator, and nothing told a studio to. | The guide has the line. The library does not set it, since a program can have only one. |
+| An operator had no way to learn a hot zone's number without a browser. | `status` names each server's busiest shard. |
+| The SDK page did not say that `Event::Update` holds bytes (the compile error). | It does. |
+| Issuing a token from Rust was not in the guide, and `Principal` was exported only from `testing`. | The guide names the call; `worldcut::token::Principal`. |
+| A crowd's frames took most of a tick. | They are [about twice as fast](views.md#finding-the-nearest). |
