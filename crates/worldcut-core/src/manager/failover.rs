@@ -92,7 +92,7 @@ fn choose_targets(view: View, suspects: &BTreeSet<NodeId>, previous: &Targets) -
     moved.map(|(shard, (new, _))| (shard, new.server)).collect()
 }
 
-/// Spreads the shards of lost servers evenly, so that many servers load them in parallel, and near
+/// Spreads the shards of lost servers evenly, so that many machines load them in parallel, and near
 /// their replicas. If most shards are lost, that gains nothing, and restarted owners keep theirs.
 ///
 /// `survivors` are those of `placement.members` that keep their state.
@@ -107,7 +107,7 @@ pub fn assign_lost_shards(
     let keeps_owners = 2 * shards.iter().filter(is_survivor).count() < shards.len();
     // The number of shards that each candidate has been assigned here, and that it kept.
     let mut counts: BTreeMap<_, _> = members.keys().map(|server| (*server, (0, 0))).collect();
-    let mut unassigned = Vec::new();
+    let (mut machine_counts, mut unassigned) = (BTreeMap::<_, usize>::new(), Vec::new());
     for (id, shard) in topology.map.list_shards().zip(shards) {
         let is_usable = |it: &&NodeId| survivors.contains(it) && catalog.is_assignable(**it);
         if survivors.contains(&shard.server) || keeps_owners && members.contains_key(&shard.server)
@@ -115,6 +115,7 @@ pub fn assign_lost_shards(
             counts.entry(shard.server).or_default().1 += 1;
         } else if let Some(target) = preloaded.get(&id).filter(is_usable) {
             counts.entry(*target).or_default().0 += 1;
+            *machine_counts.entry(topology.get_machine(*target)).or_default() += 1;
             shard.server = *target;
         } else {
             unassigned.push(shard);
@@ -124,13 +125,22 @@ pub fn assign_lost_shards(
         let stores = &groups[shard.group as usize].stores;
         let machines: Vec<_> = stores.iter().map(|store| topology.get_machine(*store)).collect();
         let best = counts.iter_mut().min_by_key(|(server, (assigned_count, kept_count))| {
-            let is_remote = !machines.contains(&topology.get_machine(**server));
+            let machine = topology.get_machine(**server);
+            let machine_count = machine_counts.get(&machine).copied().unwrap_or(0);
             // A server that has just restarted may crash again, so it gets shards by handoff.
             let is_new = !keeps_owners && !survivors.contains(server);
-            (!catalog.is_assignable(**server), is_new, *assigned_count, is_remote, *kept_count)
+            let load = (*assigned_count, machine_count);
+            (
+                !catalog.is_assignable(**server),
+                is_new,
+                load,
+                !machines.contains(&machine),
+                *kept_count,
+            )
         });
         let (server, (assigned_count, _)) = best.expect("a generation has a member");
         *assigned_count += 1;
+        *machine_counts.entry(topology.get_machine(*server)).or_default() += 1;
         shard.server = *server;
     }
 }

@@ -1,5 +1,6 @@
 //! Which failures cause a rollback, and who owns the shards afterwards.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Cluster, SECOND, to_server, to_store};
@@ -74,6 +75,19 @@ fn one_rollback_covers_a_machine_whose_processes_exit_100_ms_apart() {
     cluster.run_for(SECOND);
     let rollbacks = cluster.get_status().rollbacks;
     assert_eq!(rollbacks.iter().map(|info| &info.lost_servers).collect::<Vec<_>>(), [&lost]);
+}
+
+#[test]
+fn lost_shards_go_to_different_machines() {
+    let mut cluster = Cluster::launch(6, 24);
+    let before = cluster.get_placement();
+    cluster.paused.insert(to_server(5));
+    cluster.run_until(3 * SECOND, |cluster| cluster.newest.generation > 1);
+    let after = cluster.get_placement();
+    let moved = before.shards.iter().zip(&after.shards).filter(|(old, new)| old != new);
+    let machines =
+        BTreeSet::from_iter(moved.map(|(_, new)| after.topology.get_machine(new.server)));
+    assert_eq!(machines.len(), 4);
 }
 
 #[test]
