@@ -51,12 +51,12 @@ use self::view::{View, has_same_replicas};
 use crate::archive::{Block, LayerId};
 use crate::defect::Defect;
 use crate::disk::Disk;
-use crate::ids::{Generation, NodeId, Role};
+use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::node::{Effects, JobClass, Node, NodeConfig, Time};
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::control::{Directive, StoreStatus};
-use crate::protocol::storage::{Write, Written};
+use crate::protocol::storage::{FetchRequest, Write, Written};
 use crate::settings::HEARTBEAT_PERIOD;
 
 /// How often garbage collection visits each shard in the lifetime of one log file. Each heartbeat
@@ -193,6 +193,26 @@ impl Store {
             let delay_ms = if may_wait { self.config.settings.store.commit_delay_ms } else { 0 };
             self.log.enqueue_until(now + Duration::from_millis(delay_ms), records, Some(waiter));
         }
+    }
+
+    fn handle_fetch(
+        &mut self,
+        now: Time,
+        client: NodeId,
+        request: FetchRequest,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        if client.role == Role::Server {
+            self.throttle.record_recovery(now);
+        }
+        // Play waits only for a shard's owner. A preload runs beside ticks, and must not delay them.
+        let is_awaited = self.placement.as_ref().is_some_and(|placement| {
+            request.shard.to_index() < placement.shards.len()
+                && placement.get_owner(request.shard, Epoch::MAX) == client
+        });
+        let class = if is_awaited { JobClass::Urgent } else { JobClass::Background };
+        let graph = self.index.get_graph(request.shard);
+        self.streams.handle_request(now, client, request, class, graph, effects);
     }
 
     fn notify_waiter(&mut self, waiter: Waiter, effects: &mut Effects<StoreEvent>) {
@@ -456,13 +476,7 @@ impl Node for Store {
     ) {
         match message {
             Message::Write(write) => self.handle_write(now, from, write, effects),
-            Message::Fetch(request) => {
-                if from.role == Role::Server {
-                    self.throttle.record_recovery(now);
-                }
-                let graph = self.index.get_graph(request.shard);
-                self.streams.handle_request(now, from, request, graph, effects);
-            }
+            Message::Fetch(request) => self.handle_fetch(now, from, request, effects),
             Message::Probe(probe) => probe.forward(effects),
             Message::Fetched(reply) => self.repairer.handle_reply(now, from, reply),
             Message::Directive(directive) => self.handle_directive(now, from, directive),

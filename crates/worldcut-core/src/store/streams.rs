@@ -8,7 +8,7 @@ use super::file::{ReadError, StoredBlock};
 use super::index::Graph;
 use super::{Event, StoreEvent};
 use crate::archive::Block;
-use crate::ids::{Epoch, NodeId, Role, ShardId};
+use crate::ids::{Epoch, NodeId, ShardId};
 use crate::node::{Effects, JobClass, Time};
 use crate::protocol::Message;
 use crate::protocol::storage::{FETCH_WINDOW, FetchReply, FetchReplyBody, FetchRequest};
@@ -31,6 +31,8 @@ struct Stream {
     /// The chunks that are queued or being read.
     pending: BTreeSet<u32>,
     deadline: Time,
+    /// The class of its reads, as of the last request.
+    class: JobClass,
 }
 
 #[derive(Clone, Copy)]
@@ -94,6 +96,7 @@ impl Streams {
         now: Time,
         client: NodeId,
         request: FetchRequest,
+        class: JobClass,
         graph: &Graph,
         effects: &mut Effects<StoreEvent>,
     ) {
@@ -107,7 +110,7 @@ impl Streams {
         let mut stream = existing.unwrap_or_else(|| {
             self.last_stream_id = self.last_stream_id.wrapping_add(1);
             let (id, chunks) = (self.last_stream_id, plan_chunks(graph, &request));
-            Stream { id, query, chunks, pending: BTreeSet::new(), deadline: now }
+            Stream { id, query, chunks, pending: BTreeSet::new(), deadline: now, class }
         });
         if stream.chunks.is_empty() {
             return send_reply(key, FetchReplyBody::Unavailable { sequence }, effects);
@@ -124,7 +127,7 @@ impl Streams {
             FetchReplyBody::Open { sequence, stream_id, chunk_count, pending },
             effects,
         );
-        stream.deadline = now + STREAM_TIMEOUT;
+        (stream.deadline, stream.class) = (now + STREAM_TIMEOUT, class);
         self.streams.insert(key, stream);
     }
 
@@ -137,18 +140,13 @@ impl Streams {
             && let Some(id) = self.queue.pop_front()
         {
             let Some(stream) = self.find_stream(id) else { continue };
-            let chunk = stream.chunks[id.index as usize].clone();
-            let is_restore = id.key.0.role == Role::Server;
+            let (chunk, class) = (stream.chunks[id.index as usize].clone(), stream.class);
             self.read_count += 1;
-            effects.spawn(
-                if is_restore { JobClass::Urgent } else { JobClass::Background },
-                move || {
-                    let blocks = chunk
-                        .iter()
-                        .map(|(from, stored)| Ok(stored.read_or_mark()?.with_from(*from)));
-                    StoreEvent(Event::ChunkRead(ChunkRead { id, result: blocks.collect() }))
-                },
-            );
+            effects.spawn(class, move || {
+                let blocks =
+                    chunk.iter().map(|(from, stored)| Ok(stored.read_or_mark()?.with_from(*from)));
+                StoreEvent(Event::ChunkRead(ChunkRead { id, result: blocks.collect() }))
+            });
         }
     }
 
