@@ -63,7 +63,11 @@ was blamed any more, but two other faults showed, one after the other. Each row 
 | The timeout grows to 32 times the median server's heartbeat delay | No rollback was committed, but 24 leaders followed each other. Each missed its Raft heartbeats under the statuses and new connections of 1,000 servers. |
 | Followers also back off after repeated elections | Five changes of leader, and ten rollbacks, mostly of one or two servers. The same few were silent for over 4 s while the median delay was about 130 ms. |
 
-So the factor became 128. The servers measure the delay themselves, because a measurement by the leader would be lost with
+So the factor became 128. That is not a cure. At four times the message rate, single servers then went without a tick for up to 36 s, the
+leader still changed about every 10 s, and one leader proposed a rollback after 9.5 s of silence. Why those threads stalled
+for so long was not traced. At the workload's own rate, three runs with the probes alone had no rollback.
+
+The servers measure the delay themselves, because a measurement by the leader would be lost with
 it, and would count a partition as load. A healthy server reports more often than its heartbeat period, so its delay is zero.
 The median keeps one paused machine from slowing detection. A server whose thread does not run for ten timeouts cannot be
 told from a dead one, and still causes a rollback.
