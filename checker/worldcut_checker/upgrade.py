@@ -4,6 +4,7 @@ from functools import partial
 from pathlib import Path
 
 from .background import freeze_world, set_load
+from .checks.timeline import EARLIER_RELEASE_PREFIX
 from .cluster import Cluster, build_overrides
 from .exports import list_different_objects
 from .faults import FAULTS
@@ -106,7 +107,7 @@ async def run_upgrade(cluster: Cluster, seed: int, earlier_binary: Path) -> None
 
     is_clean = seed % 4 in (1, 2)
     faults: list[tuple[str, Fault]] = [
-        *((name, FAULTS[name]) for name in EARLIER_FAULTS),
+        *((EARLIER_RELEASE_PREFIX + name, FAULTS[name]) for name in EARLIER_FAULTS),
         ("backup", back_up),
         ("down_up" if is_clean else "kill_all", partial(replace_binary, is_clean=is_clean)),
         *((name, FAULTS[name]) for name in LATER_FAULTS),

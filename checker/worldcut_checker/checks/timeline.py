@@ -15,6 +15,9 @@ ROLLBACK_COMMANDS = [["down"], ["snapshot", "restore"], ["manager", "recover"]]
 DISCONNECTING_COMMANDS = [["down"], ["machine"]]
 # `manager recover` skips this many generations, which the lost managers may have used.
 SKIPPED_GENERATION_COUNT = 15
+# Starts the name of a fault that an earlier release handles. The first release may roll back once
+# for each server of a killed machine.
+EARLIER_RELEASE_PREFIX = "earlier_"
 # The kinds of disruption that may cost one rollback if they include servers, however many.
 ROLLBACK_DISRUPTIONS = {"kill", "pause", "partition"}
 # Those that may close client connections if they include a gateway.
@@ -61,8 +64,12 @@ def split_periods(events: list[Json]) -> list[Period]:
         if period.name == "external":
             period.max_rollback_count, period.can_disconnect = math.inf, True
         elif event["event"] == "disruption":
-            kind, roles = event["kind"], {node["role"] for node in event["nodes"]}
-            period.max_rollback_count += kind in ROLLBACK_DISRUPTIONS and "server" in roles
+            kind, roles = event["kind"], [node["role"] for node in event["nodes"]]
+            if kind in ROLLBACK_DISRUPTIONS:
+                is_earlier = period.name.startswith(EARLIER_RELEASE_PREFIX)
+                period.max_rollback_count += (
+                    roles.count("server") if is_earlier else "server" in roles
+                )
             period.can_disconnect |= kind in DISCONNECTING_DISRUPTIONS and "gateway" in roles
         elif event["event"] == "command_start":
             period.max_rollback_count += is_command(event, *ROLLBACK_COMMANDS)

@@ -8,7 +8,7 @@ from pathlib import Path
 from ..background import override_load
 from ..client import describe_answer, open_client
 from ..cluster import RunError, wait_until
-from ..history import Json
+from ..history import History, Json
 from ..nemesis import Fault, Nemesis
 
 # More than a gateway accepts without an acknowledgement.
@@ -51,16 +51,22 @@ async def stop_reading(nemesis: Nemesis) -> None:
         await nemesis.players.wait_for_progress()
 
 
-def read_resident_bytes(node: Json) -> int:
+def read_peak_bytes(node: Json) -> int:
     status = Path(f"/proc/{node['pid']}/status").read_text()
-    return int(re.findall(r"RssAnon:\s+(\d+) kB", status)[0]) << 10
+    return int(re.findall(r"VmHWM:\s+(\d+) kB", status)[0]) << 10
 
 
-async def is_memory_stable(nodes: list[Json]) -> bool:
-    sizes = [read_resident_bytes(node) for node in nodes]
+def reset_peak_bytes(node: Json) -> None:
+    Path(f"/proc/{node['pid']}/clear_refs").write_text("5")
+
+
+async def is_memory_stable(history: History, nodes: list[Json]) -> bool:
+    """Compares peaks, because resident memory swings by tens of MB as queues fill and drain."""
+    before = {node["name"]: read_peak_bytes(node) for node in nodes}
     await asyncio.sleep(MEMORY_PERIOD_S)
-    growths = (read_resident_bytes(node) - size for node, size in zip(nodes, sizes, strict=True))
-    return max(growths) <= MAX_MEMORY_GROWTH_BYTES
+    after = {node["name"]: read_peak_bytes(node) for node in nodes}
+    history.record_event("memory", peak_bytes=after)
+    return all(after[name] - before[name] <= MAX_MEMORY_GROWTH_BYTES for name in before)
 
 
 async def fill_queues(nemesis: Nemesis) -> None:
@@ -80,7 +86,11 @@ async def fill_queues(nemesis: Nemesis) -> None:
             return describe_answer(await client.run_action({"kind": "inspect"})) == "overloaded"
 
         await wait_until("an action is refused as `overloaded`", is_refused)
-        await wait_until("no node's memory grows", partial(is_memory_stable, nodes))
+        for node in nodes:
+            reset_peak_bytes(node)
+        await wait_until(
+            "no node's peak memory grows", partial(is_memory_stable, cluster.history, nodes)
+        )
         nemesis.resume_nodes()
         await nemesis.players.wait_for_progress()
 
