@@ -90,6 +90,10 @@ That is 31% less CPU for 7 ms more on the provisional result. An earlier series 
 115 to 290 gave 62, 72, 92 against 53, 67, 75: a starved thread batches by itself. The absolute
 figures are two to three times those of the full run; the cause was not isolated.
 
+That rule also paced gateways with 320 clients, where a pass has less than one action. On `peer-slice`, one run each,
+pacing took the result's p50 from 1.35 to 3.12 ms and the gateways from 0.46 to 0.47 cores: all cost and no gain. It was
+the regression against `v0.1.0`. Pacing now starts at 500 clients.
+
 After the change 57% of the thread's time is in the kernel: one read and two writes for each action,
 and on loopback a write also pays for the receiver's TCP processing. No function in user space is
 above 4%. The next real gain would be to hold `result` back and write it with `durable`, which saves

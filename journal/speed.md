@@ -52,14 +52,56 @@ the engine. The runs below are 20 s each, without the event, at an interval of 1
   left is per wake-up and per packet. The next thing to try is one process for all the servers of a
   machine, which the design rules out, or fewer and larger batches at the price of a tick of latency.
 
-The final runs, with the kill and an interval of 70 ms, were far worse than this table: 710 to 1,969 ms at 23 cores.
-They rank in the order of the host's contention. The shorter interval, `store.merge_delay_ms` raised from 3 to 10 s
-and the recovery after the kill all add load to a machine with no slack; their shares were not separated. The gain
-expected from 70 ms was therefore not seen on this workload.
+Three later runs with the kill gave 710 to 1,969 ms, and I blamed the shorter interval and `store.merge_delay_ms`. That
+was wrong: the same commit gives 190 ms on a machine whose host is quiet. The main number follows the time that the
+virtual cores wait for the host. In one machine, with nothing else changed, it was 476 ms with 41 s of such waits in the
+run and 190 ms with 0.6 s. The first runs in a new virtual machine always wait most.
 
-## Trade-offs that were not built twice
+## CPU time per message
 
-- **Handlers on ticks only.** They run between ticks too. A payment has three hops, so the other side
-  would add up to 150 ms to a result that takes 1.4 ms. It was not built, so its CPU saving is unknown.
-- **On-demand cold rows, and few or many replica groups,** were built later: see [restore.md](restore.md).
-- **The sender-side log.** See [cut-protocol.md](cut-protocol.md).
+The profile of a server is flat: no function has more than 7%. With ten processes on each core, code runs about three
+times slower than in a process that keeps its caches. These are the changes, with their own lines in two profiles of
+`local-250`. None is large enough to time alone against the noise of about 0.5 cores.
+
+| Change | Cores before | After |
+|---|---|---|
+| Prefetch a picked object by its slot, and reuse the slot instead of hashing its id three times | 0.69 | 0.46 |
+| Prefetch a message's object without an intermediate list | 0.46 | 0.35 |
+| Chain messages by destination instead of sorting them | 0.22 | 0.15 |
+| Keep a short batch inline instead of in a shared allocation | 0.28 | 0.23 |
+| Check the fault hooks without a lock | 0.23 | 0.21 |
+| The reference game decodes its schedule once per zone and tick, not twice | 0.13 | 0 |
+
+Together they took the servers from 7.2 to 6.4 cores at 3.5 M transfers/s on 8 servers (one run each).
+
+I suspected the instruction TLB and the branch predictor, which 320 processes with different addresses cannot share. Both
+guesses were wrong. Two runs each, on one idle machine:
+
+| Build | Servers' cores | All roles |
+|---|---|---|
+| Thin LTO | 12.9, 12.6 | 21.9, 21.2 |
+| Fat LTO, one code generation unit | 11.8, 11.4 | 20.7, 20.2 |
+| The same without address randomization | 11.5, 11.3 | 20.3, 20.0 |
+| The same with its code on huge pages | 11.4, 11.2 | 20.3, 19.9 |
+
+Fat LTO takes several times as long to build, so it is the `production` profile and not the default.
+
+**Why 16 cores is out of reach.** 240,000 client frames a second cost 2.4 cores in the kernel alone, at 12 µs a write,
+because on loopback the sender also runs the receiver's TCP. With their parsing and sessions that is 4.4. Transfers at the
+warm rate are 4 more, actions 1.5, and encoding and storing snapshots 2.5: 12.4 before any server wakes or any packet is
+relayed, and those cost 6 to 7. Doubling the linger saves 1.8 cores and adds 50 ms. Latency is the main number, so the
+default keeps it.
+
+## Handlers on ticks only
+
+The commit "Run handlers only during ticks" queues messages and actions until the next tick, and the one after it removes
+that. `peer-slice` with half of its targets on neighbors, default interval, two alternating runs of 10 s:
+
+| Handlers run | Main number, ms | Result p50, ms | Servers' cores | All roles |
+|---|---|---|---|---|
+| On arrival | 81, 79 | 1.7, 1.5 | 1.26, 1.09 | 2.14, 1.86 |
+| On ticks only | 198, 200 | 74, 74 | 0.83, 0.79 | 1.55, 1.47 |
+
+A quarter of the CPU time for 120 ms is a worse rate than the linger's, which users can already set, so it is not a switch.
+The other trade-offs are in [transport.md](transport.md), [cut-protocol.md](cut-protocol.md) and
+[recovery.md](recovery.md).

@@ -59,6 +59,38 @@ experiment in `Transport::limit_deadline`, adding 1.25 lingers to a server's dea
 Polling the sockets only every 250 µs during a tick was not measured by itself. Before it, three
 quarters of a server's `epoll_wait` calls were between the slices of a tick.
 
+## Two rates in one relay
+
+At 250 servers a result took 3.8 lingers plus 20 ms, and a profile put 3.8 of the servers' 13 cores in sockets,
+TLS and wake-ups: about 60 µs for each wake-up, against 12 µs for a packet. One linger for every peer therefore
+overpays between relays. `pending.rs` serves servers round-robin, once per linger, and relays and gateways in each of
+several cycles. Each row is one 10 s run of `local-250` on an idle machine. Blank rows separate machines and commits.
+
+| Cycles per linger | Relays | Linger, ms | Result p50 / p99, ms | Main number, ms | Servers | Gateways and relays |
+|---|---|---|---|---|---|---|
+| 1, with fat LTO | 16 | 7.5 | 49 / 78 | 179 | 11.4 | 6.8 |
+| 1, with fat LTO | 8 | 7.5 | 52 / 83 | 185 | 11.3 | 6.1 |
+| 1, with fat LTO | 16 | 15 | 77 / 125 | 228 | 10.4 | 6.0 |
+| | | | | | | |
+| 6, interval 120 ms | 8 | 15 | 47 / 90 | 230 | 10.5 | 7.0 |
+| | | | | | | |
+| 1 | 16 | 7.5 | 49 / 80 | 167 | 12.0 | 6.7 |
+| 3, the default | 8 | 12.5 | 45 / 78 | 164 | 11.5 | 6.2 |
+
+So it buys one core at equal latency, or 30 ms at the long linger. I had expected twice that: cycles of 2.5 ms gave
+back in the relays what the servers saved, which is why the shortest is 4 ms.
+
+- **A fixed share of servers for each cycle collapsed at 1,000 servers** (42 s, and a rollback). Each of 22 sleeps per
+  linger overslept on the busy machine, so servers were probably served too rarely to keep their relay. The share now
+  follows the elapsed time.
+- **`local-1000` became valid**, at 584 ms and 22.9 cores, from 1,094 ms, 25.9 cores and tick gaps of 680 ms. That is the
+  sum of six changes, which were not timed apart: 16 relays for 33; a linger of 50 ms for 15.5; heartbeats that wait for
+  the next tick, which removes up to 20 of a server's wake-ups each second; gateway passes of 10 ms; nice 4 for nice 10,
+  at which the hottest server starved; and a gateway timeout that grows with the round trip. With a linger of 30 ms the
+  result took just as long, at 2.5 more cores: the machine is the queue.
+- **Unix sockets within a host** were not built. They would save an estimated 0.9 cores on one host and nothing on the
+  customer's, and each read wakes a peer that `epoll` watches for writability.
+
 ## Failures and wrong guesses
 
 - **The fallback caused the storm that it was meant to avoid.** At first a node connected directly
@@ -71,8 +103,8 @@ quarters of a server's `epoll_wait` calls were between the slices of a tick.
 - **aws-lc collects CPU jitter** before its first random number: about 45 ms in each process.
   `.cargo/config.toml` turns that off, so it seeds from the operating system.
 - **Servers at nice 10** on a saturated `local-250.toml` cut the main number from 1,613 to 628 ms,
-  but raised the longest tick gap from 70 to 118 ms, which breaks a promise. So it applies only above
-  16 nodes per core, where managers at equal priority could not keep a leader.
+  but raised the longest tick gap from 70 to 118 ms, which breaks a promise. It is nice 4 now. With
+  equal priority, managers could not keep a leader at 1,000 servers.
 
 ## Reaction times
 
@@ -86,12 +118,3 @@ sender repeats every 20 ms.
 | Relay stops, until both directions work | 11–27 ms |
 | Relay goes silent | 333–350 ms |
 | Interface up again after 0.5 s; after 3–3.8 s | 144–212 ms; 101–409 ms |
-
-## Missed
-
-At the end of this work, with other load on the machine, shortened runs gave:
-
-- `local-250.toml`: valid, but 21.5 cores and a main number of 1.6 s, against 16 and 250 ms. Servers'
-  user time was 10.7 cores, their kernel time 1.9, gateways 4.1 and relays 2.1 (3.05 at `v0.1.0`).
-- `local-1000.toml`: invalid. It saturated the machine at 25 cores and completed 3 snapshots in 10 s.
-  Relays took 4.2 cores. Fewer relays and a longer linger were not tried at this size.
