@@ -140,3 +140,5 @@ first partition files named nodes in a form that the hooks ignored, so those fau
 that logs an unreadable fault file now fails the run.
 An upgrade run reported the first release's own two rollbacks for one machine, so that release is now allowed one for
 each server, as before.
+A short run with direct delivery had no migrating object in its 49 exports, and failed for that. The requirement stays,
+and a run now continues until it is met.

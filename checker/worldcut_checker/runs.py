@@ -5,9 +5,10 @@ import contextlib
 import shutil
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 from random import Random
 
-from .cluster import Cluster, CommandError, RunError, build_overrides
+from .cluster import Cluster, CommandError, RunError, build_overrides, wait_until
 from .connection import CONNECTION_ERRORS
 from .nemesis import Fault, Nemesis, send_signal
 from .players import Players
@@ -106,6 +107,7 @@ async def run_load(
         ]
         await players.wait_for_progress()
         await scenario(players)
+        await wait_until("an export has a migrating object", partial(export_migration, cluster))
         async with players.pause_actions():
             await cluster.create_snapshot()
             # Every retained snapshot must have outlasted the faults and compaction unchanged.
@@ -115,6 +117,12 @@ async def run_load(
             cluster.history.record_event("settled")
             for task in background:
                 task.cancel()
+
+
+async def export_migration(cluster: Cluster) -> bool:
+    """With direct delivery few snapshots have one, so a short run could end without it."""
+    newest = (await cluster.query_json("snapshot", "list"))[-1]
+    return any(record.get("migrating") for record in await cluster.export_snapshot(newest["id"]))
 
 
 async def sample_status(cluster: Cluster) -> None:
