@@ -108,8 +108,10 @@ impl Health {
     /// Extends the timeout while most servers are late with their heartbeats. A silent one is then
     /// probably starved too, and a rollback would only add its shards to the others' load.
     pub fn adapt_timeout(&mut self) {
-        let delays = self.servers.values().map(|record| record.status.heartbeat_delay_ms);
-        let mut delays_ms: Vec<_> = delays.collect();
+        // The last report of a server that has died must not keep the timeout extended.
+        let is_current = |server: &NodeId| self.get_silence(*server) <= self.configured_timeout;
+        let records = self.servers.iter().filter(|(server, _)| is_current(server));
+        let mut delays_ms = Vec::from_iter(records.map(|(_, it)| it.status.heartbeat_delay_ms));
         let Some(last_index) = delays_ms.len().checked_sub(1) else { return };
         let median =
             Duration::from_millis((*delays_ms.select_nth_unstable(last_index / 2).1).into());

@@ -166,6 +166,19 @@ fn only_a_link_that_also_fails_probes_removes_a_server_and_only_once() {
 }
 
 #[test]
+fn starved_servers_that_then_die_do_not_extend_the_timeout() {
+    let mut cluster = Cluster::launch(3, 3);
+    let starved = [0, 1].map(to_server);
+    for server in starved {
+        cluster.edit_server_status(server, |status| status.heartbeat_delay_ms = 500);
+    }
+    cluster.run_for(SECOND);
+    cluster.paused.extend(starved);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_status().rollbacks[0].lost_servers, starved);
+}
+
+#[test]
 fn a_server_that_does_not_hear_the_leader_is_removed() {
     let mut cluster = Cluster::launch(3, 3);
     let leader = cluster.get_leader();
