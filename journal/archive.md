@@ -53,6 +53,25 @@ merged to 15.3 MB.
 | Both, with players, in 30 s runs that end before the first new base | 1.8 to 2.1 times |
 | A rewrite of every object of a 4 GB world in 20 s, new bases included | 1.26 times (payloads compress 2:1) |
 
+Short runs end before the higher tiers and new bases, and `slice` had shown 8.8 times. Stores now count repaired bytes
+apart, and 72% of a 42 s run of `slice` was the replacement of a lost store. For the long run I scaled time: a sixtieth
+of the objects, `store.segment_age_ms`, `store.merge_delay_ms` and `retention.period_s`, at the full rates. Seven minutes
+then stand for seven hours, with new bases. Each is one run.
+
+| `slice`, for each replica | Times the changed bytes |
+|---|---|
+| 42 s at full size, without repair | 1.5 |
+| Scaled time | 2.8 |
+| Scaled time, without players | 3.0 |
+
+So the target holds with no margin. By estimate the log is 1.4, since keys and tails do not count as changed bytes, and
+the first merge, the merge up to a retained snapshot and the new base are about 0.5 each. Dropping the second would
+multiply the layers in the index by 14, and a higher `store.fold_percent` lengthens restores. I changed neither.
+
+**An idle world** had written up to 122 KB/s. Watching a store's directory showed one pack, 25 s after the last change,
+and nothing afterwards: the compaction of the last log, which the 10 s measurement sometimes caught. From 45 s on, a
+million objects wrote 0 bytes in a minute.
+
 ## CPU and syncs
 
 A profile of a store with 384 shards showed 8% of a core, a fifth of it in path searches for garbage
@@ -75,6 +94,32 @@ With scheduling priority, which removes most of the noise, the last change alone
 
 Replicas get the same writes, so their logs filled and compacted at the same moment, where a quorum
 cannot hide it. Each file now closes at a random 50 to 100% of the limit. This was not measured alone.
+
+### At 250 servers
+
+Stores took 3.0 and 3.3 of `local-250`'s cores. A profile at the same load for each store was flat: compaction 47%, the
+node's thread 43%, of which a fifth is waking itself and the servers, and syncs 10%.
+
+| Change | Gain |
+|---|---|
+| A codec for `Change` that is written out, with postcard's bytes | A merge of Zipf deltas: 87 to 70 ns a change, the best of several runs |
+| A lookup before the entry API, and a presized list | 70 to 64 ns |
+| The index tries both ends before a binary search, and a path search skips the blocks of plain layers | 7.5% of the profile to about 2% |
+| All three, with compaction deferred during a recovery; quiet machine | 3.3 and 3.0 cores to 2.9 and 2.7 |
+
+I expected the codec to halve a merge. Much of its cost is the branches of variable-length integers, which stay.
+`store.merge_delay_ms` was a suspect too, and is not one. With 32 servers for 65 s, both clusters running at once:
+
+| `store.merge_delay_ms` | Cores of the stores | Main number, ms |
+|---|---|---|
+| 3,000 | 0.30 / 0.35 / 0.30 | 123 / 141 / 120 |
+| 10,000 | 0.27 / 0.30 / 0.26 | 125 / 135 / 125 |
+
+The longer delay looks cheaper mostly because 7 s more of the run are still unmerged at its end. It stays.
+
+Every change is still merged three times. If one replica merged and the others fetched the result, that would save about
+0.8 cores, but the replicas would share any fault of a merge. A new base from the server, instead of merging, costs more
+than it saves unless shards are tiny. Neither was built.
 
 ## Disk use during a rewrite
 
