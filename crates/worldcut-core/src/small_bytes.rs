@@ -7,6 +7,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::{self, Slice};
 
+/// The holes that shorter strings leave are not worth two atomic operations.
+const MIN_SWAPPED_BYTES: usize = 256;
+
 /// A byte string that is cheap to clone: up to `CAPACITY` bytes are copied, and more are shared.
 #[derive(Clone, Debug)]
 pub enum SmallBytes<const CAPACITY: usize> {
@@ -27,6 +30,19 @@ impl<const CAPACITY: usize> SmallBytes<CAPACITY> {
         scratch.clear();
         parts.iter().for_each(|part| scratch.extend_from_slice(part));
         Self::from(&scratch[..])
+    }
+
+    /// Exchanges the memory of two long, unshared strings of one length. Each keeps its bytes.
+    #[inline]
+    pub fn swap_allocations(&mut self, other: &mut Self) {
+        if let (Self::Shared(left), Self::Shared(right)) = (self, other)
+            && left.len() == right.len()
+            && left.len() >= MIN_SWAPPED_BYTES
+            && let (Some(left_bytes), Some(right_bytes)) = (Arc::get_mut(left), Arc::get_mut(right))
+        {
+            left_bytes.swap_with_slice(right_bytes);
+            std::mem::swap(left, right);
+        }
     }
 
     /// Returns the bytes for writing, after copying them if they are shared.

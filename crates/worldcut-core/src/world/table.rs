@@ -229,11 +229,16 @@ impl Table {
         }
         let mut higher_rows = Vec::new();
         let is_bulk = rows.size_hint().0 > BULK_ROW_COUNT;
-        for (key, after) in rows {
+        for (key, mut after) in rows {
             if is_bulk {
                 object.move_gap(key, &mut higher_rows);
             }
             let position = object.search_row(key);
+            if let (Ok(index), Some(after)) = (position, &mut after) {
+                // The row keeps its allocation, and the short-lived before-image gets the new one.
+                // Otherwise each write leaves a hole that the allocator is slow to reuse.
+                object.rows[index].value.swap_allocations(after);
+            }
             let old_row = position.ok().map(|index| &object.rows[index]);
             let before = old_row.map(|row| &row.value);
             if before.is_none() && after.is_none() {
@@ -458,6 +463,23 @@ mod tests {
             assert!(table.list_rows().is_sorted_by_key(|(_, key, _)| key));
             assert_eq!(table.get_byte_count(), expected.get_byte_count());
         }
+    }
+
+    #[test]
+    fn a_long_row_keeps_its_allocation_unless_a_journal_shares_it() {
+        let (id, key, mut table) = (ObjectId(1), RowKey::new(20, 0), Table::default());
+        let write_row = |table: &mut Table, byte| {
+            table.write_row(id, key, Some(Value::from(&[byte; 1_000][..])));
+            table.get_row(id, key).unwrap().as_ptr()
+        };
+        let first_address = write_row(&mut table, 1);
+        table.rotate_journal();
+        assert_eq!(write_row(&mut table, 2), first_address);
+        let journal = table.rotate_journal();
+        assert_ne!(write_row(&mut table, 3), first_address);
+        let JournalEntry { before, after, .. } = &journal.entries[0];
+        let images = [before.as_deref(), after.as_deref(), table.get_row(id, key).map(|it| &**it)];
+        assert_eq!(images, [&[1; 1_000][..], &[2; 1_000], &[3; 1_000]].map(Some));
     }
 
     #[test]
