@@ -133,4 +133,17 @@ faulted in was counted twice, but removing it changed nothing: 22.44 GB before a
 
 Smaller rows would suit the allocator, but their size is part of the reference game's stored worlds. So a handoff now
 brings a server 512 MiB at most, and the next one waits 5 s, since the allocator returns pages after 4. A refill of 2 GB
-takes about 20 s instead of 3. An object's row list is also allocated at its exact size. MEMRESULT
+takes about 18 s. An object's row list is also allocated at its exact size.
+
+A sample every 2 s then showed each server growing by 1 MB/s. A write allocated a new row on the tick thread and left a hole
+in a loader's page, which mimalloc was not reusing. A row of unchanged length now keeps its allocation, and the short-lived
+before-image takes the new one, at the price of swapping their bytes. The growth stopped.
+
+| `slice` for 42 to 44 s with both faults, one run each | Peak, times the live bytes |
+|---|---|
+| The first release, and preloading | 1.345 |
+| Handoffs in batches, exact row lists, and idle threads that exit sooner | 1.307 |
+| Rows keep their allocations | 1.290 |
+
+The margin is thin, and the pause helps less than I expected: the sources returned most pages only about 15 s after the
+first batch, so three quarters of the refill were still counted twice.
