@@ -23,7 +23,21 @@ server, a development build, at a load average near 100 on 32 cores:
 
 Each handoff took about 100 ms from preload to commit. The median then swung between 0.11 and 0.29 with the
 host's load for 35 s, and nothing else moved. The hot server was only 1.6 times the median, so this run shows
-stability more than speed. The full workload was not run for this entry.
+stability more than speed.
+
+### The full workload
+
+`hotspot.toml` unchanged, release builds, one run each on a 32-core machine that other work also used. The ratio is the
+busiest server's busy fraction over the median, from `status` every 3 s. All three runs were valid, without a rollback.
+
+| Commit | Balancer | Main number | Highest ratio | Ratio in the last 20 s of load | Shards moved |
+|---|---|---|---|---|---|
+| `c3d676a` | On | 174 ms | 2.26, in one sample; the next highest was 1.90 | 1.3 to 1.9 | 14 |
+| `dbbfc06` | On | 115 ms | 1.71 | 1.4 to 1.7 | 15 |
+| `dbbfc06` | Off | 125 ms | 3.65 | 2.7 to 3.7 | 0 |
+
+The workload keeps sending players to whichever zones the hot server has, so its load grows until the end, and the
+balancer takes shards from it every 7 to 12 s. No zone was split.
 
 ### Moves on noise
 

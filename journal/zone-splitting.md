@@ -77,6 +77,11 @@ Time is measured for a shard and not for a cell. The leader subtracts the lower 
 rest to the shard's fullest cell. A hot shop in a crowded zone therefore causes splits that do not help, until its cell has
 under 32 objects.
 
+## In the simulator
+
+One random seed in twenty splits and merges zones three times under its fault mix. With that forced on, seeds 0 to 5,999 passed
+at `5ccaf43`. The simulator's clients do not check frames for gaps; the test world and the runs below do.
+
 ## On a running cluster
 
 The [festival game](second-game.md#a-game-with-a-crowd) on 6 servers of one 32-core machine, which other work kept at a load
