@@ -22,7 +22,14 @@ type MessageHandler = Box<dyn Fn(&mut Context, Typed) -> Result<()> + Send + Syn
 type Continuation = Box<dyn Fn(&mut Context, Typed, Result<Typed>) -> Result<()> + Send + Sync>;
 type ActionHandler = Box<dyn Fn(&mut Context, Json) -> Result<()> + Send + Sync>;
 type TickHandler = Box<dyn Fn(&mut Context) -> Result<()> + Send + Sync>;
-type System = Box<dyn Fn(&mut Zone) + Send + Sync>;
+type ZoneFunction = Box<dyn Fn(&mut Zone) + Send + Sync>;
+
+/// A function that runs once per tick in every zone.
+pub(crate) struct System {
+    pub run: ZoneFunction,
+    /// The game registered it, so it may expect to see exactly the objects of its zone.
+    is_from_game: bool,
+}
 
 /// What the engine knows about one of the game's stored types.
 pub(crate) struct TypeEntry {
@@ -50,10 +57,8 @@ pub struct Game {
     continuations: Map<u32, Continuation>,
     tick_handlers: Map<&'static str, TickHandler>,
     pub(crate) systems: Vec<System>,
-    /// The game has registered a system, which may expect to see exactly the objects of its zone.
-    has_own_systems: bool,
     has_allowed_splits: bool,
-    pub(crate) genesis: Option<System>,
+    pub(crate) genesis: Option<ZoneFunction>,
     /// `None` turns the check of stored values off, as in a simulation.
     build: Option<Build>,
 }
@@ -71,7 +76,6 @@ impl Game {
             continuations: Map::default(),
             tick_handlers: Map::default(),
             systems: Vec::new(),
-            has_own_systems: false,
             has_allowed_splits: false,
             genesis: None,
             build: None,
@@ -203,9 +207,9 @@ impl Game {
     /// only between two such calls, so each should take about a millisecond at most.
     ///
     /// No zone of a game with a system is split, unless it calls [`Game::allow_zone_splits`].
+    /// If an earlier build split one, the system skips the shards with its cells until it is merged.
     pub fn add_system(&mut self, system: impl Fn(&mut Zone) + Send + Sync + 'static) {
-        self.has_own_systems = true;
-        self.systems.push(Box::new(system));
+        self.systems.push(System { run: Box::new(system), is_from_game: true });
     }
 
     /// Lets the engine split crowded zones although this game has systems.
@@ -218,19 +222,24 @@ impl Game {
     }
 
     pub(crate) fn allows_splits(&self) -> bool {
-        self.has_allowed_splits || !self.has_own_systems
+        !self.systems.iter().any(|system| self.needs_whole_zones(system))
+    }
+
+    pub(crate) fn needs_whole_zones(&self, system: &System) -> bool {
+        system.is_from_game && !self.has_allowed_splits
     }
 
     /// Lets objects and players see up to `radius` around them, across zone borders: calls
     /// [`Zone::refresh_views`] 10 times a second, for up to 64 objects in a frame.
     pub fn enable_views(&mut self, radius: f32) {
         assert!(radius <= MAX_VIEW_RADIUS, "the view radius {radius} is above {MAX_VIEW_RADIUS}");
-        self.systems.push(Box::new(move |zone| {
+        let refresh_views = move |zone: &mut Zone| {
             // The shard's number spreads the zones of a server over both ticks.
             if (zone.get_tick() + u64::from(zone.get_shard().0)).is_multiple_of(2) {
                 zone.refresh_views(radius, 64);
             }
-        }));
+        };
+        self.systems.push(System { run: Box::new(refresh_views), is_from_game: false });
     }
 
     /// Sets the function that populates each zone of a new world. It may take as long as it needs.

@@ -168,6 +168,32 @@ fn a_game_with_a_system_is_not_split_unless_it_allows_that() {
 }
 
 #[test]
+fn a_system_that_a_patch_adds_skips_the_shards_of_a_split_zone_until_it_is_merged() {
+    let (mut world, objects) = create_split_world();
+    world.game.add_system(|zone| {
+        let result = zone.run_handler(zone.get_zone_object(), |context| {
+            context.mint_currency(Currency::GOLD, 1, 0)
+        });
+        result.unwrap();
+    });
+    let count_runs = |world: &mut TestWorld| {
+        [ZONE, HOSTS[0], HOSTS[1]]
+            .map(|shard| world.get_balance(ObjectId::from_zone(shard), Currency::GOLD))
+    };
+    move_object(&mut world, objects[9], 120.0, 150.0);
+    world.run_ticks(5);
+    assert_eq!(count_runs(&mut world), [0, 0, 5]);
+    let nearby = world.run_handler(objects[0], |context| Ok(context.get_position(objects[9])));
+    assert_eq!(nearby, Ok(Some(Position { x: 120.0, y: 150.0 })), "views are still refreshed");
+
+    world.merge_zone(ZONE);
+    world.finish_splits();
+    let before = count_runs(&mut world);
+    world.run_ticks(5);
+    assert_eq!(count_runs(&mut world), before.map(|count| count + 5));
+}
+
+#[test]
 fn a_rollback_at_any_tick_of_a_split_leaves_a_world_that_finishes_it() {
     for tick_count in 0..45 {
         let mut world =

@@ -41,6 +41,11 @@ impl Shard {
         self.table.indexes.splits.values().filter(|split| split.involves_shard(self.id))
     }
 
+    /// Returns whether this shard holds all of its own zone, and no part of another.
+    pub fn is_whole_zone(&self) -> bool {
+        self.list_own_splits().next().is_none() && self.table.indexes.guests.is_empty()
+    }
+
     /// Returns whether this shard gets every replica that `object` can see from `position`.
     pub fn covers_object(&self, map: WorldMap, object: ObjectId, position: Position) -> bool {
         let zone = self.get_zone(object);

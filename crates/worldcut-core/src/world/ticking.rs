@@ -64,10 +64,11 @@ impl Zone<'_> {
                     let tag = HandlerId::FIRST_SYSTEM_TAG + *index as u32;
                     let handler = HandlerId { object: self.get_zone_object(), tag };
                     if let Some(system) = game.systems.get(*index)
+                        && (!game.needs_whole_zones(system) || self.shard.is_whole_zone())
                         && self.executor.enter_handler(handler).is_ok()
                     {
                         // The panic hook has logged it, and each handler so far was atomic.
-                        _ = catch_unwind(AssertUnwindSafe(|| system(self)));
+                        _ = catch_unwind(AssertUnwindSafe(|| (system.run)(self)));
                         self.executor.probe.leave_handler();
                     }
                     *index += 1;
