@@ -5,8 +5,9 @@ use std::str::FromStr;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use serde::Deserialize;
+use worldcut::cluster::Shape;
 
-use super::{Cluster, check_fraction, check_non_negative, check_range};
+use super::{check_fraction, check_non_negative, check_range};
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "EventTable")]
@@ -118,7 +119,7 @@ impl TryFrom<EventTable> for Event {
 
 impl Event {
     /// `server_count` includes the servers that events add.
-    pub(super) fn validate(&self, cluster: &Cluster, server_count: u32) -> Result<()> {
+    pub(super) fn validate(&self, cluster: &Shape, server_count: u32) -> Result<()> {
         check_non_negative("at_s", self.at_s)?;
         check_non_negative("duration_s", self.duration_s.unwrap_or(0.0))?;
         let (index, count) = match self.target {

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Deserializer, Serialize};
+use worldcut::cluster::Shape;
 
 pub use event::{Event, EventKind, Target};
 pub use layout::Layout;
@@ -31,7 +32,7 @@ pub struct Workload {
     pub warmup_s: f64,
     #[serde(default)]
     pub duration_s: f64,
-    pub cluster: Cluster,
+    pub cluster: Shape,
     pub world: World,
     /// The load before the first phase. See [`Workload::get_load`].
     #[serde(default)]
@@ -42,18 +43,6 @@ pub struct Workload {
     /// In order of `at_s`.
     #[serde(default, rename = "event")]
     pub events: Vec<Event>,
-}
-
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Cluster {
-    pub machines: u32,
-    pub servers: u32,
-    pub machines_per_rack: Option<u32>,
-    /// Replaces the engine's default number of zones for each initial server.
-    pub shards_per_server: Option<u32>,
-    #[serde(default)]
-    pub serverless_machines: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -166,7 +155,7 @@ impl Workload {
     fn validate(&self) -> Result<()> {
         check_non_negative("warmup_s", self.warmup_s)?;
         check_non_negative("duration_s", self.duration_s)?;
-        self.cluster.validate()?;
+        validate_shape(&self.cluster)?;
         self.world.validate()?;
         let added = self.events.iter().filter(|event| event.kind == EventKind::AddServer {});
         let server_count = self.cluster.servers + added.count() as u32;
@@ -193,18 +182,16 @@ impl Workload {
     }
 }
 
-impl Cluster {
-    fn validate(&self) -> Result<()> {
-        for (key, count) in [
-            ("cluster.machines", Some(self.machines)),
-            ("cluster.servers", Some(self.servers)),
-            ("cluster.machines_per_rack", self.machines_per_rack),
-            ("cluster.shards_per_server", self.shards_per_server),
-        ] {
-            check_range(key, count.unwrap_or(1).into(), 1.0, 4096.0)?;
-        }
-        Ok(())
+fn validate_shape(shape: &Shape) -> Result<()> {
+    for (key, count) in [
+        ("cluster.machines", Some(shape.machines)),
+        ("cluster.servers", Some(shape.servers)),
+        ("cluster.machines_per_rack", shape.machines_per_rack),
+        ("cluster.shards_per_server", shape.shards_per_server),
+    ] {
+        check_range(key, count.unwrap_or(1).into(), 1.0, 4096.0)?;
     }
+    Ok(())
 }
 
 impl World {

@@ -40,7 +40,7 @@ impl Shape {
         self.serverless_machines + server_index % (self.machines - self.serverless_machines)
     }
 
-    fn get_shards_per_server(&self) -> u32 {
+    pub fn get_shards_per_server(&self) -> u32 {
         self.shards_per_server.unwrap_or(WorldMap::get_default_shards_per_server(self.servers))
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use worldcut::{Game, WorldMap, Zone};
+use worldcut::{Game, Zone};
 
 use super::read_schedule;
 use crate::game::objects::Blueprint;
@@ -20,8 +20,7 @@ pub struct Slice {
 /// Registers a system for every slice but one, which it returns for the simulation's own system.
 pub fn register(game: &mut Game, blueprint: &Arc<Blueprint>) -> Slice {
     let workload = &blueprint.workload;
-    let default_count = WorldMap::get_default_shards_per_server(workload.cluster.servers);
-    let zone_count = workload.cluster.shards_per_server.unwrap_or(default_count);
+    let zone_count = workload.cluster.get_shards_per_server();
     let phase_values = workload.phases.iter().filter_map(|phase| phase.tick_cpu_ms);
     let max_ms = phase_values.fold(workload.load.tick_cpu_ms, f64::max);
     let slice = Slice { slice_count: ((max_ms / f64::from(zone_count)).ceil() as u32).max(1) };
