@@ -73,7 +73,7 @@ pub struct ServerStatus {
     pub tick: Tick,
     /// Every shard that the server owns in `epoch` is in memory.
     pub is_loaded: bool,
-    /// Every shard that the handoff of this placement moves here has been preloaded.
+    /// Every shard that this placement's handoff, or a [`Preload`], moves here has been preloaded.
     pub is_preloaded: bool,
     /// Shards that the server must load and that no store can supply.
     pub missing_shards: Vec<ShardId>,

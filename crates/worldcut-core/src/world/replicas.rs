@@ -1,9 +1,10 @@
 //! Read-only copies of the objects in and around a zone.
 //!
 //! In each *round* a zone copies its own positioned objects, and sends those near a border to the
-//! zone across it, or to the shard of each nearby cell of a split zone. Each such set replaces the one before, so a lost set costs only freshness, and
-//! nothing here is saved. An object that emigrates stays in the sets of the zone that it left
-//! until the next zone's copy appears, so that observers see neither a gap nor a duplicate.
+//! zone across it, or to the shard of each nearby cell of a split zone. Each such set replaces the
+//! one before, so a lost set costs only freshness, and nothing here is saved. An object that
+//! emigrates stays in the sets of the zone that it left until the next zone's copy appears, so that
+//! observers see neither a gap nor a duplicate.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

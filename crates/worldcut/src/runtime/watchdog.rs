@@ -53,7 +53,8 @@ pub(crate) fn start_watchdog(
         _ = signal_hook::low_level::emulate_default_handler(Signal::ABORT.as_raw());
     };
     // SAFETY: the action is async-signal-safe. It loads atomics and a constant-initialized
-    // thread-local without a destructor, and calls `pwrite`, `sigaction` and `raise`.
+    // thread-local without a destructor, and calls `pwrite`, `sigaction`, `sigprocmask`, `raise`
+    // and `abort`.
     #[expect(unsafe_code, reason = "a signal handler is the only code that runs after an abort")]
     unsafe { register_sigaction(Signal::ABORT.as_raw(), move |info| handle_abort(info.si_code)) }?;
 
