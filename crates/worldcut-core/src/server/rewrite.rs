@@ -89,6 +89,11 @@ impl Rewrite {
 }
 
 impl Server {
+    /// Returns whether a running world is being rewritten.
+    pub fn is_rewriting(&self) -> bool {
+        self.run.is_running && !self.run.rewrite.bases.is_empty()
+    }
+
     /// Queues every shard for a rewrite, once for each nonzero `rewrite_id`.
     pub(super) fn request_rewrite(&mut self, rewrite_id: u64) {
         let rewrite = &mut self.run.rewrite;

@@ -19,7 +19,7 @@ use worldcut_core::node::{NodeConfig, Time};
 use worldcut_core::server::Server;
 use worldcut_core::settings::TICK_PERIOD;
 
-use super::tuning::has_spare_core;
+use super::tuning::{HugePageSwitch, has_spare_core};
 use super::{Credentials, Driver, FaultHooks, block_on};
 
 /// How often the booster checks whether the tick thread has caught up.
@@ -46,8 +46,12 @@ pub(crate) fn run_server(
         if config.settings.server.boost_late_ticks && has_spare_core(config.id, &config.topology) {
             booster.clone().spawn_thread()?;
         }
-        let publish = move |server: &mut Server| booster.set_deadline(server.get_tick_deadline());
-        Ok(tokio::task::spawn_local(driver.run(publish)).await?)
+        let mut huge_pages = HugePageSwitch::new()?;
+        let after_poll = move |server: &mut Server| {
+            booster.set_deadline(server.get_tick_deadline());
+            huge_pages.set_rewriting(server.is_rewriting());
+        };
+        Ok(tokio::task::spawn_local(driver.run(after_poll)).await?)
     })
 }
 

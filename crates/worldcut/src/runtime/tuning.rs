@@ -15,6 +15,31 @@ const MAX_NODES_PER_CORE: usize = 4;
 
 const CROWDED_SERVER_NICE_VALUE: i32 = 4;
 
+/// Turns huge pages off for new faults while a server rewrites its state. Its memory grows then,
+/// and in a virtual machine one such fault can stop the tick thread for 35 ms
+/// (`journal/real-machines.md`).
+pub(super) struct HugePageSwitch {
+    is_host_setting_off: bool,
+    is_rewriting: bool,
+}
+
+impl HugePageSwitch {
+    /// Call this after [`tune_process`].
+    pub fn new() -> io::Result<Self> {
+        let is_host_setting_off = rustix::thread::transparent_huge_pages_are_disabled()?;
+        Ok(Self { is_host_setting_off, is_rewriting: false })
+    }
+
+    pub fn set_rewriting(&mut self, is_rewriting: bool) {
+        if std::mem::replace(&mut self.is_rewriting, is_rewriting) != is_rewriting
+            && !self.is_host_setting_off
+            && let Err(error) = rustix::thread::disable_transparent_huge_pages(is_rewriting)
+        {
+            tracing::warn!(%error, is_rewriting, "cannot switch transparent huge pages");
+        }
+    }
+}
+
 /// Returns whether the host of `id` has a core left if each of its servers occupies one.
 pub(super) fn has_spare_core(id: NodeId, topology: &Topology) -> bool {
     list_host_nodes(id, topology).filter(|node| node.role == Role::Server).count() < count_cores()
