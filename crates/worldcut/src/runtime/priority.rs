@@ -19,21 +19,25 @@ use worldcut_core::node::{NodeConfig, Time};
 use worldcut_core::server::Server;
 use worldcut_core::settings::TICK_PERIOD;
 
-use super::tuning::{HugePageSwitch, has_spare_core};
+use super::tuning::{HugePageSwitch, count_servers_per_core};
 use super::{Credentials, Driver, FaultHooks, block_on};
 
 /// How often the booster checks whether the tick thread has caught up.
 const CHECK_PERIOD: Duration = Duration::from_millis(2);
-/// A server that cannot keep up is real-time for at most this many checks, and then normal for
-/// [`PAUSE`], because some kernel threads can run on no other core.
+/// A server that cannot keep up is real-time for at most this many checks, and then normal for at
+/// least [`MIN_PAUSE`], because some kernel threads can run on no other core.
 const MAX_CHECK_COUNT: u32 = 20;
-const PAUSE: Duration = Duration::from_millis(5);
+const MIN_PAUSE: Duration = Duration::from_millis(5);
+/// The most of a host's processor time that all its servers together may take as real-time.
+const MAX_HOST_SHARE: f32 = 0.5;
+/// On a more crowded host the share of one server would be too small to pay for the wake-ups.
+const MAX_SERVERS_PER_CORE: f32 = 2.0;
 
 /// The thread id that stands for the calling thread.
 const CURRENT_THREAD: i32 = 0;
 
-/// Like [`super::run_node`], and boosts the calling thread whenever a tick is late, if the host has
-/// a spare core and the process has the permission.
+/// Like [`super::run_node`], and boosts the calling thread whenever a tick is late, if the host is not
+/// crowded and the process has the permission.
 pub(crate) fn run_server(
     server: Server,
     config: &NodeConfig,
@@ -43,8 +47,9 @@ pub(crate) fn run_server(
     block_on(async {
         let driver = Driver::bind(server, config, credentials, hooks).await?;
         let booster = Arc::new(Booster::new(driver.get_start()));
-        if config.settings.server.boost_late_ticks && has_spare_core(config.id, &config.topology) {
-            booster.clone().spawn_thread()?;
+        let servers_per_core = count_servers_per_core(config.id, &config.topology);
+        if config.settings.server.boost_late_ticks && servers_per_core <= MAX_SERVERS_PER_CORE {
+            booster.clone().spawn_thread(servers_per_core)?;
         }
         let mut huge_pages = HugePageSwitch::new()?;
         let after_poll = move |server: &mut Server| {
@@ -67,10 +72,10 @@ impl Booster {
     }
 
     /// Call this on the tick thread.
-    fn spawn_thread(self: Arc<Self>) -> io::Result<()> {
+    fn spawn_thread(self: Arc<Self>, servers_per_core: f32) -> io::Result<()> {
         let thread_id = rustix::thread::gettid().as_raw_pid();
         let run = move || {
-            let Err(error) = self.boost_thread(thread_id);
+            let Err(error) = self.boost_thread(thread_id, servers_per_core);
             tracing::info!(%error, "late ticks get no real-time priority; see RLIMIT_RTPRIO");
         };
         std::thread::Builder::new().name("booster".into()).spawn(run).map(drop)
@@ -84,7 +89,7 @@ impl Booster {
         Duration::from_micros(self.deadline_us.load(Relaxed)).saturating_sub(self.origin.elapsed())
     }
 
-    fn boost_thread(&self, thread_id: i32) -> io::Result<Infallible> {
+    fn boost_thread(&self, thread_id: i32, servers_per_core: f32) -> io::Result<Infallible> {
         set_realtime_priority(CURRENT_THREAD, 2)?;
         loop {
             let slack = self.get_slack();
@@ -93,16 +98,21 @@ impl Booster {
                 continue;
             }
             set_realtime_priority(thread_id, 1)?;
-            let has_caught_up = (0..MAX_CHECK_COUNT).any(|_| {
+            let check_count = (1..=MAX_CHECK_COUNT).find(|_| {
                 sleep(CHECK_PERIOD);
                 !self.get_slack().is_zero()
             });
             set_realtime_priority(thread_id, 0)?;
-            if !has_caught_up {
-                sleep(PAUSE);
-            }
+            sleep(compute_pause(check_count, servers_per_core));
         }
     }
+}
+
+/// Returns the pause after a boost that took `check_count` checks, or `None` if it ran out of them.
+fn compute_pause(check_count: Option<u32>, servers_per_core: f32) -> Duration {
+    let boost = CHECK_PERIOD * check_count.unwrap_or(MAX_CHECK_COUNT);
+    let pause = boost.mul_f32(servers_per_core / MAX_HOST_SHARE).saturating_sub(boost);
+    if check_count.is_some() { pause } else { pause.max(MIN_PAUSE) }
 }
 
 /// A `priority` of 0 selects the normal class, in which the thread's new threads start too.
@@ -114,4 +124,19 @@ fn set_realtime_priority(thread_id: i32, priority: libc::c_int) -> io::Result<()
     let result =
         unsafe { libc::syscall(libc::SYS_sched_setscheduler, thread_id, policy, &priority) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn servers_that_stay_late_leave_half_of_their_host_to_other_threads() {
+        let boost = CHECK_PERIOD * MAX_CHECK_COUNT;
+        for servers_per_core in [0.1, 0.5, 1.0, MAX_SERVERS_PER_CORE] {
+            let pause = compute_pause(None, servers_per_core);
+            assert!(pause >= MIN_PAUSE);
+            assert!(boost.div_duration_f32(boost + pause) * servers_per_core < 0.501);
+        }
+    }
 }

@@ -40,9 +40,10 @@ impl HugePageSwitch {
     }
 }
 
-/// Returns whether the host of `id` has a core left if each of its servers occupies one.
-pub(super) fn has_spare_core(id: NodeId, topology: &Topology) -> bool {
-    list_host_nodes(id, topology).filter(|node| node.role == Role::Server).count() < count_cores()
+/// Returns the servers on the host of `id` for each of its cores.
+pub(super) fn count_servers_per_core(id: NodeId, topology: &Topology) -> f32 {
+    let servers = list_host_nodes(id, topology).filter(|node| node.role == Role::Server);
+    servers.count() as f32 / count_cores() as f32
 }
 
 fn list_host_nodes(id: NodeId, topology: &Topology) -> impl Iterator<Item = NodeId> {
