@@ -46,6 +46,7 @@ use std::sync::Arc;
 
 use self::consensus::Consensus;
 use self::leader::Leader;
+pub use self::queries::compute_max_query_delay;
 use crate::disk::Disk;
 use crate::ids::{NodeId, Role};
 use crate::names::join_names;

@@ -11,10 +11,17 @@ use crate::node::Time;
 use crate::protocol::admin::AdminRequest;
 
 const SPACING_PER_NODE: Duration = Duration::from_micros(20);
+/// A list of snapshots does not grow with the cluster.
+const LIST_SPACING: Duration = Duration::from_micros(500);
 
 /// Further queries are dropped. Their tools repeat them.
 const MAX_WAITING_COUNT: usize = 256;
 const MAX_WAITING_COUNT_PER_TOOL: usize = 4;
+
+/// Returns how long a query can wait for its turn in a cluster of `node_count` nodes.
+pub fn compute_max_query_delay(node_count: usize) -> Duration {
+    SPACING_PER_NODE * (node_count * MAX_WAITING_COUNT) as u32
+}
 
 #[derive(Default)]
 pub struct Queries {
@@ -40,11 +47,44 @@ impl Queries {
         node_count: usize,
     ) -> Option<(RequestKey, AdminRequest)> {
         let query = self.waiting.pop_front_if(|_| now >= self.next_answer_time)?;
-        self.next_answer_time = now + SPACING_PER_NODE * node_count as u32;
+        let status_spacing = SPACING_PER_NODE * node_count as u32;
+        let spacing = match query.1 {
+            AdminRequest::ListSnapshots => status_spacing.min(LIST_SPACING),
+            _ => status_spacing,
+        };
+        self.next_answer_time = now + spacing;
         Some(query)
     }
 
     pub fn get_deadline(&self) -> Time {
         if self.waiting.is_empty() { Time::MAX } else { self.next_answer_time }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::{NodeId, Role};
+
+    const NODE_COUNT: usize = 1_000;
+
+    /// Returns when the last of a full queue of `request` is answered.
+    fn drain_full_queue(request: AdminRequest) -> Time {
+        let (mut queries, mut now) = (Queries::default(), Time::ZERO);
+        for index in 0..2 * MAX_WAITING_COUNT as u32 {
+            queries.add_query((NodeId::new(Role::Tool, index), 0), request.clone());
+        }
+        while queries.get_deadline() != Time::MAX {
+            now = queries.get_deadline();
+            assert!(queries.pop_query(now, NODE_COUNT).is_some());
+        }
+        now
+    }
+
+    #[test]
+    fn a_full_queue_drains_within_the_delay_that_tools_allow() {
+        let status_delay = drain_full_queue(AdminRequest::GetStatus);
+        assert!(status_delay <= compute_max_query_delay(NODE_COUNT));
+        assert!(drain_full_queue(AdminRequest::ListSnapshots) < status_delay / 10);
     }
 }

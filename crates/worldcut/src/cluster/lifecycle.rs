@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use tokio::time::sleep;
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::manager::compute_max_query_delay;
 use worldcut_core::names::join_names;
 use worldcut_core::protocol::admin::{
     ClusterState, ClusterStatus, INCOMPATIBLE_BUILD, SnapshotInfo,
@@ -48,11 +49,13 @@ impl Cluster {
     pub async fn wait_for_readiness(&self, admin: &AdminClient) -> Result<Readiness> {
         let node_count = self.get_topology().nodes.len() as u32;
         let blocked_timeout = BLOCKED_TIMEOUT + BLOCKED_TIMEOUT_PER_NODE * node_count;
+        // A request that is abandoned in the leader's queue has still used its turn.
+        let status_timeout = STATUS_TIMEOUT + compute_max_query_delay(node_count as usize);
         let poll_period = self.choose_poll_period();
         let (mut unblocked_at, mut running_since) = (Instant::now(), None);
         loop {
             self.check_children()?;
-            let status = admin.with_timeout(STATUS_TIMEOUT).get_status().await;
+            let status = admin.with_timeout(status_timeout).get_status().await;
             let blocking_reason = match &status {
                 Ok(status) => self.follow_start(status, admin)?,
                 Err(error) => Some(format!("{error:#}")),
