@@ -122,7 +122,7 @@ The two defects of view replicas were not tried.
 |---|---|---|
 | Partitions | The fault hooks; network namespaces | Both. Hooks cut single nodes and need no privilege, but keep TCP up. Namespaces cut whole machines with real timeouts. This kernel has no `netem` or `tc` actions, so a router namespace drops packets with `ip rule … blackhole`. |
 | TCP resets | `ss -K`; `connect(AF_UNSPEC)` on a descriptor from `pidfd_getfd` | The second, since this kernel does not support the first. |
-| Bounded memory | A limit on growth in a fixed 5 s; waiting for 5 s without growth; the same for the peak | The third. The first failed while transport queues were still filling. The second failed once, with relays; in two repeats of 90 s each server's memory swung by 40 MB and more from one sample to the next, with no lasting trend and a maximum of 234 MB. The third misses growth below 0.4 MB/s, and growth that the swings hide for 5 s. |
+| Bounded memory | A limit on growth in a fixed 5 s; waiting for 5 s without growth; the same for the peak | The third. The first failed while transport queues were still filling. The second failed once, with relays; in two repeats of 90 s each server's memory swung by 40 MB and more from one sample to the next, with no lasting trend and a maximum of 234 MB. A second reader found that one swing could then hide a leak for 5 s, so the peak must hold for 15 s, within two minutes. It still misses growth below 0.14 MB/s, and growth that a swing hides for that long. |
 | An aborting handler | SIGABRT from outside | It worked only through the fault below, so the check now requires the opposite. The reference game cannot abort. It can hang, with one zone and `tick_cpu_ms` at its limit. |
 
 | Finding in the first release | Fix |

@@ -2,7 +2,6 @@
 
 import asyncio
 import re
-from functools import partial
 from pathlib import Path
 
 from ..background import override_load
@@ -16,6 +15,8 @@ FLOOD_ACTION_COUNT = 20_000
 UNREAD_ACTION_COUNT = 10_000
 HEAVY_LOAD = {"simulation_messages_per_s": 600_000, "migrations_per_min": 0}
 MEMORY_PERIOD_S = 5.0
+STABLE_PERIOD_COUNT = 3
+MAX_MEMORY_SAMPLE_COUNT = 24
 MAX_MEMORY_GROWTH_BYTES = 2 << 20
 
 
@@ -60,13 +61,20 @@ def reset_peak_bytes(node: Json) -> None:
     Path(f"/proc/{node['pid']}/clear_refs").write_text("5")
 
 
-async def is_memory_stable(history: History, nodes: list[Json]) -> bool:
+async def wait_for_stable_memory(history: History, nodes: list[Json]) -> None:
     """Compares peaks, because resident memory swings by tens of MB as queues fill and drain."""
-    before = {node["name"]: read_peak_bytes(node) for node in nodes}
-    await asyncio.sleep(MEMORY_PERIOD_S)
-    after = {node["name"]: read_peak_bytes(node) for node in nodes}
-    history.record_event("memory", peak_bytes=after)
-    return all(after[name] - before[name] <= MAX_MEMORY_GROWTH_BYTES for name in before)
+    for node in nodes:
+        reset_peak_bytes(node)
+    samples: list[dict[str, int]] = []
+    for _ in range(MAX_MEMORY_SAMPLE_COUNT):
+        samples.append({node["name"]: read_peak_bytes(node) for node in nodes})
+        history.record_event("memory", peak_bytes=samples[-1])
+        if len(samples) > STABLE_PERIOD_COUNT:
+            first, last = samples[-1 - STABLE_PERIOD_COUNT], samples[-1]
+            if all(last[name] - first[name] <= MAX_MEMORY_GROWTH_BYTES for name in last):
+                return
+        await asyncio.sleep(MEMORY_PERIOD_S)
+    raise RunError(f"peak memory kept growing under overload, from {samples[0]} to {samples[-1]}")
 
 
 async def fill_queues(nemesis: Nemesis) -> None:
@@ -86,11 +94,7 @@ async def fill_queues(nemesis: Nemesis) -> None:
             return describe_answer(await client.run_action({"kind": "inspect"})) == "overloaded"
 
         await wait_until("an action is refused as `overloaded`", is_refused)
-        for node in nodes:
-            reset_peak_bytes(node)
-        await wait_until(
-            "no node's peak memory grows", partial(is_memory_stable, cluster.history, nodes)
-        )
+        await wait_for_stable_memory(cluster.history, nodes)
         nemesis.resume_nodes()
         await nemesis.players.wait_for_progress()
 
