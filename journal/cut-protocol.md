@@ -12,21 +12,127 @@ at every server on every round.
 |---|---|---|
 | Chandy-Lamport markers | 62,250 markers at 250 servers; needs FIFO | Not built. Ten rounds a second would add 0.6 M frames/s, and forwarding breaks FIFO. |
 | Colors and counting; write the part at the cut, and each late message after it | Two or more writes and `fsync`s for each server, since some message is nearly always late | Not built. The head of a chain becomes (epoch, number of late records) for each shard, which the Raft entry and every quorum check must carry. |
-| Colors and counting; **seal first, then write once** | One write for each server, one more control round trip | Chosen. |
-| Sender-side log with acknowledgements | No drain, but every unacknowledged message is saved, applied or not | Not built, so its cost is an estimate: acknowledgements here are lazy (200 ms), so each snapshot would save about 400,000 messages at the customer's rate. Prompt ones would double the frames. |
+| Colors and one **global balance**; the leader seals, then each server writes once | One write and 13 statuses for each server | The first release. |
+| Colors and **a count for each receiver**; each server seals by itself, and writes once | One write and two statuses for each server | Chosen. |
+| Sender-side log with acknowledgements | No drain, but every unacknowledged message is saved, applied or not | Built and measured; see below. |
 
-The comparison of the last two is by reasoning only. That is a gap: it was meant to be measured.
+Writing once gives a shard exactly one layer for each epoch, with the in-flight log inside it. A chain's
+head is the epoch, and "the last late record is durable too" holds by construction. A later complete
+snapshot supersedes an earlier open one, so no abort path exists. A seal also proves that every batch of
+its color has arrived, so with snapshots on almost no explicit acknowledgements are sent.
 
-## What sealing first bought
+## The roofline of a round
 
-- A shard has exactly one layer for each epoch, with the in-flight log inside it. A chain's head is
-  the epoch, and "the last late record is durable too" holds by construction.
-- The next cut needs only the seal, not completion, so rounds overlap, and a later complete snapshot
-  supersedes an earlier open one. No abort path exists.
-- A seal proves that every batch of that color has arrived. Senders use it as the acknowledgement,
-  so with snapshots on almost no explicit ones are sent.
+With `c` for a control hop, `d` for a message between servers, and `w` and `r` for a replicated write and a Raft
+commit (each a round trip and an `fsync`), and each term the maximum over all servers:
 
-## Counting without counters for each epoch
+| Protocol | Cut to `durable` | By the formula | Simulated |
+|---|---|---|---|
+| Global balance | c + d + 2c + w + c + r + c | 108 ms | 103 ms |
+| Count for each receiver | c + max(d, 2c) + w + c + r + c | 84 ms | 80 ms |
+| Sender-side log | c + w + c + r + c | 60 ms | 58 ms |
+
+The figures are for `worldcut-sim scale`, whose links are those of 250 servers on 32 VMs: c up to 12 ms, d up to 24,
+w and r about 12. The VMs themselves had measured 114 ms for the first row. A log at the receiver cannot beat the second
+row, since the receiver cannot write a message before it has arrived.
+
+On those VMs the second row measured, as medians after the cut: half of the counts at 20 ms, the last at 44, half of
+the parts at 67, the last at 112, and 10 more for Raft. So a typical server is on the roofline, and the 45 ms between it and
+the last are two or three hosts whose cores were stolen. A straggler is waited for twice: for its counts, and for its part.
+
+## A count for each receiver
+
+The global balance fell with every late message, so each server reported a dozen times, and the leader's seal started
+only after the last report. Now a server reports once, at the cut, how many batches it sent to each peer. The leader
+adds the columns and answers each server with one number, while the batches are still on their way.
+
+| Simulated, 250 servers at 2 M messages/s | Round, ms | Longest wait for `durable`, ms | Managers' messages | Their kB |
+|---|---|---|---|---|
+| Global balance | 103 | 176 | 4,252 | 390 |
+| Counts | 80 | 156 | 1,089 | 139 |
+| Balance, direct control (c = 3.5 ms) | 72 | 146 | 4,055 | 169 |
+| Counts, direct control | 60 | 134 | 1,096 | 136 |
+| Balance, interval 35 ms | 103 | 156 | 3,708 | 258 |
+| Counts, interval 35 ms | 81 | 119 | 1,097 | 166 |
+| Balance, 1,000 servers at 1 M/s | 105 | 178 | 12,567 | 1,098 |
+| Counts, 1,000 servers | 82 | 155 | 4,270 | 346 |
+
+- **The worry was N² bytes at the leader.** An entry takes two bytes and only peers that got a batch have one, so a
+  server's counts are bounded by its own traffic as well as by the cluster. The leader's bytes fell.
+- **Cuts overlap fully.** A cut no longer waits for the seal of the one before, so a shorter interval now shortens the
+  wait by as much. A message can then be late for two snapshots, and must be in both: `LogInOneSnapshot` is that defect.
+- **The digest left the seal.** Counts are of batches. The audit at completion still compares the digests of messages.
+- **A new leader needs every server's counts again,** even those that its predecessor answered, because another server
+  may have missed its total. Cumulative counts would avoid that, but are dense and three times the size.
+- **A directive to all servers counts as their heartbeat.** That is included above, and was not measured alone.
+
+Considered and not built:
+
+| Option | Why not |
+|---|---|
+| Encode the rows while counting runs | Encoding and compressing took 0.16 cores in a profile of `local-250`, or under 0.1 ms for each part. |
+| Write after a guessed delay, and skip the snapshot if a message comes later | The delay must cover the p99 of the slowest message, which is no shorter than the exchange. |
+| Stores report to the leader, in place of answering the server | About 12 ms and four of a server's ten packets. Retransmission and gaps in a chain need the answer all the same. |
+| Add up the counts in relays | The relays hold no protocol state, and a thousand servers do not need it. |
+
+## The sender-side log
+
+The commit "Log in-flight messages at the sender" has it, and the next one removes it. A server writes at the cut: its
+inbox, its unacknowledged batches, and the sequence numbers that it has received. A restore compares the last two
+across servers. It passes 10,000 seeds, with 9,369 rollbacks and 4,077 handoffs. Exports were not adapted.
+
+| Simulated, half of the traffic by Zipf's law | Round, ms | Archive bytes per server and snapshot | Acknowledgements |
+|---|---|---|---|
+| 250 servers: receiver | 80 | 5,209 | 3.5 |
+| Sender, acknowledged within 200 ms | 58 | 17,103 | 4.7 |
+| Sender, within 50 ms | 57 | 12,780 | 151 |
+| 1,000 servers: receiver | 82 | 1,547 | 2.9 |
+| Sender, within 200 ms | 58 | 9,042 | 43 |
+| Sender, within 50 ms | 59 | 5,181 | 60 |
+
+| `local-250` for 10 s on an idle machine, three alternating runs | Main number, ms | Cut to last part, ms | Cores | Archive writes, MB/s |
+|---|---|---|---|---|
+| Receiver | 183 / 185 / 183 | 44 / 43 / 41 | 21.4 / 21.4 / 21.1 | 142 / 140 / 142 |
+| Sender | 173 / 171 / 166 | 31 / 30 / 31 | 21.4 / 21.2 / 21.2 | 196 / 198 / 195 |
+
+These runs had 500,000 objects. The sender's were not `valid`, because their exports lack the logged messages. The bytes
+differ less than in the simulator, whose world changes almost no rows.
+
+The old estimate saw only its size. It is 13 ms faster on one machine, at the same CPU time, and would gain more between
+hosts, where it waits for a straggler once. It loses all the same:
+
+- **No audit.** Which logged batches are in flight depends on pairs of servers, so no sum over the parts can check
+  currencies, items, objects or messages before a snapshot completes. The first version failed 112 of 5,000 seeds, nearly
+  all with duplicated or lost assets, and the engine had completed those snapshots. Only the simulator's checker saw it.
+- **A shard is no longer readable by itself.** Exports, backups and handoffs all rely on that.
+- **More rules.** Acknowledgements need a color. No cut may start until a restore's replay has been acknowledged. A
+  drained server must withhold acknowledgements for what it forwards, since no part logs its channels.
+
+## An interval that the cluster sustains
+
+`local-1000` spiraled. Slow rounds made seals later than the channels' timers, so every batch was acknowledged and then
+retransmitted, which slowed the rounds. The interval is now at least three round trips to the median server, and those
+timers grow with it. The duration of a whole round was rejected as the signal: a slow disk or a lost message lengthens
+it too, and fewer snapshots would then only add latency.
+
+| `local-1000` for 10 s on an idle machine, three alternating runs | Main number, ms | Snapshots | Cores |
+|---|---|---|---|
+| Counts for each receiver | 9,437 / 2,398 / 1,328 | 2 / 23 / 58 | 25.8 to 26.4 |
+| And the round trip | 993 / 1,065 / 827 | 70 / 59 / 79 | 25.5 to 26.2 |
+
+That ended the spiral, but not the saturation. The round trip was 20 to 38 ms there, and 14 ms on healthy VMs, so no
+larger factor could tell the two apart safely. At a fifth of the load, on a shared machine and once each, an interval
+of 280 ms gave 505 ms and one long tick gap, where 70 ms gave 1,029 ms and 320 of them; the stores took 1.8 cores
+against 3.8. So the interval also has a floor of 200 µs for each server that shares a host.
+
+I expected that floor to shorten the main number at full load too. It did not, because cheaper relays had ended the
+saturation meanwhile: 620 / 563 / 600 ms at 20.7 to 21.6 cores with it, against 584 ms at 22.9 cores in one run of a slightly
+earlier commit without it, where cuts were 118 ms apart. It stays for the cores. Values in between were not tried.
+
+The stores searched every shard's layers for every pin on each heartbeat, which was 0.21 of their 1.5 cores in a profile
+of `local-250`. They now remember the result until a layer is removed. That gain was not timed.
+
+## Auditing messages without counters for each epoch
 
 The first sketch had sent and received counts for each epoch, reset with each generation and kept
 for departed servers. All three rules went away when the count moved into the shard: each shard

@@ -14,8 +14,8 @@ use crate::topology::Topology;
 const SAMPLE_COUNT: usize = 4;
 /// A round takes about four round trips, so at this interval little more than one is open.
 const ROUND_TRIPS_PER_INTERVAL: u32 = 3;
-/// The CPU time that a round takes for each server is about three times this, whatever has changed.
-/// So rounds take at most about three cores of a host, however many servers it runs.
+/// A round takes a fixed CPU time for each server, whatever has changed. This bounds the share of a
+/// host that rounds take, however many servers it runs.
 const INTERVAL_PER_COLOCATED_SERVER: Duration = Duration::from_micros(200);
 /// A longer interval would save little more.
 const MAX_INTERVAL: Duration = Duration::from_millis(300);
