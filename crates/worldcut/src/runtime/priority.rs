@@ -36,8 +36,8 @@ const MAX_SERVERS_PER_CORE: f32 = 2.0;
 /// The thread id that stands for the calling thread.
 const CURRENT_THREAD: i32 = 0;
 
-/// Like [`super::run_node`], and boosts the calling thread whenever a tick is late, if the host is not
-/// crowded and the process has the permission.
+/// Like [`super::run_node`], and boosts the calling thread whenever a tick is late, if the host is
+/// not crowded and the process has the permission. It also drives the [`HugePageSwitch`].
 pub(crate) fn run_server(
     server: Server,
     config: &NodeConfig,
