@@ -51,7 +51,7 @@ pub(crate) fn run_server(
         if config.settings.server.boost_late_ticks && servers_per_core <= MAX_SERVERS_PER_CORE {
             booster.clone().spawn_thread(servers_per_core)?;
         }
-        let mut huge_pages = HugePageSwitch::new()?;
+        let mut huge_pages = HugePageSwitch::new();
         let after_poll = move |server: &mut Server| {
             booster.set_deadline(server.get_tick_deadline());
             huge_pages.set_rewriting(server.is_rewriting());

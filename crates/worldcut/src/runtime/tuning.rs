@@ -24,10 +24,11 @@ pub(super) struct HugePageSwitch {
 }
 
 impl HugePageSwitch {
-    /// Call this after [`tune_process`].
-    pub fn new() -> io::Result<Self> {
-        let is_host_setting_off = rustix::thread::transparent_huge_pages_are_disabled()?;
-        Ok(Self { is_host_setting_off, is_rewriting: false })
+    /// Call this after [`tune_process`]. Where `prctl` lacks the option, as in gVisor, the switch
+    /// does nothing.
+    pub fn new() -> Self {
+        let is_disabled = rustix::thread::transparent_huge_pages_are_disabled();
+        Self { is_host_setting_off: is_disabled.unwrap_or(true), is_rewriting: false }
     }
 
     pub fn set_rewriting(&mut self, is_rewriting: bool) {
