@@ -93,3 +93,10 @@ sequences of events, 50 s each, ran beside the last three passes. No run broke a
 One random sequence in pass 3 stalled some players for 23 s after a `stale_disk`. With priority the
 same sequence was valid, and its longest resume time was 6.9 s, while two of the three racks were down. I did not
 establish that starvation alone explains the 23 s.
+
+## A false report of a wrong balance
+
+A run that collapsed under overload reported `history` beside `unfinished_actions`. Only actions with an outcome were
+recorded, so one that a snapshot held and no client had heard of looked like missing gold. Pausing every gateway of
+`small` for good gave the same two reports, for 6 characters. Unfinished actions are now recorded as unknown: that run
+reports only them, and still checks 2,278 characters. The collapsed run itself was not examined again.

@@ -28,7 +28,8 @@ pub enum Entry {
     Recount(Share, Box<Recount>),
 }
 
-/// One economic action that became durable, or whose outcome a restore made unknown.
+/// One economic action that became durable, or whose outcome is unknown: after a restore, or because
+/// it had not finished when the run ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ActionRecord {
     pub actor: ObjectId,

@@ -105,6 +105,14 @@ impl PlayerGroup {
         retries.count() + players.sum::<usize>()
     }
 
+    /// Ends the recording. It includes any unfinished actions, whose effects would otherwise look
+    /// like a wrong balance.
+    pub fn finish_recording(mut self) -> Result<()> {
+        let mut actions = self.slots.iter().flat_map(|slot| slot.player.list_unfinished_actions());
+        actions.try_for_each(|action| self.recorder.record_action(action))?;
+        self.recorder.finish(self.share)
+    }
+
     pub fn handle_arrival(&mut self, Arrival { time_s, rank, kind }: Arrival) {
         let Some(index) = self.share.find_index(rank) else { return };
         match kind {

@@ -111,6 +111,19 @@ impl Player {
         self.backlog.len() + self.submissions.len()
     }
 
+    /// Lists the economic actions that have no outcome yet. A snapshot may hold any of them.
+    pub fn list_unfinished_actions(&self) -> impl Iterator<Item = ActionRecord> {
+        let economic = self.submissions.values().filter(|it| bot::is_economic(&it.request.action));
+        economic.map(|submission| ActionRecord {
+            actor: self.character.id,
+            counterparty: bot::get_counterparty(&submission.request.action),
+            gain: Gain::default(),
+            generation: submission.generation,
+            floor: submission.floor,
+            epoch: None,
+        })
+    }
+
     /// Returns whether the player is logged in and has a result for every request.
     pub fn is_answered(&self) -> bool {
         let mut submissions = self.submissions.values();

@@ -108,7 +108,7 @@ pub async fn run_worker(
                     let cause = error.unwrap_or("no gateway answered".to_owned());
                     bail!("the players could not log in within {LOGIN_TIMEOUT:?}: {cause}");
                 } else if worker.check_end() {
-                    return worker.group.recorder.finish(assignment.share);
+                    return worker.group.finish_recording();
                 }
             }
         }
