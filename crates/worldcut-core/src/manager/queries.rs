@@ -66,7 +66,7 @@ mod tests {
     use super::*;
     use crate::ids::{NodeId, Role};
 
-    const NODE_COUNT: usize = 1_000;
+    const CLUSTER_SIZE: usize = 1_000;
 
     /// Returns when the last of a full queue of `request` is answered.
     fn drain_full_queue(request: AdminRequest) -> Time {
@@ -76,7 +76,7 @@ mod tests {
         }
         while queries.get_deadline() != Time::MAX {
             now = queries.get_deadline();
-            assert!(queries.pop_query(now, NODE_COUNT).is_some());
+            assert!(queries.pop_query(now, CLUSTER_SIZE).is_some());
         }
         now
     }
@@ -84,7 +84,7 @@ mod tests {
     #[test]
     fn a_full_queue_drains_within_the_delay_that_tools_allow() {
         let status_delay = drain_full_queue(AdminRequest::GetStatus);
-        assert!(status_delay <= compute_max_query_delay(NODE_COUNT));
+        assert!(status_delay <= compute_max_query_delay(CLUSTER_SIZE));
         assert!(drain_full_queue(AdminRequest::ListSnapshots) < status_delay / 10);
     }
 }
