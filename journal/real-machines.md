@@ -3,7 +3,8 @@
 The problem: everything had run on one machine. A snapshot waits for the slowest of all servers, so the
 leader's fan-in, packet rates and stragglers could only be judged on many. The machines were virtual,
 with a tunnelled network. [docs/performance-cluster.md](../docs/performance-cluster.md) has each run's
-figures. Every comparison here is one run of each side, not three alternating ones.
+figures. Every comparison here is one run of each side, not three alternating ones. The sections up to "Late
+ticks" describe the first release; those from there on, what was changed after it.
 
 ## What a packet costs
 
@@ -101,13 +102,13 @@ for about 3 s, so the load of many small rows and the resubmission of 1.5 millio
 Spreading a server's shards over many groups would make restores several times faster, and multiply the
 archive's packets by as much. It came later: see [restore.md](restore.md).
 
-## Left as it is
+## Left as it was in the first release
 
 - Replacement replicas go to the least loaded store with the lowest index, which is on a manager's host.
 - Up to 24 servers connect directly and write at once, at nearly a packet for each message. That is what
   caused the 8-machine run's load; `transport.mode=relay` was not tried there.
 
-## Tick gaps during a full snapshot
+## A first look at the tick gaps
 
 Five 2-core machines, each with one server of 1.2 GB and no players. The counters cover 25 s.
 
@@ -120,3 +121,119 @@ Five 2-core machines, each with one server of 1.2 GB and no players. The counter
 Page faults were the first guess, and are not the cause: there were at most 1,547, all minor. The tick thread waits
 for a core, and the hosts' gaps ranked exactly as their steal time did. Priority helps and is not enough. Untried:
 a lower priority for the bulk lane's TLS threads and the store, and a rewrite rate that falls when ticks are late.
+
+## Late ticks
+
+Eight 2-core machines, each with one server at the customer's load, and a full snapshot. `schedstat` showed the cause
+at once: the tick thread needs 0.6 of a core, and during the rewrite it ran 0.35 and waited 0.54. Even in steady state it
+waited 0.38 while 0.45 cores were idle, so each tick only just fitted. Three things take its core:
+
+- The tunnel and its softirqs, 0.75 cores. They are in other sessions, and with autogroup scheduling a nice value
+  ranks threads only within one session. That is why nice -15 had done so little.
+- The stores' writes. Zeroing fresh page cache was 10% of the host's samples, and LZ4 only 1.2%, so I did not work
+  on the encoder's cost for each byte.
+- Steal time, which rose from 0.1 to 0.35 cores with the rewrite. The host's work for the guest's disk and fresh
+  memory is the likely cause, and no priority in the guest affects that.
+
+The first five rows are the first release, changed from outside with `chrt`, `renice` and `taskset`. Worlds had 0.5 to
+1 GB for each server, and the connections were direct unless stated.
+
+| Option | Longest gap, ms | Slowest ticks/s | p99 to `durable`: steady, rewriting |
+|---|---|---|---|
+| None | 494 | 12.0 | 151, 284 |
+| Tick thread at nice -20 | 185 | 15.9 | 286, 769 |
+| Tick thread always `SCHED_FIFO` | 69 | 19.9 | 204, 610 |
+| That, pinned to one core, and the other nodes' threads to the other | 78 | 19.9 | 230, 883 |
+| Every node's main thread `SCHED_FIFO` | 144 | 19.9 | 229, 677 |
+| Adaptive rewrite rate alone | 231 or more | Not kept | Not kept |
+| And real-time only while late, switched by the tick thread itself | 111 | 19.9 | 206, 326 |
+| And relays, with a linger of 5 ms | 88 | 19.9 | 157, 261 |
+
+A thread that is always real-time ends the gaps, but the threads that wake on its core then wait for the whole tick,
+and the time to `durable` doubles. The first row's low latency is no merit: it did only 60% of its ticks. So the class
+changes only for the part of a tick that is late. A separate thread now makes the switch, because a tick thread that is
+waiting for a core, or is inside one long system, cannot. That was not measured apart from relays. Pauses limit all
+servers of a host to half of its processor time, so that overload cannot starve stores and managers.
+
+The rate alone does not fix the gaps, since this host is too busy without any rewrite; it is what keeps the latency down.
+It falls by 30% for each late tick or snapshot, and rises by 5% of the maximum each second. Under the customer's load it
+settles near 12 MiB/s, so a full snapshot takes 180 s instead of 80. Steps went from 4 MiB to 1 MiB at the same time.
+
+Not tried: `SCHED_IDLE` for bulk threads, since most of their cost is in kernel threads and the hypervisor; a short EEVDF
+slice, since the thread lacked a share and not promptness; dropping written pages from the cache, since restores read them.
+Without the permission for real-time priority, only the adaptive rate and the relays help.
+
+## Huge pages and failovers
+
+The rehearsal on 25 hosts still had two gaps, of 103 and 106 ms, and a real-time probe showed no stall at those times. I
+recorded each tick thread's samples and context switches through a second full snapshot. Its longest pauses in CPU time were
+in the kernel's page zeroing, up to 35 ms at a stretch, which fits a fault on one fresh huge page. Servers now fault in no
+huge pages while they rewrite. That run had no gap above 100 ms, so the link is inferred, and the gain was not measured alone.
+
+The rehearsal of `growth.toml`, with four servers on 2 cores, had 72 gaps of up to 717 ms, most while a lost machine's shards
+were preloaded. Boosting had been limited to hosts with more cores than servers. It now covers two servers for each core, and
+the stores' reads for a preload became background jobs. With both changes the full-size run had one such gap, of 107 ms.
+
+What is left, in the customer's full-size run, is 122 gaps in the servers' logs. Three hosts had 80 of them, in every phase,
+and those are the hosts on which a top-priority thread overslept by 64 to 110 ms. The other 42 are on 32 hosts, and all but
+five of those came during the full snapshot. They cluster 10 to 17 s after its start, about when each server finishes its first
+shard. I did not find out why.
+
+## Fewer packets in small clusters
+
+On those eight hosts, relays cut a host's sent packets from 5,900 to 2,900 a second, and raised its idle time from 0.43 to 0.84
+cores. The median time to a result rose from 32 to 43 ms, and that to `durable` fell from 180 to 122 ms. With the old linger of
+1 ms for eight servers, it was still 4,000 packets. So `auto` relays above five hosts, with a linger of at least 5 ms. On a
+network with cheap packets direct connections will give results sooner, and I had none to measure on.
+
+## The chain of a snapshot
+
+250 servers on 32 hosts again, 20 s each, once servers reported their counts only once for each cut.
+
+| Settings | Main number | Median to `durable` | Median to the result |
+|---|---|---|---|
+| Defaults: linger 7.5 ms, interval 70 ms, relayed control | 374 | 217 | 64 |
+| Linger 4 ms | 400 | 225 | 55 |
+| One replica group for each machine | 388 | 219 | 65 |
+| Interval 40 ms, two runs | 318, 415 | 190, 219 | 67, 68 |
+| Direct control | 299 | 197 | 66 |
+| Direct control, interval 40 ms | 302 | 200 | 68 |
+| The same, linger 5 ms and 11 ms | 404, 369 | 232, 221 | 67, 80 |
+
+Two runs with equal settings differ by as much as any two settings do, so no default changed. Direct control may be worth 20 ms
+at the median, but took the leader's host to 16,000–19,000 packets/s, which more hosts would exceed.
+
+The leader logged each round. At the median, half of the counts had arrived 20 ms after the cut and the last after 36; half of the
+servers had sealed after 64 and the last after 88; the last part was durable after 97; Raft took 19 more. A loaded round trip
+was 5 to 14 ms. The last server was nearly always on one of three hosts, from which the hypervisor took 0.3 to 1.3 cores. With a
+p99 of 140 ms to the result alone, 250 ms is out of reach here without fewer hops. A gateway on the host of the player's server is
+still not built: it needs a redirect in the client protocol. The load machines, at 2,000 players each, were saturated too.
+
+Under 1% loss on all links, the wait had been TCP's minimum retransmission timeout of 200 ms. With `TCP_RTO_MIN_US` at 30 ms that
+window's p99 was 463 ms, where it had been 1,052. The round's protocol changed between those runs too.
+
+## Why 1,000 servers had taken 6.6 s to resume
+
+The old build was not traced. In the new one the lost shards are loaded during the failure timeout, and the resume took 3.5 s. On 32
+hosts the new generation started 2.0 s after the fault, and cut 0.1 s later; the other second went to attaching 40,000 sessions and to
+200,000 resubmitted actions. So the missing 3 s were probably the load from two stores, which began only after the timeout, and the
+longer backlog that this caused.
+
+## A hundred tools at once
+
+The leader paces status queries, 16 ms apart with 800 nodes. A hundred load machines polling for their common start kept its queue at
+1.5 s, while `up` and `bench` gave a status 1 s. Each request was abandoned, and still used its turn. About one `up` in seven and six load
+machines reported a blocked cluster that was running. I first suspected the tunnel, until the same command took 1.5 s on the leader's own
+host. The timeout now covers a full queue, and a list of snapshots takes no status's turn. The next start, with 1,550 nodes, had no such error.
+
+## Mistakes of the method
+
+- A cluster directory that was copied without `sync` lost its configuration in a power loss. The deployment guide now says to sync.
+- Nodes of one run that outlived it joined the next, which had the same certificate. The new cluster blocked and said why, as it should.
+- A partition took 3.7 s to reach all of 372 machines, so the customer's resume time may include a gradual start.
+
+## Still open
+
+- Replacement replicas go to the stores with the lowest index, which share hosts with the managers.
+- The balancer moves shards toward the fastest hosts. One server grew from 2.3 to 3.9 GB that way.
+- The last window of the customer's run had a p99 of 1,480 ms, with normal result latencies. The cause is unknown.
