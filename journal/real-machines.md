@@ -152,7 +152,8 @@ The first five rows are the first release, changed from outside with `chrt`, `re
 A thread that is always real-time ends the gaps, but the threads that wake on its core then wait for the whole tick,
 and the time to `durable` doubles. The first row's low latency is no merit: it did only 60% of its ticks. So the class
 changes only for the part of a tick that is late. A separate thread now makes the switch, because a tick thread that is
-waiting for a core, or is inside one long system, cannot. That was not measured apart from relays. Pauses limit all
+waiting for a core, or is inside one long system, cannot. On the final build, with relays, it was the difference between 12 gaps of
+up to 150 ms and none above 79, and cost up to 70 ms of the p99 to `durable` during the rewrite. Pauses limit all
 servers of a host to half of its processor time, so that overload cannot starve stores and managers.
 
 The rate alone does not fix the gaps, since this host is too busy without any rewrite; it is what keeps the latency down.
@@ -178,6 +179,11 @@ What is left, in the customer's full-size run, is 122 gaps in the servers' logs.
 and those are the hosts on which a top-priority thread overslept by 64 to 110 ms. The other 42 are on 32 hosts, and all but
 five of those came during the full snapshot. They cluster 10 to 17 s after its start, about when each server finishes its first
 shard. I did not find out why.
+
+A control without snapshots had 27 gaps in 50 s, on 18 hosts, which is more than the run had before its faults. It was not a pure
+measure of the machines, because its journals kept growing, and with them the page faults. A machine then vanished, by chance, and
+120 hosts had gaps of up to 275 ms within seconds. I infer a rollback over a minute of play and its resubmissions, but did not keep
+the leader's log. That is the case of a five-minute interval, and it is not fixed.
 
 ## Fewer packets in small clusters
 
@@ -214,7 +220,7 @@ window's p99 was 463 ms, where it had been 1,052. The round's protocol changed b
 
 ## Why 1,000 servers had taken 6.6 s to resume
 
-The old build was not traced. In the new one the lost shards are loaded during the failure timeout, and the resume took 3.5 s. On 32
+The old build was not traced. In the new one loading starts during the failure timeout and ends with it or just after, and the resume took 3.5 s. On 32
 hosts the new generation started 2.0 s after the fault, and cut 0.1 s later; the other second went to attaching 40,000 sessions and to
 200,000 resubmitted actions. So the missing 3 s were probably the load from two stores, which began only after the timeout, and the
 longer backlog that this caused.
