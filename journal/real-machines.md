@@ -145,12 +145,12 @@ The first five rows are the first release, changed from outside with `chrt`, `re
 | Tick thread always `SCHED_FIFO` | 69 | 19.9 | 204, 610 |
 | That, pinned to one core, and the other nodes' threads to the other | 78 | 19.9 | 230, 883 |
 | Every node's main thread `SCHED_FIFO` | 144 | 19.9 | 229, 677 |
-| Adaptive rewrite rate alone | 231 or more | Not kept | Not kept |
+| Adaptive rewrite rate alone | 231 or more | Not recorded | Not recorded |
 | And real-time only while late, switched by the tick thread itself | 111 | 19.9 | 206, 326 |
 | And relays, with a linger of 5 ms | 88 | 19.9 | 157, 261 |
 
 A thread that is always real-time ends the gaps, but the threads that wake on its core then wait for the whole tick,
-and the time to `durable` doubles. The first row's low latency is no merit: it did only 60% of its ticks. So the class
+and the time to `durable` during a rewrite doubles. The first row's low latency is no merit: a server did only 60% of its ticks. So the class
 changes only for the part of a tick that is late. A separate thread now makes the switch, because a tick thread that is
 waiting for a core, or is inside one long system, cannot. On the final build, with relays, it was the difference between 12 gaps of
 up to 150 ms and none above 79, and cost up to 70 ms of the p99 to `durable` during the rewrite. Pauses limit all
