@@ -142,3 +142,29 @@ An upgrade run reported the first release's own two rollbacks for one machine, s
 each server, as before.
 A short run with direct delivery had no migrating object in its 49 exports, and failed for that. The requirement stays,
 and a run now continues until it is met.
+
+### Result
+
+Each row is `checker/check 1 2` and `checker/check 3 4` with the first release as the earlier binary: 32 runs under load
+and two of the acceptance tests, on a 32-core machine with scheduler priority over other work.
+
+| Commit | Faults | Rollbacks | Durable actions | Lost | Exports | With assets in flight | With migrating objects | Reports |
+|---|---|---|---|---|---|---|---|---|
+| 683384d | 556 | 311 | 681,522 | 87,714 | 3,318 | 2,191 | 1,321 | One tick gap of 198 ms |
+| f420fa2 | 556 | 313 | 677,932 | 82,786 | 3,005 | 2,123 | 1,291 | One tick gap of 152 ms, by the first release |
+
+Every other tick gap was at most 83 ms. The second row was run because of two unrelated fixes, and neither touches the
+cause of the first row's report.
+
+The gap of 198 ms looked like a starved host, since the checker itself stalled at the same moment. That guess was wrong.
+The server had been cut off for 12 s, and in three repeats of 16 s, one with the first release, the cut-off server's
+tick thread went from 4 to 7% of a core to between 17 and 68%. Its objects migrate out and none come in.
+`Zone::pick_random_object` rejects the slots that hold only a directory entry, so a pick costs the ratio of slots to present
+objects, and the reference game retries a pick for every operation. A profile had 95% of the thread's time there. It is
+the game's time and not a snapshot's, and the server had already been replaced. It is not fixed.
+
+The gap of 152 ms came 4 s into an upgrade run, before its first fault, while 17 clusters were starting. Its cause was not
+isolated.
+
+By hand, the new binary's `down` against running nodes of the first release could not reach them, and killed them without a
+final snapshot. It said so, and the changelog now says to run `down` with the old binary.
