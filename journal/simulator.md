@@ -80,3 +80,10 @@ The aim was 10 ms for a seed. It was missed: a seed takes 15 to 20 ms of CPU on 
 simulated seconds and 5,300 events. The profile is flat: about 72% in the nodes and their driver, and about 13% in
 the checkers. Half of the time is the final phase, in which everything must finish. Shorter runs would be cheaper,
 but would check less.
+
+## Managers that could not send
+
+Seed 593,971 rolled back without a cause. Two managers could not send to any other node for 3.7 s, and elected one of
+themselves. Servers and stores kept reporting to the old leader, but gateways report to every manager when they hear
+none. So the new leader never saw a gap in its contacts, and after the repair it blamed the servers that reported last.
+Only servers and stores now count as contact.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::ids::{Epoch, Generation, Incarnation, NodeId};
+use crate::ids::{Epoch, Generation, Incarnation, NodeId, Role};
 use crate::node::Time;
 use crate::placement::{Member, Placement};
 use crate::protocol::control::{GatewayStatus, ServerLoad, ServerStatus, StoreStatus};
@@ -17,7 +17,7 @@ const MAX_CLOCK_STEP: Duration = Duration::from_millis(100);
 /// A status this soon after a refusal may have been sent before the exit.
 const REORDERING_WINDOW: Duration = Duration::from_millis(200);
 
-/// A leader that hears from no node at all for longer than this was cut off from them.
+/// A leader that hears from no server or store for longer than this was cut off from them.
 const MAX_CONTACT_GAP: Duration = Duration::from_millis(200);
 
 /// A new leader gives every node this long to report, so that no pause below a second counts.
@@ -59,9 +59,9 @@ pub struct Health {
     /// paused or has no quorum, so that it then blames no one.
     pub clock: Duration,
     last_update_time: Time,
-    /// When any node last reported.
+    /// When any server or store last reported.
     last_contact_time: Duration,
-    /// The total of the periods in which no node reported. They count as no node's silence.
+    /// The total of the periods in which none of them reported. They count as no node's silence.
     isolation_duration: Duration,
     configured_timeout: Duration,
     /// `failure.timeout_ms`, or more while most servers are starved of CPU time.
@@ -165,10 +165,9 @@ impl Health {
 
     fn record_contact(&mut self, node: NodeId, incarnation: Incarnation) {
         let (clock, incarnation) = (self.clock, Some(incarnation));
-        let gap = clock - std::mem::replace(&mut self.last_contact_time, clock);
-        if gap > MAX_CONTACT_GAP {
-            self.isolation_duration += gap;
-            self.contacts.values_mut().for_each(|contact| contact.last_heard_time += gap);
+        // A gateway also reports to a leader that it does not hear, so it proves no contact.
+        if node.role != Role::Gateway {
+            self.excuse_contact_gap();
         }
         let contact = self.contacts.entry(node).or_default();
         if contact.incarnation != incarnation {
@@ -176,6 +175,16 @@ impl Health {
         }
         contact.last_heard_time = clock;
         contact.refusal_time.take_if(|time| clock > *time + REORDERING_WINDOW);
+    }
+
+    fn excuse_contact_gap(&mut self) {
+        let gap = self.clock - std::mem::replace(&mut self.last_contact_time, self.clock);
+        if gap > MAX_CONTACT_GAP {
+            self.isolation_duration += gap;
+            for contact in self.contacts.values_mut() {
+                contact.last_heard_time = (contact.last_heard_time + gap).min(self.clock);
+            }
+        }
     }
 
     /// Returns whether the refusal shows the exit of a node that was not known to be lost.

@@ -100,6 +100,21 @@ fn managers_that_were_cut_off_together_blame_no_server() -> Result {
     Ok(())
 }
 
+/// Gateways that hear no leader report to every manager, which hid that no server could.
+#[test]
+fn managers_that_could_not_send_blame_no_server() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let leader = simulation.get_status()?.leader;
+    let nodes = MANAGERS.into_iter().filter(|manager| *manager != leader).collect();
+    let fault = Fault::Isolate { nodes, is_deaf: false, is_mute: true, is_buffered: false };
+    simulation.inject_fault(fault, milliseconds(4_000));
+    simulation.run_for(milliseconds(3_950))?;
+    simulation.hold_messages(|from, _, _| from == SERVERS[0]);
+    simulation.run_for(milliseconds(400))?;
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
 /// A group lost a store just before a snapshot completed on that store and one other.
 #[test]
 fn a_retiring_store_keeps_the_newest_snapshot_until_the_others_hold_it() -> Result {
