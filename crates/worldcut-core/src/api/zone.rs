@@ -65,7 +65,8 @@ impl Zone<'_> {
         self.shard.table.indexes.positions.get(&object).copied()
     }
 
-    /// Returns the id and kind of a uniformly chosen object, which may be the zone's own.
+    /// Returns the id and kind of a uniformly chosen object, which may be the zone's own. It takes
+    /// one draw for each object that has left the zone, divided by the number that are in it.
     pub fn pick_random_object(&mut self) -> (ObjectId, &str) {
         let (table, executor) = (&self.shard.table, &mut *self.executor);
         // Some slots hold only a directory entry. The zone's own object ends the search.
