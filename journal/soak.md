@@ -48,4 +48,9 @@ and each fills a cache of its own in the allocator. The new timeout keeps ten th
 the durable latency (p99 92 ms) and resume times unchanged.
 
 In 15 minutes with 88 crashes, the stores then had 360 MB at minute 4, 420 at minute 8, and 438 and 436 at minutes 12
-and 14. The median resume time stayed below 100 ms.
+and 14, and the servers 601, 634, 653 and 667. The median resume time was below 100 ms, with no trend; three crashes
+that coincided with a stall of the shared disk took 1.3 to 2.2 s. That run was invalid for eight tick gaps, while a
+1,000-server benchmark shared the machine.
+
+The servers' slow rise was not traced. It reaches about 670 MB after 6 crashes and after 88, which suggests the allocator's
+high-water mark from holding a lost server's shards, and not a leak at each crash.
