@@ -152,16 +152,18 @@ and two of the acceptance tests, on a 32-core machine with scheduler priority ov
 |---|---|---|---|---|---|---|---|---|
 | 683384d | 556 | 311 | 681,522 | 87,714 | 3,318 | 2,191 | 1,321 | One tick gap of 198 ms |
 | f420fa2 | 556 | 313 | 677,932 | 82,786 | 3,005 | 2,123 | 1,291 | One tick gap of 152 ms, by the first release |
+| fa4763c | 556 | 314 | 680,646 | 84,194 | 2,988 | 2,103 | 1,298 | None |
 
-Every other tick gap was at most 83 ms. The second row was run because of two unrelated fixes, and neither touches the
-cause of the first row's report.
+Every other tick gap was at most 92 ms. The second row was run because of two unrelated fixes, and neither touches the
+cause of the first row's report. The third follows its fix, and one of the failure detector.
 
 The gap of 198 ms looked like a starved host, since the checker itself stalled at the same moment. That guess was wrong.
 The server had been cut off for 12 s, and in three repeats of 16 s, one with the first release, the cut-off server's
 tick thread went from 4 to 7% of a core to between 17 and 68%. Its objects migrate out and none come in.
 `Zone::pick_random_object` rejects the slots that hold only a directory entry, so a pick costs the ratio of slots to present
 objects, and the reference game retries a pick for every operation. A profile had 95% of the thread's time there. It is
-the game's time and not a snapshot's, and the server had already been replaced. It is not fixed.
+the game's time and not a snapshot's, and the server had already been replaced. The game now tries at most 16 picks for each object of the
+zone, and in two more repeats that thread stayed below 10%. One pick costs as much as before, which its rustdoc says.
 
 The gap of 152 ms came 4 s into an upgrade run, before its first fault, while 17 clusters were starting. Its cause was not
 isolated.
