@@ -92,6 +92,18 @@ warm rate are 4 more, actions 1.5, and encoding and storing snapshots 2.5: 12.4 
 relayed, and those cost 6 to 7. Doubling the linger saves 1.8 cores and adds 50 ms. Latency is the main number, so the
 default keeps it.
 
+## What the full runs added
+
+The short runs above hid two things. The players' backlog after the kill takes every core, and gives tick gaps for a few
+seconds. And the window from 80 to 90 s had 438 to 610 ms in three runs of three, where most others had about 200.
+I first took that for the end of the run, but it stayed at 80 s in a run of 110 s, and a run with `store.fold_percent=1000`
+had no peak there. By then the deltas have reached the size of the bases, on every store at once, since all began together.
+A threshold that differs by shard should spread that; it has not been tried.
+
+Those two runs were on a slower host, and had 319 to 970 ms in every window before the kill. To rule out a regression, I
+ran an earlier and the final build alternately for 10 s, while the same code needed 23 to 25 cores: 418 and 418 ms against
+204 and 343. About 22 cores for the nodes is the edge of saturation, so a host that is 8% slower triples the main number.
+
 ## Handlers on ticks only
 
 The commit "Run handlers only during ticks" queues messages and actions until the next tick, and the one after it removes

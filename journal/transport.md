@@ -88,6 +88,10 @@ back in the relays what the servers saved, which is why the shortest is 4 ms.
   the next tick, which removes up to 20 of a server's wake-ups each second; gateway passes of 10 ms; nice 4 for nice 10,
   at which the hottest server starved; and a gateway timeout that grows with the round trip. With a linger of 30 ms the
   result took just as long, at 2.5 more cores: the machine is the queue.
+- **Shorter delays for `local-1000`** were tried in four runs of 10 s, one of each. With an interval of 200 ms and 16 relays,
+  lingers of 50 and 35 ms gave 585 and 534 ms at 20.6 and 22.7 cores. With 130 ms and a linger of 40 ms, 16 and 10 relays
+  gave 509 and 455 ms at 22.6 and 23.8 cores. The last meets the target and is not the default: it was tuned to this one
+  workload, whose full run already lacks the idle cores to recover from its kill without tick gaps.
 - **Unix sockets within a host** were not built. They would save an estimated 0.9 cores on one host and nothing on the
   customer's, and each read wakes a peer that `epoll` watches for writability.
 
