@@ -85,12 +85,12 @@ fn a_manager_that_is_elected_after_its_demotion_steps_down() -> Result {
     Ok(())
 }
 
-#[test]
-fn managers_that_were_cut_off_together_blame_no_server() -> Result {
+/// The followers stop receiving from the other nodes, or else sending to them, for two timeouts.
+fn isolate_followers_and_expect_no_rollback(is_deaf: bool) -> Result {
     let mut simulation = start_cluster(build_manual_plan())?;
     let leader = simulation.get_status()?.leader;
     let nodes = MANAGERS.into_iter().filter(|manager| *manager != leader).collect();
-    let fault = Fault::Isolate { nodes, is_deaf: true, is_mute: false, is_buffered: false };
+    let fault = Fault::Isolate { nodes, is_deaf, is_mute: !is_deaf, is_buffered: false };
     simulation.inject_fault(fault, milliseconds(4_000));
     simulation.run_for(milliseconds(3_950))?;
     // The servers' heartbeats do not all arrive at the moment of the repair.
@@ -100,19 +100,15 @@ fn managers_that_were_cut_off_together_blame_no_server() -> Result {
     Ok(())
 }
 
+#[test]
+fn managers_that_were_cut_off_together_blame_no_server() -> Result {
+    isolate_followers_and_expect_no_rollback(true)
+}
+
 /// Gateways that hear no leader report to every manager, which hid that no server could.
 #[test]
 fn managers_that_could_not_send_blame_no_server() -> Result {
-    let mut simulation = start_cluster(build_manual_plan())?;
-    let leader = simulation.get_status()?.leader;
-    let nodes = MANAGERS.into_iter().filter(|manager| *manager != leader).collect();
-    let fault = Fault::Isolate { nodes, is_deaf: false, is_mute: true, is_buffered: false };
-    simulation.inject_fault(fault, milliseconds(4_000));
-    simulation.run_for(milliseconds(3_950))?;
-    simulation.hold_messages(|from, _, _| from == SERVERS[0]);
-    simulation.run_for(milliseconds(400))?;
-    assert_eq!(simulation.finish()?.rollback_count, 0);
-    Ok(())
+    isolate_followers_and_expect_no_rollback(false)
 }
 
 /// A group lost a store just before a snapshot completed on that store and one other.

@@ -166,15 +166,18 @@ fn a_home_forwards_a_bounce_whose_migration_count_is_stale() -> Result {
     bounce_a_message_while_its_object_returns(build_manual_plan())
 }
 
-/// A payment reaches its receiver only after every server has cut. The receiver is then lost.
-pub fn deliver_a_message_after_the_cut(plan: Plan) -> Result {
+/// A payment reaches its receiver only after `run_cuts`, which returns the request for the last
+/// snapshot. The receiver is then lost.
+fn deliver_a_message_late(
+    plan: Plan,
+    run_cuts: impl FnOnce(&mut Simulation) -> Result<u64>,
+) -> Result {
     let mut simulation = start_cluster(plan)?;
-    let complete = simulation.get_newest_snapshot().epoch;
     simulation.hold_messages(|_, _, message| matches!(message, Message::Traffic(_)));
     let action = submit_payment(&mut simulation, 0, 1);
+    let complete = simulation.get_newest_snapshot().epoch;
     wait_for_held_message(&mut simulation)?;
-    let request = cut_servers(&mut simulation, &SERVERS)?;
-    simulation.run_for(milliseconds(500))?;
+    let request = run_cuts(&mut simulation)?;
     assert_eq!(simulation.get_newest_snapshot().epoch, complete, "the snapshot waits for it");
 
     simulation.release_messages();
@@ -185,6 +188,15 @@ pub fn deliver_a_message_after_the_cut(plan: Plan) -> Result {
     Ok(())
 }
 
+/// A payment is late for one snapshot, by half a second.
+pub fn deliver_a_message_after_the_cut(plan: Plan) -> Result {
+    deliver_a_message_late(plan, |simulation| {
+        let request = cut_servers(simulation, &SERVERS)?;
+        simulation.run_for(milliseconds(500))?;
+        Ok(request)
+    })
+}
+
 #[test]
 fn a_chain_includes_the_last_late_message() -> Result {
     deliver_a_message_after_the_cut(build_manual_plan())
@@ -192,19 +204,10 @@ fn a_chain_includes_the_last_late_message() -> Result {
 
 /// A payment is late for two snapshots, and the world rolls back to the second.
 pub fn deliver_a_message_after_two_cuts(plan: Plan) -> Result {
-    let mut simulation = start_cluster(plan)?;
-    simulation.hold_messages(|_, _, message| matches!(message, Message::Traffic(_)));
-    let action = submit_payment(&mut simulation, 0, 1);
-    wait_for_held_message(&mut simulation)?;
-    cut_servers(&mut simulation, &SERVERS)?;
-    let request = cut_servers(&mut simulation, &SERVERS)?;
-
-    simulation.release_messages();
-    assert_eq!(wait_for_snapshot(&mut simulation, request)?.in_flight_count, 1);
-    force_rollback(&mut simulation, SERVERS[1])?;
-    simulation.finish()?;
-    assert!(simulation.get_newest_snapshot().get_effect(action).is_some());
-    Ok(())
+    deliver_a_message_late(plan, |simulation| {
+        cut_servers(simulation, &SERVERS)?;
+        cut_servers(simulation, &SERVERS)
+    })
 }
 
 #[test]
