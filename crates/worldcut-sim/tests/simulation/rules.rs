@@ -9,7 +9,7 @@ use worldcut_core::protocol::session::RequestKind;
 use worldcut_core::protocol::traffic::{Payload, Traffic};
 use worldcut_core::rows::{Body, Envelope};
 use worldcut_sim::game::{Behavior, Hop, Operation};
-use worldcut_sim::{Fault, Plan, Simulation, StopMode};
+use worldcut_sim::{Fault, Plan, RequestId, Simulation, StopMode};
 
 use crate::support::*;
 
@@ -170,7 +170,7 @@ fn a_home_forwards_a_bounce_whose_migration_count_is_stale() -> Result {
 /// snapshot. The receiver is then lost.
 fn deliver_a_message_late(
     plan: Plan,
-    run_cuts: impl FnOnce(&mut Simulation) -> Result<u64>,
+    run_cuts: impl FnOnce(&mut Simulation) -> Result<RequestId>,
 ) -> Result {
     let mut simulation = start_cluster(plan)?;
     simulation.hold_messages(|_, _, message| matches!(message, Message::Traffic(_)));
