@@ -19,6 +19,10 @@ OFFER = {
     "take": {"gold": 1, "items": []},
 }
 ACCEPTANCE = {"kind": "trade_accept", "from": "A", "offer": "o"}
+EVENTS: list[Json] = [
+    {"id": "e", "epoch": 8, "value": {"number": 1}},
+    {"id": "f", "epoch": 9, "value": {"number": 2}},
+]
 OTHER_EXPORT = {"event": "export", "snapshot": 7, "digest": "other"}
 EXCHANGE = {"paid": OFFER["take"], "received": OFFER["give"]}
 
@@ -120,8 +124,10 @@ def build_run() -> Run:
     payment = {"kind": "pay", "to": "B", "amount": 10}
     events = {
         "baseline": {"event": "baseline", "snapshot": 1},
-        "attach A": {"event": "attach", "connection": 1, "actor": "A"},
-        "attach B": {"event": "attach", "connection": 2, "actor": "B"},
+        "open A": {"event": "open", "connection": 1, "url": "first"},
+        "open B": {"event": "open", "connection": 2, "url": "second"},
+        "attach A": {"event": "attach", "connection": 1, "actor": "A", "session": "a"},
+        "attach B": {"event": "attach", "connection": 2, "actor": "B", "session": "b"},
         "sync A": receive_sync(1, 1, 1),
         "sync B": receive_sync(2, 1, 1),
         "pay": send_action(1, 1, 1, payment),
@@ -214,6 +220,39 @@ def recover_managers(run: Run, generation: int) -> None:
     run.insert_events("settled", command, build_status(generation, 10))
 
 
+def publish_events(run: Run, *deliveries: list[Json], acknowledged: str | None = None) -> None:
+    """A publishes the numbers 1 and 2 in epochs 8 and 9. B reads each of `deliveries`."""
+    events = []
+    for seq, number in [(3, 1), (4, 2)]:
+        events.append(send_action(1, 2, seq, {"kind": "publish", "number": number}))
+        events += [receive_result(1, seq, 7 + number, None), receive_durable(1, seq, 7 + number)]
+    request = {"kind": "read_events", "shard": 0, "acknowledged": acknowledged}
+    for seq, delivery in enumerate(deliveries, 3):
+        events += [send_action(2, 2, seq, request), receive_result(2, seq, 9, {"events": delivery})]
+    run.insert_events("restore start", *events)
+
+
+def act_after_another_client(run: Run, url: str, next_label: str) -> None:
+    """B opens its connection before `next_label`, and then gets an epoch below A's."""
+    run.remove_events("open B", "attach B", "sync B")
+    opening = {"event": "open", "connection": 2, "url": url}
+    attachment = {"event": "attach", "connection": 2, "actor": "B", "session": "b"}
+    run.insert_events(next_label, opening, attachment, receive_sync(2, 1, 1))
+    run.edit_frame("accept result", epoch=3)
+
+
+def quarantine_handler(run: Run, object_id: str) -> None:
+    run.insert_events("status", {"event": "handler_failure", "object": "16384"})
+    add_warning(run, f"quarantined after a hang: the handler on object {object_id}")
+
+
+def restore_backup(run: Run, state: str, generation: int) -> None:
+    command = {"event": "command_start", "arguments": ["backup", "restore"]}
+    first_status = build_status(0, 0)
+    first_status["output"]["state"] = state
+    run.insert_events("settled", command, first_status, build_status(generation, 10))
+
+
 FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     # Snapshots
     ("P2: snapshot 2 has 190 gold", lambda run: run.exports[2].pop(3)),
@@ -264,6 +303,15 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("is not of generation 1", lambda run: run.edit_frame("view", generation=2)),
     ("or has a repeat", lambda run: run.edit_frame("view", objects=[{"id": "A"}] * 2)),
     ("lacks the actor", lambda run: run.edit_frame("view", objects=[{"id": "B"}])),
+    ("precedes epoch 4", lambda run: act_after_another_client(run, "first", "pay")),
+    ("precedes epoch 4", lambda run: act_after_another_client(run, "second", "accept")),
+    # Outbox
+    ("events [2] were never delivered", lambda run: publish_events(run, EVENTS[:1])),
+    ("delivers out of order", lambda run: publish_events(run, EVENTS[::-1])),
+    ("reuses the id", lambda run: publish_events(run, EVENTS, [EVENTS[1] | {"id": "e"}])),
+    ("has a second id", lambda run: publish_events(run, EVENTS, [EVENTS[1] | {"id": "g"}])),
+    ("no durable action", lambda run: publish_events(run, [EVENTS[0] | {"value": {"number": 3}}])),
+    ("what it acknowledges", lambda run: publish_events(run, EVENTS, acknowledged="e")),
     # Results
     ("is partial", lambda run: run.edit_frame("pay result", value={"amount": 9})),
     ("is out of range", lambda run: run.edit_frame("steal result", value={"amount": 8})),
@@ -282,6 +330,9 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("snapshot 3, after 4 was saved", lambda run: block_cluster(run, "no replica of shards")),
     ("explains the warning", lambda run: add_warning(run, "store-0 has found 1 corrupt blocks")),
     ("explains the warning", lambda run: add_warning(run, "rolled back after an inconsistency")),
+    ("explains the warning", lambda run: quarantine_handler(run, "163840")),
+    ("has generation 0, after 3", lambda run: restore_backup(run, "running", 2000)),
+    ("had 5 rollbacks for 2 causes", lambda run: restore_backup(run, "starting", 6)),
     ("had 2 rollbacks for 1 causes", lambda run: run.events["kill"].update(nodes=[])),
     ("had 2 rollbacks for 1 causes", lambda run: run.events["kill"].update(kind="short_pause")),
     ("closed without an error", lambda run: run.insert_events("steal", receive_frame(1, "closed"))),
@@ -304,6 +355,8 @@ VARIATIONS: list[Callable[[Run], object]] = [
     lambda run: fail_verification(run, "store-0 has no intact replica of 3 shards"),
     lambda run: block_cluster(run, "the catalog ends at 3"),
     lambda run: recover_managers(run, generation=19),
+    lambda run: publish_events(run, EVENTS[:1], EVENTS),
+    lambda run: quarantine_handler(run, "16384"),
 ]
 
 

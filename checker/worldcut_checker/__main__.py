@@ -12,13 +12,15 @@ from random import Random
 from .acceptance import run_acceptance
 from .checks import check_history
 from .cluster import Cluster
-from .faults import FAULTS, HOST_FAULTS
+from .faults import FAULTS, GAME_FAULTS, HOST_FAULTS
 from .history import History
 from .hosts import HostCluster, enter_namespaces
 from .runs import run_attached, run_faults
+from .tls import enable_tls
 from .upgrade import run_upgrade
 
 MAX_PRINTED_VIOLATIONS = 20
+FAULT_TABLES = {"faults": FAULTS, "hosts": HOST_FAULTS, "game": GAME_FAULTS}
 
 
 def parse_part(text: str) -> slice:
@@ -33,7 +35,9 @@ def parse_arguments() -> argparse.Namespace:
     commands = parser.add_subparsers(dest="command", required=True)
     faults = commands.add_parser("faults", help="inject faults into a new local cluster")
     hosts = commands.add_parser("hosts", help="the same, with a network namespace for each machine")
-    for command, table in [(faults, FAULTS), (hosts, HOST_FAULTS)]:
+    game = commands.add_parser("game", help="the same, for the handlers of the checker-game binary")
+    for name, table in FAULT_TABLES.items():
+        command = commands.choices[name]
         command.add_argument("--faults", nargs="+", choices=table, default=[*table], metavar="NAME")
         command.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
         command.add_argument(
@@ -43,6 +47,7 @@ def parse_arguments() -> argparse.Namespace:
             metavar="K/N",
             help="inject only every Nth fault, from the Kth on",
         )
+    faults.add_argument("--tls", action="store_true", help="serve only wss:// and https://")
     upgrade = commands.add_parser("upgrade", help="continue a cluster of an earlier release")
     upgrade.add_argument("--earlier-binary", type=Path, required=True)
     acceptance = commands.add_parser("acceptance", help="test commands, sessions and bad input")
@@ -51,11 +56,11 @@ def parse_arguments() -> argparse.Namespace:
     attach.add_argument("--duration-s", type=float, default=60)
     offline = commands.add_parser("offline", help="check a recorded history again")
     offline.add_argument("output", type=Path)
-    for command in (faults, hosts, upgrade, acceptance, attach):
+    for command in (faults, hosts, game, upgrade, acceptance, attach):
         command.add_argument("--binary", type=Path, required=True, help="the worldcut executable")
         command.add_argument("--output", type=Path, help="a new directory for the history")
         command.add_argument("--seed", type=int, default=1)
-    for command in (faults, hosts, upgrade, acceptance, attach, offline):
+    for command in (faults, hosts, game, upgrade, acceptance, attach, offline):
         command.add_argument(
             "--max-tick-gap-ms", type=float, default=100, help="the limit of P4; inf to ignore it"
         )
@@ -69,13 +74,14 @@ async def record_history(arguments: argparse.Namespace, directory: Path) -> None
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     history = History(directory)
     cluster_directory = getattr(arguments, "dir", directory / "cluster")
-    is_on_hosts = arguments.command == "hosts"
-    cluster_type, table = (HostCluster, HOST_FAULTS) if is_on_hosts else (Cluster, FAULTS)
+    cluster_type = HostCluster if arguments.command == "hosts" else Cluster
     cluster = cluster_type(arguments.binary.resolve(), cluster_directory.resolve(), history)
     try:
-        if arguments.command in ("faults", "hosts"):
+        if table := FAULT_TABLES.get(arguments.command):
             names = Random(arguments.seed).sample(arguments.faults, len(arguments.faults))
             options = [word for override in arguments.set for word in ("--set", override)]
+            if getattr(arguments, "tls", False):
+                options += enable_tls(cluster)
             faults = [(name, table[name]) for name in names[arguments.part]]
             await run_faults(cluster, arguments.seed, faults, options)
         elif arguments.command == "upgrade":

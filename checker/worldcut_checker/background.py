@@ -5,8 +5,8 @@ import contextlib
 import tomllib
 from collections.abc import AsyncIterator
 
-from .client import open_client
-from .cluster import WORKLOAD_PATH, Cluster
+from .client import describe_answer, open_client
+from .cluster import WORKLOAD_PATH, Cluster, RunError, wait_until
 from .history import Json
 from .players import Players
 
@@ -21,7 +21,14 @@ async def set_load(cluster: Cluster, overrides: Json) -> None:
     """Sets the workload's `[load]` with `overrides`, durably."""
     load = tomllib.loads(WORKLOAD_PATH.read_text())["load"] | overrides
     async with open_client(cluster, "0", "--operator") as operator:
-        await operator.get_value("set_load", load=load)
+
+        async def is_accepted() -> bool:
+            answer = describe_answer(await operator.run_action({"kind": "set_load", "load": load}))
+            if answer not in ("ok", "overloaded"):
+                raise RunError(f"expected `set_load` to succeed, received {answer}")
+            return answer == "ok"
+
+        await wait_until("`set_load` is not refused as `overloaded`", is_accepted)
         await operator.wait_until_durable()
     await asyncio.sleep(PROPAGATION_DELAY_S)
 

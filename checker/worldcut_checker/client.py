@@ -71,7 +71,7 @@ async def open_client(cluster: Cluster, actor: str, *token_options: str) -> Asyn
     """Starts a new session of `actor` on the first gateway."""
     token = await cluster.issue_token(actor, *token_options)
     hello = {"type": "hello", "token": token, "session": uuid.uuid4().hex, "ack_seq": 0}
-    connection = await Connection.open(cluster.gateway_urls[0], cluster.history)
+    connection = await Connection.open(cluster, cluster.gateway_urls[0])
     try:
         yield await Client.connect(connection, hello)
     finally:

@@ -2,10 +2,14 @@
 
 import asyncio
 import json
+import ssl
+import tomllib
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from urllib.error import HTTPError
+from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
 
 from .exports import hash_records, summarize_payload
 from .history import History, Json, get_export_path
@@ -13,6 +17,7 @@ from .history import History, Json, get_export_path
 WORKLOAD_PATH = Path(__file__).parent.parent / "workload.toml"
 # The liveness bound of every command and every recovery. It is not a speed target.
 TIMEOUT_S = 60.0
+DEFAULT_VOTER_COUNT = 3
 
 
 class RunError(Exception):
@@ -45,6 +50,8 @@ class Cluster:
         self.directory = directory
         self.history = history
         self.gateway_urls: list[str] = []
+        # Trusts the certificate of gateways and managers, if they have one.
+        self.tls_context: ssl.SSLContext | None = None
         self.created_snapshot_ids: list[int] = []
 
     def build_command_line(self, words: list[str]) -> list[str]:
@@ -107,6 +114,19 @@ class Cluster:
 
     async def start_missing_nodes(self) -> None:
         await self.run_command("up", "--detach", "--no-restart")
+
+    def read_voter_count(self) -> int:
+        settings = tomllib.loads((self.directory / "worldcut.toml").read_text())
+        return int(settings.get("manager", {}).get("voter_count", DEFAULT_VOTER_COUNT))
+
+    def fetch_http_status(self, url: str, headers: Mapping[str, str] | None = None) -> int:
+        handlers = (ProxyHandler({}), HTTPSHandler(context=self.tls_context))
+        request = Request(url, headers=dict(headers or {}))
+        try:
+            with build_opener(*handlers).open(request, timeout=TIMEOUT_S) as response:
+                return int(response.status)
+        except HTTPError as error:
+            return error.code
 
     async def get_status(self) -> Json:
         status: Json = await self.query_json("status")

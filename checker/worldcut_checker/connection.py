@@ -8,7 +8,7 @@ from typing import Self
 from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import ConnectionClosed, WebSocketException
 
-from .cluster import TIMEOUT_S
+from .cluster import TIMEOUT_S, Cluster
 from .history import History, Json
 
 CONNECTION_ERRORS = (OSError, TimeoutError, WebSocketException)
@@ -18,20 +18,26 @@ _connection_ids = itertools.count(1)
 
 
 class Connection:
-    def __init__(self, websocket: ClientConnection, history: History) -> None:
-        self.id = next(_connection_ids)
+    def __init__(self, connection_id: int, websocket: ClientConnection, history: History) -> None:
+        self.id = connection_id
         self._websocket = websocket
         self._history = history
 
     @classmethod
-    async def open(cls, url: str, history: History, timeout_s: float = TIMEOUT_S) -> Self:
+    async def open(cls, cluster: Cluster, url: str, timeout_s: float = TIMEOUT_S) -> Self:
+        connection_id = next(_connection_ids)
+        # The gateway learns the epoch during the handshake, so the event must precede that.
+        cluster.history.record_event("open", connection=connection_id, url=url)
         # Without `close_timeout=0`, a send on a closing connection would stall its session.
         websocket = await connect(
-            url, proxy=None, open_timeout=timeout_s, close_timeout=0, ping_interval=None
+            url,
+            ssl=cluster.tls_context,
+            proxy=None,
+            open_timeout=timeout_s,
+            close_timeout=0,
+            ping_interval=None,
         )
-        connection = cls(websocket, history)
-        history.record_event("open", connection=connection.id, url=url)
-        return connection
+        return cls(connection_id, websocket, cluster.history)
 
     async def send_frame(self, frame: Json | str | bytes) -> None:
         """Sends JSON, or raw text or bytes. A closed connection shows in `receive_frame`."""

@@ -82,8 +82,18 @@ class HostCluster(Cluster):
 
     async def create_world(self, options: list[str]) -> None:
         create_network()
-        hosts = ",".join(map(get_address, MACHINES))
-        await self.run_command("init", "--workload", WORKLOAD_PATH, "--hosts", hosts, *options)
+        await self._create_directory("init", "--workload", WORKLOAD_PATH, *options)
+        await self.start_missing_nodes()
+
+    async def replace_directory(self, *command: object) -> None:
+        """Keeps only the logs of the stopped nodes, and runs `command` with `--hosts`."""
+        previous = self.directory.rename(self.history.directory / "disks" / "previous")
+        self.created_snapshot_ids.clear()
+        await self._create_directory(*command)
+        shutil.copytree(previous / "logs", self.directory / "logs", dirs_exist_ok=True)
+
+    async def _create_directory(self, *command: object) -> None:
+        await self.run_command(*command, "--hosts", ",".join(map(get_address, MACHINES)))
         self.enable_fault_hooks()
         nodes = await self.list_nodes()
         self._machines = {node["name"]: node["machine"] for node in nodes}
@@ -93,11 +103,13 @@ class HostCluster(Cluster):
             link.parent.mkdir(exist_ok=True)
             (disk / "data").mkdir()
             link.symlink_to(disk / "data")
-        await self.start_missing_nodes()
+
+    async def start_machines(self, machines: list[str], *options: object) -> None:
+        options = ("--detach", "--no-restart", *options)
+        await asyncio.gather(*(self.run_command("up", "--machine", m, *options) for m in machines))
 
     async def start_missing_nodes(self) -> None:
-        options = ("--detach", "--no-restart")
-        await asyncio.gather(*(self.run_command("up", "--machine", m, *options) for m in MACHINES))
+        await self.start_machines(MACHINES)
 
 
 @contextlib.contextmanager

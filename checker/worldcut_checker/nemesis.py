@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import select
 import signal
 from collections.abc import Awaitable, Callable
@@ -13,6 +14,9 @@ from random import Random
 from .cluster import TIMEOUT_S, Cluster, RunError, wait_until
 from .history import Json
 from .players import Players
+
+# These outlast their cause. `checks.timeline` requires that each had one.
+LASTING_WARNING = re.compile("corrupt blocks|quarantined")
 
 
 def open_node_process(cluster: Cluster, node: Json) -> int:
@@ -53,12 +57,14 @@ class Nemesis:
     async def select_nodes(self, *targets: str) -> list[list[Json]]:
         """Returns disjoint random nodes for each of `targets`.
 
-        A target is a role, `leader`, `follower`, `machine`, `leader_machine` or `all`.
+        A target is a role, `leader`, `follower`, `machine`, `leader_machine` or `all`. It can also
+        be the largest `minority` or the smallest `majority` of the voters, with the leader first.
         """
         nodes = await self.cluster.list_nodes()
         self.random.shuffle(nodes)
         # Servers that own shards come first, because only their loss causes a rollback.
         nodes.sort(key=lambda node: node.get("shard_count") == 0)
+        minority_count = self.cluster.read_voter_count() // 2
         selections = []
         for target in targets:
             selection = [node for node in nodes if matches_target(node, target)]
@@ -66,6 +72,9 @@ class Nemesis:
                 raise RunError(f"`status` lists no node for the target {target}")
             if target.endswith("machine"):
                 selection = [node for node in nodes if node["machine"] == selection[0]["machine"]]
+            elif target in ("minority", "majority"):
+                selection.sort(key=lambda node: not node["leader"])
+                selection = selection[: minority_count + (target == "majority")]
             elif target != "all":
                 selection = selection[:1]
             selections.append(selection)
@@ -130,15 +139,18 @@ class Nemesis:
 
         async def is_healthy() -> bool:
             status = await self.cluster.get_status()
-            # The count of corrupt blocks is cumulative, so it outlasts their repair.
-            warnings = [text for text in status["warnings"] if "corrupt blocks" not in text]
-            if status["state"] != "running" or warnings:
+            warnings = [text for text in status["warnings"] if not LASTING_WARNING.search(text)]
+            voter_count = sum(node.get("voter", False) for node in status["nodes"])
+            is_complete = voter_count == self.cluster.read_voter_count()
+            if status["state"] != "running" or warnings or not is_complete:
                 return False
             newest = (await self.cluster.query_json("snapshot", "list"))[-1]
             arguments = ("snapshot", "verify", newest["id"], "--json")
             return (await self.cluster.try_command(*arguments)).exit_status == 0
 
-        await wait_until("`status` has no warning and `snapshot verify` passes", is_healthy)
+        await wait_until(
+            "`status` has all voters and no warning, and `snapshot verify` passes", is_healthy
+        )
 
 
 Fault = Callable[[Nemesis], Awaitable[None]]
@@ -150,6 +162,8 @@ def matches_target(node: Json, target: str) -> bool:
             return True
         case "leader" | "leader_machine":
             return bool(node.get("leader"))
+        case "minority" | "majority":
+            return bool(node.get("voter"))
         case "follower":
             return bool(node.get("voter")) and not node["leader"]
         case _:

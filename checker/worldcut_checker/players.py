@@ -18,6 +18,8 @@ MAX_UNSETTLED_ACTIONS = 48
 CROWDED_ZONE = 0
 ZONE_SIZE = 100
 MISSING_OBJECT_ID = str(16384 * 10**9)
+# A token must outlast every step of a gateway's clock.
+TOKEN_OPTIONS = ("--lifetime", "10years")
 ACTION_WEIGHTS = {
     "pay": 20,
     "steal": 12,
@@ -44,6 +46,8 @@ class Players:
         self._is_paused = False
         self._characters = list_object_ids(records, "character")
         self._actors = random.sample(self._characters, PLAYER_COUNT)
+        self._idle_characters = [id_ for id_ in self._characters if id_ not in self._actors]
+        random.shuffle(self._idle_characters)
         self._shops = list_object_ids(records, "shop")[:4]
         self._containers = list_object_ids(records, "chest", "bank_account")[:8]
         # Guesses from provisional results. A wrong one gives a failed action, which is also a test.
@@ -53,8 +57,7 @@ class Players:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             for actor in self._actors:
-                # A token must outlast every step of a gateway's clock.
-                token = await self._cluster.issue_token(actor, "--lifetime", "10years")
+                token = await self._cluster.issue_token(actor, *TOKEN_OPTIONS)
                 random = Random(self._random.random())
                 handle_value = partial(self._remember_value, actor)
                 session = Session(self._cluster, actor, token, random, handle_value)
@@ -62,8 +65,13 @@ class Players:
                 tasks.create_task(session.run())
                 tasks.create_task(self._submit_actions(session, random))
 
-    def list_idle_characters(self) -> list[str]:
-        return [id_ for id_ in self._characters if id_ not in self._actors]
+    async def renew_tokens(self) -> None:
+        for session in self.sessions:
+            session.set_token(await self._cluster.issue_token(session.actor, *TOKEN_OPTIONS))
+
+    def take_idle_character(self) -> str:
+        """Returns a character that is no player's actor, and that no earlier call has returned."""
+        return self._idle_characters.pop()
 
     async def wait_for_progress(self) -> None:
         """Waits until every player has a durable action that it sent after this call."""
@@ -84,15 +92,16 @@ class Players:
         """Holds the players still, with every action durable or lost."""
 
         async def is_settled() -> bool:
-            return all(
-                session.is_synchronized() and session.count_unsettled_actions() == 0
-                for session in self.sessions
-            )
+            return all(session.is_settled() for session in self.sessions)
 
         self._is_paused = True
         await wait_until("every action is durable or lost", is_settled)
         yield
         self._is_paused = False
+
+    async def settle_actions(self) -> None:
+        async with self.pause_actions():
+            pass
 
     async def _submit_actions(self, session: Session, random: Random) -> None:
         while True:

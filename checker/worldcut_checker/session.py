@@ -9,7 +9,7 @@ import itertools
 from collections.abc import Callable
 from random import Random
 
-from .cluster import Cluster
+from .cluster import Cluster, wait_until
 from .connection import CONNECTION_ERRORS, Connection
 from .history import Json
 
@@ -51,6 +51,18 @@ class Session:
 
     def count_unsettled_actions(self) -> int:
         return self._next_seq - 1 - self._ack_seq - len(self._durable_seqs)
+
+    def is_settled(self) -> bool:
+        return self.is_synchronized() and self.count_unsettled_actions() == 0
+
+    async def wait_until_settled(self) -> None:
+        async def is_settled() -> bool:
+            return self.is_settled()
+
+        await wait_until(f"every action of {self.actor} is durable or lost", is_settled)
+
+    def set_token(self, token: str) -> None:
+        self._hello["token"] = token
 
     def is_synchronized(self) -> bool:
         return self._connection is not None
@@ -102,7 +114,7 @@ class Session:
                 connection.abort()
 
     async def _open_connection(self, url: str) -> Connection:
-        return await Connection.open(url, self._cluster.history, SILENCE_TIMEOUT_S)
+        return await Connection.open(self._cluster, url, SILENCE_TIMEOUT_S)
 
     async def _use_connection(
         self, connection: Connection, stale: list[tuple[Connection, bool]]
@@ -110,7 +122,9 @@ class Session:
         """Serves the session until `connection` fails, and then leaves it open in `stale`."""
         history = self._cluster.history
         hello = {**self._hello, "ack_seq": self._ack_seq}
-        history.record_event("attach", connection=connection.id, actor=self.actor)
+        history.record_event(
+            "attach", connection=connection.id, actor=self.actor, session=hello["session"]
+        )
         try:
             await connection.send_frame(hello)
             while not self._is_reconnect_due:

@@ -2,8 +2,6 @@
 
 import asyncio
 import signal
-import urllib.error
-import urllib.request
 from pathlib import Path
 
 from ..checks.shapes import BENCH_REPORT, STATUS, has_shape
@@ -33,23 +31,16 @@ def check_first_status(world: World, status: Json) -> None:
     world.expect("configuration or credentials in data directories", strays, [])
 
 
-def fetch_http_status(url: str) -> int:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        with opener.open(url, timeout=TIMEOUT_S) as response:
-            return int(response.status)
-    except urllib.error.HTTPError as error:
-        return error.code
-
-
 async def check_listings(world: World) -> None:
     cluster = world.cluster
     world.expect("`status` prints a table", "server-0" in await cluster.run_command("status"))
     await cluster.create_snapshot("--name", "listed")
     world.expect("the list has names", "listed" in await cluster.run_command("snapshot", "list"))
     dashboard = (await cluster.get_status())["dashboard"]
-    world.expect("the dashboard", fetch_http_status(dashboard), 200, 401)
-    world.expect("the API without a credential", fetch_http_status(f"{dashboard}/api/status"), 401)
+    world.expect("the dashboard", cluster.fetch_http_status(dashboard), 200, 401)
+    world.expect(
+        "the API without a credential", cluster.fetch_http_status(f"{dashboard}/api/status"), 401
+    )
 
 
 async def check_snapshot_commands(world: World) -> None:

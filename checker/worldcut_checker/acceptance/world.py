@@ -33,7 +33,7 @@ class World:
         """Uses the gateways in turn."""
         urls = self.cluster.gateway_urls
         url = urls[len(self._connections) % len(urls)]
-        self._connections.append(await Connection.open(url, self.cluster.history))
+        self._connections.append(await Connection.open(self.cluster, url))
         return self._connections[-1]
 
     async def build_hello(self, actor: str) -> Json:

@@ -7,6 +7,7 @@ from pathlib import Path
 from ..history import Json, get_export_path, read_json_lines
 from . import timeline
 from .economy import HoldingsModel, check_failures, check_results
+from .outbox import check_outbox
 from .report import Report
 from .sessions import Action, replay_sessions
 from .snapshots import audit_snapshot, check_digests, check_payload_sizes
@@ -29,6 +30,7 @@ def check_history(directory: Path, max_tick_gap_ms: float) -> tuple[Report, list
     timeline.check_commands(events, report)
     actions = replay_sessions(events, report)
     check_results(actions, report)
+    check_outbox(actions, report)
     check_exports(directory, events, actions, report)
     check_digests(events, report)
     costs = []
@@ -58,6 +60,8 @@ def check_exports(
     for event in events:
         if event["event"] == "baseline":
             origin_ids[event["snapshot"]] = event["snapshot"]
+        elif event["event"] == "restore":
+            origin_ids[event["first_id"]] = event["snapshot"]
         elif timeline.is_command(event, ["snapshot", "restore"]) and event.get("output"):
             origin_ids[event["output"]["id"]] = int(event["arguments"][2])
     models: dict[int, HoldingsModel] = {}

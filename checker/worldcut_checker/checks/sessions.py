@@ -1,5 +1,6 @@
 """Replays the frames of each session, checks the protocol, and derives each action's outcome."""
 
+from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -19,7 +20,7 @@ class Action:
     send_time: float
     # The baseline, or the restored snapshot, that the action's world descends from.
     origin: int
-    # The highest epoch that the client had been told of when it sent the action.
+    # The highest epoch that had been seen when the action was sent; see `SeenEpochs`.
     seen_epoch: int
     outcome: Outcome = "open"
     outcome_time: float = 0
@@ -33,17 +34,41 @@ class Action:
         return f"action {self.seq} of {self.actor} (sent at {self.send_time} s: {self.request})"
 
 
+class SeenEpochs:
+    """One player can tell another what it has seen, so results order the actions of other clients.
+
+    An action follows every result that its gateway had sent, and every result that any client had
+    received when the action's connection was opened.
+    """
+
+    def __init__(self) -> None:
+        self._by_gateway: dict[str, int] = defaultdict(int)
+        # The gateway's URL, and the highest epoch of any gateway at the start of the handshake.
+        self._connections: dict[int, tuple[str, int]] = {}
+
+    def add_connection(self, connection: int, url: str) -> None:
+        self._connections[connection] = (url, max(self._by_gateway.values(), default=0))
+
+    def add_result(self, connection: int, epoch: int) -> None:
+        url, _ = self._connections[connection]
+        self._by_gateway[url] = max(self._by_gateway[url], epoch)
+
+    def get_epoch(self, connection: int) -> int:
+        url, opening_epoch = self._connections[connection]
+        return max(self._by_gateway[url], opening_epoch)
+
+
 @dataclass
 class SessionReplay:
     actor: str
     origin: int
     report: Report
     all_actions: list[Action]
+    seen_epochs: SeenEpochs
     connection: int = 0
     has_sync: bool = False
     generation: int = 0
     next_seq: int = 1
-    seen_epoch: int = 0
     actions: dict[int, Action] = field(default_factory=dict)
     # The seqs with a `result` since the last `sync`.
     answered_seqs: set[int] = field(default_factory=set)
@@ -53,9 +78,8 @@ class SessionReplay:
             is_old = frame["generation"] < self.generation
             self.report.counts["old-generation actions" if is_old else "repeated seqs"] += 1
             return
-        action = Action(
-            self.actor, frame["seq"], frame["action"], time, self.origin, self.seen_epoch
-        )
+        seen_epoch = self.seen_epochs.get_epoch(self.connection)
+        action = Action(self.actor, frame["seq"], frame["action"], time, self.origin, seen_epoch)
         self.actions[action.seq] = action
         self.all_actions.append(action)
         self.next_seq += 1
@@ -124,7 +148,7 @@ class SessionReplay:
         if frame not in action.results:
             action.results.append(frame)
         self.answered_seqs.add(action.seq)
-        self.seen_epoch = max(self.seen_epoch, frame["epoch"])
+        self.seen_epochs.add_result(self.connection, frame["epoch"])
 
     def _handle_update(self, frame: Json, subject: str) -> None:
         is_current = frame["generation"] == self.generation
@@ -152,14 +176,17 @@ def replay_sessions(events: list[Json], report: Report) -> list[Action]:
     actions: list[Action] = []
     sessions: dict[str, SessionReplay] = {}
     owners: dict[int, SessionReplay] = {}
+    seen_epochs = SeenEpochs()
     baseline_id = 0
     for event in events:
         kind, time = event["event"], event["time"]
         if kind == "baseline":
             baseline_id = event["snapshot"]
+        elif kind == "open":
+            seen_epochs.add_connection(event["connection"], event["url"])
         elif kind == "attach":
-            actor = event["actor"]
-            session = sessions.setdefault(actor, SessionReplay(actor, baseline_id, report, actions))
+            session = SessionReplay(event["actor"], baseline_id, report, actions, seen_epochs)
+            session = sessions.setdefault(event["session"], session)
             session.connection, session.has_sync = event["connection"], False
             owners[session.connection] = session
             report.counts["connections"] += 1

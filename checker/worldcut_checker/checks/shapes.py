@@ -1,5 +1,6 @@
 """The JSON shapes of the external interface. Further fields are always allowed."""
 
+from types import NoneType
 from typing import Any
 
 from ..history import Json
@@ -20,7 +21,7 @@ FRAMES: dict[str, Json] = {
 }
 FAILED_RESULT = {"error": {"code": str, "message": str}}
 # The value of a successful action, by its kind.
-VALUES: dict[str, Json] = {
+VALUES: dict[str, Any] = {
     **dict.fromkeys(["give", "trade_cancel", "deposit", "withdraw", "loot", "consume"], GOODS),
     **{kind: {"amount": int} for kind in ("pay", "steal")},
     **{kind: {"item": str, "price": int} for kind in ("buy", "sell")},
@@ -28,6 +29,8 @@ VALUES: dict[str, Json] = {
     "trade_offer": {"offer": str},
     "trade_accept": {"paid": GOODS, "received": GOODS},
     "move": {"x": float, "y": float},
+    "publish": NoneType,
+    "read_events": {"events": [{"id": str, "epoch": int, "value": {"number": int}}]},
 }
 RECORDS: dict[str, Json] = {
     "object": {"id": str, "kind": str, "server": str, "migrating": bool, **GOODS},

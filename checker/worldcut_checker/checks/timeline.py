@@ -2,6 +2,8 @@
 
 import bisect
 import math
+import re
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from ..history import Json
@@ -14,7 +16,8 @@ ROLLBACK_COMMANDS = [["down"], ["snapshot", "restore"], ["manager", "recover"]]
 # Commands that stop gateways.
 DISCONNECTING_COMMANDS = [["down"], ["machine"]]
 # `manager recover` skips this many generations, which the lost managers may have used.
-SKIPPED_GENERATION_COUNT = 15
+RECOVERY_SKIPPED_GENERATIONS = [15]
+BACKUP_SKIPPED_GENERATIONS = range(1_000, 5_120)
 # Starts the name of a fault that an earlier release handles. The first release may roll back once
 # for each server of a killed machine.
 EARLIER_RELEASE_PREFIX = "earlier_"
@@ -24,8 +27,8 @@ ROLLBACK_DISRUPTIONS = {"kill", "pause", "partition"}
 DISCONNECTING_DISRUPTIONS = {"kill", "pause", "reset"}
 # Those that may stop a server's ticks.
 STALLING_DISRUPTIONS = {"pause", "short_pause", "overload"}
-# None of the faults may cause a warning with one of these.
-FORBIDDEN_WARNING_PHRASES = ("inconsistency", "quarantined")
+# Such a warning needs a fault that explains it, and none explains an inconsistency.
+SUSPECT_WARNING = re.compile("inconsistency|quarantined|corrupt blocks")
 # What `snapshot verify` may report until the replicas are rebuilt. Anything else is wrong data.
 MISSING_REPLICA_PHRASES = ("has no intact replica", "intact replicas; expected")
 
@@ -39,7 +42,8 @@ class Period:
     max_rollback_count: float = 0
     rollback_count: int = 0
     can_disconnect: bool = False
-    can_skip_generations: bool = False
+    # The numbers of generations that one step may skip.
+    skipped_generations: Sequence[int] = ()
     events: list[Json] = field(default_factory=list)
 
 
@@ -61,7 +65,10 @@ def split_periods(events: list[Json]) -> list[Period]:
             periods.append(Period(event.get("name", "no fault"), event["time"]))
         period = periods[-1]
         period.events.append(event)
-        if period.name == "external":
+        if period.name == "restore_at_start" and event["event"] == "fault_start":
+            # One restore for all machines, beside the cold start.
+            period.max_rollback_count += 1
+        elif period.name == "external":
             period.max_rollback_count, period.can_disconnect = math.inf, True
         elif event["event"] == "disruption":
             kind, roles = event["kind"], [node["role"] for node in event["nodes"]]
@@ -71,15 +78,20 @@ def split_periods(events: list[Json]) -> list[Period]:
                     roles.count("server") if is_earlier else "server" in roles
                 )
             period.can_disconnect |= kind in DISCONNECTING_DISRUPTIONS and "gateway" in roles
+        elif event["event"] == "handler_failure":
+            period.max_rollback_count += 1
         elif event["event"] == "command_start":
             period.max_rollback_count += is_command(event, *ROLLBACK_COMMANDS)
             period.can_disconnect |= is_command(event, *DISCONNECTING_COMMANDS)
-            period.can_skip_generations |= is_command(event, ["manager", "recover"])
+            if is_command(event, ["manager", "recover"]):
+                period.skipped_generations = RECOVERY_SKIPPED_GENERATIONS
+            elif is_command(event, ["backup", "restore"]):
+                period.skipped_generations = BACKUP_SKIPPED_GENERATIONS
         source = event["frame"] if event["event"] == "receive" else get_status_output(event)
         if source.get("generation", 0) > generation:
             step = source["generation"] - generation if generation else 0
-            if period.can_skip_generations and step > SKIPPED_GENERATION_COUNT:
-                step, period.can_skip_generations = step - SKIPPED_GENERATION_COUNT, False
+            if skipped_count := max((n for n in period.skipped_generations if n < step), default=0):
+                step, period.skipped_generations = step - skipped_count, ()
             period.rollback_count += step
             generation = source["generation"]
     return periods
@@ -109,12 +121,17 @@ def check_statuses(events: list[Json], report: Report) -> None:
     times: list[float] = [0]
     known = [(0, 0)]
     restored_id = None
+    is_importing = False
     for event in events:
         # A restore makes an older snapshot the newest, until it is republished within its fault.
         if is_command(event, ["snapshot", "restore"]):
             restored_id = int(event["arguments"][2])
+        elif is_command(event, ["backup", "restore"]):
+            is_importing = True
+        elif "--restore" in (arguments := event.get("arguments", [])):
+            restored_id = int(arguments[arguments.index("--restore") + 1])
         elif event["event"] == "fault_start":
-            restored_id = None
+            restored_id, is_importing = None, False
         generation, snapshot_id = 0, 0
         if event["event"] == "receive":
             generation = event["frame"].get("generation", 0)
@@ -123,7 +140,8 @@ def check_statuses(events: list[Json], report: Report) -> None:
             generation, snapshot_id = status["generation"], status["newest_complete_snapshot"]
             earlier = known[bisect.bisect_left(times, event["start_time"]) - 1]
             subject = f"`status` at {event['time']} s"
-            if has_current_catalog(status):
+            # A cluster from a backup has no snapshot until it has imported one.
+            if has_current_catalog(status) and not (is_importing and status["state"] == "starting"):
                 is_current = snapshot_id >= earlier[1] or snapshot_id == restored_id
                 description = f"{subject} has snapshot {snapshot_id}, after {earlier[1]} was saved"
                 report.require(is_current, "P1", description)
@@ -142,13 +160,16 @@ def has_current_catalog(status: Json) -> bool:
 
 
 def check_warnings(events: list[Json], report: Report) -> None:
-    phrases: tuple[str, ...] = (*FORBIDDEN_WARNING_PHRASES, "corrupt blocks")
+    causes: set[str] = set()
     unexplained: set[str] = set()
     for event in events:
         if event["event"] == "damage" and event["kind"] == "corrupt":
-            phrases = FORBIDDEN_WARNING_PHRASES
-        warnings = get_status_output(event).get("warnings", [])
-        unexplained.update(text for text in warnings if any(phrase in text for phrase in phrases))
+            causes.add("corrupt blocks")
+        elif event["event"] == "handler_failure":
+            causes.add(rf"quarantined.*\b{event['object']}\b")
+        for text in get_status_output(event).get("warnings", []):
+            if SUSPECT_WARNING.search(text) and not any(re.search(c, text) for c in causes):
+                unexplained.add(text)
     for text in sorted(unexplained):
         report.require(False, "P6", f"no fault explains the warning {text!r}")
 

@@ -1,10 +1,24 @@
 """The fault scenarios. Each runs under load, and the nemesis repairs what it leaves broken."""
 
-from . import damage, hosts, network, operations, overload, processes, storage, zones
+from . import (
+    damage,
+    handlers,
+    hosts,
+    network,
+    operations,
+    outbox,
+    overload,
+    processes,
+    repairs,
+    restores,
+    storage,
+    zones,
+)
 
 FAULTS = {
     name: fault
-    for module in (processes, damage, storage, network, operations, zones, overload)
+    for module in (processes, damage, storage, network, operations, repairs, zones, overload)
     for name, fault in module.FAULTS.items()
 }
-HOST_FAULTS = hosts.FAULTS
+HOST_FAULTS = hosts.FAULTS | restores.FAULTS
+GAME_FAULTS = handlers.FAULTS | outbox.FAULTS

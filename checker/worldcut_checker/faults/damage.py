@@ -8,6 +8,7 @@ from ..cluster import wait_until
 from ..disks import copy_disks, corrupt_disks, discard_unsynced, replace_disks, wipe_disks
 from ..history import Json
 from ..nemesis import Fault, Nemesis
+from .network import build_partition
 from .processes import expect_no_progress
 
 # Long enough that a notice which did not wait for `fsync` would arrive well before it.
@@ -57,8 +58,8 @@ async def restart_with_damage(nemesis: Nemesis, damage: str, target: str) -> Non
 
 
 async def kill_cluster_and_damage_disks(nemesis: Nemesis) -> None:
-    """Every durable action must be on a second store and a second manager."""
-    stores, managers, others = await nemesis.select_nodes("store", "leader", "all")
+    """Every durable action must be on a second store and a further voter."""
+    stores, managers, others = await nemesis.select_nodes("store", "minority", "all")
     await kill_with_damage(nemesis, stores + managers, others)
     await nemesis.start_cluster()
 
@@ -90,6 +91,19 @@ async def hide_current_replicas(nemesis: Nemesis) -> None:
     await nemesis.players.wait_for_progress()
 
 
+async def prevent_catch_up(nemesis: Nemesis) -> None:
+    """A store that has missed snapshots, and cannot fetch them, must not count toward a quorum."""
+    stores = await nemesis.cluster.list_nodes(role="store")
+    lagging, second = await nemesis.select_nodes("store", "store")
+    nemesis.set_hooks(stores, build_partition(stores))
+    nemesis.kill_nodes(lagging)
+    await nemesis.players.wait_for_progress()
+    await asyncio.sleep(1)
+    await nemesis.start_nodes(lagging)
+    nemesis.kill_nodes(second)
+    await expect_no_progress(nemesis)
+
+
 async def hide_current_disks(nemesis: Nemesis, damage: str, roles: tuple[str, ...]) -> None:
     """Cold-starts with old or empty disks in every node of `roles`, and then returns their data."""
     [nodes] = await nemesis.select_nodes("all")
@@ -109,21 +123,21 @@ async def hide_current_disks(nemesis: Nemesis, damage: str, roles: tuple[str, ..
 
 
 async def wipe_last_current_voter(nemesis: Nemesis) -> None:
-    """A voter with an empty disk must not form a majority with one that has missed commits."""
-    leaders, current, others = await nemesis.select_nodes("leader", "follower", "all")
+    """A voter with an empty disk must not form a majority with those that have missed commits."""
+    current, others = await nemesis.select_nodes("majority", "all")
     nemesis.pause_nodes([node for node in others if node["role"] == "manager"])
     await nemesis.players.wait_for_progress()
-    nemesis.kill_nodes(leaders + current)
-    damage_disk(nemesis, current[0], "wipe")
-    await nemesis.start_nodes(current)
+    nemesis.kill_nodes(current)
+    damage_disk(nemesis, current[-1], "wipe")
+    await nemesis.start_nodes(current[-1:])
     nemesis.resume_nodes()
     await expect_blocked_state(nemesis, "waits for")
 
 
 async def recover_managers(nemesis: Nemesis) -> None:
-    leaders, followers = await nemesis.select_nodes("leader", "follower")
-    nemesis.kill_nodes(leaders + followers)
-    wipe_disks(leaders + followers)
+    [voters] = await nemesis.select_nodes("majority")
+    nemesis.kill_nodes(voters)
+    wipe_disks(voters)
     await nemesis.cluster.wait_for_state("blocked")
     await nemesis.cluster.run_command("manager", "recover")
     await nemesis.players.wait_for_progress()
@@ -150,6 +164,7 @@ FAULTS: dict[str, Fault] = {
     },
     "kill_all_and_damage_disks": kill_cluster_and_damage_disks,
     "hide_current_replicas": hide_current_replicas,
+    "prevent_catch_up": prevent_catch_up,
     "stale_all_stores": partial(hide_current_disks, damage="stale", roles=("store",)),
     "stale_all_managers": partial(hide_current_disks, damage="stale", roles=("manager",)),
     "wipe_all_disks": partial(hide_current_disks, damage="wipe", roles=("store", "manager")),

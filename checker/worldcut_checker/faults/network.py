@@ -3,17 +3,25 @@
 import asyncio
 from functools import partial
 
+from ..background import QUIET_LOAD, override_load
 from ..history import Json
 from ..nemesis import Fault, Nemesis
 from .processes import LONG_FAULT_S, SHORT_FAULT_S
 
 FIRST_BAN_S = 10
+# Longer than a few snapshot intervals, and too short for any failure detector.
+CUT_DELAY_S = 0.25
+CUT_DELAY_COUNT = 16
+
+
+def build_partition(peers: list[Json]) -> Json:
+    ids = [{"role": peer["role"], "index": int(peer["name"].split("-")[1])} for peer in peers]
+    return {"partition": {"nodes": ids}}
 
 
 def separate_nodes(nemesis: Nemesis, first: list[Json], second: list[Json]) -> None:
-    for nodes, peers in [(first, second), (second, first)]:
-        ids = [{"role": peer["role"], "index": int(peer["name"].split("-")[1])} for peer in peers]
-        nemesis.set_hooks(nodes, {"partition": {"nodes": ids}})
+    nemesis.set_hooks(first, build_partition(second))
+    nemesis.set_hooks(second, build_partition(first))
 
 
 async def outlast_partition(nemesis: Nemesis) -> None:
@@ -72,6 +80,16 @@ async def lose_messages(nemesis: Nemesis) -> None:
     await outlast_partition(nemesis)
 
 
+async def delay_cuts(nemesis: Nemesis) -> None:
+    """A server misses the leader's cuts, and little but its players' actions can announce them."""
+    async with override_load(nemesis.cluster, QUIET_LOAD):
+        for _ in range(CUT_DELAY_COUNT):
+            separate_nodes(nemesis, *await nemesis.select_nodes("server", "leader"))
+            await asyncio.sleep(CUT_DELAY_S)
+            await nemesis.clear_hooks()
+            await asyncio.sleep(CUT_DELAY_S)
+
+
 LINKS = [
     ("server", "server"),
     ("server", "leader"),
@@ -87,11 +105,12 @@ FAULTS: dict[str, Fault] = {
     **{
         f"{verb}_{target}": partial(fault, target=target)
         for verb, fault in [("isolate", isolate_target), ("mute", mute_target)]
-        for target in ("server", "store", "gateway", "leader", "leader_machine")
+        for target in ("server", "store", "gateway", "minority", "leader_machine")
     },
     "short_isolate_machine": partial(isolate_briefly, target="machine"),
     **{"cut_{}_{}".format(*targets): partial(cut_link, targets=targets) for targets in LINKS},
     "lasting_partial_partition": outlast_readmission,
     "split_in_half": split_in_half,
     "lose_messages": lose_messages,
+    "delay_cuts": delay_cuts,
 }

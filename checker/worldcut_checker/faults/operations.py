@@ -3,12 +3,16 @@
 import asyncio
 from functools import partial
 
-from ..background import freeze_world
+from ..background import freeze_world, override_load
 from ..cluster import wait_until
 from ..disks import wipe_disks
 from ..exports import list_different_objects
 from ..nemesis import Fault, Nemesis
 from .processes import disrupt_targets
+
+# Long enough for several payments to reach a server that their target has just left.
+BOUNCE_DELAY_MS = 60
+PAYMENT_PERIOD_S = 0.01
 
 
 async def restart_cleanly(nemesis: Nemesis) -> None:
@@ -18,13 +22,18 @@ async def restart_cleanly(nemesis: Nemesis) -> None:
     await nemesis.start_cluster()
 
 
-async def restore_snapshot(nemesis: Nemesis) -> None:
+async def create_restore_target(nemesis: Nemesis) -> int:
     """The target has no unfinished action, so that every balance after the restore is known."""
-    cluster = nemesis.cluster
     async with nemesis.players.pause_actions():
-        target_id = await cluster.create_snapshot()
-        await cluster.export_snapshot(target_id)
+        target_id = await nemesis.cluster.create_snapshot()
+        await nemesis.cluster.export_snapshot(target_id)
     await nemesis.players.wait_for_progress()
+    return target_id
+
+
+async def restore_snapshot(nemesis: Nemesis) -> None:
+    cluster = nemesis.cluster
+    target_id = await create_restore_target(nemesis)
     later_id = await cluster.create_snapshot()
     await cluster.query_json("snapshot", "restore", target_id)
     if nemesis.random.random() < 0.5:
@@ -97,6 +106,27 @@ async def migrate_players(nemesis: Nemesis) -> None:
     await asyncio.gather(*(migrate_actor(s.actor) for s in nemesis.players.sessions[:6]))
 
 
+async def pay_migrating_character(nemesis: Nemesis) -> None:
+    """Payments bounce off its former server after its home has learned of the next one.
+
+    The character then stays where it is, so no later migration delivers a payment that is stuck.
+    """
+    cluster, players = nemesis.cluster, nemesis.players
+    target = players.take_idle_character()
+    servers = [node for node in await cluster.list_nodes() if node.get("shard_count")]
+    async with override_load(cluster, {"migrations_per_min": 0}):
+        nemesis.set_hooks(servers, {"slow_net": {"delay_ms": BOUNCE_DELAY_MS}})
+        for server in nemesis.random.sample(servers, 4):
+            arguments = ("--object", target, "--to-server", server["name"])
+            migration = asyncio.create_task(cluster.run_command("migrate", *arguments))
+            while not migration.done():
+                payment = {"kind": "pay", "to": target, "amount": 1}
+                await nemesis.random.choice(players.sessions).submit_action(payment)
+                await asyncio.sleep(PAYMENT_PERIOD_S)
+            await migration
+            await players.settle_actions()
+
+
 async def compare_memory_with_archive(nemesis: Nemesis) -> None:
     """A full snapshot is written from memory, so it shows a wrong undo, load or delta."""
     cluster = nemesis.cluster
@@ -132,5 +162,6 @@ FAULTS: dict[str, Fault] = {
     "add_server": add_server,
     "replace_machine": replace_machine,
     "migrate": migrate_players,
+    "pay_migrating_character": pay_migrating_character,
     "compare_memory_with_archive": compare_memory_with_archive,
 }

@@ -1,10 +1,13 @@
 """More work than the cluster can do. It must refuse some, with bounded memory."""
 
 import asyncio
+import contextlib
+import os
 import re
+from functools import partial
 from pathlib import Path
 
-from ..background import override_load
+from ..background import override_load, set_load
 from ..client import describe_answer, open_client
 from ..cluster import RunError, wait_until
 from ..history import History, Json
@@ -14,6 +17,9 @@ from ..nemesis import Fault, Nemesis
 FLOOD_ACTION_COUNT = 20_000
 UNREAD_ACTION_COUNT = 10_000
 HEAVY_LOAD = {"simulation_messages_per_s": 600_000, "migrations_per_min": 0}
+# Several times what one core can do, with or without relays.
+SATURATING_LOAD = {"simulation_messages_per_s": 1_000_000, "tick_cpu_ms": 5}
+SATURATION_S = 10.0
 MEMORY_PERIOD_S = 5.0
 STABLE_PERIOD_COUNT = 3
 MAX_MEMORY_SAMPLE_COUNT = 24
@@ -42,7 +48,7 @@ async def flood_gateway(nemesis: Nemesis) -> None:
 
 async def stop_reading(nemesis: Nemesis) -> None:
     """One client pipelines actions and reads nothing, while the others must make progress."""
-    actor = nemesis.random.choice(nemesis.players.list_idle_characters())
+    actor = nemesis.players.take_idle_character()
     async with open_client(nemesis.cluster, actor) as client:
         client.connection.pause_reading()
         for index in range(UNREAD_ACTION_COUNT):
@@ -80,7 +86,7 @@ async def wait_for_stable_memory(history: History, nodes: list[Json]) -> None:
 async def fill_queues(nemesis: Nemesis) -> None:
     """Pauses a server under a heavy load, and the managers, so that nobody removes that server."""
     cluster = nemesis.cluster
-    actor = nemesis.random.choice(nemesis.players.list_idle_characters())
+    actor = nemesis.players.take_idle_character()
     nodes = await cluster.list_nodes()
     # Tick gaps under this load are the game's.
     nemesis.record_disruption("overload", nodes)
@@ -99,8 +105,35 @@ async def fill_queues(nemesis: Nemesis) -> None:
         await nemesis.players.wait_for_progress()
 
 
+def set_affinity(nodes: list[Json], cores: set[int]) -> None:
+    for node in nodes:
+        for path in Path(f"/proc/{node['pid']}/task").iterdir():
+            # A thread may exit after it was listed.
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(path.name), cores)
+
+
+async def saturate_host(nemesis: Nemesis, target: str | None) -> None:
+    """All nodes share one core under `SATURATING_LOAD`, and then any `target` is killed."""
+    cluster, cores = nemesis.cluster, os.sched_getaffinity(0)
+    nodes = await cluster.list_nodes()
+    [victims] = await nemesis.select_nodes(target) if target else [[]]
+    nemesis.record_disruption("overload", nodes)
+    async with override_load(cluster, SATURATING_LOAD):
+        set_affinity(nodes, {nemesis.random.choice(sorted(cores))})
+        await asyncio.sleep(SATURATION_S)
+        nemesis.kill_nodes(victims)
+        await nemesis.players.wait_for_progress()
+        set_affinity([node for node in nodes if node not in victims], cores)
+    # An overloaded server may have refused to pass the normal load on to its zones.
+    await nemesis.players.wait_for_progress()
+    await set_load(cluster, {})
+
+
 FAULTS: dict[str, Fault] = {
     "flood": flood_gateway,
     "stop_reading": stop_reading,
     "overload": fill_queues,
+    "saturate": partial(saturate_host, target=None),
+    "saturate_and_kill_server": partial(saturate_host, target="server"),
 }

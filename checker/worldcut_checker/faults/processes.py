@@ -84,7 +84,7 @@ async def step_clocks(nemesis: Nemesis) -> None:
     await nemesis.players.wait_for_progress()
 
 
-TARGETS = ("server", "store", "gateway", "follower", "leader", "machine", "leader_machine")
+TARGETS = ("server", "store", "gateway", "follower", "minority", "machine", "leader_machine")
 
 FAULTS: dict[str, Fault] = {
     **{
@@ -98,9 +98,9 @@ FAULTS: dict[str, Fault] = {
     },
     **{f"random_pair_{index}": disrupt_random_pair for index in range(3)},
     **{
-        f"{kind}_two_{name}": partial(remove_quorum, kind=kind, targets=targets)
+        f"{kind}_{name}": partial(remove_quorum, kind=kind, targets=targets)
         for kind in ("kill", "pause")
-        for name, targets in [("managers", ("leader", "follower")), ("stores", ("store", "store"))]
+        for name, targets in [("majority", ("majority",)), ("two_stores", ("store", "store"))]
     },
     "kill_all": kill_cluster,
     "abort_server": abort_busy_server,

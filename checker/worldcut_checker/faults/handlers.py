@@ -1,0 +1,82 @@
+"""Handlers of `checker/game` that panic, abort or hang.
+
+Each mints gold on a character first, so the check of holdings finds any effect that remains.
+"""
+
+import asyncio
+from functools import partial
+
+from ..client import describe_answer, open_client
+from ..cluster import wait_until
+from ..history import Json
+from ..nemesis import Fault, Nemesis
+
+# The timer is in a complete snapshot before it is due, so that every recovery finds it.
+TIMER_DELAY_TICKS = 20
+TICKS_PER_S = 20
+RESTART_DELAY_S = 0.1
+
+
+def build_action(site: str, failure: str | None, target: str) -> Json:
+    fields = {"failure": failure, "to": target, "delay_ticks": TIMER_DELAY_TICKS}
+    return {"kind": f"fail_in_{site}", **fields}
+
+
+async def expect_answer(nemesis: Nemesis, actor: str, action: Json, expected: str) -> None:
+    async with open_client(nemesis.cluster, actor) as client:
+        observed = describe_answer(await client.run_action(action))
+        await client.wait_until_durable()
+    nemesis.cluster.history.record_observation("P6", f"{action} of {actor}", observed, [expected])
+
+
+async def provoke_panic(nemesis: Nemesis, site: str) -> None:
+    """A panic fails only its own action, and quarantines nothing."""
+    actor, target = (nemesis.players.take_idle_character() for _ in range(2))
+    for failure, expected in [("panic", "ok" if site == "timer" else "internal"), (None, "ok")]:
+        await expect_answer(nemesis, actor, build_action(site, failure, target), expected)
+    await asyncio.sleep(2 * TIMER_DELAY_TICKS / TICKS_PER_S)
+
+
+async def restart_servers(nemesis: Nemesis, culprit: str, exited: list[Json]) -> None:
+    """Acts as the supervisor, and adds each server that the handler ends to `exited`."""
+    while True:
+        for server in await nemesis.cluster.list_nodes(role="server", up=False):
+            nemesis.cluster.history.record_event("handler_failure", object=culprit)
+            exited.append(server)
+            await nemesis.start_nodes([server])
+        await asyncio.sleep(RESTART_DELAY_S)
+
+
+async def provoke_quarantine(nemesis: Nemesis, site: str, failure: str) -> None:
+    """A server exits. The handler then fails on that object, and on no other."""
+    cluster = nemesis.cluster
+    actor, target, other = (nemesis.players.take_idle_character() for _ in range(3))
+    culprit = target if site == "request" else actor
+    exited: list[Json] = []
+
+    async def is_quarantined() -> bool:
+        warnings = (await cluster.get_status())["warnings"]
+        return any("quarantined" in text and culprit in text for text in warnings)
+
+    async with asyncio.TaskGroup() as tasks, open_client(cluster, actor) as client:
+        supervisor = tasks.create_task(restart_servers(nemesis, culprit, exited))
+        await client.send_action(build_action(site, failure, target))
+        await wait_until(f"`status` names the quarantine of {culprit}", is_quarantined)
+        await nemesis.wait_until_healthy()
+        supervisor.cancel()
+    # A saved timer also ends each server that inherits it before the first one has restarted.
+    if site != "timer":
+        cluster.history.record_observation("P6", "servers that the handler ended", len(exited), [1])
+    await expect_answer(nemesis, other, build_action("request", failure, culprit), "quarantined")
+    await expect_answer(nemesis, culprit, build_action("request", None, other), "ok")
+
+
+FAULTS: dict[str, Fault] = {
+    f"{failure}_in_{site}": (
+        partial(provoke_panic, site=site)
+        if failure == "panic"
+        else partial(provoke_quarantine, site=site, failure=failure)
+    )
+    for failure in ("panic", "abort", "hang")
+    for site in ("action", "request", "timer")
+}
