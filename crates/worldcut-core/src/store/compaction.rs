@@ -10,7 +10,9 @@ use super::file::{File, FileKind, FileTable, ReadError, StoredBlock};
 use super::frame::{self, BULK_FRAME_BYTES, Record, Watermark};
 use super::index::Index;
 use super::merge::Merger;
-use super::policy::{Merge, Plan, is_draining, list_draining_blocks, select_merges};
+use super::policy::{
+    FoldBudget, Merge, Plan, count_draining_logs, is_draining, list_draining_blocks, select_merges,
+};
 use super::view::View;
 use super::{Event, StoreEvent};
 use crate::archive::{Block, ImageError};
@@ -21,7 +23,10 @@ use crate::settings::StoreSettings;
 
 /// A plan takes no further shard once its inputs have this size. Each output file then holds a
 /// narrow range of shards, so that a pass that writes new bases frees old files as it goes.
-const MAX_PLAN_BYTES: u64 = 16 << 20;
+const MAX_PLAN_BYTES: u64 = 8 << 20;
+/// The pause after a plan, as a multiple of its duration. It thus grows when the host is busy.
+const PAUSE_FACTOR: u32 = 3;
+const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// The most passes over the shards in the lifetime of one log file. A pass visits every layer.
 const PASSES_PER_SEGMENT: u32 = 20;
 /// The delay before a shard with an invalid change is merged again.
@@ -29,9 +34,11 @@ const INVALID_SHARD_DELAY: Duration = Duration::from_secs(60);
 
 pub(super) struct Compactor {
     pass_delay: Duration,
-    fold_percent: u64,
-    is_running: bool,
+    fold_budget: FoldBudget,
+    /// When the running plan started.
+    start_time: Option<Time>,
     next_start: Time,
+    pause_end: Time,
     /// Where the next plan continues, if the last one reached its size limit.
     next_shard: Option<ShardId>,
     /// For each shard whose merge failed, the time of the next attempt.
@@ -45,6 +52,8 @@ pub(super) struct Outcome {
     pub read_errors: Vec<ReadError>,
     pub write_error: Option<io::Error>,
     invalid_shards: Vec<ShardId>,
+    /// The size of the merged deltas among `blocks`.
+    merged_bytes: u64,
 }
 
 impl Compactor {
@@ -52,12 +61,18 @@ impl Compactor {
         let pass_delay = Duration::from_millis(settings.segment_age_ms) / PASSES_PER_SEGMENT;
         Self {
             pass_delay,
-            fold_percent: settings.fold_percent,
-            is_running: false,
+            fold_budget: FoldBudget::new(settings.fold_percent),
+            start_time: None,
             next_start: Time::ZERO,
+            pause_end: Time::ZERO,
             next_shard: None,
             invalid_shards: BTreeMap::new(),
         }
+    }
+
+    /// Starts no plan before `time`, unless compaction falls behind the log.
+    pub fn pause_until(&mut self, time: Time) {
+        self.pause_end = self.pause_end.max(time);
     }
 
     /// Starts a plan if a file is draining. Merged layers get the key `variant`.
@@ -71,8 +86,16 @@ impl Compactor {
         effects: &mut Effects<StoreEvent>,
     ) {
         let has_work = || files.list_files().any(|file| is_draining(file, view));
-        if self.is_running || now < self.next_start || !has_work() {
+        if self.start_time.is_some() || now < self.next_start || !has_work() {
             return;
+        }
+        let log_count = count_draining_logs(files, view);
+        let is_behind = log_count > 1;
+        if now < self.pause_end && !is_behind {
+            return;
+        }
+        if self.next_shard.is_none() && log_count > 0 {
+            self.fold_budget.renew();
         }
         self.invalid_shards.retain(|_, retry_time| now < *retry_time);
         let plan = self.build_plan(now, index, view);
@@ -80,7 +103,7 @@ impl Compactor {
             self.next_start = now + self.pass_delay;
             return;
         }
-        self.is_running = true;
+        self.start_time = Some(now);
         let writer = PackWriter {
             file: files.create_file(FileKind::Pack),
             watermark: view.get_watermark(),
@@ -104,7 +127,7 @@ impl Compactor {
                 view.collect_garbage(now, graph);
                 let merges = match self.invalid_shards.contains_key(shard) {
                     true => Vec::new(),
-                    false => select_merges(graph, view, self.fold_percent),
+                    false => select_merges(graph, view, &mut self.fold_budget),
                 };
                 plan.add_shard(graph, view, merges);
             }
@@ -113,7 +136,9 @@ impl Compactor {
     }
 
     pub fn handle_outcome(&mut self, now: Time, outcome: &Outcome) {
-        self.is_running = false;
+        let duration = now - self.start_time.take().unwrap_or(now);
+        self.pause_until(now + (duration * PAUSE_FACTOR).min(MAX_PAUSE));
+        self.fold_budget.add_merged_bytes(outcome.merged_bytes);
         if self.next_shard.is_none() || outcome.write_error.is_some() {
             self.next_start = now + self.pass_delay;
         }
@@ -189,6 +214,9 @@ impl PackWriter {
 
     fn push_blocks(&mut self, merge: &Merge, blocks: &mut Vec<Block>) -> io::Result<()> {
         for block in blocks.drain(..) {
+            if merge.output.from != 0 {
+                self.outcome.merged_bytes += block.bytes.len() as u64;
+            }
             let mut record = Record::new(block, self.variant);
             if record.entry.is_last {
                 record.entry.covers.clone_from(&merge.covers);

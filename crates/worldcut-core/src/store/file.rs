@@ -75,6 +75,10 @@ impl File {
         self.live_bytes.load(Relaxed) * 2 < self.block_bytes.load(Relaxed)
     }
 
+    pub fn has_live_blocks(&self) -> bool {
+        self.live_bytes.load(Relaxed) > 0
+    }
+
     pub fn get_marker_name(&self) -> String {
         format!("{}.damaged", self.name)
     }

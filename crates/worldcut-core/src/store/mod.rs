@@ -46,7 +46,7 @@ use self::recovery::Recovery;
 use self::repair::Repairer;
 use self::scrub::{ScrubStep, Scrubber};
 use self::streams::{ChunkRead, Streams};
-use self::throttle::Throttle;
+use self::throttle::{RECOVERY_DURATION, Throttle};
 use self::view::{View, has_same_replicas};
 use crate::archive::{Block, LayerId};
 use crate::defect::Defect;
@@ -324,7 +324,7 @@ impl Store {
         if self.placement.as_ref().is_none_or(|old| old.version < new.version) {
             effects.topology = Some(new.topology.clone());
             if self.placement.as_ref().is_some_and(|old| old.generation < new.generation) {
-                self.throttle.record_recovery(now);
+                self.yield_to_rollback(now);
             }
             self.generation = self.generation.max(new.generation);
             self.pin_file.follow_placement(&new);
@@ -332,6 +332,14 @@ impl Store {
             self.is_status_due = true;
             self.update_view(now);
         }
+    }
+
+    /// Leaves the processors to the clients' backlog. A rollback also makes every closed log old
+    /// enough to merge, so each store draws its own delay, or all would compact at once.
+    fn yield_to_rollback(&mut self, now: Time) {
+        let jitter_ms = self.random.random_range(0..=self.config.settings.store.merge_delay_ms);
+        self.compactor.pause_until(now + RECOVERY_DURATION + Duration::from_millis(jitter_ms));
+        self.throttle.record_recovery(now);
     }
 
     /// Adopts the newest directive if it names the placement that the store holds.
@@ -344,7 +352,12 @@ impl Store {
         }
         let mut view = match self.view.take() {
             Some(view) if has_same_replicas(&view.placement, placement) => view,
-            _ => View::new(now, self.config.id, placement.clone(), directive.complete),
+            outdated => {
+                if outdated.is_some() {
+                    self.repairer.start_slowly(now);
+                }
+                View::new(now, self.config.id, placement.clone(), directive.complete)
+            }
         };
         view.placement = placement.clone();
         view.record_complete(now, directive.complete);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::file::{File, FileKind, StoredBlock};
+use super::file::{File, FileKind, FileTable, StoredBlock};
 use super::frame::{Covers, LayerKey};
 use super::index::{Graph, Step};
 use super::view::View;
@@ -20,6 +20,52 @@ const HEAD_TIER_RATIO: u64 = 16;
 /// The same, between two pinned snapshots, where no further delta will arrive.
 const PINNED_TIER_RATIO: u64 = 2;
 const MAX_COVER_RANGES: usize = 32;
+/// At this multiple of `store.fold_percent` a shard gets its new base whatever the budget.
+const OVERDUE_FOLD_FACTOR: u64 = 2;
+
+/// Limits the bases that one pass replaces to what the previous pass made necessary.
+///
+/// Shards that were created together reach `store.fold_percent` together, on every store. Without
+/// a limit, the whole world is then rewritten in one pass (`journal/archive.md`). The budget is
+/// spent in shard order, so the packs of a range of shards still become garbage together.
+pub(super) struct FoldBudget {
+    fold_percent: u64,
+    /// The merged deltas that were written since the last renewal.
+    merged_bytes: u64,
+    /// The bytes of old bases that may still be replaced. The last one may exceed it.
+    remaining_bytes: u64,
+}
+
+impl FoldBudget {
+    pub fn new(fold_percent: u64) -> Self {
+        Self { fold_percent, merged_bytes: 0, remaining_bytes: 0 }
+    }
+
+    pub fn add_merged_bytes(&mut self, byte_count: u64) {
+        self.merged_bytes += byte_count;
+    }
+
+    /// Starts the budget of a pass. What the last one left unspent expires.
+    pub fn renew(&mut self) {
+        self.remaining_bytes =
+            std::mem::take(&mut self.merged_bytes) * 100 / self.fold_percent.max(1);
+    }
+
+    /// Returns whether `steps` are a base and deltas that become a new base now.
+    fn admit_fold(&mut self, steps: &[Step]) -> bool {
+        let Some((base, deltas)) = steps.split_first().filter(|(base, _)| base.from == 0) else {
+            return false;
+        };
+        let factor = if self.remaining_bytes > 0 { 1 } else { OVERDUE_FOLD_FACTOR };
+        let percent = self.fold_percent.saturating_mul(factor);
+        let is_admitted =
+            base.layer.byte_count.saturating_mul(percent) <= 100 * sum_merged_bytes(deltas);
+        if is_admitted {
+            self.remaining_bytes = self.remaining_bytes.saturating_sub(base.layer.byte_count);
+        }
+        is_admitted
+    }
+}
 
 /// A merge of consecutive layers.
 pub(super) struct Merge {
@@ -39,6 +85,11 @@ pub(super) struct Plan {
 pub(super) fn is_draining(file: &File, view: &View) -> bool {
     let is_old_log = file.kind == FileKind::Log && view.is_settled(file.max_epoch.load(Relaxed));
     !file.is_open.load(Relaxed) && (is_old_log || file.is_sparse() || file.is_damaged.load(Relaxed))
+}
+
+pub(super) fn count_draining_logs(files: &FileTable, view: &View) -> usize {
+    let logs = files.list_files().filter(|file| file.kind == FileKind::Log);
+    logs.filter(|file| file.has_live_blocks() && is_draining(file, view)).count()
 }
 
 pub(super) fn list_draining_blocks<'a>(
@@ -102,7 +153,7 @@ fn collect_covers(steps: &[Step]) -> Covers {
 pub(super) fn select_merges<'a>(
     graph: &'a Graph,
     view: &View,
-    fold_percent: u64,
+    budget: &mut FoldBudget,
 ) -> Vec<Vec<Step<'a>>> {
     let paths = graph.find_kept_paths();
     let head = view.find_head(graph);
@@ -128,7 +179,7 @@ pub(super) fn select_merges<'a>(
         let is_head = Some(end) == head;
         // The head gets a base of its own, even across pins, or restores would slow down with age.
         let fold = if is_head { keep_settled(paths.build_path(end)) } else { segment.clone() };
-        if should_fold(&fold, fold_percent) {
+        if budget.admit_fold(&fold) {
             merges.push(fold);
         } else {
             let deltas = &segment[segment.partition_point(|step| step.from == 0)..];
@@ -150,14 +201,6 @@ fn sum_merged_bytes(steps: &[Step]) -> u64 {
     steps.iter().filter(|step| !is_in_log(step)).map(|step| step.layer.byte_count).sum()
 }
 
-/// Returns whether `steps` are a base and merged deltas of at least `fold_percent` of its size.
-fn should_fold(steps: &[Step], fold_percent: u64) -> bool {
-    steps.split_first().is_some_and(|(base, deltas)| {
-        base.from == 0
-            && base.layer.byte_count.saturating_mul(fold_percent) <= 100 * sum_merged_bytes(deltas)
-    })
-}
-
 /// Returns the index of the first delta that is in the log, or is small against those after it.
 fn find_merge_start(deltas: &[Step], ratio: u64) -> usize {
     let mut later_bytes = sum_merged_bytes(deltas);
@@ -168,4 +211,50 @@ fn find_merge_start(deltas: &[Step], ratio: u64) -> usize {
         }
     };
     deltas.iter().position(is_start).unwrap_or(deltas.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::MemoryDisk;
+    use crate::ids::ShardId;
+    use crate::node::Time;
+    use crate::store::frame::Entry;
+    use crate::store::index::Index;
+
+    const BASE_BYTES: u32 = 1_000;
+
+    /// Returns how many of ten shards, each a base and a merged delta of `delta_bytes`, may fold.
+    fn count_folds(budget: &mut FoldBudget, delta_bytes: u32) -> usize {
+        let file = FileTable::new(Arc::new(MemoryDisk::new(0))).create_file(FileKind::Pack);
+        let blocks = [(0, BASE_BYTES), (1, delta_bytes)].map(|(from, length)| {
+            let key =
+                LayerKey { id: LayerId { shard: ShardId(0), from, to: from + 1 }, variant: 1 };
+            let entry = Entry { key, index: 0, is_last: true, length, covers: Covers::new() };
+            StoredBlock::new(&file, 0, entry)
+        });
+        let mut index = Index::default();
+        index.insert_blocks(Time::ZERO, blocks.into());
+        let steps = index.get_graph(ShardId(0)).find_kept_paths().build_path(2);
+        (0..10).filter(|_| budget.admit_fold(&steps)).count()
+    }
+
+    #[test]
+    fn a_pass_replaces_as_many_base_bytes_as_the_previous_one_merged() {
+        let mut budget = FoldBudget::new(100);
+        budget.add_merged_bytes(2_500);
+        budget.renew();
+        assert_eq!(count_folds(&mut budget, BASE_BYTES - 1), 0);
+        assert_eq!(count_folds(&mut budget, BASE_BYTES), 3);
+    }
+
+    #[test]
+    fn an_unspent_budget_expires_and_an_overdue_fold_needs_none() {
+        let mut budget = FoldBudget::new(100);
+        budget.add_merged_bytes(2_500);
+        budget.renew();
+        budget.renew();
+        assert_eq!(count_folds(&mut budget, 2 * BASE_BYTES - 1), 0);
+        assert_eq!(count_folds(&mut budget, 2 * BASE_BYTES), 10);
+    }
 }

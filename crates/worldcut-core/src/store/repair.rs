@@ -29,6 +29,11 @@ const FAILURE_EXPIRY: Duration = Duration::from_secs(30);
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The unused rate that may accumulate, as time.
 const MAX_BURST: Duration = Duration::from_millis(50);
+/// For this long after the generation or the groups change, the rate is divided by
+/// [`SLOW_START_DIVISOR`]. Many stores replace a lost one at once, and if its shards are small, they
+/// would all copy them within one second. A large repair ends less than this much later.
+const SLOW_START_DURATION: Duration = Duration::from_secs(4);
+const SLOW_START_DIVISOR: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Target {
@@ -63,6 +68,7 @@ pub(super) struct Repairer {
     /// The time before which no further chunk is accepted.
     next_chunk_time: Time,
     is_paced: bool,
+    slow_start_end: Time,
     pub fetched_bytes: u64,
 }
 
@@ -76,8 +82,13 @@ impl Repairer {
             retry_times: BTreeMap::new(),
             next_chunk_time: Time::ZERO,
             is_paced: true,
+            slow_start_end: Time::ZERO,
             fetched_bytes: 0,
         }
+    }
+
+    pub fn start_slowly(&mut self, now: Time) {
+        self.slow_start_end = now + SLOW_START_DURATION;
     }
 
     /// Ends the repairs that are obsolete or stuck, and starts others, heads first.
@@ -152,6 +163,7 @@ impl Repairer {
         sends: &mut Vec<(NodeId, Message)>,
     ) -> Time {
         let mut deadline = Time::MAX;
+        let divisor = if now < self.slow_start_end { SLOW_START_DIVISOR } else { 1 };
         for (fetch_id, repair) in &mut self.repairs {
             while now >= self.next_chunk_time
                 && !bulk.has_backlog()
@@ -164,7 +176,8 @@ impl Repairer {
                         let start = self.next_chunk_time.max(now.saturating_sub(MAX_BURST));
                         let seconds = byte_count as f64 / self.bytes_per_s as f64;
                         if self.is_paced {
-                            self.next_chunk_time = start + Duration::from_secs_f64(seconds);
+                            self.next_chunk_time =
+                                start + Duration::from_secs_f64(seconds) * divisor;
                         }
                         let records = blocks.into_iter().map(|b| Record::new(b, repair.variant));
                         bulk.enqueue(records.collect(), None);

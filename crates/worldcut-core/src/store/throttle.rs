@@ -13,7 +13,7 @@ const SLOW_FRAME_DURATION: Duration = Duration::from_millis(100);
 /// How long the log counts as congested after a slow frame.
 const CONGESTION_DURATION: Duration = Duration::from_secs(2);
 /// How long a recovery counts as going on after its last sign. Clients resubmit in this time.
-const RECOVERY_DURATION: Duration = Duration::from_secs(2);
+pub(super) const RECOVERY_DURATION: Duration = Duration::from_secs(2);
 /// Compaction and scrubbing may start a step this often, however congested the log is.
 const MAX_DEFERRAL: Duration = Duration::from_secs(1);
 /// The longest pause between two bulk frames. It is below the writers' retransmission timeout.
