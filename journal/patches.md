@@ -39,3 +39,17 @@ and the old binary's `up` refuses before a restore can be requested. `up --resto
 
 Bytes that still decode but mean something else. A request whose handler exists only for another kind than its
 target's, which is in another shard; that gets `unsupported`, and its assets return.
+
+## One restore for all machines
+
+Each machine's `up --restore` sent its own request, so a late or restarted machine revoked what had been played since the
+first restore. The first documentation only warned of that.
+
+| Option | Result |
+|---|---|
+| A request id derived from the snapshot's | Rejected. The catalog remembers 256 operations, so a restart weeks later would restore again. |
+| A marker file in the cluster directory | Rejected. Each machine has its own copy of the directory. |
+| Restore again if the build cannot read the world | Rejected. One machine with an old binary and an old command line would revoke everything since. |
+| The leader looks the snapshot up in `Placement::restores` | Chosen. That list is replicated, is never pruned, and was already stored. |
+
+The cost is that `up` cannot return to one snapshot twice. The first restore republishes it under a new id, which it can.

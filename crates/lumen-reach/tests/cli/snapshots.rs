@@ -93,3 +93,29 @@ fn migrate_moves_one_object() {
     cluster.expect_error(&format!("migrate --object {id} --to-server server-9"), "server-9");
     cluster.expect_error("migrate --object 163840000 --to-server server-0", "not_found");
 }
+
+#[test]
+fn up_restores_a_snapshot_once_however_many_machines_pass_the_flag() {
+    let cluster = TestCluster::start("");
+    let [payer, payee] = cluster.find_characters();
+    let id = cluster.run_json("snapshot create")["id"].take();
+    cluster.connect_player(&payer).pay_durably(&payee, 5);
+    cluster.run_command("down");
+
+    let build_arguments = |index| format!("up --detach --restore {id} --machine machine-{index}");
+    std::thread::scope(|scope| {
+        for arguments in (0..4).map(build_arguments) {
+            let cluster = &cluster;
+            scope.spawn(move || cluster.run_command(&arguments));
+        }
+    });
+    assert_eq!(cluster.get_gold_gain(&payee), 0);
+
+    cluster.connect_player(&payer).pay_durably(&payee, 2);
+    cluster.kill_nodes(|node| node["machine"] == "machine-1");
+    cluster.run_command(&build_arguments(1));
+    assert_eq!(cluster.get_gold_gain(&payee), 2);
+    cluster.run_command("down");
+    cluster.run_command(&format!("up --detach --restore {id}"));
+    assert_eq!(cluster.get_gold_gain(&payee), 2);
+}

@@ -161,6 +161,7 @@ impl<'a> Evaluator<'a> {
             AdminRequest::DeleteSnapshot { id } => self.delete_snapshot(key, *id),
             AdminRequest::PinSnapshot { id } => self.pin_snapshot(*id),
             AdminRequest::RestoreSnapshot { id } => self.restore_snapshot(key, *id),
+            AdminRequest::RestoreSnapshotOnce { id } => self.restore_snapshot_once(key, *id),
             AdminRequest::DrainServer { server } => self.drain_server(*server),
             AdminRequest::UndrainServer { server } => self.undrain_server(*server),
             AdminRequest::SplitZone { cell_count, .. }
@@ -277,6 +278,16 @@ impl<'a> Evaluator<'a> {
             SnapshotOrder { stage, hold: Some(Hold::Automatic), name: None, is_full: false };
         changes.push(Change::SetOperation(key, Operation::Pending(order)));
         Ok(Step::Propose(changes))
+    }
+
+    /// The placement lists every restore for good, so this holds for any tool at any later time.
+    fn restore_snapshot_once(&self, key: RequestKey, id: Epoch) -> StepResult {
+        let View { catalog, placement, .. } = self.view;
+        match placement.restores.iter().find(|restore| restore.snapshot == id) {
+            None => self.restore_snapshot(key, id),
+            Some(restore) if catalog.highest_epoch < restore.first_epoch => Ok(NOT_STARTED),
+            Some(_) => Ok(Step::Reply(AdminReply::Done)),
+        }
     }
 
     fn check_server(&self, server: NodeId) -> Result<(), String> {

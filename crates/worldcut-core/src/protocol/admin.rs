@@ -48,6 +48,9 @@ pub enum AdminRequest {
     /// Adds and removes machines and nodes. Answered by `Done` once removed nodes hold no shard,
     /// replica or vote. `expected` makes a concurrent change fail instead of being overwritten.
     SetTopology { expected: Arc<Topology>, topology: Arc<Topology> },
+    /// Like `RestoreSnapshot`, unless snapshot `id` has ever been restored. Then it changes
+    /// nothing, and is answered by `Done` once that restore is durable.
+    RestoreSnapshotOnce { id: Epoch },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

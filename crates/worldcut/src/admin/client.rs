@@ -100,6 +100,16 @@ impl AdminClient {
         self.wait_for_snapshot(AdminRequest::RestoreSnapshot { id }).await
     }
 
+    /// Like [`Self::restore_snapshot`], but returns `None` and changes nothing if snapshot `id` has
+    /// ever been restored.
+    pub async fn restore_snapshot_once(&self, id: Epoch) -> Result<Option<SnapshotInfo>> {
+        match self.send_unless_blocked(AdminRequest::RestoreSnapshotOnce { id }).await? {
+            AdminReply::Snapshot(snapshot) => Ok(Some(snapshot)),
+            AdminReply::Done => Ok(None),
+            reply => Err(describe_unexpected(reply)),
+        }
+    }
+
     /// Waits until every shard has moved off `server`.
     pub async fn drain_server(&self, server: NodeId) -> Result<()> {
         self.wait_until_done(AdminRequest::DrainServer { server }).await

@@ -135,7 +135,7 @@ pub(super) struct UpArguments {
     /// Start only the nodes of this machine, such as machine-2
     #[arg(long, value_name = "NAME")]
     pub machine: Option<String>,
-    /// Roll the world back to this snapshot, even if this binary cannot read the newest one
+    /// Roll the world back to this snapshot, unless it has been restored before
     #[arg(long, value_name = "ID", requires = "detach")]
     pub restore: Option<Epoch>,
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use worldcut_core::ids::Epoch;
@@ -116,9 +116,7 @@ async fn run_detached(
     }
     let admin = cluster.connect_admin().await?;
     if let Some(id) = restore {
-        // The leader refuses a restore until it has heard from the servers and stores.
-        cluster.wait_for_readiness(&admin).await?;
-        admin.with_progress(start_progress("restoring")).restore_snapshot(id).await?;
+        restore_once(cluster, &admin, id).await?;
     }
     if let Readiness::Blocked { reason } = wait_for_world(cluster, &admin, up).await? {
         // The operator may be starting the machines one after another.
@@ -132,6 +130,19 @@ async fn run_detached(
         eprintln!("note: this machine is up, and the world waits for others: {reason}");
     }
     nodes::print_summary(cluster, &admin, options).await
+}
+
+/// Every machine may pass `--restore`, also when it restarts. A second restore would revoke the
+/// actions that have become durable since the first.
+async fn restore_once(cluster: &Cluster, admin: &AdminClient, id: Epoch) -> Result<()> {
+    // The leader refuses a restore until it has heard from the servers and stores.
+    cluster.wait_for_readiness(admin).await?;
+    let result = admin.with_progress(start_progress("restoring")).restore_snapshot_once(id).await;
+    match result.with_context(|| format!("--restore {id} failed, and the nodes stay up"))? {
+        Some(snapshot) => eprintln!("note: restored snapshot {id} as snapshot {}", snapshot.id),
+        None => eprintln!("note: --restore is ignored, because snapshot {id} was already restored"),
+    }
+    Ok(())
 }
 
 /// Runs `up` in this process, and polls `task` once the world takes actions.

@@ -152,6 +152,23 @@ fn a_restore_outlasts_a_crash_and_keeps_later_snapshots() {
 }
 
 #[test]
+fn concurrent_and_later_requests_to_restore_once_cause_one_restore() {
+    let mut cluster = Cluster::launch(3, 3);
+    let id = expect_snapshot(cluster.run_request(build_create_request(false, "old"))).id;
+    let request = AdminRequest::RestoreSnapshotOnce { id };
+    cluster.ask_managers(1, &request);
+    assert!(matches!(cluster.finish_request(2, request.clone()), AdminReply::Done));
+    assert!(cluster.newest.complete >= cluster.get_placement().first_epoch);
+    expect_snapshot(cluster.finish_request(1, request.clone()));
+
+    cluster.finish_request(3, AdminRequest::DeleteSnapshot { id });
+    cluster.kill_node(cluster.get_leader());
+    cluster.run_for(70 * SECOND);
+    assert!(matches!(cluster.finish_request(4, request), AdminReply::Done));
+    assert_eq!(cluster.get_placement().generation, 2);
+}
+
+#[test]
 fn the_disk_budget_removes_only_automatically_retained_snapshots() {
     let mut cluster = Cluster::new(1, 3, 3);
     cluster.settings.retention.period_s = 40;
