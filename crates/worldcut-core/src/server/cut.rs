@@ -48,10 +48,10 @@ impl OwnedShard {
         self.shard.table.get_journal_bytes() + journals.sum::<usize>()
     }
 
-    /// Undoes everything after snapshot `base`. Returns its tail, or `None` if that snapshot is
-    /// not in this shard's history.
-    pub fn roll_back(&mut self, base: Epoch, defects: Defects) -> Option<Arc<Tail>> {
-        let tail = self.get_tail(base)?;
+    /// Undoes everything after snapshot `base`, and returns its tail. It takes time in proportion
+    /// to [`Self::get_journal_bytes`].
+    pub fn roll_back(&mut self, base: Epoch, defects: Defects) -> Arc<Tail> {
+        let tail = self.get_tail(base).expect("the caller has found `base` in the history");
         let kept_count = self.checkpoints.partition_point(|checkpoint| checkpoint.epoch <= base);
         let undone = self.checkpoints.split_off(kept_count);
         let skipped_count = usize::from(defects.contains(Defect::CoalesceUndo));
@@ -64,7 +64,7 @@ impl OwnedShard {
         if defects.contains(Defect::KeepMessageCounts) {
             self.shard.summary.outstanding = abandoned.outstanding;
         }
-        Some(tail)
+        tail
     }
 
     /// Ends `epoch` for this shard, in constant time.
@@ -99,6 +99,11 @@ impl Cuts {
 }
 
 impl Server {
+    /// Returns the memory that the journals of all shards hold.
+    pub(super) fn sum_journal_bytes(&self) -> usize {
+        self.shards.values().map(OwnedShard::get_journal_bytes).sum()
+    }
+
     /// Cuts until the current epoch is at least `epoch`.
     pub(super) fn advance_epoch(&mut self, epoch: Epoch, effects: &mut Effects) {
         while self.executor.epoch < epoch {

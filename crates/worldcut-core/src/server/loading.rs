@@ -1,4 +1,5 @@
-//! Brings shards into memory, many at once: from the archive, from an origin, or by creating them.
+//! Brings shards into memory, many at once: from the archive, from an origin, by creating them, or
+//! by undoing their journals.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -197,10 +198,23 @@ impl Server {
         }
     }
 
-    pub(super) fn handle_loaded(&mut self, now: Time, Loaded { loader_id, shard, result }: Loaded) {
+    /// Returns `owned` to snapshot `base` in a job, and then activates it like a loaded shard.
+    pub(super) fn start_undoing(&mut self, mut owned: OwnedShard, base: Epoch, effects: &mut Effects) {
+        let (shard, defects) = (owned.shard.id, self.config.defects);
+        let mut loader = Loader { id: self.generate_id(), ..Loader::new(shard, base) };
+        loader.spawn_job(JobClass::Urgent, effects, move |image| {
+            let tail = Tail::clone(&owned.roll_back(base, defects));
+            *image = Image { shard: owned.shard, tail, epoch: Some(base) };
+            Ok(())
+        });
+        self.loaders.insert(shard, loader);
+    }
+
+    pub(super) fn handle_loaded(&mut self, now: Time, loaded: Loaded, effects: &mut Effects) {
+        let Loaded { loader_id, shard, result } = loaded;
         let Some(loader) = self.loaders.get_mut(&shard).filter(|loader| loader.id == loader_id)
         else {
-            return;
+            return free_image(result.ok(), effects);
         };
         match result {
             Ok(image) => loader.image = Some(image),
@@ -308,11 +322,14 @@ impl Server {
         is_needed: impl Fn(ShardId, &Loader) -> bool,
     ) {
         for (_, loader) in self.loaders.extract_if(.., |shard, loader| !is_needed(*shard, loader)) {
-            let byte_count =
-                loader.image.as_ref().map_or(0, |image| image.shard.table.get_byte_count());
-            free_value(loader.image, byte_count, effects);
+            free_image(loader.image, effects);
         }
     }
+}
+
+fn free_image(image: Option<Box<Image>>, effects: &mut Effects) {
+    let byte_count = image.as_ref().map_or(0, |image| image.shard.table.get_byte_count());
+    free_value(image, byte_count, effects);
 }
 
 /// Orders the holders of `shard`: this machine's store first, then the others in an order that

@@ -223,7 +223,7 @@ impl Node for Server {
     fn handle_event(&mut self, now: Time, Event(result): Event, effects: &mut Effects) {
         self.meter.stop_interval(now);
         match result {
-            JobResult::Loaded(loaded) => self.handle_loaded(now, loaded),
+            JobResult::Loaded(loaded) => self.handle_loaded(now, loaded, effects),
             JobResult::PartEncoded { run_id, part } if run_id == self.run.id => {
                 self.handle_encoded_part(part, effects);
             }

@@ -13,6 +13,10 @@ use crate::protocol::control::Preload;
 use crate::protocol::traffic::Pressure;
 use crate::world::peek_shard;
 
+/// Undoing this much takes a few milliseconds. Minutes of play take seconds, for which the tick
+/// thread would send no heartbeat, so that one rollback would cause the next.
+const MAX_INLINE_UNDO_BYTES: usize = 1 << 20;
+
 impl Server {
     pub(super) fn handle_placement(&mut self, placement: Arc<Placement>, effects: &mut Effects) {
         self.reporter.request_status();
@@ -65,12 +69,15 @@ impl Server {
         self.update_owners();
 
         self.retain_loaders(effects, |_, loader| is_member && loader.origin == placement.base);
+        let (base, is_inline) = (placement.base, self.sum_journal_bytes() <= MAX_INLINE_UNDO_BYTES);
         for (shard, mut owned) in std::mem::take(&mut self.shards) {
-            let is_kept = is_member && self.executor.owns_shard(shard);
-            if is_kept && owned.roll_back(placement.base, self.config.defects).is_some() {
-                self.activate_shard(owned, placement.base);
-            } else {
+            if !is_member || !self.executor.owns_shard(shard) || owned.get_tail(base).is_none() {
                 free_shard(owned, effects);
+            } else if is_inline {
+                owned.roll_back(base, self.config.defects);
+                self.activate_shard(owned, base);
+            } else {
+                self.start_undoing(owned, base, effects);
             }
         }
     }
@@ -156,6 +163,6 @@ impl Server {
 }
 
 fn free_shard(owned: OwnedShard, effects: &mut Effects) {
-    let byte_count = owned.shard.table.get_byte_count();
+    let byte_count = owned.shard.table.get_byte_count() + owned.get_journal_bytes();
     free_value(owned, byte_count, effects);
 }

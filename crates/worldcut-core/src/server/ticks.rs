@@ -84,7 +84,7 @@ impl Server {
         ticker.due = Some((due + TICK_PERIOD).max(now.saturating_sub(TICK_PERIOD)));
         ticker.last_flush = now;
         ticker.pending_shards.extend(self.shards.keys().rev());
-        ticker.journal_bytes = self.shards.values().map(|owned| owned.get_journal_bytes()).sum();
+        self.run.ticker.journal_bytes = self.sum_journal_bytes();
         self.executor.tick += 1;
     }
 
