@@ -34,7 +34,7 @@ struct Ban {
     cause: String,
     end_time: Duration,
     duration: Duration,
-    /// The stores that the server could not use, and on which lane.
+    /// The server's `failed_stores`, which it forgets if it restarts.
     stores: BTreeMap<NodeId, Lane>,
 }
 
@@ -65,6 +65,7 @@ impl Evictions {
         self.admissions.has_passed(server)
             || is_rolling_back
                 && !self.bans.contains_key(&server)
+                && health.servers[&server].status.failed_stores.is_empty()
                 && self.admissions.list_unreached(server, health).is_empty()
     }
 
@@ -181,7 +182,8 @@ impl Evictions {
                 && !is_banned(*server)
         });
         let list_peers = |server| {
-            let stores = self.bans.get(&server).into_iter().flat_map(|ban| ban.stores.clone());
+            let mut stores = health.servers[&server].status.failed_stores.clone();
+            stores.extend(self.bans.get(&server).into_iter().flat_map(|ban| &ban.stores));
             let peers = members.keys().map(|member| (*member, Lane::World)).chain(stores);
             peers.filter(|(peer, _)| health.is_up(*peer))
         };
@@ -220,7 +222,7 @@ impl Evictions {
                 Stall::Write => "cannot write to stores that are up",
                 Stall::Read => "cannot read from stores that are up",
             };
-            let stores = list_failed_stores(view, statuses[&server], stall);
+            let stores = statuses[&server].failed_stores.clone();
             self.ban_server(server, format!("{server} {failure}"), stores, health);
         }
     }
@@ -240,20 +242,6 @@ impl Evictions {
         tracing::warn!("banning {server} for {duration:.0?}: {cause}");
         self.bans
             .insert(server, Ban { cause, end_time: health.clock + duration, duration, stores });
-    }
-}
-
-fn list_failed_stores(view: View, status: &ServerStatus, stall: Stall) -> BTreeMap<NodeId, Lane> {
-    match stall {
-        Stall::Leader { .. } => BTreeMap::new(),
-        Stall::Write => {
-            let stores = status.unreachable.iter().filter(|node| node.role == Role::Store);
-            stores.map(|store| (*store, Lane::Archive)).collect()
-        }
-        Stall::Read => {
-            let groups = status.missing_shards.iter().map(|shard| view.placement.get_group(*shard));
-            groups.flat_map(|group| &group.stores).map(|store| (*store, Lane::Bulk)).collect()
-        }
     }
 }
 

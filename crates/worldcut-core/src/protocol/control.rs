@@ -9,8 +9,11 @@
 //! 3. **Complete.** When every part is durable and the audit passes, the leader commits `e` through
 //!    Raft and announces `complete = e`. That also supersedes any earlier open snapshot.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
+use super::Lane;
 use crate::audit::Audit;
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
 use crate::placement::Pins;
@@ -96,6 +99,9 @@ pub struct ServerStatus {
     /// The nodes that have been silent for the failure timeout: servers that owe an acknowledgement,
     /// stores that a part waits for, and the leader.
     pub unreachable: Vec<NodeId>,
+    /// The stores that the server cannot use, and on which lane. A server that has been removed
+    /// repeats its last list, so that any leader knows what to probe before it readmits it.
+    pub failed_stores: BTreeMap<NodeId, Lane>,
     /// An inconsistency that only a rollback repairs.
     pub fault: Option<String>,
     /// The handler that ended this server's previous process, until it has been quarantined.

@@ -1,11 +1,12 @@
 //! What the server tells the leader, and when.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Effects, Server};
-use crate::ids::NodeId;
+use crate::ids::{NodeId, Role, ShardId};
 use crate::node::Time;
-use crate::protocol::Message;
+use crate::protocol::{Lane, Message};
 use crate::protocol::control::ServerStatus;
 use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK};
 
@@ -24,6 +25,8 @@ pub(super) struct Reporter {
     due: Time,
     /// The last status had `has_changes` or `needs_cut`.
     has_reported: (bool, bool),
+    /// As of the server's last status as a member.
+    failed_stores: BTreeMap<NodeId, Lane>,
 }
 
 impl Reporter {
@@ -82,6 +85,15 @@ impl Server {
         nodes
     }
 
+    fn update_failed_stores(&mut self, missing_shards: &[ShardId], unreachable: &[NodeId]) {
+        let Some(placement) = self.get_placement() else { return };
+        let unread = missing_shards.iter().flat_map(|shard| &placement.get_group(*shard).stores);
+        let unwritten = unreachable.iter().filter(|node| node.role == Role::Store);
+        let unwritten = unwritten.map(|store| (*store, Lane::Archive));
+        self.reporter.failed_stores =
+            unwritten.chain(unread.map(|store| (*store, Lane::Bulk))).collect();
+    }
+
     fn build_status(&mut self, now: Time, term: u64) -> ServerStatus {
         self.reporter.sequence += 1;
         let is_load_due = now >= self.meter.get_last_report() + LOAD_PERIOD;
@@ -91,6 +103,9 @@ impl Server {
             .loaders
             .iter()
             .filter(|(id, loader)| self.executor.owns_shard(**id) && loader.is_missing());
+        let missing_shards: Vec<_> = missing.map(|(shard, _)| *shard).collect();
+        let unreachable = self.list_unreachable(now);
+        self.update_failed_stores(&missing_shards, &unreachable);
         ServerStatus {
             incarnation: self.config.incarnation,
             sequence: self.reporter.sequence,
@@ -102,7 +117,7 @@ impl Server {
             is_loaded: self.run.is_member && self.is_loaded(),
             is_preloaded: self.run.is_member
                 && self.loaders.values().all(|loader| loader.is_ready()),
-            missing_shards: missing.map(|(shard, _)| *shard).collect(),
+            missing_shards,
             load_error: self.loaders.values().find_map(|loader| loader.blockage.clone()),
             has_changes: self.has_changes(),
             needs_cut: self.needs_cut(),
@@ -111,7 +126,8 @@ impl Server {
             parts: self.run.uploader.list_durable_parts(),
             finished_rewrite_id: self.run.rewrite.finished_id,
             heartbeat_delay_ms: self.reporter.mean_delay.as_millis() as u32,
-            unreachable: self.list_unreachable(now),
+            unreachable,
+ failed_stores: self.reporter.failed_stores.clone(),
             fault: self.run.fault.clone(),
             fatal_handler: self.fatal_handler,
             load,

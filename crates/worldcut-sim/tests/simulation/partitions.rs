@@ -63,6 +63,21 @@ fn a_new_leader_does_not_readmit_a_partitioned_server() -> Result {
 }
 
 #[test]
+fn a_new_leader_does_not_readmit_a_server_that_cannot_use_the_stores() -> Result {
+    let outage = build_one_way_outage(&SERVERS[..1], &STORES);
+    let mut simulation = start_cluster_with_outage(outage, Duration::from_secs(70))?;
+    simulation.run_for(Duration::from_secs(18))?;
+    let leader = simulation.get_status()?.leader;
+    simulation.inject_fault(Fault::Stop(vec![leader], StopMode::Crash), Duration::from_secs(5));
+    simulation.run_for(Duration::from_secs(45))?;
+    let warnings = simulation.get_status()?.warnings;
+    assert_eq!(warnings, ["server-0 cannot join until it reaches store-0, store-1, store-2"]);
+    wait_for_all_members(&mut simulation)?;
+    assert_eq!(simulation.finish()?.rollback_count, 1);
+    Ok(())
+}
+
+#[test]
 fn clients_leave_a_gateway_that_can_only_receive() -> Result {
     let mut simulation = start_cluster(Plan { player_count: 6, ..Plan::without_faults(4) })?;
     let nodes = vec![GATEWAYS[0]];
