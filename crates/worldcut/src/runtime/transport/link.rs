@@ -1,6 +1,8 @@
 //! Links: lossy, bidirectional frame streams that outlive their connections.
 
 use std::convert::Infallible;
+use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
@@ -25,6 +27,9 @@ use crate::runtime::threads::{Task, get_io_runtime, run_on_io_thread};
 /// The timeouts of consecutive connection attempts. Short ones find a healed network sooner than
 /// the kernel's one-second SYN retransmission; the long one suits a slow network.
 const CONNECT_TIMEOUTS_MS: [u64; 4] = [250, 250, 250, 900];
+
+/// A timer of any length expires only after the runtime has polled its sockets.
+const SOCKET_POLL_DELAY: Duration = Duration::from_millis(2);
 
 /// The pause after a failed attempt, and so the longest time to notice a restarted peer.
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
@@ -277,7 +282,9 @@ impl Worker {
             Some(address) => match self.connect(address, connect_timeout).await {
                 Ok(stream) => {
                     _ = self.streams.send(Box::new(stream)).await;
-                    return;
+                    // If the attempt ended, `dial` could start another before the link takes this
+                    // stream. With three streams, one end may close the one that the other writes.
+                    return pending().await;
                 }
                 Err(error) => error,
             },
@@ -305,7 +312,12 @@ impl Worker {
     }
 
     async fn connect(&self, address: (String, u16), limit: Duration) -> io::Result<Stream> {
-        let socket = timeout(limit, TcpStream::connect(address)).await??;
+        let mut connect = pin!(TcpStream::connect(address));
+        let socket = match timeout(limit, &mut connect).await {
+            Ok(result) => result?,
+            // A thread that was descheduled for `limit` may not have polled the socket yet.
+            Err(_) => timeout(SOCKET_POLL_DELAY, connect).await??,
+        };
         connect_link(socket, &self.host.credentials, self.endpoint, self.id).await
     }
 
