@@ -65,22 +65,22 @@ impl Zone<'_> {
         self.shard.table.indexes.positions.get(&object).copied()
     }
 
-    /// Returns the id and kind of a uniformly chosen object, which may be the zone's own. It takes
-    /// one draw for each object that has left the zone, divided by the number that are in it.
+    /// Returns the id and kind of a uniformly chosen object, which may be the zone's own.
     pub fn pick_random_object(&mut self) -> (ObjectId, &str) {
         let (table, executor) = (&self.shard.table, &mut *self.executor);
-        // Some slots hold only a directory entry. The zone's own object ends the search.
+        let object_count = table.indexes.object_count;
+        // Slots are drawn ahead, so some are for another zone or for objects that have left.
         loop {
             let Some((shard, slot)) = executor.random_slots.pop() else {
-                let slots = (0..PREFETCH_COUNT)
-                    .map(|_| executor.random.random_range(0..table.get_slot_count()));
+                let slots =
+                    (0..PREFETCH_COUNT).map(|_| executor.random.random_range(0..object_count));
                 executor.random_slots.extend(slots.map(|slot| (self.shard.id, slot)));
                 let slots = executor.random_slots.iter();
                 prefetch_objects(slots.map(|(_, slot)| table.get_slot(*slot).1));
                 continue;
             };
             if shard == self.shard.id
-                && slot < table.get_slot_count()
+                && slot < object_count
                 && let (id, object) = table.get_slot(slot)
                 && let Some(meta) = object.get_meta()
             {

@@ -151,6 +151,7 @@ struct Scan {
 
 #[derive(Default)]
 pub(crate) struct Table {
+    /// The objects that are here come first, and then the ids that have only a directory entry.
     objects: IndexMap<ObjectId, Object, FixedState>,
     /// The slot of the object that was last found or picked, which is nearly always the next one
     /// to be looked up. That spares a handler the cache misses of the hash index.
@@ -190,6 +191,7 @@ impl Table {
         (*id, object)
     }
 
+    #[cfg(test)]
     pub fn get_slot_count(&self) -> usize {
         self.objects.len()
     }
@@ -227,7 +229,7 @@ impl Table {
         if let Some(scan) = &mut self.scan {
             capture_object(id, object, scan_id, &mut scan.images);
         }
-        let mut higher_rows = Vec::new();
+        let (mut higher_rows, old_count) = (Vec::new(), self.indexes.object_count);
         let is_bulk = rows.size_hint().0 > BULK_ROW_COUNT;
         for (key, mut after) in rows {
             if is_bulk {
@@ -270,9 +272,25 @@ impl Table {
             object.rows.reserve_exact(higher_rows.len());
             object.rows.extend(higher_rows.into_iter().rev());
         }
-        if object.rows.is_empty() {
+        let (is_empty, new_count) = (object.rows.is_empty(), self.indexes.object_count);
+        let slot = match new_count == old_count {
+            true => slot,
+            false => self.move_slot(slot, old_count.min(new_count)),
+        };
+        if is_empty {
             self.objects.swap_remove_index(slot);
         }
+    }
+
+    /// Exchanges the object that was just written at `slot` with that at `target`, and returns
+    /// `target`. The other one is yielded first, since it may move past the cursor of a scan.
+    fn move_slot(&mut self, slot: usize, target: usize) -> usize {
+        if let Some(scan) = &mut self.scan {
+            let (id, object) = self.objects.get_index_mut(target).expect("the slot is in use");
+            capture_object(*id, object, self.scan_id, &mut scan.images);
+        }
+        self.objects.swap_indices(slot, target);
+        target
     }
 
     /// Overwrites part of a component's row while the table is being loaded. A merged layer can
@@ -407,9 +425,11 @@ mod tests {
     fn write_random_rows(table: &mut Table, random: &mut Pcg64Mcg, count: usize) {
         for _ in 0..count {
             let key = RowKey::new(20, random.random_range(0..5));
+            let key = if key.key == 0 { RowKey::META } else { key };
             let bytes = vec![random.random(); random.random_range(0..40)];
             let value = random.random_bool(0.4).then(|| Value::from(&bytes[..]));
             table.write_row(ObjectId(random.random_range(0..30)), key, value);
+            assert!(table.objects.values().is_sorted_by_key(|object| !object.is_present()));
         }
     }
 

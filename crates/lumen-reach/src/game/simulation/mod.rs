@@ -245,7 +245,7 @@ impl ZoneTick<'_, '_> {
 
     /// Returns a uniformly chosen game object of this zone that `is_suitable` accepts.
     fn pick_object(&mut self, is_suitable: impl Fn(ObjectId, Kind) -> bool) -> Option<ObjectId> {
-        // Picks are slow in a zone that most objects have left, and few are needed to try them all.
+        // In a zone that most objects have left, few picks are needed to try them all.
         (0..MAX_OBJECT_PICK_COUNT.min(16 * self.zone.get_object_count())).find_map(|_| {
             let (object, kind) = self.zone.pick_random_object();
             is_suitable(object, Kind::from_name(kind)?).then_some(object)
