@@ -1,5 +1,6 @@
 //! The asynchronous SDK: handles to a background task that owns the connection.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -23,6 +24,8 @@ pub struct ClientOptions {
     pub silence_timeout: Duration,
     /// How long [`Client::connect`] tries. Later reconnects have no limit.
     pub connect_timeout: Duration,
+    /// How `wss://` gateways are verified. `None` trusts the system's certificate authorities.
+    pub tls_config: Option<Arc<rustls::ClientConfig>>,
 }
 
 impl ClientOptions {
@@ -33,6 +36,7 @@ impl ClientOptions {
             resubmit_lost: false,
             silence_timeout: Duration::from_secs(2),
             connect_timeout: Duration::from_secs(30),
+            tls_config: None,
         }
     }
 }

@@ -11,7 +11,9 @@ use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async_with_config};
+use tokio_tungstenite::{
+    Connector, MaybeTlsStream, WebSocketStream, connect_async_tls_with_config,
+};
 
 use crate::protocol::{ClientFrame, GatewayFrame};
 use crate::{
@@ -135,7 +137,8 @@ impl Worker {
     async fn run_connection(&mut self, url: &str) -> Result<Infallible, Interruption> {
         let silence_timeout = self.options.silence_timeout;
         let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
-        let connect = connect_async_with_config(url, Some(config), true);
+        let connector = self.options.tls_config.clone().map(Connector::Rustls);
+        let connect = connect_async_tls_with_config(url, Some(config), true, connector);
         let (mut socket, _) = timeout(silence_timeout, connect).await??;
         self.session.set_token(self.token.borrow().clone());
         let mut control_frame = Some(self.session.start_connection());

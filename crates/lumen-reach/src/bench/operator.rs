@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use tokio::sync::watch;
 use worldcut::cluster::Cluster;
-use worldcut_client::{Client, ClientOptions, Json};
+use worldcut_client::{Client, Json};
 use worldcut_core::ids::{Generation, ObjectId, ShardId};
 use worldcut_core::protocol::session::Principal;
 use worldcut_core::topology::WorldMap;
@@ -45,8 +45,7 @@ impl Operator {
         let actor = ObjectId::from_zone(ShardId(0));
         let token =
             cluster.issue_token_with_lifetime(actor, Principal::Operator, TOKEN_LIFETIME)?;
-        let client =
-            Client::connect(ClientOptions::new(cluster.list_gateway_urls(), token)).await?;
+        let client = Client::connect(cluster.build_client_options(token)?).await?;
         Ok(Self { client, map: cluster.get_topology().map })
     }
 

@@ -119,3 +119,24 @@ fn up_restores_a_snapshot_once_however_many_machines_pass_the_flag() {
     cluster.run_command(&format!("up --detach --restore {id}"));
     assert_eq!(cluster.get_gold_gain(&payee), 2);
 }
+
+#[test]
+fn migrate_trusts_the_configured_gateway_certificate_and_no_other() {
+    let directory = tempfile::tempdir().unwrap();
+    let [certificate, key] = ["certificate", "key"].map(|name| directory.path().join(name));
+    let write_certificate = || {
+        let generated = rcgen::generate_simple_self_signed(["play.example.com".into()]).unwrap();
+        std::fs::write(&certificate, generated.cert.pem()).unwrap();
+        std::fs::write(&key, generated.signing_key.serialize_pem()).unwrap();
+    };
+    write_certificate();
+    let cluster = TestCluster::start(&format!(
+        "--set gateway.tls_certificate={certificate:?} --set gateway.tls_key={key:?}"
+    ));
+    let [object, other] = cluster.find_characters();
+    let (id, server) = (object["id"].as_str().unwrap(), other["server"].as_str().unwrap());
+    let arguments = format!("migrate --object {id} --to-server {server}");
+    cluster.run_command(&arguments);
+    write_certificate();
+    cluster.expect_error(&arguments, "invalid peer certificate");
+}

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 use worldcut_client::protocol::ErrorCode;
-use worldcut_client::{ActionResult, Client, ClientError, ClientOptions, Outcome};
+use worldcut_client::{ActionResult, Client, ClientError, Outcome};
 use worldcut_core::ids::{Epoch, NodeId, ObjectId, Role, ShardId};
 use worldcut_core::names::join_names;
 use worldcut_core::placement::Placement;
@@ -211,7 +211,7 @@ impl Cluster {
         // An actor has one connection at a time, so concurrent commands use different zones.
         let shard = rand::random_range(0..self.get_topology().map.get_shard_count()) as u16;
         let token = self.issue_token(ObjectId::from_zone(ShardId(shard)), Principal::Operator)?;
-        let mut options = ClientOptions::new(self.list_gateway_urls(), token);
+        let mut options = self.build_client_options(token)?;
         options.resubmit_lost = true;
         let client = Client::connect(options).await?;
         match client.submit(&action).await?.wait_for_outcome().await {

@@ -39,12 +39,14 @@ pub(crate) use node::NodeOptions;
 pub use rustix::process::Signal;
 pub use splits::{CellReport, SplitReport};
 pub use status::{NodeDetails, NodeReport, State, Status};
+use worldcut_client::ClientOptions;
 use worldcut_core::ids::{NodeId, ObjectId, Role};
 use worldcut_core::protocol::session::Principal;
 use worldcut_core::topology::{Machine, MachineIndex, Topology, WorldMap};
 
 use self::ports::PortAllocator;
 use crate::admin::AdminClient;
+use crate::runtime::tls::load_client_config;
 use crate::runtime::{AUTHORITY_FILE, Credentials};
 use crate::token::TokenKey;
 
@@ -269,6 +271,15 @@ impl Cluster {
         let topology = self.get_topology();
         let format_url = |node| format_public_url(&topology, node, self.get_gateway_scheme());
         topology.list_nodes(Role::Gateway).map(format_url).collect()
+    }
+
+    /// Returns the options of a client with `token`, which trusts `gateway.tls_certificate` if
+    /// this host has that file.
+    pub fn build_client_options(&self, token: String) -> Result<ClientOptions> {
+        let certificate = self.config.get_settings().gateway.tls_certificate.as_deref();
+        let tls_config =
+            certificate.filter(|path| path.exists()).map(load_client_config).transpose()?;
+        Ok(ClientOptions { tls_config, ..ClientOptions::new(self.list_gateway_urls(), token) })
     }
 
     fn get_gateway_scheme(&self) -> &'static str {

@@ -1,13 +1,15 @@
 //! The operator's certificate for a public port: a gateway's `wss://` or a manager's `https://`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use rustls::ServerConfig;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
 use tokio_rustls::TlsAcceptor;
 
 /// Loads the settings `tls_certificate` and `tls_key` of `section`, unless both are absent.
@@ -35,4 +37,68 @@ pub(crate) fn load_acceptor(
             format!("{section}.tls_key does not belong to {section}.tls_certificate")
         })?;
     Ok(Some(TlsAcceptor::from(Arc::new(config))))
+}
+
+/// Returns a configuration that accepts the first certificate of `chain_path` under any name, and
+/// any other that the system trusts. Commands reach a gateway at its host's address, which a
+/// certificate for the game's public name does not cover.
+pub(crate) fn load_client_config(chain_path: &Path) -> Result<Arc<ClientConfig>> {
+    let pinned = CertificateDer::from_pem_file(chain_path)
+        .with_context(|| format!("cannot read the certificate {}", chain_path.display()))?;
+    let mut roots = RootCertStore::empty();
+    // The verifier needs one root, even on a host that has none.
+    roots.add(pinned.clone())?;
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    let provider = Arc::new(aws_lc_rs::default_provider());
+    let standard = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone());
+    let verifier = PinningVerifier { pinned, standard: standard.build()? };
+    let builder =
+        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+    let builder = builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier));
+    Ok(Arc::new(builder.with_no_client_auth()))
+}
+
+/// The handshake's signature still proves that the peer has the key of `pinned`.
+#[derive(Debug)]
+struct PinningVerifier {
+    pinned: CertificateDer<'static>,
+    standard: Arc<WebPkiServerVerifier>,
+}
+
+impl ServerCertVerifier for PinningVerifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer,
+        intermediates: &[CertificateDer],
+        name: &ServerName,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        if *certificate == self.pinned {
+            return Ok(ServerCertVerified::assertion());
+        }
+        self.standard.verify_server_cert(certificate, intermediates, name, ocsp_response, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.standard.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.standard.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.standard.supported_verify_schemes()
+    }
 }
