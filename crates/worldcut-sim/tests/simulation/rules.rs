@@ -1,6 +1,8 @@
 //! One scenario for each rule of the design that is easy to get wrong. Each takes a plan, so that
 //! [`crate::defects`] can show that it fails without its rule.
 
+use std::time::Duration;
+
 use worldcut_client::Outcome;
 use worldcut_core::codec::{self, Slice};
 use worldcut_core::ids::{ObjectId, ShardId};
@@ -109,6 +111,26 @@ pub fn undo_several_open_epochs(plan: Plan) -> Result {
     assert!(matches!(simulation.get_outcome(saved), Some(Outcome::Durable(_))));
     assert_eq!(simulation.get_outcome(first_undone), Some(&Outcome::Lost));
     assert_eq!(simulation.get_outcome(second_undone), Some(&Outcome::Lost));
+    Ok(())
+}
+
+#[test]
+fn a_long_undo_runs_in_a_job_and_outlasts_a_second_rollback() -> Result {
+    let mut simulation = start_cluster(Plan { canvas_bytes: 600_000, ..build_manual_plan() })?;
+    let epoch = simulation.get_server_epoch(SERVERS[0]);
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Write(_)));
+    let mut actions = Vec::new();
+    for offset in 0..3 {
+        actions.push(simulation.submit_action(0, Operation::Scribble { offset, length: 9 }));
+        wait_for_result(&mut simulation, actions[offset])?;
+        cut_servers(&mut simulation, &SERVERS)?;
+    }
+    simulation.inject_fault(Fault::SlowJobs(SERVERS[0]), Duration::from_secs(5));
+    force_rollback(&mut simulation, SERVERS[1])?;
+    force_rollback(&mut simulation, SERVERS[2])?;
+    assert!(simulation.get_placement().base < epoch);
+    assert_eq!(simulation.finish()?.rollback_count, 2);
+    assert!(actions.iter().all(|it| simulation.get_outcome(*it) == Some(&Outcome::Lost)));
     Ok(())
 }
 
