@@ -199,7 +199,12 @@ impl Server {
     }
 
     /// Returns `owned` to snapshot `base` in a job, and then activates it like a loaded shard.
-    pub(super) fn start_undoing(&mut self, mut owned: OwnedShard, base: Epoch, effects: &mut Effects) {
+    pub(super) fn start_undoing(
+        &mut self,
+        mut owned: OwnedShard,
+        base: Epoch,
+        effects: &mut Effects,
+    ) {
         let (shard, defects) = (owned.shard.id, self.config.defects);
         let mut loader = Loader { id: self.generate_id(), ..Loader::new(shard, base) };
         loader.spawn_job(JobClass::Urgent, effects, move |image| {

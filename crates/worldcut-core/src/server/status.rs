@@ -6,8 +6,8 @@ use std::time::Duration;
 use super::{Effects, Server};
 use crate::ids::{NodeId, Role, ShardId};
 use crate::node::Time;
-use crate::protocol::{Lane, Message};
 use crate::protocol::control::ServerStatus;
+use crate::protocol::{Lane, Message};
 use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK};
 
 const LOAD_PERIOD: Duration = Duration::from_millis(500);
@@ -127,7 +127,7 @@ impl Server {
             finished_rewrite_id: self.run.rewrite.finished_id,
             heartbeat_delay_ms: self.reporter.mean_delay.as_millis() as u32,
             unreachable,
- failed_stores: self.reporter.failed_stores.clone(),
+            failed_stores: self.reporter.failed_stores.clone(),
             fault: self.run.fault.clone(),
             fatal_handler: self.fatal_handler,
             load,
