@@ -8,6 +8,7 @@ mod load;
 mod population;
 #[cfg(test)]
 mod tests;
+mod zipf;
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,7 @@ pub use event::{Event, EventKind, Target};
 pub use layout::Layout;
 pub use load::{Burst, Hotspot, Load, MixedAction, Phase};
 pub use population::{Population, TargetChoice};
+pub use zipf::ZipfRanks;
 
 /// A validated workload file.
 #[derive(Clone, Debug, PartialEq, Deserialize)]

@@ -5,10 +5,10 @@ use std::ops::{Range, RangeInclusive};
 use num_integer::Integer;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
-use rand_distr::Zipf;
 use worldcut::ObjectId;
 
 use super::layout::{pack_id, unpack_id};
+use super::zipf::ZipfRanks;
 use super::{Kind, Layout, Load};
 
 /// A set of objects of a new world, indexed from 0 in order of their initial servers.
@@ -43,8 +43,8 @@ impl Popularity {
     }
 
     /// Returns a Zipf-distributed index, or `None` if `count` is 0.
-    fn choose_index(self, exponent: f64, generator: &mut impl Rng) -> Option<u32> {
-        let rank = generator.sample(Zipf::new(f64::from(self.count), exponent).ok()?) as u64;
+    fn choose_index(self, ranks: &ZipfRanks, generator: &mut impl Rng) -> Option<u32> {
+        let rank = u64::from(ranks.choose_rank(self.count, generator)?);
         Some((rank * u64::from(self.stride) % u64::from(self.count)) as u32)
     }
 
@@ -75,7 +75,14 @@ impl Population {
 
     /// Returns the member at `index`, which is below [`Self::get_count`].
     pub fn get_object(&self, index: u32) -> ObjectId {
-        let server = self.segments.partition_point(|segment| segment.first_index <= index) - 1;
+        // Most populations are spread evenly, and the guess spares their search's cache misses.
+        let guess = u64::from(index) * self.segments.len() as u64 / u64::from(self.get_count());
+        let server = match &self.segments[guess as usize] {
+            segment if index.wrapping_sub(segment.first_index) < segment.popularity.count => {
+                guess as usize
+            }
+            _ => self.segments.partition_point(|segment| segment.first_index <= index) - 1,
+        };
         let segment = &self.segments[server];
         let ordinal = segment.ordinals.start + index - segment.first_index;
         pack_id(self.shards_per_server, server as u32, ordinal)
@@ -113,19 +120,19 @@ impl Population {
     }
 
     /// Returns a Zipf-distributed member. The popular ones are scattered over the servers.
-    pub fn choose_zipf(&self, exponent: f64, generator: &mut impl Rng) -> Option<ObjectId> {
-        Some(self.get_object(self.popularity.choose_index(exponent, generator)?))
+    pub fn choose_zipf(&self, ranks: &ZipfRanks, generator: &mut impl Rng) -> Option<ObjectId> {
+        Some(self.get_object(self.popularity.choose_index(ranks, generator)?))
     }
 
     /// Returns a Zipf-distributed member among those that are created on `server`.
     pub fn choose_on_server(
         &self,
         server: u32,
-        exponent: f64,
+        ranks: &ZipfRanks,
         generator: &mut impl Rng,
     ) -> Option<ObjectId> {
         let segment = &self.segments[server as usize];
-        let offset = segment.popularity.choose_index(exponent, generator)?;
+        let offset = segment.popularity.choose_index(ranks, generator)?;
         Some(pack_id(self.shards_per_server, server, segment.ordinals.start + offset))
     }
 }
@@ -137,7 +144,7 @@ pub struct TargetChoice {
     hot_set: Population,
     hot_fraction: f64,
     neighbor_fraction: f64,
-    exponent: f64,
+    ranks: ZipfRanks,
 }
 
 impl TargetChoice {
@@ -154,7 +161,7 @@ impl TargetChoice {
             hot_fraction: if hot_set.get_count() > 0 { hot_fraction } else { 0.0 },
             hot_set,
             neighbor_fraction: load.neighbor_fraction,
-            exponent: load.zipf_exponent,
+            ranks: ZipfRanks::new(load.zipf_exponent),
         }
     }
 
@@ -175,11 +182,10 @@ impl TargetChoice {
     ) -> Option<ObjectId> {
         if generator.random_bool(self.neighbor_fraction)
             && let Some(server) = neighbors.choose(generator)
-            && let Some(target) =
-                self.population.choose_on_server(*server, self.exponent, generator)
+            && let Some(target) = self.population.choose_on_server(*server, &self.ranks, generator)
         {
             return Some(target);
         }
-        self.population.choose_zipf(self.exponent, generator)
+        self.population.choose_zipf(&self.ranks, generator)
     }
 }

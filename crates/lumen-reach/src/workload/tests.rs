@@ -108,9 +108,9 @@ fn popular_targets_are_scattered_over_servers() {
     let (_, layout) = create_layout();
     let population = layout.get_population(Kind::Shop..=Kind::BankAccount);
     let mut generator = layout.create_generator(ObjectId(0));
-    let mut counts = BTreeMap::<ObjectId, u32>::new();
+    let (ranks, mut counts) = (ZipfRanks::new(1.0), BTreeMap::<ObjectId, u32>::new());
     for _ in 0..100_000 {
-        *counts.entry(population.choose_zipf(1.0, &mut generator).unwrap()).or_default() += 1;
+        *counts.entry(population.choose_zipf(&ranks, &mut generator).unwrap()).or_default() += 1;
     }
     let popular = counts.iter().filter(|(_, count)| **count > 1_000);
     assert!(popular.clone().all(|(id, _)| population.is_popular(*id)));

@@ -11,7 +11,7 @@ use crate::game::actions::{
     Action, Buy, Consume, Deposit, Exchange, Give, Goods, Inspect, Inventory, Loot, Move, Pay,
     Payment, Sale, Sell, Steal, TradeAccept, TradeOffer, Withdraw,
 };
-use crate::workload::{Kind, Layout, Load, MixedAction, TargetChoice};
+use crate::workload::{Kind, Layout, Load, MixedAction, TargetChoice, ZipfRanks};
 
 /// The longest move along each axis. About one move in 50 enters another zone.
 const MAX_STEP: f32 = 2.0;
@@ -66,6 +66,7 @@ impl Character {
 /// Chooses actions as one [`Load`] prescribes.
 pub struct Chooser {
     pub load: Load,
+    pub ranks: ZipfRanks,
     mix: Vec<(MixedAction, f64)>,
     characters: TargetChoice,
     shops: TargetChoice,
@@ -78,6 +79,7 @@ impl Chooser {
             |kinds| TargetChoice::new(layout, kinds, load, load.hotspot.action_fraction);
         Self {
             load: load.clone(),
+            ranks: ZipfRanks::new(load.zipf_exponent),
             mix: load.action_mix.clone().into_iter().collect(),
             characters: create_choice(Kind::Character..=Kind::Character),
             shops: create_choice(Kind::Shop..=Kind::Shop),

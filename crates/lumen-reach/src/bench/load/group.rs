@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rand::{RngExt, SeedableRng};
-use rand_distr::Zipf;
 use rand_pcg::Pcg64Mcg;
 use worldcut_client::protocol::{ClientFrame, GatewayFrame};
 use worldcut_core::ids::{NodeId, ObjectId, Role};
@@ -84,9 +83,7 @@ impl PlayerGroup {
     }
 
     pub fn set_load(&mut self, load: &Load) {
-        if *load != self.chooser.load {
-            self.chooser = Chooser::new(&self.layout, load);
-        }
+        self.chooser = Chooser::new(&self.layout, load);
     }
 
     /// Returns how many of this worker's players the load has online. They are the first slots.
@@ -148,8 +145,9 @@ impl PlayerGroup {
         let target = self.chooser.choose_character(actor, &self.layout, &mut self.generator);
         let target = target.and_then(|target| self.indices.get(&target).copied());
         let partner_index = target.filter(|index| *index < online_count).or_else(|| {
-            let others = Zipf::new(online_count as f64 - 1.0, self.chooser.load.zipf_exponent);
-            let other = self.generator.sample(others.ok()?) as usize - 1;
+            let other_count = (online_count as u32).saturating_sub(1);
+            let other = self.chooser.ranks.choose_rank(other_count, &mut self.generator)?;
+            let other = other as usize - 1;
             Some(other + usize::from(other >= index))
         })?;
         let slots = self.slots.get_disjoint_mut([index, partner_index]).ok()?;

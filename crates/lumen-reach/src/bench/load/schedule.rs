@@ -6,10 +6,9 @@
 use std::collections::VecDeque;
 
 use rand::{RngExt, SeedableRng};
-use rand_distr::Zipf;
 use rand_pcg::Pcg64Mcg;
 
-use crate::workload::{Load, Workload};
+use crate::workload::{Load, Workload, ZipfRanks};
 
 /// The load is constant within a slice, and its arrivals fall at random times in it.
 const SLICE_S: f64 = 0.01;
@@ -31,6 +30,7 @@ pub enum ArrivalKind {
 pub struct Schedule {
     workload: Workload,
     load: Load,
+    has_load_changed: bool,
     generator: Pcg64Mcg,
     slice_count: u64,
     /// The fraction of an arrival that earlier slices left over, by [`ArrivalKind`].
@@ -43,6 +43,7 @@ impl Schedule {
         Self {
             workload: workload.clone(),
             load: workload.load.clone(),
+            has_load_changed: false,
             generator: Pcg64Mcg::seed_from_u64(workload.seed),
             slice_count: 0,
             remainders: [0.0; 2],
@@ -50,9 +51,10 @@ impl Schedule {
         }
     }
 
-    /// Returns the load of the slice that the last [`Self::pop_arrival`] reached.
-    pub fn get_load(&self) -> &Load {
-        &self.load
+    /// Returns the load of the slice that the last [`Self::pop_arrival`] reached, unless it is the
+    /// one that the last call returned, or the workload's first.
+    pub fn take_changed_load(&mut self) -> Option<&Load> {
+        std::mem::take(&mut self.has_load_changed).then_some(&self.load)
     }
 
     /// Returns the next arrival if it is due at `time_s`.
@@ -71,20 +73,21 @@ impl Schedule {
     fn generate_slice(&mut self) {
         let start_s = self.get_slice_start_s();
         self.slice_count += 1;
-        self.load = self.workload.get_load(start_s + SLICE_S / 2.0);
+        let load = self.workload.get_load(start_s + SLICE_S / 2.0);
+        self.has_load_changed |= std::mem::replace(&mut self.load, load) != self.load;
         let Load { players, actions_per_s, reconnects_per_s, actor_zipf, burst, .. } = self.load;
         let burst_s = burst.integrate_factor(start_s + SLICE_S) - burst.integrate_factor(start_s);
         for (kind, expected_count, exponent) in [
             (ArrivalKind::Action, actions_per_s * burst_s, actor_zipf),
             (ArrivalKind::Reconnect, reconnects_per_s * SLICE_S, 0.0),
         ] {
-            let Ok(ranks) = Zipf::new(players.into(), exponent) else { return };
+            let ranks = ZipfRanks::new(exponent);
             let count = self.remainders[kind as usize] + expected_count;
             self.remainders[kind as usize] = count.fract();
             for _ in 0..count as u64 {
                 let time_s = start_s + self.generator.random_range(0.0..SLICE_S);
-                let rank = self.generator.sample(ranks) as u32 - 1;
-                self.arrivals.push_back(Arrival { time_s, rank, kind });
+                let Some(rank) = ranks.choose_rank(players, &mut self.generator) else { return };
+                self.arrivals.push_back(Arrival { time_s, rank: rank - 1, kind });
             }
         }
         self.arrivals

@@ -156,11 +156,17 @@ impl Worker {
     fn run_step(&mut self) {
         let now = self.update_time();
         while let Some(arrival) = self.schedule.pop_arrival(self.group.recorder.time_s) {
-            self.group.set_load(self.schedule.get_load());
+            self.update_load();
             self.group.handle_arrival(arrival);
         }
-        self.group.set_load(self.schedule.get_load());
+        self.update_load();
         self.group.fire_timers(now);
+    }
+
+    fn update_load(&mut self) {
+        if let Some(load) = self.schedule.take_changed_load() {
+            self.group.set_load(load);
+        }
     }
 
     fn handle_order(&mut self, order: Order) {
