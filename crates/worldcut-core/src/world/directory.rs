@@ -29,31 +29,40 @@ pub(crate) struct Location {
 }
 
 /// A fixed-size cache of where objects last answered from. A wrong hint costs two more hops.
-pub(crate) struct Hints(Vec<Option<(ObjectId, ShardId)>>);
+pub(crate) struct Hints {
+    /// A byte of each entry's hash, or 0. Most lookups find no hint, and read only this small table.
+    fingerprints: Vec<u8>,
+    entries: Vec<(ObjectId, ShardId)>,
+}
 
 impl Default for Hints {
     fn default() -> Self {
-        Self(vec![None; HINT_COUNT])
+        let entry = (ObjectId(0), ObjectId(0).get_home());
+        Self { fingerprints: vec![0; HINT_COUNT], entries: vec![entry; HINT_COUNT] }
     }
 }
 
 impl Hints {
     pub fn guess_shard(&self, object: ObjectId) -> ShardId {
-        match self.0[Self::get_index(object)] {
-            Some((cached, shard)) if cached == object => shard,
-            _ => object.get_home(),
+        let (index, fingerprint) = Self::hash_object(object);
+        match self.fingerprints[index] == fingerprint && self.entries[index].0 == object {
+            true => self.entries[index].1,
+            false => object.get_home(),
         }
     }
 
     pub fn record_shard(&mut self, object: ObjectId, shard: ShardId) {
         // An object at home needs no entry, and must not evict one.
         if self.guess_shard(object) != shard {
-            self.0[Self::get_index(object)] = Some((object, shard));
+            let (index, fingerprint) = Self::hash_object(object);
+            (self.fingerprints[index], self.entries[index]) = (fingerprint, (object, shard));
         }
     }
 
-    fn get_index(object: ObjectId) -> usize {
-        (object.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize % HINT_COUNT
+    /// Returns the index and the fingerprint of the object's entry.
+    fn hash_object(object: ObjectId) -> (usize, u8) {
+        let hash = object.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        ((hash >> 32) as usize % HINT_COUNT, (hash >> 56) as u8 | 1)
     }
 }
 
