@@ -1,7 +1,6 @@
 //! Colored traffic into and out of the world: batches from servers, and requests from gateways.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use smallvec::SmallVec;
 
@@ -11,7 +10,6 @@ use crate::api::Zone;
 use crate::codec;
 use crate::defect::Defect;
 use crate::ids::{Epoch, NodeId, ObjectId, ShardId};
-use crate::node::Time;
 use crate::protocol::Message;
 use crate::protocol::session::{EventKind, SessionEvent, SessionEvents, SessionRequests};
 use crate::protocol::traffic::{Payload, Traffic};
@@ -21,9 +19,6 @@ use crate::world::{peek_destination, push_message, split_message};
 /// One step applies at most this many messages, or stops once it has passed this many bytes.
 const STEP_MESSAGE_COUNT: u32 = 512;
 const STEP_MESSAGE_BYTES: usize = 1 << 20;
-
-/// During a tick, outputs wait this long for others to the same destination.
-const TICK_LINGER: Duration = Duration::from_millis(1);
 
 impl Server {
     pub(super) fn handle_traffic(&mut self, from: NodeId, traffic: Traffic, effects: &mut Effects) {
@@ -123,12 +118,8 @@ impl Server {
         prefetch_objects(tables.iter().filter_map(|(table, id)| table.get_object(*id)));
     }
 
-    /// Sends what handlers have produced, unless the running tick is about to add to it.
-    pub(super) fn flush_outputs(&mut self, now: Time, effects: &mut Effects) {
-        if self.run.ticker.is_in_tick() && now < self.run.ticker.last_flush + TICK_LINGER {
-            return;
-        }
-        self.run.ticker.last_flush = now;
+    /// Sends what handlers have produced.
+    pub(super) fn flush_outputs(&mut self, effects: &mut Effects) {
         self.flush_mail(effects);
         self.flush_border_sets(effects);
         let (generation, color) = (self.executor.generation, self.executor.epoch);

@@ -25,14 +25,15 @@ pub(super) struct Usage {
 
 /// What one poll did.
 #[derive(Clone, Copy)]
-pub(super) struct Activity {
-    pub message_count: u32,
-    pub ticked_shard: Option<ShardId>,
+pub(super) enum Activity {
+    Tick(ShardId),
+    /// It applied this many messages.
+    Messages(u32),
 }
 
 pub(super) struct Meter {
     interval: Option<(Time, Activity)>,
-    /// A moving average over the polls that only applied messages.
+    /// A moving average over the polls that applied messages.
     message_cost: Duration,
     tick_times: BTreeMap<ShardId, Duration>,
     /// The arrival of the first request since the last poll.
@@ -71,17 +72,12 @@ impl Meter {
     }
 
     pub fn stop_interval(&mut self, now: Time) {
-        let Some((start, Activity { message_count, ticked_shard })) = self.interval.take() else {
-            return;
-        };
+        let Some((start, activity)) = self.interval.take() else { return };
         let elapsed = now - start;
-        match ticked_shard {
-            Some(shard) => {
-                let tick_time = elapsed.saturating_sub(self.message_cost * message_count);
-                *self.tick_times.entry(shard).or_default() += tick_time;
-            }
+        match activity {
+            Activity::Tick(shard) => *self.tick_times.entry(shard).or_default() += elapsed,
             // The cap keeps one preemption from dominating the average.
-            None => {
+            Activity::Messages(message_count) => {
                 let sample = (elapsed / message_count).min(self.message_cost * 4);
                 self.message_cost =
                     (self.message_cost * 15 + sample) / 16 + Duration::from_nanos(1);

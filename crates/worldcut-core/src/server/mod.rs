@@ -239,12 +239,15 @@ impl Node for Server {
     fn poll(&mut self, now: Time, effects: &mut Effects) -> Time {
         self.meter.stop_interval(now);
         self.meter.stop_requests(now);
+        if self.continue_tick(now) {
+            return now;
+        }
         let mut deadline = Time::MAX;
         if let Some(placement) = self.get_placement() {
             self.expire_preload(now, &placement, effects);
             deadline = self.poll_loaders(now, &placement, effects);
             deadline = deadline.min(self.run_world(now));
-            self.flush_outputs(now, effects);
+            self.flush_outputs(effects);
             if self.run.is_running && !self.run.inbox.is_empty() {
                 deadline = now;
             }

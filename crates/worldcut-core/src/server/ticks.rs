@@ -20,6 +20,10 @@ const PHASE_COUNT: u32 = 25;
 /// The most ticks that a server runs without waiting, to keep its schedule.
 pub(super) const MAX_LATE_TICKS: u64 = 2;
 
+/// During a tick, the server turns to everything else once per this much of the tick's own work.
+/// A backlog of messages therefore cannot stretch a short tick, and a long tick delays no message.
+const TICK_SLICE: Duration = Duration::from_millis(1);
+
 /// A tick should start within this time of being due, and end this long before the next one is.
 const TICK_MARGIN: Duration = Duration::from_millis(10);
 
@@ -31,7 +35,8 @@ pub(super) struct Ticker {
     /// The shards that have yet to finish the current tick, last first.
     pending_shards: Vec<ShardId>,
     progress: TickProgress,
-    pub last_flush: Time,
+    /// The time of the current slice's first step.
+    slice_start: Option<Time>,
     /// The memory that journals held at the start of the tick.
     pub journal_bytes: usize,
 }
@@ -43,6 +48,18 @@ impl Ticker {
 }
 
 impl Server {
+    /// Runs one step of the current tick, unless there is none or its slice has ended.
+    pub(super) fn continue_tick(&mut self, now: Time) -> bool {
+        let ticker = &mut self.run.ticker;
+        if !ticker.is_in_tick() || now >= *ticker.slice_start.get_or_insert(now) + TICK_SLICE {
+            ticker.slice_start = None;
+            return false;
+        }
+        let ticked_shard = self.run_tick_step();
+        self.meter.start_interval(now, Activity::Tick(ticked_shard));
+        true
+    }
+
     /// Returns the time by which the current tick should end, or else the next one start.
     pub fn get_tick_deadline(&self) -> Time {
         match self.run.ticker.due {
@@ -52,7 +69,7 @@ impl Server {
         }
     }
 
-    /// Applies some messages, or runs one step of the tick, and returns when there is more to do.
+    /// Starts a tick if one is due, applies some messages, and returns when there is more to do.
     pub(super) fn run_world(&mut self, now: Time) -> Time {
         if !self.run.is_running {
             return Time::MAX;
@@ -66,10 +83,8 @@ impl Server {
             self.start_tick(now, due);
         }
         let message_count = self.apply_messages();
-        if let Some(shard) = self.run_tick_step() {
-            self.meter.start_interval(now, Activity { message_count, ticked_shard: Some(shard) });
-        } else if message_count >= MIN_TIMED_MESSAGE_COUNT {
-            self.meter.start_interval(now, Activity { message_count, ticked_shard: None });
+        if message_count >= MIN_TIMED_MESSAGE_COUNT {
+            self.meter.start_interval(now, Activity::Messages(message_count));
         } else if !self.run.ticker.is_in_tick() {
             return self.run.ticker.due.unwrap_or(now);
         }
@@ -82,16 +97,15 @@ impl Server {
         self.meter.record_tick(now, ticker.last_start.replace(now).map(|start| now - start));
         // A late tick shortens the next gap, which keeps the rate; a long delay is not made up.
         ticker.due = Some((due + TICK_PERIOD).max(now.saturating_sub(TICK_PERIOD)));
-        ticker.last_flush = now;
         ticker.pending_shards.extend(self.shards.keys().rev());
         self.run.ticker.journal_bytes = self.sum_journal_bytes();
         self.executor.tick += 1;
     }
 
-    /// Returns the shard whose step it ran, if any.
-    fn run_tick_step(&mut self) -> Option<ShardId> {
+    /// Returns the shard whose step it ran.
+    fn run_tick_step(&mut self) -> ShardId {
         let ticker = &mut self.run.ticker;
-        let id = *ticker.pending_shards.last()?;
+        let id = *ticker.pending_shards.last().expect("a tick is under way");
         let owned = self.shards.get_mut(&id).filter(|_| self.executor.owns_shard(id));
         let is_finished = owned.is_none_or(|owned| {
             let (game, executor) = (&*self.game, &mut self.executor);
@@ -101,7 +115,7 @@ impl Server {
             ticker.pending_shards.pop();
             ticker.progress = TickProgress::default();
         }
-        Some(id)
+        id
     }
 
     fn update_pressure(&mut self) {

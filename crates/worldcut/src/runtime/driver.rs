@@ -20,7 +20,7 @@ use super::{Credentials, FaultHooks};
 const EVENT_QUEUE_CAPACITY: usize = 4096;
 
 /// How long a busy node is polled before its sockets are. A tick has dozens of short slices.
-const YIELD_PERIOD: Duration = Duration::from_micros(250);
+const YIELD_PERIOD: Duration = Duration::from_micros(500);
 
 /// Runs `node` on the calling thread until a tool sends it [`Message::Stop`].
 pub fn run_node<N: Node + 'static>(
