@@ -11,7 +11,8 @@ from .processes import LONG_FAULT_S, SHORT_FAULT_S
 FIRST_BAN_S = 10
 # Longer than a few snapshot intervals, and too short for any failure detector.
 CUT_DELAY_S = 0.25
-CUT_DELAY_COUNT = 16
+CUT_DELAY_COUNT = 8
+SILENT_LOAD = QUIET_LOAD | {"view_updates_per_s": 0}
 
 
 def build_partition(peers: list[Json]) -> Json:
@@ -81,11 +82,17 @@ async def lose_messages(nemesis: Nemesis) -> None:
 
 
 async def delay_cuts(nemesis: Nemesis) -> None:
-    """A server misses the leader's cuts, and little but its players' actions can announce them."""
-    async with override_load(nemesis.cluster, QUIET_LOAD):
+    """A server misses the leader's cuts, so only its gateways can tell it what clients have seen.
+
+    No message passes between servers, since any would announce the cut too.
+    """
+    cluster, players = nemesis.cluster, nemesis.players
+    async with players.pause_actions(), override_load(cluster, SILENT_LOAD):
         for _ in range(CUT_DELAY_COUNT):
             separate_nodes(nemesis, *await nemesis.select_nodes("server", "leader"))
-            await asyncio.sleep(CUT_DELAY_S)
+            for session in players.sessions * 3:
+                await session.submit_action({"kind": "inspect"})
+                await asyncio.sleep(CUT_DELAY_S / (3 * len(players.sessions)))
             await nemesis.clear_hooks()
             await asyncio.sleep(CUT_DELAY_S)
 
