@@ -10,7 +10,9 @@ from ..client import describe_answer, open_client
 from ..cluster import wait_until
 from ..history import Json
 from ..nemesis import Fault, Nemesis
+from .processes import kill_cluster
 
+SITES = ("action", "request", "timer")
 # The timer is in a complete snapshot before it is due, so that every recovery finds it.
 TIMER_DELAY_TICKS = 20
 TICKS_PER_S = 20
@@ -71,12 +73,18 @@ async def provoke_quarantine(nemesis: Nemesis, site: str, failure: str) -> None:
     await expect_answer(nemesis, culprit, build_action("request", None, other), "ok")
 
 
+async def restart_with_quarantine(nemesis: Nemesis) -> None:
+    """The timer is still due after a cold start of the same binary, and must not run again."""
+    await provoke_quarantine(nemesis, "timer", "abort")
+    await kill_cluster(nemesis)
+
+
 FAULTS: dict[str, Fault] = {
-    f"{failure}_in_{site}": (
-        partial(provoke_panic, site=site)
-        if failure == "panic"
-        else partial(provoke_quarantine, site=site, failure=failure)
-    )
-    for failure in ("panic", "abort", "hang")
-    for site in ("action", "request", "timer")
+    **{f"panic_in_{site}": partial(provoke_panic, site=site) for site in SITES},
+    **{
+        f"{failure}_in_{site}": partial(provoke_quarantine, site=site, failure=failure)
+        for failure in ("abort", "hang")
+        for site in SITES
+    },
+    "restart_with_quarantine": restart_with_quarantine,
 }
