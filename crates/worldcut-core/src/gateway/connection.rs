@@ -67,6 +67,9 @@ struct Session {
     is_attach_due: bool,
     /// Present once `sync` has been sent in the current generation.
     window: Option<Window>,
+    /// The unacknowledged durable results of the last window, until the next `sync`. Nearly every
+    /// player has one, and querying them all would delay the first results after a rollback.
+    durable_results: Vec<(u64, ActionResult)>,
     timer: RetryTimer,
 }
 
@@ -152,6 +155,7 @@ impl Connection {
         if let Some(window) = session.window.take() {
             session.ack_seq = window.get_ack_seq();
             context.outbox.release_window(context.socket, &window);
+            session.durable_results = window.into_durable_results();
         }
         session.timer = RetryTimer::default();
         session.is_attach_due = self.id.is_some() && context.view.is_ready();
@@ -210,6 +214,7 @@ impl Session {
             shard,
             is_attach_due: false,
             window: None,
+            durable_results: Vec::new(),
             timer: RetryTimer::default(),
         })
     }
@@ -298,6 +303,10 @@ impl Session {
                     resume: encode_resume(resume),
                     restored,
                 }));
+                let results = std::mem::take(&mut self.durable_results);
+                for (seq, result) in results.into_iter().filter(|_| restored.is_none()) {
+                    self.handle_result(seq, result, context);
+                }
             }
             EventKind::Result { seq, epoch, is_ok, json } => {
                 self.handle_result(seq, decode_result(epoch, is_ok, &json), context);

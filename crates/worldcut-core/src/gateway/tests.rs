@@ -359,3 +359,19 @@ fn a_silent_leader_closes_connections_only_if_epochs_advance() {
     fixture.advance_time(100);
     assert_eq!(fixture.take_outputs(), ["result 1 in 20", "Overloaded"]);
 }
+
+#[test]
+fn a_rollback_repeats_durable_results_without_a_query() {
+    let mut fixture = Fixture::with_actions(3);
+    fixture.answer_action(1, 1, 5);
+    fixture.answer_action(1, 2, 6);
+    fixture.announce_completion(1, 5);
+    assert_eq!(fixture.take_outputs(), ["result 1 in 5", "result 2 in 6", "durable [1] in 5"]);
+
+    fixture.start_generation(2, 6, 20);
+    fixture.start_generation(3, 6, 40);
+    assert_eq!(fixture.take_requests(), ["0@40 attach ack 0"]);
+    fixture.answer_attach(3, 3);
+    assert_eq!(fixture.take_outputs(), ["sync 3 next 3", "result 1 in 5", "durable [1] in 5"]);
+    assert_eq!(fixture.take_requests(), ["0@40 query 2 count 1"]);
+}

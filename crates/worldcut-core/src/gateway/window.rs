@@ -90,6 +90,15 @@ impl Window {
         })
     }
 
+    /// Returns the `seq` and result of each durable action. No rollback changes those.
+    pub fn into_durable_results(self) -> Vec<(u64, ActionResult)> {
+        let get_result = |(slot, seq)| match slot {
+            Slot::Durable(result) => Some((seq, result)),
+            _ => None,
+        };
+        self.slots.into_iter().zip(self.ack_seq + 1..).filter_map(get_result).collect()
+    }
+
     /// Stops at the first action that is not durable, whatever the client claims: the server
     /// forgets an acknowledged result.
     pub fn acknowledge(&mut self, ack_seq: u64) {
