@@ -10,7 +10,7 @@ use worldcut_client::protocol::{
 
 use super::outbox::Outbox;
 use super::resume::{decode_resume, encode_resume};
-use super::retry::RetryTimer;
+use super::retry::{AnswerDelay, RetryTimer};
 use super::tickets::TicketQueue;
 use super::view::ClusterView;
 use super::window::{Slot, Window};
@@ -39,11 +39,16 @@ pub(super) struct Context<'a> {
     pub view: &'a ClusterView,
     pub outbox: &'a mut Outbox,
     pub tickets: &'a mut TicketQueue,
+    pub answer_delay: &'a mut AnswerDelay,
 }
 
 impl Context<'_> {
     fn send_frame(&mut self, frame: GatewayFrame) {
         self.outbox.send_frame(self.socket, frame);
+    }
+
+    fn estimate_answer_delay(&self) -> Duration {
+        self.view.estimate_action_time().max(self.answer_delay.estimate_bound())
     }
 }
 
@@ -146,7 +151,7 @@ impl Connection {
     }
 
     pub fn handle_deadline(&mut self, context: &mut Context) -> Result<(), GatewayError> {
-        self.session.as_mut().map_or(Ok(()), |session| session.repeat_requests(context.view))
+        self.session.as_mut().map_or(Ok(()), |session| session.repeat_requests(context))
     }
 
     /// Drops what belongs to the previous generation, and attaches once the new one is ready.
@@ -179,7 +184,7 @@ impl Connection {
         let (Some(id), Some(session)) = (self.id, &mut self.session) else { return };
         while let Some(kind) = session.pop_request() {
             context.outbox.send_request(session.build_request(id, kind));
-            session.timer.start(context.now + context.view.estimate_action_time());
+            session.timer.start(context.now, context.estimate_answer_delay());
         }
     }
 
@@ -235,7 +240,11 @@ impl Session {
         })
     }
 
-    fn repeat_requests(&mut self, view: &ClusterView) -> Result<(), GatewayError> {
+    fn repeat_requests(&mut self, context: &Context) -> Result<(), GatewayError> {
+        if self.timer.postpone(context.now, context.estimate_answer_delay()) {
+            return Ok(());
+        }
+        let view = context.view;
         self.timer.expire();
         if view.is_leader_silent() {
             self.timer.reset_timeout_count();
@@ -295,6 +304,7 @@ impl Session {
                 let ack_seq = ack_seq.max(client_ack_seq).min(next_seq - 1);
                 self.window = Some(Window::new(ack_seq, next_seq));
                 (self.resume, self.is_attach_due) = (Some(resume), false);
+                self.timer.record_progress(context.now, context.answer_delay);
                 self.timer = RetryTimer::default();
                 context.send_frame(GatewayFrame::Sync(SyncFrame {
                     generation: context.view.get_generation(),
@@ -328,11 +338,12 @@ impl Session {
         context.outbox.add_provisional(result.epoch, context.socket, seq);
         context.send_frame(GatewayFrame::Result(ResultFrame { seq, result }));
         // Later results must not postpone the repeat of an earlier one that was lost.
-        if window.get_oldest_unanswered().is_none() {
-            self.timer = RetryTimer::default();
-        } else if is_oldest {
-            self.timer.record_progress();
-            self.timer.start(context.now + context.view.estimate_action_time());
+        if is_oldest {
+            self.timer.record_progress(context.now, context.answer_delay);
+            match window.get_oldest_unanswered() {
+                Some(_) => self.timer.start(context.now, context.estimate_answer_delay()),
+                None => self.timer = RetryTimer::default(),
+            }
         }
     }
 }

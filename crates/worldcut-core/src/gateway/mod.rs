@@ -29,6 +29,7 @@ use worldcut_client::protocol::{Action, ErrorCode, GatewayError, GatewayFrame, H
 
 use self::connection::{Connection, Context};
 use self::outbox::Outbox;
+use self::retry::AnswerDelay;
 use self::tickets::TicketQueue;
 use self::view::ClusterView;
 use crate::ids::{Incarnation, NodeId, ObjectId};
@@ -88,6 +89,7 @@ pub struct Gateway {
     unanswered_pings: BTreeSet<SocketId>,
     /// Each connection's [`Connection::get_deadline`].
     deadlines: BTreeSet<(Time, SocketId)>,
+    answer_delay: AnswerDelay,
     outbox: Outbox,
     next_heartbeat: Time,
 }
@@ -103,6 +105,7 @@ impl Gateway {
             dirty: IndexSet::default(),
             unanswered_pings: BTreeSet::new(),
             deadlines: BTreeSet::new(),
+            answer_delay: AnswerDelay::default(),
             outbox: Outbox::default(),
             next_heartbeat: Time::ZERO,
         }
@@ -128,7 +131,9 @@ impl Gateway {
         let Some(connection) = self.connections.get_mut(&socket) else { return };
         let (view, outbox, tickets) = (&self.view, &mut self.outbox, &mut self.tickets);
         let (old_id, old_deadline) = (connection.get_id(), connection.get_deadline());
-        let result = update(connection, &mut Context { now, socket, view, outbox, tickets });
+        let answer_delay = &mut self.answer_delay;
+        let mut context = Context { now, socket, view, outbox, tickets, answer_delay };
+        let result = update(connection, &mut context);
         let (id, deadline) = (connection.get_id(), connection.get_deadline());
         if id != old_id {
             old_id.map(|id| self.sockets_by_connection.swap_remove(&id));

@@ -13,9 +13,30 @@ const IMMEDIATE_REDIRECT_COUNT: u32 = 2;
 const FIRST_REDIRECT_DELAY: Duration = Duration::from_millis(1);
 const MAX_REDIRECT_DELAY: Duration = Duration::from_millis(50);
 
+/// How long the answers to a gateway's requests have lately taken. When a busy cluster answers
+/// late, a fixed timeout would repeat every request, and so double the load that made it late.
+#[derive(Default)]
+pub(super) struct AnswerDelay {
+    mean: Duration,
+}
+
+impl AnswerDelay {
+    /// Returns a time within which most answers arrive.
+    pub fn estimate_bound(&self) -> Duration {
+        (self.mean * 2).min(MAX_TIMEOUT)
+    }
+
+    fn record_sample(&mut self, delay: Duration) {
+        self.mean = (self.mean * 15 + delay.min(MAX_TIMEOUT)) / 16;
+    }
+}
+
 #[derive(Default)]
 pub(super) struct RetryTimer {
     deadline: Option<Time>,
+    /// Since when the oldest request has been unanswered, and when the current timeout started.
+    waiting_since: Option<Time>,
+    started_at: Time,
     /// A server asked for the repeat that is due at `deadline`.
     is_redirected: bool,
     redirect_count: u32,
@@ -41,16 +62,35 @@ impl RetryTimer {
         self.timeout_count = 0;
     }
 
-    /// Starts the timeout, which counts from the `expected` time of the answer, unless it is running.
-    pub fn start(&mut self, expected: Time) {
-        self.deadline.get_or_insert_with(|| {
-            let milliseconds = (expected + compute_timeout(self.timeout_count)).as_millis() as u64;
-            Time::from_millis(milliseconds.next_multiple_of(TIMEOUT_RESOLUTION_MS))
-        });
+    /// Starts the timeout, which counts from the answer's `expected_delay`, unless it is running.
+    pub fn start(&mut self, now: Time, expected_delay: Duration) {
+        if self.deadline.is_none() {
+            self.waiting_since.get_or_insert(now);
+            self.started_at = now;
+            self.deadline = Some(self.compute_deadline(expected_delay));
+        }
+    }
+
+    /// Extends a timeout that is due if `expected_delay` has grown, and returns whether it did.
+    pub fn postpone(&mut self, now: Time, expected_delay: Duration) -> bool {
+        let deadline = self.compute_deadline(expected_delay);
+        let is_postponed = !self.is_redirected && deadline > now;
+        if is_postponed {
+            self.deadline = Some(deadline);
+        }
+        is_postponed
+    }
+
+    fn compute_deadline(&self, expected_delay: Duration) -> Time {
+        let deadline = self.started_at + expected_delay + compute_timeout(self.timeout_count);
+        Time::from_millis((deadline.as_millis() as u64).next_multiple_of(TIMEOUT_RESOLUTION_MS))
     }
 
     /// Records that the oldest request has its answer. A repeat that a server asked for stays due.
-    pub fn record_progress(&mut self) {
+    pub fn record_progress(&mut self, now: Time, answer_delay: &mut AnswerDelay) {
+        if let Some(since) = self.waiting_since {
+            answer_delay.record_sample(now - since);
+        }
         let deadline = self.deadline.filter(|_| self.is_redirected);
         *self = Self { deadline, is_redirected: self.is_redirected, ..Self::default() };
     }

@@ -375,3 +375,18 @@ fn a_rollback_repeats_durable_results_without_a_query() {
     assert_eq!(fixture.take_outputs(), ["sync 3 next 3", "result 1 in 5", "durable [1] in 5"]);
     assert_eq!(fixture.take_requests(), ["0@40 query 2 count 1"]);
 }
+
+#[test]
+fn slow_answers_stop_causing_repeats_and_a_lost_request_is_still_repeated() {
+    let mut fixture = Fixture::with_actions(0);
+    let mut count_requests = |seq, delay_ms| {
+        fixture.submit_action(1, seq, 0);
+        fixture.advance_time(delay_ms);
+        fixture.answer_action(1, seq, 5);
+        fixture.take_requests().len()
+    };
+    assert_eq!(count_requests(1, 300), 2);
+    (2..10).for_each(|seq| _ = count_requests(seq, 300));
+    assert_eq!(count_requests(10, 300), 1);
+    assert_eq!(count_requests(11, 700), 2);
+}
