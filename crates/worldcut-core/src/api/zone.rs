@@ -72,8 +72,12 @@ impl Zone<'_> {
         // Slots are drawn ahead, so some are for another zone or for objects that have left.
         loop {
             let Some((shard, slot)) = executor.random_slots.pop() else {
-                let slots =
-                    (0..PREFETCH_COUNT).map(|_| executor.random.random_range(0..object_count));
+                // The batches grow, since a zone that needs few picks would waste most of a large one.
+                let (last_shard, last_count) = executor.last_slot_batch;
+                let count = if last_shard == self.shard.id { 2 * last_count } else { 4 };
+                let count = count.min(PREFETCH_COUNT);
+                executor.last_slot_batch = (self.shard.id, count);
+                let slots = (0..count).map(|_| executor.random.random_range(0..object_count));
                 executor.random_slots.extend(slots.map(|slot| (self.shard.id, slot)));
                 let slots = executor.random_slots.iter();
                 prefetch_objects(slots.map(|(_, slot)| table.get_slot(*slot).1));

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
-use super::BorderSet;
 use super::directory::Hints;
 use super::mail::Mail;
 use super::staging::Staging;
+use super::{BorderSet, PREFETCH_COUNT};
 use crate::api::{Error, Result};
 use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
@@ -50,6 +50,8 @@ pub(crate) struct Executor {
     pub random: Pcg64Mcg,
     /// Random slots that were drawn ahead, so that their objects could be prefetched together.
     pub random_slots: Vec<(ShardId, usize)>,
+    /// The shard and the size of the last batch of `random_slots`.
+    pub last_slot_batch: (ShardId, usize),
     pub hints: Hints,
     pub staging: Staging,
     pub scratch: Vec<u8>,
@@ -83,6 +85,7 @@ impl Executor {
             defects,
             random: Pcg64Mcg::seed_from_u64(seed),
             random_slots: Vec::new(),
+            last_slot_batch: (ShardId(0), PREFETCH_COUNT),
             hints: Hints::default(),
             staging: Staging::default(),
             scratch: Vec::new(),
