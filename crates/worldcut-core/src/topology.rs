@@ -1,6 +1,6 @@
 //! The machines and nodes of a cluster, and the map of its world.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,18 @@ impl Topology {
 
     pub fn get_machine(&self, node: NodeId) -> Option<MachineIndex> {
         self.nodes.get(&node).map(|address| address.machine)
+    }
+
+    /// Several machines may share a host, as all those of a local cluster do.
+    pub fn count_hosts(&self) -> usize {
+        self.machines.values().map(|machine| &machine.host).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Lists the nodes on the host of `node`, itself included.
+    pub fn list_host_nodes(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let get_host = |node| Some(&self.machines.get(&self.get_machine(node)?)?.host);
+        let host = get_host(node);
+        self.nodes.keys().copied().filter(move |other| get_host(*other) == host)
     }
 }
 

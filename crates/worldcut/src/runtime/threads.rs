@@ -78,7 +78,10 @@ pub(super) fn abort_on_panic<T>(work: impl FnOnce() -> T) -> T {
 }
 
 pub(super) fn count_cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
+    // The standard library reads the control group's files on each call.
+    static COUNT: LazyLock<usize> =
+        LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+    *COUNT
 }
 
 /// A spawned future, which is cancelled when this value is dropped.

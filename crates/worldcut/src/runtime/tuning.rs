@@ -43,18 +43,13 @@ impl HugePageSwitch {
 
 /// Returns the servers on the host of `id` for each of its cores.
 pub(super) fn count_servers_per_core(id: NodeId, topology: &Topology) -> f32 {
-    let servers = list_host_nodes(id, topology).filter(|node| node.role == Role::Server);
+    let servers = topology.list_host_nodes(id).filter(|node| node.role == Role::Server);
     servers.count() as f32 / count_cores() as f32
-}
-
-fn list_host_nodes(id: NodeId, topology: &Topology) -> impl Iterator<Item = NodeId> {
-    let get_host = |node| Some(&topology.machines.get(&topology.get_machine(node)?)?.host);
-    topology.nodes.keys().copied().filter(move |node| get_host(*node) == get_host(id))
 }
 
 /// Call this before the process starts threads, which inherit the priority.
 pub(crate) fn tune_process(id: NodeId, topology: &Topology) -> io::Result<()> {
-    let node_count = list_host_nodes(id, topology).count();
+    let node_count = topology.list_host_nodes(id).count();
     let system = rustix::system::sysinfo();
     let memory_bytes = system.totalram as u64 * u64::from(system.mem_unit);
     if node_count as u64 * HUGE_PAGE_OVERHEAD_BYTES > memory_bytes / 4 {

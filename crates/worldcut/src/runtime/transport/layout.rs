@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::settings::{TransportMode, TransportSettings};
 use worldcut_core::topology::{Topology, order_by_rack};
@@ -12,7 +12,7 @@ use worldcut_core::topology::{Topology, order_by_rack};
 const MAX_DIRECT_SERVER_COUNT: usize = 24;
 const MAX_DIRECT_HOST_COUNT: usize = 5;
 
-/// The shortest default cycle of relays on several hosts, where a packet costs more.
+/// The shortest default linger on several hosts, where a packet costs more.
 const MIN_NETWORK_LINGER_US: u64 = 5_000;
 
 /// How often relays may wake the servers of a cluster on one host. That takes about two cores.
@@ -30,7 +30,7 @@ pub fn list_relays(topology: &Topology, settings: &TransportSettings) -> Vec<Nod
     let gateways: HashMap<_, _> = gateways.map(|id| (topology.nodes[&id].machine, id)).collect();
     let server_count = topology.list_nodes(Role::Server).count();
     let is_small =
-        server_count <= MAX_DIRECT_SERVER_COUNT && count_hosts(topology) <= MAX_DIRECT_HOST_COUNT;
+        server_count <= MAX_DIRECT_SERVER_COUNT && topology.count_hosts() <= MAX_DIRECT_HOST_COUNT;
     let relay_count = match (settings.mode, settings.relay_count) {
         (TransportMode::Direct, _) => 0,
         (TransportMode::Auto, _) if is_small => 0,
@@ -46,22 +46,18 @@ pub fn list_relays(topology: &Topology, settings: &TransportSettings) -> Vec<Nod
 /// one host, half as many relays have a quarter of the links between them, and no network to fill.
 fn choose_relay_count(topology: &Topology, server_count: usize, gateway_count: usize) -> usize {
     let root = (server_count + gateway_count).isqrt().max(2);
-    match count_hosts(topology) {
+    match topology.count_hosts() {
         1 => (root / 2).max(2),
         count if count == topology.machines.len() && gateway_count <= 2 * root => gateway_count,
         _ => root,
     }
 }
 
-fn count_hosts(topology: &Topology) -> usize {
-    topology.machines.values().map(|machine| &machine.host).collect::<HashSet<_>>().len()
-}
-
 /// Returns the time between two writes of a relay to a busy server. Each wakes the server, so the
 /// default trades latency for CPU time as the cluster grows (`journal/transport.md`).
 pub fn choose_linger(topology: &Topology, settings: &TransportSettings) -> Duration {
     let server_count = u64::from(topology.map.get_initial_server_count());
-    let min_us = match count_hosts(topology) {
+    let min_us = match topology.count_hosts() {
         1 => (1_000_000 * server_count / MAX_HOST_WAKE_UPS_PER_S).min(MAX_DEFAULT_LINGER_US),
         _ => MIN_NETWORK_LINGER_US,
     };
@@ -78,7 +74,7 @@ pub fn find_relay_linger(topology: &Topology, settings: &TransportSettings) -> O
 /// for one thread (`journal/speed.md`).
 pub fn is_control_relayed(topology: &Topology, settings: &TransportSettings) -> bool {
     let server_count = topology.map.get_initial_server_count() as usize;
-    let max_direct_count = match count_hosts(topology) {
+    let max_direct_count = match topology.count_hosts() {
         1 => MAX_DIRECT_CONTROL_SERVER_COUNT,
         _ => MAX_DIRECT_SERVER_COUNT,
     };

@@ -13,6 +13,7 @@ mod listener;
 mod outbox;
 mod pending;
 mod relay;
+mod schedule;
 #[cfg(test)]
 mod tests;
 mod uplink;
@@ -37,9 +38,10 @@ use self::detour::Detours;
 use self::frame::{Frames, RelayFrame, append_frame};
 pub(crate) use self::layout::find_relay_linger;
 use self::link::{Endpoint, Input, LinkId, Links};
+use self::schedule::WritePeriods;
 use self::uplink::Uplink;
 use super::faults::convert_delay;
-use super::threads::{Task, get_io_runtime, run_on_io_thread};
+use super::threads::{Task, count_cores, get_io_runtime, run_on_io_thread};
 use super::{Credentials, FaultHooks};
 
 /// The number of queued inputs at which connections are no longer read.
@@ -86,6 +88,13 @@ impl Host {
 
     fn get_linger(&self) -> Duration {
         layout::choose_linger(&self.topology.read().unwrap(), &self.settings)
+    }
+
+    /// Returns `None` if the cluster has one host.
+    fn build_write_periods(&self) -> Option<WritePeriods> {
+        let (linger, topology) = (self.get_linger(), self.topology.read().unwrap());
+        (topology.count_hosts() > 1)
+            .then(|| WritePeriods::new(&topology, self.id, linger, count_cores()))
     }
 }
 

@@ -1,4 +1,4 @@
-//! The frames that wait in a relay, and the order in which its peers get them.
+//! The frames that wait in a relay, and the order in which its peers get them on one host.
 //!
 //! A write to a server wakes it, with cold caches, and it answers with a packet of its own. That
 //! costs several times as much as a write to another relay, which polls anyway. So a relay with
@@ -76,20 +76,30 @@ impl PendingFrames {
     }
 
     /// Passes the frames that are due in `phase` to `write`, which must empty the buffer.
-    pub fn write_due(&mut self, phase: Phase, mut write: impl FnMut(Endpoint, &mut Vec<u8>)) {
+    pub fn write_due(&mut self, phase: Phase, write: impl FnMut(Endpoint, &mut Vec<u8>)) {
         let mut written_count = 0;
+        let is_due = |peer: Endpoint| match (peer, peer.get_node().role, phase) {
+            (Endpoint::Relay(_), ..) => phase == Phase::Relays,
+            // A snapshot waits for the leader several times.
+            (_, Role::Manager, _) => true,
+            (.., Phase::Relays) => false,
+            (_, Role::Gateway, _) => true,
+            (.., Phase::Nodes { write_count }) => {
+                written_count += 1;
+                written_count <= write_count
+            }
+        };
+        self.write_if(is_due, write);
+    }
+
+    /// Like [`Self::write_due`], for the peers that `is_due` selects.
+    pub fn write_if(
+        &mut self,
+        mut is_due: impl FnMut(Endpoint) -> bool,
+        mut write: impl FnMut(Endpoint, &mut Vec<u8>),
+    ) {
         self.peers.retain(|peer| {
-            let is_due = match (*peer, peer.get_node().role, phase) {
-                (Endpoint::Relay(_), ..) => phase == Phase::Relays,
-                // A snapshot waits for the leader several times.
-                (_, Role::Manager, _) => true,
-                (.., Phase::Relays) => false,
-                (_, Role::Gateway, _) => true,
-                (.., Phase::Nodes { write_count }) => {
-                    written_count += 1;
-                    written_count <= write_count
-                }
-            };
+            let is_due = is_due(*peer);
             if is_due {
                 write(*peer, self.frames.get_mut(peer).expect("a listed peer has a buffer"));
             }

@@ -55,6 +55,13 @@ impl Node for ScriptedNode {
     }
 }
 
+/// Returns a loopback address that no other test uses.
+fn allocate_host() -> String {
+    static HOST_COUNT: AtomicU8 = AtomicU8::new(2);
+    let [low, high, ..] = std::process::id().to_le_bytes();
+    format!("127.{high}.{low}.{}", HOST_COUNT.fetch_add(1, Ordering::Relaxed))
+}
+
 #[derive(Clone)]
 pub struct TestCluster {
     pub topology: Arc<Topology>,
@@ -66,9 +73,7 @@ impl TestCluster {
     /// Lays out a server and a gateway on each machine. In relay mode every gateway relays.
     pub fn new(machine_count: u32, mode: TransportMode) -> Self {
         // With an address of its own, no other test can take a port while its node is stopped.
-        static CLUSTER_COUNT: AtomicU8 = AtomicU8::new(2);
-        let [low, high, ..] = std::process::id().to_le_bytes();
-        let host = format!("127.{high}.{low}.{}", CLUSTER_COUNT.fetch_add(1, Ordering::Relaxed));
+        let host = allocate_host();
         let machines = (0..machine_count).map(|rack| Machine { host: host.clone(), rack });
         let mut listeners = Vec::new();
         let topology = Topology::new(machines.collect(), WorldMap::new(machine_count, 1), |_| {
@@ -79,6 +84,12 @@ impl TestCluster {
         (settings.transport.mode, settings.transport.relay_count) = (mode, machine_count);
         settings.transport.relay_control = Some(true);
         Self { topology: Arc::new(topology), credentials: generate_credentials(), settings }
+    }
+
+    pub fn with_separate_hosts(mut self) -> Self {
+        let machines = Arc::make_mut(&mut self.topology).machines.values_mut();
+        machines.for_each(|machine| machine.host = allocate_host());
+        self
     }
 
     pub fn get_address(&self, id: NodeId) -> (String, u16) {

@@ -23,6 +23,12 @@ fn start_cluster() -> (TestCluster, [TestNode; 3], [TestNode; 3]) {
 fn start_cluster_without_direct_routes() -> (TestCluster, [TestNode; 3], [TestNode; 3]) {
     let cluster = TestCluster::new(3, TransportMode::Relay);
     let gateways = cluster.start_nodes(Role::Gateway);
+    let servers = start_servers_without_direct_routes(&cluster);
+    (cluster, servers, gateways)
+}
+
+/// Returns once the first two have exchanged messages.
+fn start_servers_without_direct_routes(cluster: &TestCluster) -> [TestNode; 3] {
     let servers = [0, 1, 2].map(|index| {
         let (id, mut view) = (NodeId::new(Role::Server, index), cluster.clone());
         let nodes = &mut std::sync::Arc::make_mut(&mut view.topology).nodes;
@@ -30,7 +36,16 @@ fn start_cluster_without_direct_routes() -> (TestCluster, [TestNode; 3], [TestNo
         view.start_node(id)
     });
     servers[0].assert_connected(&servers[1]);
-    (cluster, servers, gateways)
+    servers
+}
+
+#[test]
+fn relays_on_several_hosts_carry_messages_between_servers_and_to_the_leader() {
+    let cluster = TestCluster::new(3, TransportMode::Relay).with_separate_hosts();
+    let _gateways: [_; 3] = cluster.start_nodes(Role::Gateway);
+    let [manager] = cluster.start_nodes(Role::Manager);
+    let servers = start_servers_without_direct_routes(&cluster);
+    assert_control_contact(&manager, &servers[2]);
 }
 
 #[test]

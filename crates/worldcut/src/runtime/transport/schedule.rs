@@ -1,0 +1,139 @@
+//! When a relay writes to each peer, in a cluster on several hosts.
+//!
+//! A packet that leaves the host costs far more than one that stays, so only the former waits for
+//! the linger. The relay polls in short steps, and each peer has a period of its own. A message then
+//! waits once on its way, and not in both relays (`journal/real-machines.md`).
+
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use tokio::time::Instant;
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::topology::Topology;
+
+use super::link::Endpoint;
+
+/// The time between two polls of a busy relay.
+const MAX_STEP: Duration = Duration::from_micros(1_250);
+
+/// How often a relay may wake the servers of its host, for each core. That takes about 5% of it.
+const MAX_CORE_WAKE_UPS_PER_S: u32 = 800;
+
+/// A snapshot waits for the leader twice, so it gets this many writes per linger.
+const MANAGER_WRITES_PER_LINGER: u32 = 3;
+
+/// The shortest time between two writes to each peer.
+pub struct WritePeriods {
+    linger: Duration,
+    local_nodes: HashSet<NodeId>,
+    local_server_period: Duration,
+}
+
+impl WritePeriods {
+    /// `relay` is the gateway whose host has `core_count` cores.
+    pub fn new(topology: &Topology, relay: NodeId, linger: Duration, core_count: usize) -> Self {
+        let local_nodes: HashSet<_> = topology.list_host_nodes(relay).collect();
+        let server_count = local_nodes.iter().filter(|node| node.role == Role::Server).count();
+        let wake_ups_per_s = MAX_CORE_WAKE_UPS_PER_S * core_count as u32;
+        let period = Duration::from_secs(server_count as u64) / wake_ups_per_s;
+        Self { linger, local_nodes, local_server_period: period.min(linger) }
+    }
+
+    pub fn get_step(&self) -> Duration {
+        MAX_STEP.min(self.linger)
+    }
+
+    fn get_period(&self, peer: Endpoint) -> Duration {
+        let Endpoint::Node(node) = peer else { return self.linger };
+        match node.role {
+            Role::Manager => self.linger / MANAGER_WRITES_PER_LINGER,
+            _ if !self.local_nodes.contains(&node) => self.linger,
+            Role::Server => self.local_server_period,
+            _ => Duration::ZERO,
+        }
+    }
+}
+
+/// The earliest time of the next write to each peer.
+#[derive(Default)]
+pub struct WriteSchedule {
+    due_times: HashMap<Endpoint, Instant>,
+}
+
+impl WriteSchedule {
+    /// Makes `peer` due in the next step.
+    pub fn expedite_write(&mut self, peer: Endpoint) {
+        self.due_times.remove(&peer);
+    }
+
+    /// Returns whether `peer` is due in the step that starts at `now`, and if so starts its next
+    /// period. A step of lateness is made up, so that rounding to steps does not lengthen periods.
+    pub fn try_start_write(
+        &mut self,
+        now: Instant,
+        peer: Endpoint,
+        periods: &WritePeriods,
+    ) -> bool {
+        let (due, step) = (self.due_times.entry(peer).or_insert(now), periods.get_step());
+        let is_due = *due <= now + step / 2;
+        if is_due {
+            *due = (*due).max(now - step) + periods.get_period(peer);
+        }
+        is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use worldcut_core::topology::{Machine, WorldMap};
+
+    use super::*;
+
+    const LINGER: Duration = Duration::from_micros(7_500);
+    const STEP_COUNT: u32 = 60;
+
+    /// Returns the periods of `gateway-0`, on the first of two hosts with 4 cores.
+    fn build_periods(server_count: u32) -> WritePeriods {
+        let machines = (0..2).map(|rack| Machine { host: format!("host-{rack}"), rack });
+        let topology = Topology::new(machines.collect(), WorldMap::new(server_count, 1), |_| 0);
+        WritePeriods::new(&topology, NodeId::new(Role::Gateway, 0), LINGER, 4)
+    }
+
+    /// Counts the writes to a `peer` that has frames in each of [`STEP_COUNT`] steps.
+    fn count_writes(periods: &WritePeriods, peer: Endpoint) -> usize {
+        let (mut schedule, start) = (WriteSchedule::default(), Instant::now());
+        let times = (0..STEP_COUNT).map(|index| start + periods.get_step() * index);
+        times.filter(|now| schedule.try_start_write(*now, peer, periods)).count()
+    }
+
+    fn build_node(role: Role, index: u32) -> Endpoint {
+        Endpoint::Node(NodeId::new(role, index))
+    }
+
+    #[test]
+    fn only_peers_on_other_hosts_wait_for_the_linger() {
+        let peers = [
+            Endpoint::Relay(NodeId::new(Role::Gateway, 1)),
+            build_node(Role::Server, 1),
+            build_node(Role::Manager, 1),
+            build_node(Role::Server, 0),
+            build_node(Role::Gateway, 0),
+        ];
+        assert_eq!(peers.map(|peer| count_writes(&build_periods(16), peer)), [10, 10, 30, 30, 60]);
+    }
+
+    #[test]
+    fn the_servers_of_a_crowded_host_wait_for_the_linger_too() {
+        assert_eq!(count_writes(&build_periods(250), build_node(Role::Server, 0)), 10);
+    }
+
+    #[test]
+    fn an_expedited_write_starts_a_new_period() {
+        let (periods, peer) = (build_periods(16), build_node(Role::Server, 1));
+        let (mut schedule, start) = (WriteSchedule::default(), Instant::now());
+        assert!(schedule.try_start_write(start, peer, &periods));
+        schedule.expedite_write(peer);
+        assert!(schedule.try_start_write(start + LINGER / 2, peer, &periods));
+        assert!(!schedule.try_start_write(start + LINGER, peer, &periods));
+    }
+}
