@@ -85,7 +85,7 @@ fn open_existing(cli: &Cli, options: &Options, arguments: &WorkloadArguments) ->
     if arguments.workload.is_some() && load_config(cli, arguments)? != config {
         eprintln!("note: --workload is ignored, because the directory already has a world");
     }
-    if config != *cluster.get_config() {
+    if config.to_toml() != cluster.get_config().to_toml() {
         cluster.save_config(config)?;
         eprintln!(
             "note: --set was saved; a node that is already running reads it when it restarts"

@@ -130,10 +130,12 @@ impl Cluster {
             create_directory(&directory.join(name))?;
         }
         let credentials_directory = directory.join(CREDENTIALS_DIRECTORY);
+        let config = Config::load(directory.join(CONFIG_FILE))?;
+        let topology = load_topology(&directory)?;
         Ok(Self {
             executable: std::env::current_exe()?,
-            config: Arc::new(Config::load(directory.join(CONFIG_FILE))?),
-            topology: Arc::new(Mutex::new(Arc::new(load_topology(&directory)?))),
+            config: Arc::new(config.adapt_defaults(topology.count_hosts())),
+            topology: Arc::new(Mutex::new(Arc::new(topology))),
             credentials: Credentials::load(&credentials_directory)?,
             token_key: TokenKey::load(&credentials_directory)?,
             children: Arc::default(),
@@ -161,7 +163,7 @@ impl Cluster {
             "[cluster] cannot change in an existing cluster; use `server add` or `machine add`"
         );
         write_durably(&self.directory.join(CONFIG_FILE), &config.to_toml())?;
-        self.config = Arc::new(config);
+        self.config = Arc::new(config.adapt_defaults(self.get_topology().count_hosts()));
         Ok(())
     }
 
