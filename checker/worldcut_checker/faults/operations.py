@@ -4,15 +4,18 @@ import asyncio
 from functools import partial
 
 from ..background import freeze_world, override_load
+from ..client import open_client
 from ..cluster import wait_until
 from ..disks import wipe_disks
 from ..exports import list_different_objects
 from ..nemesis import Fault, Nemesis
 from .processes import disrupt_targets
+from .storage import wait_for_disk_errors
 
 # Long enough for several payments to reach a server that their target has just left.
 BOUNCE_DELAY_MS = 60
 PAYMENT_PERIOD_S = 0.01
+REWRITE_S = 0.5
 
 
 async def restart_cleanly(nemesis: Nemesis) -> None:
@@ -127,12 +130,27 @@ async def pay_migrating_character(nemesis: Nemesis) -> None:
             await players.settle_actions()
 
 
-async def compare_memory_with_archive(nemesis: Nemesis) -> None:
+async def rewrite_without_saving(nemesis: Nemesis) -> None:
+    """Fills the stores' disks, and gives each server megabytes of changes to undo."""
+    stores = await nemesis.cluster.list_nodes(role="store")
+    nemesis.set_hooks(stores, {"fill_disk": True})
+    async with open_client(nemesis.cluster, "0", "--operator") as operator:
+        # A frozen world writes nothing, so a disk fails only at the next action.
+        await operator.get_value("get_counters", shard=0)
+        await wait_for_disk_errors(nemesis, stores)
+        await operator.get_value("rewrite", fraction=1, over_s=REWRITE_S, size_factor=20)
+        await asyncio.sleep(2 * REWRITE_S)
+
+
+async def compare_memory_with_archive(nemesis: Nemesis, has_long_undo: bool = False) -> None:
     """A full snapshot is written from memory, so it shows a wrong undo, load or delta."""
     cluster = nemesis.cluster
     async with freeze_world(cluster, nemesis.players):
         expected = await cluster.export_new_snapshot()
+        if has_long_undo:
+            await rewrite_without_saving(nemesis)
         await crash_server(nemesis)
+        await nemesis.clear_hooks()
         records = await cluster.export_snapshot(await cluster.create_snapshot("--full"))
         ids = list_different_objects(expected, records)
         cluster.history.record_observation("P2", "objects that differ in memory", ids, [[]])
@@ -164,4 +182,5 @@ FAULTS: dict[str, Fault] = {
     "migrate": migrate_players,
     "pay_migrating_character": pay_migrating_character,
     "compare_memory_with_archive": compare_memory_with_archive,
+    "compare_after_long_undo": partial(compare_memory_with_archive, has_long_undo=True),
 }
