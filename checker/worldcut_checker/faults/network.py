@@ -89,11 +89,13 @@ async def delay_cuts(nemesis: Nemesis) -> None:
     cluster, players = nemesis.cluster, nemesis.players
     async with players.pause_actions(), override_load(cluster, SILENT_LOAD):
         for _ in range(CUT_DELAY_COUNT):
-            separate_nodes(nemesis, *await nemesis.select_nodes("server", "leader"))
+            servers, leaders = await nemesis.select_nodes("server", "leader")
+            separate_nodes(nemesis, servers, leaders)
             for session in players.sessions * 3:
                 await session.submit_action({"kind": "inspect"})
                 await asyncio.sleep(CUT_DELAY_S / (3 * len(players.sessions)))
-            await nemesis.clear_hooks()
+            # `clear_hooks` would run `status` first, and so lengthen the partition.
+            nemesis.set_hooks(servers + leaders, {})
             await asyncio.sleep(CUT_DELAY_S)
 
 
