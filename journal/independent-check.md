@@ -170,3 +170,42 @@ isolated.
 
 By hand, the new binary's `down` against running nodes of the first release could not reach them, and killed them without a
 final snapshot. It said so, and the changelog now says to run `down` with the old binary.
+
+## The remaining promises
+
+The checker did not cover faulty handlers, `repair`, the outbox, TLS, five voters, restores on several machines, or a host
+that is saturated without a paused node. It missed three deliberate defects.
+
+| Question | Options | Choice |
+|---|---|---|
+| A handler that aborts or publishes | Add actions to the reference game; run the examples; a game of the checker's own | Its own binary, which registers the reference game and four more actions. The shipped game must not let a player abort a server, and the examples have no economy, so the check of holdings would not apply. Each faulty handler mints gold first, and that check finds any trace of it. |
+| Repairs under load | Model them as actions; use objects that nothing else changes; a second currency | A second currency, on characters that play and migrate. Only repairs change it, so the allowed balances are a short list. Items and components are repaired in a frozen world. |
+| Five voters | New faults; targets that depend on the voter count | The targets `minority` and `majority`. The existing faults then test both sizes. |
+| Saturation | A load that fills the machine; all nodes on one core | One core. It disturbs no parallel run, and needs no particular hardware. |
+
+### The three defects
+
+| Defect | Why it was missed | What catches it |
+|---|---|---|
+| `CountBrokenChain` | A store caught up within a second, and nothing needed it before that. | The stores cannot reach each other. One misses some snapshots and returns, and another is killed. Nothing may become durable. |
+| `ParkStaleBounce` | It seemed to need the simulator's A-B-A schedule. It does not: any bounce that arrives after the next arrival report is parked. But every object migrated about every 12 s, which delivered the message. | Servers' messages take 60 ms, and players pay a character that migrates and then stays. A payment never finishes. |
+| `SkipActionColor` | The checker compared an action with its own session's results, which come from the same server and so are never ahead of it. | Results of the same gateway, and all results before the handshake, now count too. A server misses the leader's cuts for 0.25 s. With the usual actions that still caught nothing in two runs, presumably because some payment announced the cut first. With only `inspect` it gives 33 to 84 violations in a run. |
+
+Each was caught in two of two runs, with and without relays. The other ten were caught again, in one run each.
+
+### Findings
+
+| Finding at 8876dff | Cause |
+|---|---|
+| A late machine's `up --restore` revoked durable actions, as was known. The new fault failed there with 54 violations. | Each machine restored again. |
+| `repair` and `migrate` failed in a cluster with a private certificate. | They verified the gateway against the system's authorities and the host's address. |
+| A saved timer that aborts cost six rollbacks, one for each server, and one that hangs cost two. | The next owner ran it before the first had restarted and named it. |
+| After a cold start of the same binary that timer ended every server again. The shuffled order of two faults found it. | A cold start cleared the quarantine. |
+
+### Checks that were changed after they failed
+
+| Failure | Change |
+|---|---|
+| Under saturation, the `set_load` that ends the fault failed. The answer was cut off in the output, and `overloaded` is the documented one. | `overloaded` is repeated, and any other answer fails the run. The load was also lowered from 3,000,000 to 1,000,000 transfers a second, because players had waited 54 s of the allowed 60 on a core that other work shared. |
+| `status` had generation and snapshot 0 while a cluster from a backup was `starting`. | Allowed in that state and fault only. |
+| One rollback in `delay_cuts`, at a load average of 220. | The checker ran `status` before it healed the partition, which took 1.3 s and stretched 0.25 s to 1.65 s. It now heals at once. That is still below the timeout of 2 s; the rest was not isolated, and the next `status` commands took up to 5 s. |
