@@ -11,9 +11,6 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Handle, LocalOptions, Runtime};
 use tokio::task::JoinHandle;
 
-/// The nice value of the threads that run background jobs.
-const BACKGROUND_NICE_VALUE: i32 = 10;
-
 /// A pool passes its jobs to each idle thread in rotation, and each thread keeps its own cache of
 /// freed memory. With a long timeout, all the threads of one burst would stay (`journal/soak.md`).
 const IDLE_THREAD_TIMEOUT: Duration = Duration::from_millis(250);
@@ -65,9 +62,8 @@ pub(super) fn spawn_background_job(work: impl FnOnce() + Send + 'static) {
         let mut builder = Builder::new_current_thread();
         builder.thread_keep_alive(IDLE_THREAD_TIMEOUT);
         builder.max_blocking_threads(count_cores().clamp(2, 8)).thread_name("background");
-        // On Linux the nice value belongs to the calling thread, not to its process.
         #[cfg(target_os = "linux")]
-        builder.on_thread_start(|| _ = rustix::process::nice(BACKGROUND_NICE_VALUE));
+        builder.on_thread_start(super::tuning::demote_thread);
         builder.build().expect("the process can create a runtime")
     });
     POOL.spawn_blocking(|| abort_on_panic(work));

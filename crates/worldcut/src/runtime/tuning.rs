@@ -1,6 +1,7 @@
 //! Adapts a node's process to the number of nodes on its host (`journal/transport.md`).
 
 use std::io;
+use std::time::Duration;
 
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::topology::Topology;
@@ -14,6 +15,14 @@ const HUGE_PAGE_OVERHEAD_BYTES: u64 = 64 << 20;
 const MAX_NODES_PER_CORE: usize = 4;
 
 const CROWDED_SERVER_NICE_VALUE: i32 = 4;
+
+/// The time slice of gateways, relays, stores and managers. A thread that wakes with a shorter slice
+/// than the running one's preempts it, and gets no more processor time for that. So a message does
+/// not wait for a tick at each hop (`journal/real-machines.md`). Linux ignores it before 6.12.
+const FORWARDING_SLICE: Duration = Duration::from_micros(500);
+
+/// Added to the nice value of the threads that run background jobs.
+const BACKGROUND_NICE_INCREMENT: i32 = 10;
 
 /// Turns huge pages off for new faults while a server rewrites its state. Its memory grows then,
 /// and in a virtual machine one such fault can stop the tick thread for 35 ms
@@ -57,8 +66,43 @@ pub(crate) fn tune_process(id: NodeId, topology: &Topology) -> io::Result<()> {
     }
     // A manager or a relay does work for many servers, so with an equal share of a busy host it
     // would be the first to fall behind.
-    if id.role == Role::Server && node_count > MAX_NODES_PER_CORE * count_cores() {
+    let is_crowded = node_count > MAX_NODES_PER_CORE * count_cores();
+    if id.role == Role::Server && is_crowded {
         rustix::process::nice(CROWDED_SERVER_NICE_VALUE)?;
     }
+    if id.role != Role::Server && !is_crowded {
+        set_fair_policy(libc::SCHED_OTHER, FORWARDING_SLICE);
+    }
     Ok(())
+}
+
+/// Lowers the calling thread's share of a busy core, and keeps it from preempting others when it
+/// wakes. `SCHED_IDLE` would yield more, but a saturated host would starve the thread, and with it
+/// any that waits for a lock that it holds (`journal/real-machines.md`).
+pub(super) fn demote_thread() {
+    // On Linux the nice value belongs to the calling thread, not to its process.
+    _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT);
+    set_fair_policy(libc::SCHED_BATCH, Duration::ZERO);
+}
+
+/// Sets the calling thread's `policy` and `slice`, for which zero selects the default. Both are
+/// only hints, so a refusal is no error.
+fn set_fair_policy(policy: libc::c_int, slice: Duration) {
+    let Ok(nice_value) = rustix::process::getpriority_process(None) else { return };
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: policy as u32,
+        sched_flags: 0,
+        sched_nice: nice_value,
+        sched_priority: 0,
+        sched_runtime: slice.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel reads `attributes.size` bytes of `attributes`.
+    #[expect(unsafe_code, reason = "rustix has no `sched_setattr`")]
+    let result = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &attributes, 0) };
+    if result != 0 {
+        tracing::debug!(policy, ?slice, error = %io::Error::last_os_error(), "sched_setattr failed");
+    }
 }
