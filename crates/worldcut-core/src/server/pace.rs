@@ -10,13 +10,14 @@ use crate::ids::Epoch;
 use crate::node::Time;
 
 /// Fractions of `snapshot.rewrite_mib_per_s`. The minimum lets a rewrite finish under any load.
-const INITIAL_FRACTION: f64 = 0.5;
+/// It also starts there, because all servers start at once.
 const MIN_FRACTION: f64 = 0.125;
 const INCREASE_PER_TICK: f64 = 0.0025;
 const DECREASE_FACTOR: f64 = 0.7;
 
-/// A tick that starts this long after it was due is late.
-const MAX_TICK_DELAY: Duration = Duration::from_millis(20);
+/// A tick that starts this long after it was due is late. Long gaps are the tail of the same
+/// distribution, so a host that often has such delays is close to having one.
+const MAX_TICK_DELAY: Duration = Duration::from_millis(5);
 /// A snapshot is late if it exceeds the baseline by half, and by at least this.
 const MIN_SNAPSHOT_SLACK: Duration = Duration::from_millis(40);
 
@@ -33,7 +34,7 @@ pub(super) struct Pace {
 impl Default for Pace {
     fn default() -> Self {
         Self {
-            fraction: INITIAL_FRACTION,
+            fraction: MIN_FRACTION,
             next_step: Time::ZERO,
             baseline: None,
             last_cut: 0,
@@ -44,7 +45,7 @@ impl Default for Pace {
 
 impl Pace {
     pub fn reset_rate(&mut self) {
-        self.fraction = INITIAL_FRACTION;
+        self.fraction = MIN_FRACTION;
     }
 
     /// Sets [`Self::next_step`] after a step of `byte_count` bytes.
@@ -103,6 +104,7 @@ mod tests {
     #[test]
     fn the_rate_follows_the_ticks_within_its_bounds() {
         let mut pace = Pace::default();
+        assert_eq!(measure_rate(&mut pace), 8.0);
         (0..1_000).for_each(|_| pace.record_tick(Duration::ZERO));
         assert_eq!(measure_rate(&mut pace), 64.0);
         (0..1_000).for_each(|_| pace.record_tick(MAX_TICK_DELAY * 2));
@@ -111,7 +113,7 @@ mod tests {
 
     #[test]
     fn only_a_snapshot_that_is_slower_than_the_baseline_lowers_the_rate() {
-        let mut pace = Pace::default();
+        let mut pace = Pace { fraction: 0.5, ..Pace::default() };
         run_snapshot(&mut pace, 1, 200, false);
         run_snapshot(&mut pace, 2, 5_000, false);
         run_snapshot(&mut pace, 3, 290, true);
