@@ -13,6 +13,7 @@ use super::merge::Merger;
 use super::policy::{
     FoldBudget, Merge, Plan, count_draining_logs, is_draining, list_draining_blocks, select_merges,
 };
+use super::prefetch::Prefetch;
 use super::view::View;
 use super::{Event, StoreEvent};
 use crate::archive::{Block, ImageError};
@@ -179,8 +180,10 @@ impl PackWriter {
     }
 
     fn write_plan(&mut self, plan: Plan) -> io::Result<()> {
+        let inputs = plan.merges.iter().flat_map(|merge| &merge.blocks);
+        let prefetch = Prefetch::read_ranges(inputs.chain(&plan.moves));
         for merge in plan.merges {
-            match self.write_merge(&merge) {
+            match self.write_merge(&merge, &prefetch) {
                 Ok(()) => {}
                 Err(MergeError::Write(error)) => return Err(error),
                 Err(MergeError::Read(error)) => self.outcome.read_errors.push(error),
@@ -191,7 +194,7 @@ impl PackWriter {
             }
         }
         for stored in plan.moves {
-            match stored.read_or_mark() {
+            match prefetch.read_block(&stored) {
                 Ok(Block { bytes, .. }) => {
                     self.push_record(Record { entry: stored.entry.clone(), bytes })?
                 }
@@ -201,10 +204,10 @@ impl PackWriter {
         self.flush_frame()
     }
 
-    fn write_merge(&mut self, merge: &Merge) -> Result<(), MergeError> {
+    fn write_merge(&mut self, merge: &Merge, prefetch: &Prefetch) -> Result<(), MergeError> {
         let (mut merger, mut output) = (Merger::new(merge.output), Vec::new());
         for stored in merge.blocks.iter().rev() {
-            let block = stored.read_or_mark().map_err(MergeError::Read)?;
+            let block = prefetch.read_block(stored).map_err(MergeError::Read)?;
             merger.add_older_block(&block, &mut output).map_err(MergeError::Invalid)?;
             self.push_blocks(merge, &mut output).map_err(MergeError::Write)?;
         }

@@ -43,6 +43,7 @@ pub(super) fn parse_file_name(name: &str) -> Option<(u64, FileKind)> {
 
 pub(super) struct File {
     pub disk: Arc<dyn Disk>,
+    pub number: u64,
     pub name: String,
     pub kind: FileKind,
     /// The bytes on disk, a torn tail included.
@@ -175,6 +176,7 @@ impl FileTable {
     pub fn add_file(&mut self, number: u64, name: String, kind: FileKind) -> Arc<File> {
         let file = Arc::new(File {
             disk: self.disk.clone(),
+            number,
             name,
             kind,
             length: AtomicU64::default(),

@@ -16,6 +16,7 @@ mod index;
 mod merge;
 mod pins;
 mod policy;
+mod prefetch;
 mod reader;
 mod recovery;
 mod repair;
