@@ -1,6 +1,9 @@
 //! The binary encoding of everything that is sent or stored: postcard.
 
-use serde::{Deserialize, Serialize};
+use std::marker::PhantomData;
+
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// Bytes that are not a valid encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,6 +68,28 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
 
     fn finalize(self) -> Result<(), Self::FinalizeError> {
         Ok(())
+    }
+}
+
+/// Decodes a sequence of `T`, or a map whose entries are `T`, and keeps nothing.
+pub(crate) struct Skipped<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Skipped<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Self(PhantomData))
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for Skipped<T> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a sequence")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Self, A::Error> {
+        while sequence.next_element::<T>()?.is_some() {}
+        Ok(self)
     }
 }
 

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Change;
-use crate::audit::{Audit, Ledger, Tally, Totals};
-use crate::codec::{self, DecodeError};
-use crate::ids::{Epoch, Generation, ShardId, Tick};
+use crate::audit::{Audit, Flow, Ledger, LedgerKey, Tally, Totals};
+use crate::codec::{self, DecodeError, Skipped, Slice};
+use crate::ids::{Currency, Epoch, Generation, ShardId, Tick};
 use crate::rows::Envelope;
 
 pub const FORMAT_VERSION: u8 = 1;
@@ -81,6 +81,12 @@ impl Tail {
     }
 }
 
+/// Has the encoding of a [`Tail`], and decodes without allocating.
+type SkippedTail<'a> = (SkippedSummary, SkippedTotals, Skipped<Slice<'a>>);
+type SkippedSummary = (Tick, IdCounters, SkippedLedger, Tally);
+type SkippedLedger = (Skipped<(LedgerKey, Flow)>, Flow, SkippedTotals);
+type SkippedTotals = (Skipped<(Currency, i128)>, Tally, Tally);
+
 /// A piece of a layer. A layer is whole when blocks `0..=n` are present and block `n` is last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
@@ -136,13 +142,23 @@ impl Block {
     /// Verifies and decompresses the block.
     pub fn open(&self) -> Result<BlockContents, BlockError> {
         self.verify()?;
-        let mut body = self.bytes.slice(HEADER_BYTES..);
-        if self.bytes[5] != 0 {
-            body = decompress_body(&body)?.into();
-        }
+        let body = self.decompress()?;
         let mut rest = &body[..];
         let tail = codec::decode_next(&mut rest)?;
         Ok(BlockContents { tail, changes: body.slice_ref(rest) })
+    }
+
+    /// Decompresses a verified block, and leaves out its tail, which is slow to build.
+    pub(crate) fn open_changes(&self) -> Result<BlockContents, BlockError> {
+        let body = self.decompress()?;
+        let mut rest = &body[..];
+        codec::decode_next::<Option<SkippedTail>>(&mut rest)?;
+        Ok(BlockContents { tail: None, changes: body.slice_ref(rest) })
+    }
+
+    fn decompress(&self) -> Result<Bytes, DecodeError> {
+        let body = self.bytes.slice(HEADER_BYTES..);
+        Ok(if self.bytes[5] == 0 { body } else { decompress_body(&body)?.into() })
     }
 }
 
@@ -221,9 +237,8 @@ impl LayerWriter {
 mod tests {
     use super::*;
     use crate::archive::Operation;
-    use crate::codec::Slice;
-    use crate::ids::ObjectId;
-    use crate::rows::RowKey;
+    use crate::ids::{ItemId, ObjectId};
+    use crate::rows::{Holding, RowKey};
 
     const LAYER: LayerId = LayerId { shard: ShardId(3), from: 4, to: 9 };
 
@@ -245,6 +260,23 @@ mod tests {
         assert_eq!(actual.unwrap(), expected);
         let tails: Vec<_> = contents.iter().map(|contents| contents.tail.is_some()).collect();
         assert_eq!(tails, [false, false, true]);
+    }
+
+    #[test]
+    fn skipping_a_tail_yields_the_same_changes() {
+        let mut ledger = Ledger::default();
+        ledger.record_mint(Holding::Amount(Currency(300), u64::MAX), 7);
+        ledger.record_mint(Holding::Object(ObjectId(1)), 0);
+        ledger.record_destruction(Holding::Item(ItemId(2)), 900);
+        let held = ledger.net.clone();
+        let counters = IdCounters { generation: 200, objects: 1, others: 70_000, internal: 3 };
+        let outstanding = -Tally::from_id(1);
+        let summary = Summary { tick: 1 << 30, counters, ledger: ledger.into(), outstanding };
+        let tail = Tail { summary, held, in_flight: vec![vec![9; 200].into(), Bytes::new()] };
+        let (mut writer, expected) = (LayerWriter::new(LAYER), build_change(1, b"row"));
+        assert!(writer.push_change(&expected).is_none());
+        let contents = writer.finish(&tail).open_changes().unwrap();
+        assert_eq!(contents.list_changes().collect::<Vec<_>>(), [Ok(expected)]);
     }
 
     #[test]

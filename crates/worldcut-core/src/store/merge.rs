@@ -88,15 +88,16 @@ impl Merger {
         }
     }
 
-    /// Adds the input block that precedes those added so far. Filled blocks go to `output`.
+    /// Adds the verified block that precedes those added so far. Filled blocks go to `output`.
     pub fn add_older_block(
         &mut self,
         block: &Block,
         output: &mut Vec<Block>,
     ) -> Result<(), ImageError> {
-        let mut contents = block.open()?;
-        if self.tail.is_none() {
-            self.tail = contents.tail.take();
+        let mut contents =
+            if self.tail.is_none() { block.open()? } else { block.open_changes()? };
+        if let Some(tail) = contents.tail.take() {
+            self.tail = Some(tail);
         }
         let mut changes = Vec::with_capacity(self.change_capacity);
         for change in contents.list_changes() {
