@@ -77,8 +77,8 @@ fn push_slice(buffer: &mut Vec<u8>, Slice(bytes): Slice) {
 
 #[inline(always)]
 fn take_change<'a>(bytes: &mut &'a [u8]) -> Option<Change<'a>> {
-    let object = ObjectId(take_varint(bytes)?);
-    let key = RowKey::new(take_varint(bytes)?.try_into().ok()?, take_varint(bytes)?);
+    let object = ObjectId(take_long_varint(bytes)?);
+    let key = RowKey::new(take_varint(bytes)?.try_into().ok()?, take_long_varint(bytes)?);
     let operation = match take_varint(bytes)? {
         PUT => Operation::Put(take_slice(bytes)?),
         REMOVE => Operation::Remove,
@@ -102,6 +102,22 @@ fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
         }
     }
     None
+}
+
+/// Like [`take_varint`], but up to eight bytes take no branch that depends on their number.
+#[inline(always)]
+fn take_long_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let word = bytes.first_chunk().map_or(u64::MAX, |chunk| u64::from_le_bytes(*chunk));
+    let end_marks = !word & 0x8080_8080_8080_8080;
+    if end_marks == 0 {
+        return take_varint(bytes);
+    }
+    *bytes = &bytes[end_marks.trailing_zeros() as usize / 8 + 1..];
+    // Each step joins adjacent groups of bits: 7 to 14, 28 and 56.
+    let groups = word & (end_marks ^ (end_marks - 1));
+    let groups = groups & 0x007f_007f_007f_007f | (groups & 0x7f00_7f00_7f00_7f00) >> 1;
+    let groups = groups & 0x0000_3fff_0000_3fff | (groups & 0x3fff_0000_3fff_0000) >> 2;
+    Some(groups & 0x0fff_ffff | groups >> 32 << 28)
 }
 
 #[inline(always)]
