@@ -123,7 +123,7 @@ impl Compactor {
                 self.next_shard = Some(*shard);
                 break;
             }
-            if list_draining_blocks(graph, view).next().is_some() {
+            if list_draining_blocks(graph.list_layers(), view).next().is_some() {
                 // The inputs of an earlier plan must not be mistaken for live blocks.
                 view.collect_garbage(now, graph);
                 let merges = match self.invalid_shards.contains_key(shard) {

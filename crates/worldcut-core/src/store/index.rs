@@ -86,6 +86,8 @@ struct PartialLayer {
 pub(super) struct Step<'a> {
     pub from: Epoch,
     pub layer: &'a Layer,
+    /// The position of `layer` in [`Graph::list_layers`].
+    pub index: usize,
 }
 
 impl Step<'_> {
@@ -176,7 +178,7 @@ impl Graph {
         groups.map(|layers| layers[0].get_to())
     }
 
-    pub fn list_layers(&self) -> impl DoubleEndedIterator<Item = &Layer> {
+    pub fn list_layers(&self) -> std::slice::Iter<'_, Layer> {
         self.layers.iter()
     }
 
@@ -250,7 +252,7 @@ impl Graph {
         }
     }
 
-    /// Removes the layers that fail `is_kept`.
+    /// Removes the layers that fail `is_kept`, which gets each layer once, in order.
     pub fn retain_layers(&mut self, is_kept: impl FnMut(&Layer) -> bool) {
         let layer_count = self.layers.len();
         self.layers.retain(is_kept);
@@ -282,10 +284,10 @@ impl Graph {
         for epoch in origins.iter().copied() {
             paths.offer_vertex(Vertex { epoch, cost: 0, last_step: None });
         }
-        for layer in &self.layers {
+        for (index, layer) in self.layers.iter().enumerate() {
             let sources = layer.list_origins().flat_map(|epochs| paths.list_vertices(epochs));
             if let Some((cost, from)) = sources.map(|source| (source.cost, source.epoch)).min() {
-                let (cost, last_step) = (cost + get_cost(layer), Some(Step { from, layer }));
+                let (cost, last_step) = (cost + get_cost(layer), Some(Step { from, layer, index }));
                 paths.offer_vertex(Vertex { epoch: layer.get_to(), cost, last_step });
             }
         }

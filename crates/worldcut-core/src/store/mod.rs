@@ -351,6 +351,8 @@ impl Store {
         if directive.placement_version != placement.version {
             return;
         }
+        let is_new =
+            self.view.as_ref().is_none_or(|old| old.placement.version != placement.version);
         let mut view = match self.view.take() {
             Some(view) if has_same_replicas(&view.placement, placement) => view,
             outdated => {
@@ -362,6 +364,9 @@ impl Store {
         };
         view.placement = placement.clone();
         view.record_complete(now, directive.complete);
+        if is_new {
+            self.index.graphs.values_mut().for_each(|graph| view.check_pins(graph));
+        }
         self.view = Some(view);
     }
 
@@ -452,8 +457,9 @@ impl Store {
             let graph = self.index.get_graph(*shard);
             // A retiring store may be one of the two that hold the newest snapshot.
             let may_lag = placement.get_group(*shard).retiring.is_empty();
-            let has_newest = view.is_current(self.watermark) && graph.is_reachable(view.complete);
-            if !view.is_whole(graph) || !(may_lag || has_newest || view.complete == 0) {
+            let has_newest =
+                || view.is_current(self.watermark) && graph.is_reachable(view.complete);
+            if !view.is_whole(graph) || !(may_lag || has_newest() || view.complete == 0) {
                 groups.remove(&placement.shards[shard.to_index()].group);
             }
         }

@@ -3,13 +3,13 @@
 //! Work is driven by *draining* files: closed logs, and sparse or damaged files. Their deltas are
 //! merged where possible, and whatever else is live in them is moved, so that they can be removed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::file::{File, FileKind, FileTable, StoredBlock};
-use super::frame::{Covers, LayerKey};
-use super::index::{Graph, Step};
+use super::frame::Covers;
+use super::index::{Graph, Layer, Paths, Step};
 use super::view::View;
 use crate::archive::LayerId;
 use crate::ids::Epoch;
@@ -93,24 +93,24 @@ pub(super) fn count_draining_logs(files: &FileTable, view: &View) -> usize {
 }
 
 pub(super) fn list_draining_blocks<'a>(
-    graph: &'a Graph,
+    layers: impl Iterator<Item = &'a Layer>,
     view: &View,
 ) -> impl Iterator<Item = &'a Arc<StoredBlock>> {
-    let blocks = graph.list_layers().flat_map(|layer| &layer.blocks);
+    let blocks = layers.flat_map(|layer| &layer.blocks);
     blocks.filter(|block| is_draining(&block.file, view))
 }
 
 impl Plan {
     /// Adds the work that empties the draining files of `graph`'s layers.
     pub fn add_shard(&mut self, graph: &Graph, view: &View, merges: Vec<Vec<Step>>) {
-        let mut merged_layers = BTreeSet::<LayerKey>::new();
+        let mut is_merged = vec![false; graph.list_layers().len()];
         for steps in merges {
-            merged_layers.extend(steps.iter().map(|step| step.layer.key));
+            steps.iter().for_each(|step| is_merged[step.index] = true);
             self.input_bytes += steps.iter().map(|step| step.layer.byte_count).sum::<u64>();
             self.merges.push(Merge::new(&steps));
         }
-        let blocks = list_draining_blocks(graph, view);
-        for block in blocks.filter(|block| !merged_layers.contains(&block.entry.key)) {
+        let unmerged = graph.list_layers().zip(is_merged).filter(|(_, is_merged)| !is_merged);
+        for block in list_draining_blocks(unmerged.map(|(layer, _)| layer), view) {
             self.input_bytes += u64::from(block.entry.length);
             self.moves.push(block.clone());
         }
@@ -157,21 +157,15 @@ pub(super) fn select_merges<'a>(
 ) -> Vec<Vec<Step<'a>>> {
     let paths = graph.find_kept_paths();
     let head = view.find_head(graph);
-    let roots: BTreeSet<_> = view.placement.pinned.iter().copied().chain(head).collect();
-    let mut child_counts = BTreeMap::<Epoch, u32>::new();
-    let mut visited = BTreeSet::new();
-    for root in &roots {
-        for step in paths.trace_back(*root).take_while(|step| visited.insert(step.get_to())) {
-            *child_counts.entry(step.from).or_default() += 1;
-        }
-    }
-    let is_boundary = |epoch| roots.contains(&epoch) || child_counts.get(&epoch) > Some(&1);
+    let roots = view.placement.pinned.iter().copied().chain(head);
+    let boundaries = find_boundaries(graph, &paths, roots);
+    let is_boundary = |epoch| boundaries.contains(&epoch);
     let keep_settled = |mut steps: Vec<Step<'a>>| {
         steps.truncate(steps.partition_point(|step| view.is_settled(step.get_to())));
         steps
     };
     let mut merges = Vec::new();
-    for end in visited.into_iter().filter(|epoch| is_boundary(*epoch)) {
+    for end in boundaries.iter().copied() {
         let is_inside = |step: &Step| step.get_to() == end || !is_boundary(step.get_to());
         let mut segment: Vec<_> = paths.trace_back(end).take_while(is_inside).collect();
         segment.reverse();
@@ -189,6 +183,23 @@ pub(super) fn select_merges<'a>(
     }
     merges.retain(|steps| steps.len() > 1);
     merges
+}
+
+/// Returns the `roots`, and the epochs at which the paths to them branch.
+fn find_boundaries(
+    graph: &Graph,
+    paths: &Paths,
+    roots: impl Iterator<Item = Epoch>,
+) -> BTreeSet<Epoch> {
+    let mut boundaries = BTreeSet::new();
+    let mut is_visited = vec![false; graph.list_layers().len()];
+    for root in roots {
+        boundaries.insert(root);
+        let mut steps = paths.trace_back(root);
+        let shared_step = steps.find(|step| std::mem::replace(&mut is_visited[step.index], true));
+        boundaries.extend(shared_step.map(|step| step.get_to()));
+    }
+    boundaries
 }
 
 fn is_in_log(step: &Step) -> bool {
@@ -219,7 +230,7 @@ mod tests {
     use crate::disk::MemoryDisk;
     use crate::ids::ShardId;
     use crate::node::Time;
-    use crate::store::frame::Entry;
+    use crate::store::frame::{Entry, LayerKey};
     use crate::store::index::Index;
 
     const BASE_BYTES: u32 = 1_000;

@@ -1,6 +1,6 @@
 //! Reads many small blocks with few system calls.
 //!
-//! A delta has about a kilobyte, and reading it alone costs a third as much as merging it. But the
+//! A delta has about a kilobyte, and a system call for each is a large part of merging it. But the
 //! deltas that one server sent for one snapshot are adjacent in the log.
 
 use std::sync::Arc;
@@ -68,4 +68,38 @@ impl Prefetch {
 
 fn get_position(block: &StoredBlock) -> Position {
     (block.file.number, block.offset)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::archive::{LayerId, LayerWriter, Tail};
+    use crate::disk::MemoryDisk;
+    use crate::ids::ShardId;
+    use crate::store::file::{FileKind, FileTable};
+    use crate::store::frame::{Record, write_frame};
+
+    /// Writes one frame with a delta of each of 200 shards. The last delta is corrupt.
+    fn write_log(files: &mut FileTable, to: u64) -> Vec<Arc<StoredBlock>> {
+        let layers = (0..200).map(|shard| LayerId { shard: ShardId(shard), from: 1, to });
+        let blocks = layers.map(|layer| LayerWriter::new(layer).finish(&Tail::default()));
+        let mut records: Vec<_> = blocks.map(|block| Record::new(block, 0)).collect();
+        records[199].bytes = records[0].bytes.clone();
+        let file = files.create_file(FileKind::Log);
+        write_frame(&file, Default::default(), records, Default::default()).unwrap()
+    }
+
+    #[test]
+    fn nearby_blocks_share_a_read_and_every_block_reads_as_it_does_alone() {
+        let mut files = FileTable::new(Arc::new(MemoryDisk::new(0)));
+        let (first_log, second_log) = (write_log(&mut files, 2), write_log(&mut files, 3));
+        let inputs = [&second_log[0], &first_log[199], &first_log[3], &first_log[1]];
+        let prefetch = Prefetch::read_ranges(inputs.into_iter());
+        assert_eq!(prefetch.0.len(), 3);
+        assert!(inputs.iter().all(|stored| prefetch.find_bytes(stored).is_some()));
+        assert!(prefetch.read_block(&first_log[199]).is_err());
+        for stored in first_log.iter().chain(&second_log) {
+            assert_eq!(prefetch.read_block(stored).ok(), stored.read().ok());
+        }
+    }
 }

@@ -1,10 +1,8 @@
 //! What the catalog requires of this store, and the garbage collection that follows from it.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
-
-use foldhash::fast::FixedState;
 
 use super::frame::{LayerKey, Watermark};
 use super::index::Graph;
@@ -112,6 +110,13 @@ impl View {
         pins.filter(move |pin| !is_checked && !graph.is_reachable(*pin))
     }
 
+    /// Records in `graph` that it holds every pin, if it does, which spares later searches.
+    pub fn check_pins(&self, graph: &mut Graph) {
+        if self.list_missing_pins(graph).next().is_none() {
+            graph.checked_placement_version = Some(self.placement.version);
+        }
+    }
+
     /// Returns the first open epoch that `graph` lacks although it has a delta that follows it.
     pub fn find_open_gap(&self, graph: &Graph) -> Option<Epoch> {
         let layers = graph.list_layers().rev().map(|layer| layer.key.id);
@@ -152,20 +157,19 @@ impl View {
         let last_missing_pin = self.list_missing_pins(graph).last().unwrap_or(0);
         let open_epochs = graph.list_reachable(Epoch::MAX).take_while(|e| self.is_after(*e, head));
         let paths = graph.find_kept_paths();
-        let mut needed = HashSet::with_hasher(FixedState::default());
+        let mut is_needed = vec![false; graph.list_layers().len()];
         for root in self.placement.pinned.iter().copied().chain([head]).chain(open_epochs) {
             for step in paths.trace_back(root) {
-                if !needed.insert(step.layer.key) {
+                if std::mem::replace(&mut is_needed[step.index], true) {
                     break;
                 }
             }
         }
+        let mut is_needed = is_needed.into_iter();
         graph.retain_layers(|layer| {
             let to = layer.key.id.to;
-            needed.contains(&layer.key) || self.is_after(to, head) || to <= last_missing_pin
+            is_needed.next() == Some(true) || self.is_after(to, head) || to <= last_missing_pin
         });
-        if self.list_missing_pins(graph).next().is_none() {
-            graph.checked_placement_version = Some(self.placement.version);
-        }
+        self.check_pins(graph);
     }
 }
