@@ -90,11 +90,12 @@ impl Host {
         layout::choose_linger(&self.topology.read().unwrap(), &self.settings)
     }
 
-    /// Returns `None` if the cluster has one host.
-    fn build_write_periods(&self) -> Option<WritePeriods> {
+    fn build_write_periods(&self) -> WritePeriods {
         let (linger, topology) = (self.get_linger(), self.topology.read().unwrap());
-        (topology.count_hosts() > 1)
-            .then(|| WritePeriods::new(&topology, self.id, linger, count_cores()))
+        match topology.count_hosts() {
+            1 => WritePeriods::for_one_host(&topology, self.relays.read().unwrap().len(), linger),
+            _ => WritePeriods::for_several_hosts(&topology, self.id, linger, count_cores()),
+        }
     }
 }
 

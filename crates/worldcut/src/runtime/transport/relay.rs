@@ -5,7 +5,6 @@
 //! learn their routes from heartbeats, so they hold no state that matters.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use foldhash::HashMap;
 use rand::seq::IteratorRandom;
@@ -20,7 +19,7 @@ use worldcut_core::settings::HEARTBEAT_PERIOD;
 
 use super::frame::{Frames, RelayFrame, append_frame};
 use super::link::{Endpoint, Input, LinkId, Links};
-use super::pending::{Cadence, PendingFrames, Phase};
+use super::pending::PendingFrames;
 use super::schedule::{WritePeriods, WriteSchedule};
 use super::{Host, decode_relay_frame};
 use crate::runtime::threads::{Task, block_on};
@@ -29,7 +28,7 @@ use crate::runtime::threads::{Task, block_on};
 /// not timed, so that a thread that was itself paused blames no one.
 pub const MAX_SILENT_PERIOD_COUNT: u32 = 3;
 
-/// The most reads, of about 16 KiB each, that a relay takes in one half of its cycle.
+/// The most reads, of about 16 KiB each, that a relay takes in one step.
 const INPUT_QUEUE_CAPACITY: usize = 2048;
 
 /// A running relay, which stops when this value is dropped.
@@ -83,9 +82,7 @@ struct Relay {
     has_changed: bool,
     next_heartbeat: Instant,
     pending: PendingFrames,
-    cadence: Cadence,
-    /// Present if the cluster has several hosts, where it replaces `cadence`.
-    periods: Option<WritePeriods>,
+    periods: WritePeriods,
     schedule: WriteSchedule,
 }
 
@@ -93,7 +90,6 @@ impl Relay {
     fn new(host: Arc<Host>, links: Links) -> Self {
         let (routes, neighbors, pending) = Default::default();
         let next_heartbeat = Instant::now();
-        let cadence = Cadence::new(host.get_linger(), 0, 0);
         Self {
             periods: host.build_write_periods(),
             schedule: WriteSchedule::default(),
@@ -104,54 +100,29 @@ impl Relay {
             has_changed: false,
             next_heartbeat,
             pending,
-            cadence,
         }
     }
 
     /// A busy relay sleeps between its polls instead of waiting in `epoll`, so that no sender pays
     /// for waking it. An idle one starts on its first input.
     async fn run(mut self, mut inputs: mpsc::Receiver<Input>) {
-        let mut start = Instant::now();
         loop {
             if self.pending.is_empty()
                 && let Ok(Some(input)) = timeout_at(self.next_heartbeat, inputs.recv()).await
             {
                 self.handle_input(input);
             }
-            let elapsed = std::mem::replace(&mut start, Instant::now()).elapsed();
-            match self.periods {
-                Some(_) => self.run_step(start, &mut inputs).await,
-                None => self.run_cycle(elapsed, &mut inputs).await,
-            }
-        }
-    }
-
-    /// On several hosts: writes to each peer whose own period has passed.
-    async fn run_step(&mut self, start: Instant, inputs: &mut mpsc::Receiver<Input>) {
-        self.read_links(inputs).await;
-        let Some(periods) = &self.periods else { return };
-        self.pending.write_if(
-            |peer| self.schedule.try_start_write(start, peer, periods),
-            |peer, frames| write_frames(&mut self.links, peer, frames),
-        );
-        // This runs the writers.
-        yield_now().await;
-        std::thread::sleep(periods.get_step().saturating_sub(start.elapsed()));
-    }
-
-    /// On one host: writes first to nodes, and then, when they have had time to answer, to the
-    /// other relays. The previous cycle started `elapsed` ago.
-    async fn run_cycle(&mut self, elapsed: Duration, inputs: &mut mpsc::Receiver<Input>) {
-        let (write_count, cycle) = (self.cadence.count_writes(elapsed), self.cadence.cycle);
-        for (phase, pause) in
-            [(Phase::Nodes { write_count }, cycle / 3), (Phase::Relays, cycle * 2 / 3)]
-        {
-            self.read_links(inputs).await;
-            self.pending
-                .write_due(phase, |peer, frames| write_frames(&mut self.links, peer, frames));
+            let start = Instant::now();
+            self.read_links(&mut inputs).await;
+            self.pending.write_due(
+                |peer| self.schedule.try_start_write(start, peer, &self.periods),
+                |peer, frames| {
+                    self.links.get_outbox(LinkId { peer, lane: Lane::World }).push_frames(frames);
+                },
+            );
             // This runs the writers.
             yield_now().await;
-            std::thread::sleep(pause);
+            std::thread::sleep(self.periods.get_step().saturating_sub(start.elapsed()));
         }
     }
 
@@ -190,9 +161,6 @@ impl Relay {
             neighbor.silent_period_count <= MAX_SILENT_PERIOD_COUNT
         });
         self.has_changed = true;
-        let attached = self.routes.iter().filter(|(_, route)| route.is_advertised());
-        let server_count = attached.filter(|(node, _)| node.role == Role::Server).count();
-        self.cadence = Cadence::new(self.host.get_linger(), server_count, self.neighbors.len());
         self.periods = self.host.build_write_periods();
     }
 
@@ -292,10 +260,6 @@ impl Relay {
     fn queue_frame(&mut self, peer: Endpoint, write_body: impl FnOnce(&mut Vec<u8>)) {
         append_frame(self.pending.get_buffer(peer), write_body);
     }
-}
-
-fn write_frames(links: &mut Links, peer: Endpoint, frames: &mut Vec<u8>) {
-    links.get_outbox(LinkId { peer, lane: Lane::World }).push_frames(frames);
 }
 
 impl Route {

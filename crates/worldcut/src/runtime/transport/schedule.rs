@@ -1,19 +1,18 @@
-//! When a relay writes to each peer, in a cluster on several hosts.
+//! When a relay writes to each peer.
 //!
-//! A packet that leaves the host costs far more than one that stays, so only the former waits for
-//! the linger. The relay polls in short steps, and each peer has a period of its own. A message then
-//! waits once on its way, and not in both relays (`journal/real-machines.md`).
+//! The relay polls in short steps, and each peer has a period of its own. Only the most expensive
+//! kind of write waits for the linger, so a message waits once on its way, and not in both relays.
 
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use tokio::time::Instant;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::topology::Topology;
 
 use super::link::Endpoint;
 
-/// The time between two polls of a busy relay.
+/// The time between two polls of a busy relay, on several hosts.
 const MAX_STEP: Duration = Duration::from_micros(1_250);
 
 /// How often a relay may wake the servers of its host, for each core. That takes about 5% of it.
@@ -22,34 +21,69 @@ const MAX_CORE_WAKE_UPS_PER_S: u32 = 800;
 /// A snapshot waits for the leader twice, so it gets this many writes per linger.
 const MANAGER_WRITES_PER_LINGER: u32 = 3;
 
+/// On one host, a shorter period between relays would cost them more than it saves the servers.
+const MIN_HOST_RELAY_PERIOD: Duration = Duration::from_millis(4);
+
 /// The shortest time between two writes to each peer.
 pub struct WritePeriods {
+    step: Duration,
+    relay: Duration,
+    manager: Duration,
+    /// The periods of the other nodes on the relay's host. The rest wait for `linger`.
+    local_nodes: HashMap<NodeId, Duration>,
     linger: Duration,
-    local_nodes: HashSet<NodeId>,
-    local_server_period: Duration,
 }
 
 impl WritePeriods {
-    /// `relay` is the gateway whose host has `core_count` cores.
-    pub fn new(topology: &Topology, relay: NodeId, linger: Duration, core_count: usize) -> Self {
-        let local_nodes: HashSet<_> = topology.list_host_nodes(relay).collect();
-        let server_count = local_nodes.iter().filter(|node| node.role == Role::Server).count();
+    /// A packet that leaves the host costs far more than one that stays
+    /// (`journal/real-machines.md`). `relay` is the gateway whose host has `core_count` cores.
+    pub fn for_several_hosts(
+        topology: &Topology,
+        relay: NodeId,
+        linger: Duration,
+        core_count: usize,
+    ) -> Self {
+        let servers = topology.list_host_nodes(relay).filter(|node| node.role == Role::Server);
         let wake_ups_per_s = MAX_CORE_WAKE_UPS_PER_S * core_count as u32;
-        let period = Duration::from_secs(server_count as u64) / wake_ups_per_s;
-        Self { linger, local_nodes, local_server_period: period.min(linger) }
+        let server_period = Duration::from_secs(servers.count() as u64) / wake_ups_per_s;
+        let get_period = |node: NodeId| match node.role {
+            Role::Server => (node, server_period.min(linger)),
+            _ => (node, Duration::ZERO),
+        };
+        Self {
+            step: MAX_STEP.min(linger),
+            relay: linger,
+            manager: linger / MANAGER_WRITES_PER_LINGER,
+            local_nodes: topology.list_host_nodes(relay).map(get_period).collect(),
+            linger,
+        }
+    }
+
+    /// A write to a server wakes it, with cold caches, and costs several times as much as one to a
+    /// relay or a gateway, which polls anyway. So the writes between relays are about as many as
+    /// those to servers (`journal/transport.md`).
+    pub fn for_one_host(topology: &Topology, relay_count: usize, linger: Duration) -> Self {
+        let link_count = (relay_count * relay_count.saturating_sub(1)) as u32;
+        let server_count = topology.list_nodes(Role::Server).count().max(1) as u32;
+        let period = (linger * link_count / server_count).max(MIN_HOST_RELAY_PERIOD).min(linger);
+        Self {
+            step: period / 2,
+            relay: period,
+            manager: Duration::ZERO,
+            local_nodes: topology.list_nodes(Role::Gateway).map(|node| (node, period)).collect(),
+            linger,
+        }
     }
 
     pub fn get_step(&self) -> Duration {
-        MAX_STEP.min(self.linger)
+        self.step
     }
 
     fn get_period(&self, peer: Endpoint) -> Duration {
-        let Endpoint::Node(node) = peer else { return self.linger };
-        match node.role {
-            Role::Manager => self.linger / MANAGER_WRITES_PER_LINGER,
-            _ if !self.local_nodes.contains(&node) => self.linger,
-            Role::Server => self.local_server_period,
-            _ => Duration::ZERO,
+        match peer {
+            Endpoint::Relay(_) => self.relay,
+            Endpoint::Node(node) if node.role == Role::Manager => self.manager,
+            Endpoint::Node(node) => self.local_nodes.get(&node).copied().unwrap_or(self.linger),
         }
     }
 }
@@ -96,7 +130,7 @@ mod tests {
     fn build_periods(server_count: u32) -> WritePeriods {
         let machines = (0..2).map(|rack| Machine { host: format!("host-{rack}"), rack });
         let topology = Topology::new(machines.collect(), WorldMap::new(server_count, 1), |_| 0);
-        WritePeriods::new(&topology, NodeId::new(Role::Gateway, 0), LINGER, 4)
+        WritePeriods::for_several_hosts(&topology, NodeId::new(Role::Gateway, 0), LINGER, 4)
     }
 
     /// Counts the writes to a `peer` that has frames in each of [`STEP_COUNT`] steps.
@@ -125,6 +159,20 @@ mod tests {
     #[test]
     fn the_servers_of_a_crowded_host_wait_for_the_linger_too() {
         assert_eq!(count_writes(&build_periods(250), build_node(Role::Server, 0)), 10);
+    }
+
+    #[test]
+    fn on_one_host_only_servers_wait_for_the_linger() {
+        let machines = (0..32).map(|rack| Machine { host: "localhost".into(), rack });
+        let topology = Topology::new(machines.collect(), WorldMap::new(250, 1), |_| 0);
+        let periods = WritePeriods::for_one_host(&topology, 8, Duration::from_millis(12));
+        let peers = [
+            build_node(Role::Server, 0),
+            Endpoint::Relay(NodeId::new(Role::Gateway, 1)),
+            build_node(Role::Gateway, 0),
+            build_node(Role::Manager, 1),
+        ];
+        assert_eq!(peers.map(|peer| count_writes(&periods, peer)), [10, 30, 30, 60]);
     }
 
     #[test]
