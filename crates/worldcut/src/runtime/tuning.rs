@@ -16,6 +16,9 @@ const MAX_NODES_PER_CORE: usize = 4;
 
 const CROWDED_SERVER_NICE_VALUE: i32 = 4;
 
+/// On a saturated host, a server's turn comes after a time that is proportional to its slice.
+const CROWDED_SERVER_SLICE: Duration = Duration::from_millis(1);
+
 /// The time slice of gateways, relays, stores and managers. A thread that wakes with a shorter slice
 /// than the running one's preempts it, and gets no more processor time for that. So a message does
 /// not wait for a tick at each hop (`journal/real-machines.md`). Linux ignores it before 6.12.
@@ -69,6 +72,7 @@ pub(crate) fn tune_process(id: NodeId, topology: &Topology) -> io::Result<()> {
     let is_crowded = node_count > MAX_NODES_PER_CORE * count_cores();
     if id.role == Role::Server && is_crowded {
         rustix::process::nice(CROWDED_SERVER_NICE_VALUE)?;
+        set_fair_policy(libc::SCHED_OTHER, CROWDED_SERVER_SLICE);
     }
     if id.role != Role::Server && !is_crowded {
         set_fair_policy(libc::SCHED_OTHER, FORWARDING_SLICE);
