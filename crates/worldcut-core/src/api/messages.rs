@@ -188,11 +188,18 @@ impl Context<'_> {
         Ok(self.executor.hints.guess_shard(to))
     }
 
-    /// Refuses new work while this server or that of `destination` is under pressure. Work that is
-    /// under way has a reserve, so that it finishes.
+    /// Refuses new work while this server or that of `destination` is under pressure: first a
+    /// tick's, and then actions. Work that is under way has a reserve, so that it finishes.
     pub(crate) fn check_capacity(&self, destination: ShardId) -> Result<()> {
         let executor = &*self.executor;
-        let limit = if executor.staging.is_new_work { Pressure::High } else { Pressure::Full };
+        let limit = match (executor.staging.is_new_work, executor.send_allowance) {
+            (false, _) => Pressure::Full,
+            (true, None) => Pressure::High,
+            (true, Some(0)) => {
+                return Err(Error::new(Error::OVERLOADED, "the server's ticks are late"));
+            }
+            (true, Some(_)) => Pressure::Elevated,
+        };
         let remote = executor.congested.get(&executor.owners[destination.to_index()]);
         match executor.pressure.max(remote.copied().unwrap_or_default()) < limit {
             true => Ok(()),

@@ -4,6 +4,7 @@ use rand::{Rng, RngExt};
 
 use super::{Context, Error, Game, Origin, Result, Sender};
 use crate::ids::{NodeId, ObjectId, ShardId, Tick};
+use crate::protocol::traffic::Pressure;
 use crate::topology::{Position, WorldMap};
 use crate::world::{Executor, Invocation, PREFETCH_COUNT, Shard, prefetch_objects};
 
@@ -91,6 +92,12 @@ impl Zone<'_> {
                 return (id, meta.kind);
             }
         }
+    }
+
+    /// Returns whether every send of a system would now fail with `overloaded`, whatever its
+    /// destination. A system can then skip the work that leads to one.
+    pub fn is_overloaded(&self) -> bool {
+        self.executor.send_allowance == Some(0) || self.executor.pressure != Pressure::Normal
     }
 
     /// Lists the objects in this zone that have a client connected.

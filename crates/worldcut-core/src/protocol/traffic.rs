@@ -28,7 +28,9 @@ pub struct Traffic {
 pub enum Pressure {
     #[default]
     Normal,
-    /// Actions, timers and systems cannot send.
+    /// Timers, tick handlers and systems cannot send.
+    Elevated,
+    /// Neither can actions.
     High,
     /// No handler can send. Replies, returned assets and forwarding still go out.
     Full,

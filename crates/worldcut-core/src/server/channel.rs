@@ -24,6 +24,8 @@ const ACKNOWLEDGEMENT_SCANS: u64 = 4;
 const RETRANSMISSION_SCANS: u64 = 7;
 /// A congested server says so on every scan, and its peers forget it after this many.
 const CONGESTION_SCANS: u64 = 3;
+/// A congested peer is more likely behind than missing a batch, and each copy slows it further.
+const CONGESTION_BACKOFF: u64 = 2;
 
 type Sends = Vec<(NodeId, Message)>;
 
@@ -187,7 +189,9 @@ impl Channels {
         self.sent_bytes = self.sent.iter().map(|batch| batch.messages.len()).sum();
         for index in 0..self.sent.len() {
             let batch = &self.sent[index];
-            if self.count_silent_scans(batch).is_multiple_of(RETRANSMISSION_SCANS) {
+            let is_congested = self.congested.contains_key(&NodeId::new(Role::Server, batch.peer));
+            let period = RETRANSMISSION_SCANS * if is_congested { CONGESTION_BACKOFF } else { 1 };
+            if self.count_silent_scans(batch).is_multiple_of(period) {
                 let (sequence, color, messages) =
                     (batch.sequence, batch.color, batch.messages.clone());
                 let payload = Payload::Batch { sequence, color, is_retransmission: true, messages };

@@ -23,6 +23,10 @@ impl Inbox {
         self.start == self.bytes.len()
     }
 
+    pub fn get_message_count(&self) -> usize {
+        self.message_count
+    }
+
     /// Returns the size of the backlog, for comparison with `server.max_queue_bytes`.
     pub fn get_cost(&self) -> usize {
         self.get_messages().len() + self.held.len() + self.message_count * MESSAGE_COST

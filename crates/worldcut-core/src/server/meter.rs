@@ -36,6 +36,8 @@ pub(super) struct Meter {
     /// A moving average over the polls that applied messages.
     message_cost: Duration,
     tick_times: BTreeMap<ShardId, Duration>,
+    /// The time that the steps of the current tick have taken.
+    pub tick_work_time: Duration,
     /// The arrival of the first request since the last poll.
     request_start: Option<Time>,
     /// The time spent on requests, which is divided among the shards by their number.
@@ -54,6 +56,7 @@ impl Default for Meter {
             interval: None,
             message_cost: Duration::from_micros(1),
             tick_times: BTreeMap::new(),
+            tick_work_time: Duration::ZERO,
             request_start: None,
             request_time: Duration::ZERO,
             last_report: Time::ZERO,
@@ -75,7 +78,10 @@ impl Meter {
         let Some((start, activity)) = self.interval.take() else { return };
         let elapsed = now - start;
         match activity {
-            Activity::Tick(shard) => *self.tick_times.entry(shard).or_default() += elapsed,
+            Activity::Tick(shard) => {
+                *self.tick_times.entry(shard).or_default() += elapsed;
+                self.tick_work_time += elapsed;
+            }
             // The cap keeps one preemption from dominating the average.
             Activity::Messages(message_count) => {
                 let sample = (elapsed / message_count).min(self.message_cost * 4);

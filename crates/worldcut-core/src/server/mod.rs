@@ -10,6 +10,7 @@ mod delivery;
 mod inbox;
 mod loading;
 mod meter;
+mod overload;
 mod pace;
 mod part;
 mod recovery;

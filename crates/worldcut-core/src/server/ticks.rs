@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Server;
 use super::meter::Activity;
+use super::overload::{InboxDelay, Throttle};
 use crate::api::Zone;
 use crate::ids::ShardId;
 use crate::node::Time;
@@ -37,6 +38,10 @@ pub(super) struct Ticker {
     progress: TickProgress,
     /// The time of the current slice's first step.
     slice_start: Option<Time>,
+    /// The messages that the current shard has sent in this tick.
+    sent_count: u32,
+    throttle: Throttle,
+    inbox_delay: InboxDelay,
     /// The memory that journals held at the start of the tick.
     pub journal_bytes: usize,
 }
@@ -83,6 +88,8 @@ impl Server {
             self.start_tick(now, due);
         }
         let message_count = self.apply_messages();
+        let queued_count = self.run.inbox.get_message_count();
+        self.run.ticker.inbox_delay.record_step(now, message_count as usize, queued_count);
         if message_count >= MIN_TIMED_MESSAGE_COUNT {
             self.meter.start_interval(now, Activity::Messages(message_count));
         } else if !self.run.ticker.is_in_tick() {
@@ -94,6 +101,7 @@ impl Server {
     fn start_tick(&mut self, now: Time, due: Time) {
         self.run.rewrite.pace.record_tick(now - due);
         let ticker = &mut self.run.ticker;
+        ticker.throttle.start_tick(now - due, std::mem::take(&mut self.meter.tick_work_time));
         self.meter.record_tick(now, ticker.last_start.replace(now).map(|start| now - start));
         // A late tick shortens the next gap, which keeps the rate; a long delay is not made up.
         ticker.due = Some((due + TICK_PERIOD).max(now.saturating_sub(TICK_PERIOD)));
@@ -107,11 +115,16 @@ impl Server {
         let ticker = &mut self.run.ticker;
         let id = *ticker.pending_shards.last().expect("a tick is under way");
         let owned = self.shards.get_mut(&id).filter(|_| self.executor.owns_shard(id));
+        let allowance = ticker.throttle.get_limit().saturating_sub(ticker.sent_count);
+        self.executor.send_allowance = Some(allowance);
         let is_finished = owned.is_none_or(|owned| {
             let (game, executor) = (&*self.game, &mut self.executor);
             Zone { game, shard: &mut owned.shard, executor }.run_tick_step(&mut ticker.progress)
         });
+        let remaining = self.executor.send_allowance.take().unwrap_or_default();
+        ticker.sent_count += allowance - remaining;
         if is_finished {
+            ticker.throttle.record_shard(std::mem::take(&mut ticker.sent_count));
             ticker.pending_shards.pop();
             ticker.progress = TickProgress::default();
         }
@@ -120,7 +133,8 @@ impl Server {
 
     fn update_pressure(&mut self) {
         let (settings, run) = (&self.config.settings.server, &mut self.run);
-        let inbox = Pressure::from_usage(run.inbox.get_cost(), settings.max_queue_bytes);
+        let inbox = Pressure::from_usage(run.inbox.get_cost(), settings.max_queue_bytes)
+            .max(run.ticker.inbox_delay.get_pressure());
         let sent =
             Pressure::from_usage(run.channels.get_unacknowledged_bytes(), settings.max_queue_bytes);
         let journal = Pressure::from_usage(run.ticker.journal_bytes, settings.max_journal_bytes);

@@ -192,6 +192,9 @@ impl Zone<'_> {
             Arc::make_mut(&mut shard.summary.ledger).record_destruction(holding, reason);
         }
         self.executor.events.append(&mut staging.events);
+        if let Some(allowance) = &mut self.executor.send_allowance {
+            *allowance = allowance.saturating_sub(staging.message_ends.len() as u32);
+        }
 
         let (is_destroyed, migration_target) = (staging.is_destroyed, staging.migration_target);
         let bytes = std::mem::take(&mut staging.message_bytes);

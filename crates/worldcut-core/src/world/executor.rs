@@ -46,6 +46,8 @@ pub(crate) struct Executor {
     pub pressure: Pressure,
     /// The servers that have lately reported an inbox above its limit.
     pub congested: BTreeMap<NodeId, Pressure>,
+    /// During a step of a tick, how many more messages it may send.
+    pub send_allowance: Option<u32>,
     pub defects: Defects,
     pub random: Pcg64Mcg,
     /// Random slots that were drawn ahead, so that their objects could be prefetched together.
@@ -82,6 +84,7 @@ impl Executor {
             probe: Arc::default(),
             pressure: Pressure::Normal,
             congested: BTreeMap::new(),
+            send_allowance: None,
             defects,
             random: Pcg64Mcg::seed_from_u64(seed),
             random_slots: Vec::new(),

@@ -26,6 +26,9 @@ pub fn register(game: &mut Game, writer: PayloadWriter) {
 impl ZoneTick<'_, '_> {
     /// Sends 1 gold from a local object to one on another server. Neither is a character.
     pub(super) fn send_transfer(&mut self) -> Option<()> {
+        if self.zone.is_overloaded() {
+            return None;
+        }
         let source = self.pick_object(|_, kind| kind != Kind::Character)?;
         let target = self.choose_remote_target()?;
         let result = self.zone.run_handler(source, |context| {
