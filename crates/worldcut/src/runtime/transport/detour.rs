@@ -2,7 +2,7 @@
 //!
 //! Relays route around most failures by themselves. This covers the rest, such as a relay that
 //! answers its nodes but reaches no other relay. Overload causes retransmissions too, so only
-//! those and their answers are copied, and only to a bounded number of peers.
+//! those and their answers are copied, and only to a bounded number of peers, and only in a small cluster.
 
 use std::time::Duration;
 
@@ -22,8 +22,12 @@ const EXPIRY_TIME: Duration = Duration::from_secs(2);
 /// The most peers to which a node sends direct copies on its own initiative.
 const MAX_DETOUR_COUNT: usize = 32;
 
-#[derive(Default)]
+/// A snapshot needs every link, so beyond this many servers the detours cannot replace a relay.
+/// Their handshakes would only go to the slowest servers (`journal/overload.md`).
+const MAX_SERVER_COUNT: u32 = 2 * MAX_DETOUR_COUNT as u32;
+
 pub struct Detours {
+    max_detour_count: usize,
     unanswered: HashMap<NodeId, Unanswered>,
     /// The number of entries of `unanswered` that have a detour.
     detour_count: usize,
@@ -38,6 +42,12 @@ struct Unanswered {
 }
 
 impl Detours {
+    pub fn new(server_count: u32) -> Self {
+        let max_detour_count = if server_count <= MAX_SERVER_COUNT { MAX_DETOUR_COUNT } else { 0 };
+        let (unanswered, requests) = Default::default();
+        Self { max_detour_count, unanswered, detour_count: 0, requests }
+    }
+
     /// Records that `message` is being relayed, and returns whether it needs a direct copy.
     pub fn record_send(&mut self, now: Instant, to: NodeId, message: &Message) -> bool {
         if !may_be_retransmission(message) {
@@ -48,7 +58,7 @@ impl Detours {
         entry.last = now;
         if !entry.has_detour
             && now - entry.first >= DETOUR_DELAY
-            && self.detour_count < MAX_DETOUR_COUNT
+            && self.detour_count < self.max_detour_count
         {
             entry.has_detour = true;
             self.detour_count += 1;
@@ -98,16 +108,27 @@ mod tests {
 
     #[test]
     fn retransmitting_to_every_peer_opens_a_bounded_number_of_detours() {
-        let (mut detours, start) = (Detours::default(), Instant::now());
+        let (mut detours, start) = (Detours::new(MAX_SERVER_COUNT), Instant::now());
         let mut count_copies = |now, is_retransmission| {
             detours.remove_expired(now);
             let message = create_batch(0, is_retransmission);
-            let peers = (0..250).map(|index| NodeId::new(Role::Server, index));
+            let peers = (0..MAX_SERVER_COUNT).map(|index| NodeId::new(Role::Server, index));
             peers.filter(|peer| detours.record_send(now, *peer, &message)).count()
         };
         assert_eq!(count_copies(start, true), 0);
         assert_eq!(count_copies(start + DETOUR_DELAY, true), MAX_DETOUR_COUNT);
         assert_eq!(count_copies(start + DETOUR_DELAY, false), 0);
         assert_eq!(count_copies(start + DETOUR_DELAY + EXPIRY_TIME, true), 0);
+    }
+
+    #[test]
+    fn a_large_cluster_opens_no_detour() {
+        let (mut detours, start) = (Detours::new(MAX_SERVER_COUNT + 1), Instant::now());
+        let (peer, message) = (NodeId::new(Role::Server, 0), create_batch(0, true));
+        assert!((0..4).all(|step| !detours.record_send(
+            start + DETOUR_DELAY * step,
+            peer,
+            &message
+        )));
     }
 }

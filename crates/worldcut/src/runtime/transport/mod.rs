@@ -154,7 +154,7 @@ impl Transport {
             uplink: None,
             relayed_frames: Vec::new(),
             relayed_since: Instant::now(),
-            detours: Detours::default(),
+            detours: Detours::new(topology.map.get_initial_server_count()),
             control_paths: ControlPaths::new(settings.failure.get_timeout()),
             listener: None,
         };
