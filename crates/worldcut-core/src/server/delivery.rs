@@ -1,4 +1,4 @@
-//! Colored traffic into and out of the world: batches from servers, and requests from gateways.
+//! Colored traffic into and out of the world: batches between servers, and events for gateways.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use crate::codec;
 use crate::defect::Defect;
 use crate::ids::{Epoch, NodeId, ObjectId, ShardId};
 use crate::protocol::Message;
-use crate::protocol::session::{EventKind, SessionEvent, SessionEvents, SessionRequests};
+use crate::protocol::session::SessionEvents;
 use crate::protocol::traffic::{Payload, Traffic};
 use crate::world::{BorderSet, PREFETCH_COUNT, prefetch_objects};
 use crate::world::{peek_destination, push_message, split_message};
@@ -53,33 +53,6 @@ impl Server {
             }
         }
         self.run.inbox.push_batch(batch);
-    }
-
-    pub(super) fn handle_requests(
-        &mut self,
-        gateway: NodeId,
-        requests: &SessionRequests,
-        effects: &mut Effects,
-    ) {
-        if !self.run.is_member || requests.generation != self.executor.generation {
-            return;
-        }
-        // A gateway sends nothing in a generation until the leader has said that it runs.
-        self.run.is_running = true;
-        self.advance_epoch(requests.color, effects);
-        for request in &requests.requests {
-            let is_owned = self.executor.owns_shard(request.shard);
-            if let Some(owned) = self.shards.get_mut(&request.shard).filter(|_| is_owned) {
-                owned.usage.request_count += 1;
-                let (game, executor) = (&*self.game, &mut self.executor);
-                Zone { game, shard: &mut owned.shard, executor }
-                    .serve_session_request(gateway, request);
-            } else {
-                let (connection, shard) = (request.connection, request.shard);
-                let event = SessionEvent { connection, shard, kind: EventKind::Moved };
-                self.executor.events.push((gateway, event));
-            }
-        }
     }
 
     /// Applies one step's worth of messages from the inbox, and returns their number.

@@ -14,6 +14,7 @@ mod overload;
 mod pace;
 mod part;
 mod recovery;
+mod requests;
 mod rewrite;
 mod status;
 mod ticks;
@@ -28,6 +29,7 @@ use self::cut::{Cuts, OwnedShard};
 use self::inbox::Inbox;
 use self::loading::Loader;
 use self::meter::Meter;
+use self::requests::RequestQueue;
 use self::rewrite::Rewrite;
 use self::status::Reporter;
 use self::ticks::{MAX_LATE_TICKS, Ticker};
@@ -88,6 +90,7 @@ struct Run {
     is_running: bool,
     channels: Channels,
     inbox: Inbox,
+    requests: RequestQueue,
     cuts: Cuts,
     uploader: Uploader,
     rewrite: Rewrite,
@@ -208,8 +211,7 @@ impl Node for Server {
             Message::SplitOrder(order) => self.handle_split_order(&order),
             Message::Traffic(traffic) => self.handle_traffic(from, traffic, effects),
             Message::SessionRequests(requests) => {
-                self.meter.start_requests(now);
-                self.handle_requests(from, &requests, effects);
+                self.handle_requests(now, from, requests, effects)
             }
             Message::Written(written) if written.generation == self.executor.generation => {
                 self.run.uploader.handle_written(now, from, &written);
@@ -240,16 +242,17 @@ impl Node for Server {
     fn poll(&mut self, now: Time, effects: &mut Effects) -> Time {
         self.meter.stop_interval(now);
         self.meter.stop_requests(now);
-        if self.continue_tick(now) {
+        if self.serve_requests(now) || self.continue_tick(now) {
             return now;
         }
+        self.run.requests.start_step();
         let mut deadline = Time::MAX;
         if let Some(placement) = self.get_placement() {
             self.expire_preload(now, &placement, effects);
             deadline = self.poll_loaders(now, &placement, effects);
             deadline = deadline.min(self.run_world(now));
             self.flush_outputs(effects);
-            if self.run.is_running && !self.run.inbox.is_empty() {
+            if self.run.is_running && !(self.run.inbox.is_empty() && self.run.requests.is_empty()) {
                 deadline = now;
             }
             let sealed = self.run.cuts.sealed_everywhere;
