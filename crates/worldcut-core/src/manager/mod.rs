@@ -9,6 +9,7 @@
 //! | `health`, `eviction` | Detect servers that are lost, or alive but unusable. |
 //! | `links`, `admission` | Probe the links of servers before they are removed or admitted. |
 //! | `recovery` | Starts generations and maintains their membership. |
+//! | `quarantine` | Lists the handlers that must not run. |
 //! | `failover` | Chooses the servers that load a lost server's shards. |
 //! | `groups` | Chooses the stores that replicate each shard. |
 //! | `handoff`, `balancer` | Move shards between servers without a rollback. |
@@ -30,6 +31,7 @@ mod health;
 mod leader;
 mod links;
 mod pacing;
+mod quarantine;
 mod queries;
 mod recovery;
 mod retention;

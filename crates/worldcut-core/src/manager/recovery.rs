@@ -10,6 +10,7 @@ use super::eviction::Evictions;
 use super::failover::{Preloads, Targets, assign_lost_shards, is_machine_exiting};
 use super::health::Health;
 use super::leader::{Observations, View};
+use super::quarantine::Quarantine;
 use super::{ManagerOptions, groups, join_names, retention};
 use crate::ids::{Generation, NodeId, Role, ShardId};
 use crate::node::NodeConfig;
@@ -46,6 +47,7 @@ pub enum Obstacle {
 pub struct Recovery {
     pub evictions: Evictions,
     pub preloads: Preloads,
+    quarantine: Quarantine,
     /// Since when a new generation has been due.
     due_time: Option<Duration>,
     /// The last review put off a rollback, because more losses may be about to show.
@@ -101,7 +103,7 @@ impl Recovery {
             None => plan_first_generation(&observed.config, health, options.origin.as_ref()),
             Some(view) => {
                 self.obstacle = None;
-                if let Some(change) = quarantine_handlers(view) {
+                if let Some(change) = self.quarantine.plan_change(view) {
                     return Some(vec![change]);
                 }
                 self.evictions.review(view);
@@ -176,15 +178,6 @@ impl Recovery {
         });
         Roster { survivors, newcomers: newcomers.map(|(server, _)| *server).collect(), lost }
     }
-}
-
-/// Adds the handlers that restarted servers report as fatal to the placement, if any is new.
-fn quarantine_handlers(view: View) -> Option<Change> {
-    let statuses = view.health.servers.values().map(|record| &record.status);
-    let mut reported = statuses.filter_map(|status| status.fatal_handler);
-    let handler = reported.find(|handler| !view.placement.quarantined.contains(handler))?;
-    tracing::error!("quarantining {handler}, which hung or aborted a server");
-    Some(edit_placement(view.placement, |next| _ = next.quarantined.insert(handler)))
 }
 
 /// Changes the membership without a rollback. No essential server is in `roster.lost`.
@@ -272,13 +265,8 @@ fn plan_rollback(
     preloaded: &Targets,
     fault: Option<String>,
 ) -> Result<Vec<Change>, Obstacle> {
-    let mut placement = build_next_generation(view, roster, preloaded)?;
+    let placement = build_next_generation(view, roster, preloaded)?;
     let is_cold_start = roster.survivors.is_empty();
-    // A cold start may bring a corrected build, unless a handler caused it.
-    let mut statuses = view.health.servers.values().map(|record| &record.status);
-    if is_cold_start && statuses.all(|status| status.fatal_handler.is_none()) {
-        placement.quarantined.clear();
-    }
     let cause = match &fault {
         Some(fault) => fault.clone(),
         None if is_cold_start => "cold start: no server has survived".to_string(),

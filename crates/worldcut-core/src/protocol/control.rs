@@ -106,6 +106,8 @@ pub struct ServerStatus {
     pub fault: Option<String>,
     /// The handler that ended this server's previous process, until it has been quarantined.
     pub fatal_handler: Option<HandlerId>,
+    /// Another executable had last run one of the shards that this generation has loaded.
+    pub has_new_build: bool,
     /// Present about twice a second.
     pub load: Option<ServerLoad>,
 }

@@ -97,6 +97,8 @@ struct Run {
     ticker: Ticker,
     /// The leader's last advice, and when it expires.
     preload: Option<(Preload, Time)>,
+    /// See [`crate::protocol::control::ServerStatus::has_new_build`].
+    has_new_build: bool,
     fault: Option<String>,
 }
 

@@ -145,7 +145,7 @@ impl Server {
     /// Starts running a shard that is at snapshot `epoch`, and injects that snapshot's in-flight
     /// messages. They stay counted as sent until they are applied.
     pub(super) fn activate_shard(&mut self, mut owned: OwnedShard, epoch: Epoch) {
-        owned.shard.record_build(&self.game);
+        self.run.has_new_build |= owned.shard.record_build(&self.game) && epoch != 0;
         let tail = owned.get_tail(epoch).expect("the shard is at this snapshot");
         for message in &tail.in_flight {
             self.executor.post_message(peek_shard(message), message);

@@ -130,6 +130,7 @@ impl Server {
             failed_stores: self.reporter.failed_stores.clone(),
             fault: self.run.fault.clone(),
             fatal_handler: self.fatal_handler,
+            has_new_build: self.run.has_new_build,
             load,
         }
     }

@@ -92,10 +92,11 @@ impl Shard {
     }
 
     /// Records that `game` runs this shard, in the same epoch as anything that it writes.
-    pub fn record_build(&mut self, game: &Game) {
-        if let Some(row) = self.find_new_build(game) {
-            self.table.write_row(ObjectId::from_zone(self.id), BUILD_KEY, Some(row));
-        }
+    /// Returns whether that is a change.
+    pub fn record_build(&mut self, game: &Game) -> bool {
+        let Some(row) = self.find_new_build(game) else { return false };
+        self.table.write_row(ObjectId::from_zone(self.id), BUILD_KEY, Some(row));
+        true
     }
 
     /// Counts the objects and assets in every row.
