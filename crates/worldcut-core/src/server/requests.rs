@@ -3,13 +3,14 @@
 //! After a long rollback, clients resubmit minutes of actions at once. In one piece, those would
 //! stop the ticks for hundreds of milliseconds (`journal/overload.md`).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use super::{Effects, Server};
 use crate::api::Zone;
 use crate::ids::NodeId;
 use crate::node::Time;
-use crate::protocol::session::{EventKind, RequestKind, SessionEvent};
+use crate::protocol::session::{ConnectionId, EventKind, RequestKind, SessionEvent};
 use crate::protocol::session::{SessionRequest, SessionRequests};
 
 /// About half a millisecond of work.
@@ -18,10 +19,13 @@ const STEP_REQUEST_COUNT: usize = 128;
 /// What a queued request counts for in `server.max_queue_bytes`, beside an action's JSON.
 const REQUEST_COST: usize = 256;
 
+/// Serves connections in turn. Each then makes progress however long the backlog is, so that its
+/// gateway's timer repeats nothing, and one that floods delays no other.
 #[derive(Default)]
 pub(super) struct RequestQueue {
-    /// Each request and its gateway, oldest first.
-    requests: VecDeque<(NodeId, SessionRequest)>,
+    /// Each request and its gateway, oldest first. No queue is empty.
+    queues: BTreeMap<ConnectionId, VecDeque<(NodeId, SessionRequest)>>,
+    last_served: ConnectionId,
     cost: usize,
     /// The requests that the current step has served.
     served_count: usize,
@@ -29,27 +33,61 @@ pub(super) struct RequestQueue {
 
 impl RequestQueue {
     pub fn is_empty(&self) -> bool {
-        self.requests.is_empty()
+        self.queues.is_empty()
     }
 
     pub fn start_step(&mut self) {
         self.served_count = 0;
     }
 
-    /// Drops `requests` if the queue is above `max_cost`. Their gateway repeats them.
-    fn push_requests(&mut self, gateway: NodeId, requests: Vec<SessionRequest>, max_cost: usize) {
-        if self.cost <= max_cost {
-            self.cost += requests.iter().map(get_cost).sum::<usize>();
-            self.requests.extend(requests.into_iter().map(|request| (gateway, request)));
+    /// Returns `request` if it can be served at once. Otherwise it is queued, or dropped for its
+    /// gateway to repeat if the queues are above `max_cost`.
+    fn admit_request(
+        &mut self,
+        gateway: NodeId,
+        request: SessionRequest,
+        max_cost: usize,
+    ) -> Option<SessionRequest> {
+        if self.is_empty() && self.served_count < STEP_REQUEST_COUNT {
+            self.served_count += 1;
+            return Some(request);
         }
+        if self.cost <= max_cost {
+            let queue = self.queues.entry(request.connection).or_default();
+            // A gateway repeats every action from the oldest unanswered one on.
+            let last_seq = queue.iter().rev().find_map(|(_, queued)| get_seq(queued));
+            if let seq @ Some(_) = get_seq(&request)
+                && seq <= last_seq
+            {
+                let repeated = queue.iter().filter(|(_, queued)| get_seq(queued) >= seq);
+                self.cost -= repeated.map(|(_, queued)| get_cost(queued)).sum::<usize>();
+                queue.retain(|(_, queued)| get_seq(queued) < seq);
+            }
+            self.cost += get_cost(&request);
+            queue.push_back((gateway, request));
+        }
+        None
     }
 
     fn pop_request(&mut self) -> Option<(NodeId, SessionRequest)> {
-        let next = self.requests.pop_front_if(|_| self.served_count < STEP_REQUEST_COUNT)?;
+        if self.served_count == STEP_REQUEST_COUNT {
+            return None;
+        }
+        let later = self.queues.range((Excluded(self.last_served), Unbounded));
+        self.last_served = *later.chain(&self.queues).next()?.0;
+        let queue = self.queues.get_mut(&self.last_served)?;
+        let next = queue.pop_front()?;
+        if queue.is_empty() {
+            self.queues.remove(&self.last_served);
+        }
         self.served_count += 1;
         self.cost -= get_cost(&next.1);
         Some(next)
     }
+}
+
+fn get_seq(request: &SessionRequest) -> Option<u64> {
+    if let RequestKind::Action { seq, .. } = request.kind { Some(seq) } else { None }
 }
 
 fn get_cost(request: &SessionRequest) -> usize {
@@ -74,8 +112,12 @@ impl Server {
         self.run.is_running = true;
         self.advance_epoch(color, effects);
         let max_cost = self.config.settings.server.max_queue_bytes;
-        self.run.requests.push_requests(gateway, requests, max_cost);
-        self.serve_requests(now);
+        self.meter.start_requests(now);
+        for request in requests {
+            if let Some(request) = self.run.requests.admit_request(gateway, request, max_cost) {
+                self.serve_request(gateway, &request);
+            }
+        }
     }
 
     /// Serves what the current step has room for, and returns whether that was anything.
@@ -106,26 +148,50 @@ impl Server {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
     use crate::ids::{ObjectId, Role, ShardId};
 
-    #[test]
-    fn a_burst_is_served_in_order_over_several_steps_and_the_queue_is_bounded() {
-        let build_request = |actor| SessionRequest {
-            shard: ShardId(0),
-            actor: ObjectId(actor),
-            connection: Default::default(),
-            kind: RequestKind::Detach,
+    /// Offers actions of connection `number`, and returns how many were served at once.
+    fn offer_actions(queue: &mut RequestQueue, number: u64, seqs: Range<u64>) -> usize {
+        let offer_action = |seq| {
+            let request = SessionRequest {
+                shard: ShardId(0),
+                actor: ObjectId(number),
+                connection: ConnectionId { term: number, ..Default::default() },
+                kind: RequestKind::Action { seq, ack_seq: 0, json: Default::default() },
+            };
+            queue.admit_request(NodeId::new(Role::Gateway, 0), request, 499 * REQUEST_COST)
         };
-        let (mut queue, gateway) = (RequestQueue::default(), NodeId::new(Role::Gateway, 0));
-        for actors in [0..200, 200..300, 300..400] {
-            queue.push_requests(gateway, actors.map(build_request).collect(), 250 * REQUEST_COST);
+        seqs.filter_map(offer_action).count()
+    }
+
+    /// Returns the connection's number and the `seq` of each action that a new step serves.
+    fn run_step(queue: &mut RequestQueue) -> Vec<(u64, u64)> {
+        queue.start_step();
+        let served = std::iter::from_fn(|| queue.pop_request());
+        served.map(|(_, request)| (request.actor.0, get_seq(&request).unwrap())).collect()
+    }
+
+    #[test]
+    fn a_backlog_is_served_in_steps_and_delays_no_other_connection() {
+        let mut queue = RequestQueue::default();
+        assert_eq!(offer_actions(&mut queue, 1, 0..400), STEP_REQUEST_COUNT);
+        assert_eq!(offer_actions(&mut queue, 2, 0..2), 0);
+        let served = run_step(&mut queue);
+        assert_eq!(served.len(), STEP_REQUEST_COUNT);
+        assert_eq!(served[..6], [(1, 128), (2, 0), (1, 129), (2, 1), (1, 130), (1, 131)]);
+    }
+
+    #[test]
+    fn repeats_take_no_space_and_the_queue_is_bounded() {
+        let mut queue = RequestQueue::default();
+        for seqs in [0..400, 200..400, 300..1_000] {
+            offer_actions(&mut queue, 1, seqs);
         }
-        for expected in [0..128, 128..256, 256..300] {
-            queue.start_step();
-            let served = std::iter::from_fn(|| queue.pop_request());
-            assert!(served.map(|(_, request)| request.actor.0).eq(expected));
-        }
-        assert_eq!(queue.cost, 0);
+        let served = (0..5).flat_map(|_| run_step(&mut queue));
+        assert!(served.map(|(_, seq)| seq).eq(128..628));
+        assert!(queue.is_empty() && queue.cost == 0);
     }
 }
