@@ -121,14 +121,69 @@ Every change is still merged three times. If one replica merged and the others f
 0.8 cores, but the replicas would share any fault of a merge. A new base from the server, instead of merging, costs more
 than it saves unless shards are tiny. Neither was built.
 
+### Cheaper merges
+
+A second profile, at an eighth of `local-250`, had 53% in compaction, 34% on the node's thread and 12% in appends. Real runs
+of a few stores differ by more than most changes gain, so I replayed 118 s of one store's real writes through its state
+machine, with real files and without syncs. Each row includes those above it. The figures are thousandths of a core for one
+store, in three simultaneous runs of every build; the host's speed varied between them.
+
+| Change | Compaction | Node's thread |
+|---|---|---|
+| Before | 38.5, 39.1, 39.3 | 8.9, 8.9, 9.0 |
+| Adjacent deltas are read together (`store/prefetch.rs`) | 25.5, 28.6, 35.0 | 6.7, 8.1, 9.7 |
+| Only the newest tail is built, and a block is verified once | 26.0, 29.8, 30.6 | 7.9, 9.2, 9.3 |
+| Ids are decoded a word at a time | 23.8, 25.0, 27.7 | 7.9, 8.0, 8.9 |
+| Layers are marked by position, and pins are searched once for each placement | 19.6, 25.9, 28.0 | 4.9, 6.5, 7.0 |
+
+The third row's gain is within this noise; two earlier rounds had 33.6 twice, then 29.1 and 24.9, then 24.5 and 26.4 for
+the first three rows. The replay has no sockets and warm caches, so a real node's thread takes about 40.
+
+- **Presizing a merge's hash table** gained nothing (21.2, 27.5, 30.0 against the last row), and was dropped.
+- **A longer `store.commit_delay_ms`** had nothing to save: with 31 servers a store already made 51 syncs for 50 snapshots.
+- **The rest of the node's thread is flat**: TLS, sockets and cache misses after each wake-up, with no function above 5%
+  once the search for pins was gone.
+- **Encoding parts** is about 6% of the servers' profile, and a fifth of that is LZ4. Without it, servers and stores would
+  save about 0.3 cores at `local-250` by estimate, and write a quarter more log, which the target for bytes has no room for.
+
+## Pacing
+
+On `local-250` the window from 80 to 90 s had two to three times the latency of the others. Shards that are created
+together reach `store.fold_percent` together, so within one log's lifetime every store rewrote its share of the world.
+
+| Option | Verdict |
+|---|---|
+| A random threshold for each shard | Not built. Neighbors in a pack would die at different times, so half-dead packs must be copied. |
+| A fixed rate in bytes per second | Not built. No default suits both a small store and a rewrite of 400 MB/s. |
+| **A pass may replace as many base bytes as the previous pass merged** | Chosen. That is the long-run rate anyway, it needs no setting, and it is spent in shard order. |
+
+A shard at twice the threshold ignores the budget, which bounds its restore. Steps are half as large as before, and each is
+followed by a pause of three times its duration, unless a second log is waiting.
+
+| Eight stores for 300 s, both clusters at once, one run | Before | After |
+|---|---|---|
+| Writes in the worst 20 s, MB/s, of which the log is 5 | 23.5 | 15.3 |
+| Cores of the stores in the worst 20 s | 0.53 | 0.37 |
+| Mean writes, MB/s | 10.1 | 9.5 |
+
+What remains of the peak is probably the copying of the first bulk files, once half of their bases are replaced. With
+scaled time, as above, `slice` wrote 2.88 times the changed bytes before and 2.86 after.
+
+A rollback makes every closed log old enough to merge, so after the 2 s of deferral half of the stores started at once.
+Each now adds a random part of `store.merge_delay_ms`. I first slowed repairs after a rollback too, but a dead store is
+replaced only after five failure timeouts, so re-replication cannot cause the tick gaps right after a kill. The slow start
+now follows any change of the groups. These two were not measured alone.
+
+Removing a 120 MB file on this disk, which is mounted with `discard`, raised another file's sync from 3 ms to about 20 ms for
+50 ms. A store does that once in each log's life, so it was left alone.
+
 ## Disk use during a rewrite
 
 Rewriting every object of a 2.0 GB replica, whose first base was retained, ends at 4.0 GB. It peaked
 at 6.1 GB, because each pack held deltas of every shard, so none could be removed until the last shard
 had its new base. Plans now stop at 16 MiB of input instead of 256 MiB, so a pack holds a narrow range
 of shards, and their inputs are collected at once. The peak is 4.6 GB, with about twice the files (one
-run each). Staggering the threshold between shards would also lower the peak, but leaves half-dead
-packs that must be copied; it was not built.
+run each). They have since been halved again, for [pacing](#pacing).
 
 ## Latency during a rewrite
 
