@@ -69,6 +69,8 @@ pub struct Health {
     contacts: BTreeMap<NodeId, Contact>,
     /// The silence that counts against some nodes from the start, until they report.
     inherited_silences: BTreeMap<NodeId, Duration>,
+    /// When a server last reported to this leader for the first time.
+    last_new_server_time: Duration,
     pub servers: BTreeMap<NodeId, ServerRecord>,
     pub stores: BTreeMap<NodeId, StoreRecord>,
     pub gateways: BTreeMap<NodeId, GatewayStatus>,
@@ -85,6 +87,7 @@ impl Health {
             timeout,
             contacts: BTreeMap::new(),
             inherited_silences: BTreeMap::new(),
+            last_new_server_time: Duration::ZERO,
             servers: BTreeMap::new(),
             stores: BTreeMap::new(),
             gateways: BTreeMap::new(),
@@ -138,7 +141,7 @@ impl Health {
                 record.retired.truncate(MAX_RETIRED_INCARNATIONS);
                 record.load = None;
             }
-            None => {}
+            None => self.last_new_server_time = self.clock,
         }
         if let Some(load) = status.load.take() {
             record.load = Some(load);
@@ -217,9 +220,14 @@ impl Health {
 
     pub fn get_silence(&self, node: NodeId) -> Duration {
         let contact = self.get_contact(node);
-        let inherited =
-            self.inherited_silences.get(&node).filter(|_| contact.incarnation.is_none());
-        self.clock - contact.last_heard_time + inherited.copied().unwrap_or_default()
+        let silence = self.clock - contact.last_heard_time;
+        if contact.incarnation.is_some() {
+            return silence;
+        }
+        // Under load a new leader needs seconds to connect to every server. While first reports
+        // keep arriving, a node that has sent none may just be among the last.
+        let limit = self.clock - self.last_new_server_time + self.timeout * 2 / 5;
+        limit.min(silence + self.inherited_silences.get(&node).copied().unwrap_or_default())
     }
 
     /// Returns how long this leader has known the current incarnation of `node`.

@@ -258,3 +258,19 @@ fn a_quarantine_outlasts_a_cold_start_and_ends_with_a_new_build() {
     cluster.run_for(SECOND);
     assert!(cluster.get_placement().quarantined.is_empty());
 }
+
+#[test]
+fn a_new_leader_blames_no_server_while_first_reports_keep_arriving() {
+    let mut cluster = Cluster::launch(6, 12);
+    for index in 8..12 {
+        // The leader ignores a status of another term.
+        cluster.edit_server_status(to_server(index), |status| status.term = 0);
+    }
+    cluster.kill_node(cluster.get_leader());
+    for index in 8..12 {
+        cluster.run_for(SECOND);
+        cluster.edit_server_status(to_server(index), |_| {});
+    }
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_placement().generation, 1);
+}
