@@ -11,8 +11,8 @@ pub struct Quarantine {
 }
 
 impl Quarantine {
-    /// Adds a handler that a restarted server reports as fatal, or releases all of them for a new
-    /// build. A restart with the same build would only run a saved timer's handler again.
+    /// Adds a handler that a restarted server reports as fatal, or releases them all once every
+    /// owner has a new build. The same build would only run a fatal timer again.
     pub fn plan_change(&mut self, view: View) -> Option<Change> {
         let View { placement, health, .. } = view;
         let statuses = || health.servers.values().map(|record| &record.status);
@@ -27,7 +27,10 @@ impl Quarantine {
         }
         let is_released = !placement.quarantined.is_empty()
             && !self.has_seen_failure
-            && statuses().any(|status| status.has_new_build);
+            && placement.shards.iter().all(|shard| {
+                let status = health.get_member_status(placement, shard.server);
+                status.is_some_and(|status| status.has_new_build)
+            });
         is_released.then(|| edit_placement(placement, |next| next.quarantined.clear()))
     }
 }

@@ -245,17 +245,21 @@ fn a_quarantine_outlasts_a_cold_start_and_ends_with_a_new_build() {
     let mut cluster = Cluster::launch(3, 3);
     cluster.edit_server_status(to_server(0), |status| status.fatal_handler = Some(HANDLER));
     cluster.run_for(SECOND);
-    cluster.edit_server_status(to_server(0), |status| status.has_new_build = true);
+    for index in 0..3 {
+        cluster.edit_server_status(to_server(index), |status| status.has_new_build = true);
+    }
     cluster.run_for(SECOND);
     assert!(cluster.get_placement().quarantined.contains(&HANDLER));
     cluster.status_edits.clear();
     cluster.topology.clone().nodes.keys().for_each(|node| cluster.kill_node(*node));
     cluster.start_all();
     cluster.run_for(5 * SECOND);
-    let placement = cluster.get_placement();
-    assert!(placement.generation == 2 && placement.quarantined.contains(&HANDLER));
-    cluster.edit_server_status(to_server(0), |status| status.has_new_build = true);
-    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_placement().generation, 2);
+    for index in 0..3 {
+        assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+        cluster.edit_server_status(to_server(index), |status| status.has_new_build = true);
+        cluster.run_for(SECOND);
+    }
     assert!(cluster.get_placement().quarantined.is_empty());
 }
 
