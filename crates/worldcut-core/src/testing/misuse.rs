@@ -232,6 +232,21 @@ fn a_system_cannot_create_objects_under_pressure() {
     expect_code(result, Error::OVERLOADED);
 }
 
+#[test]
+fn a_tick_is_refused_before_an_action_and_once_it_has_used_its_allowance() {
+    let (mut world, player) = create_world(|cx, run| cx.reply(run.text));
+    let send_request = |world: &mut TestWorld| {
+        world.run_handler(player, |cx| cx.send(player, Run::with_length(0), &[]))
+    };
+    world.executor.send_allowance = Some(1);
+    send_request(&mut world).unwrap();
+    expect_code(send_request(&mut world), Error::OVERLOADED);
+    (world.executor.send_allowance, world.executor.pressure) = (Some(9), Pressure::Elevated);
+    expect_code(send_request(&mut world), Error::OVERLOADED);
+    world.executor.send_allowance = None;
+    run_action(&mut world, player, "").unwrap();
+}
+
 /// A type whose deserialization stands for one that hangs or overflows the stack.
 #[derive(Serialize, Message)]
 #[worldcut(tag = 3, reply = Fatal, crate = crate::api)]

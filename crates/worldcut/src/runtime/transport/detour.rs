@@ -2,7 +2,7 @@
 //!
 //! Relays route around most failures by themselves. This covers the rest, such as a relay that
 //! answers its nodes but reaches no other relay. Overload causes retransmissions too, so only
-//! those and their answers are copied, and only to a bounded number of peers, and only in a small cluster.
+//! those and their answers are copied, to a bounded number of peers, and only in a small cluster.
 
 use std::time::Duration;
 
