@@ -3,6 +3,7 @@
 //! A failed store is replaced at once, since it holds up nothing by leaving. A working store leaves
 //! only after its successor, added as a further member, holds all the data.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -139,7 +140,8 @@ impl<'a> Planner<'a> {
         stores.iter().any(|other| *other != store && self.get_rack(*other) == self.get_rack(store))
     }
 
-    /// Chooses a store to join `stores`. A retiring one already has most of the data.
+    /// Chooses a store to join `stores`. A retiring one already has most of the data. Ties go to
+    /// the last machines, because snapshots wait for the managers and relays on the first ones.
     fn choose_store(&self, stores: &[NodeId], retiring: &[NodeId]) -> Option<NodeId> {
         let topology = &self.view.placement.topology;
         let machines: Vec<_> = stores.iter().map(|store| topology.get_machine(*store)).collect();
@@ -147,7 +149,12 @@ impl<'a> Planner<'a> {
         let candidates =
             candidates.filter(|(store, _)| !machines.contains(&topology.get_machine(**store)));
         let best = candidates.min_by_key(|(store, load)| {
-            (self.has_rack_mate(**store, stores), !retiring.contains(store), **load)
+            (
+                self.has_rack_mate(**store, stores),
+                !retiring.contains(store),
+                **load,
+                Reverse(**store),
+            )
         });
         best.map(|(store, _)| *store)
     }

@@ -75,6 +75,14 @@ fn a_dead_store_retires_until_its_successors_are_whole_and_is_used_again_when_it
 }
 
 #[test]
+fn the_successors_of_a_dead_store_share_no_machine_with_a_manager() {
+    let mut cluster = Cluster::launch(12, 12);
+    cluster.kill_node(to_store(6));
+    cluster.run_until(15 * SECOND, |cluster| count_groups(cluster, to_store(6)) == 0);
+    assert_eq!([0, 1, 2, 3].map(|index| count_groups(&cluster, to_store(index))), [3; 4]);
+}
+
+#[test]
 fn a_group_without_a_quorum_gets_new_stores_sooner() {
     let mut cluster = Cluster::launch(6, 6);
     let stores = cluster.get_placement().groups[0].stores.clone();
