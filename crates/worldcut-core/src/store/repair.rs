@@ -29,11 +29,11 @@ const FAILURE_EXPIRY: Duration = Duration::from_secs(30);
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The unused rate that may accumulate, as time.
 const MAX_BURST: Duration = Duration::from_millis(50);
-/// For this long after the generation or the groups change, the rate is divided by
-/// [`SLOW_START_DIVISOR`]. Many stores replace a lost one at once, and if its shards are small, they
-/// would all copy them within one second. A large repair ends less than this much later.
-const SLOW_START_DURATION: Duration = Duration::from_secs(4);
-const SLOW_START_DIVISOR: u32 = 8;
+/// After the generation or the groups change, the rate rises from [`MIN_RATE_FRACTION`] in
+/// proportion to the time, for this long. The sources are then the only replicas left, so snapshots
+/// wait for each of them. A small repair stays slow, and a large one ends at most 16 s later.
+const SLOW_START_DURATION: Duration = Duration::from_secs(32);
+const MIN_RATE_FRACTION: f64 = 0.125;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Target {
@@ -163,7 +163,9 @@ impl Repairer {
         sends: &mut Vec<(NodeId, Message)>,
     ) -> Time {
         let mut deadline = Time::MAX;
-        let divisor = if now < self.slow_start_end { SLOW_START_DIVISOR } else { 1 };
+        let remaining = self.slow_start_end.saturating_sub(now);
+        let fraction =
+            (1.0 - remaining.div_duration_f64(SLOW_START_DURATION)).max(MIN_RATE_FRACTION);
         for (fetch_id, repair) in &mut self.repairs {
             while now >= self.next_chunk_time
                 && !bulk.has_backlog()
@@ -174,10 +176,9 @@ impl Repairer {
                         let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
                         self.fetched_bytes += byte_count as u64;
                         let start = self.next_chunk_time.max(now.saturating_sub(MAX_BURST));
-                        let seconds = byte_count as f64 / self.bytes_per_s as f64;
+                        let seconds = byte_count as f64 / (self.bytes_per_s as f64 * fraction);
                         if self.is_paced {
-                            self.next_chunk_time =
-                                start + Duration::from_secs_f64(seconds) * divisor;
+                            self.next_chunk_time = start + Duration::from_secs_f64(seconds);
                         }
                         let records = blocks.into_iter().map(|b| Record::new(b, repair.variant));
                         bulk.enqueue(records.collect(), None);
