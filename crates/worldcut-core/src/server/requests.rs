@@ -4,7 +4,7 @@
 //! stop the ticks for hundreds of milliseconds (`journal/overload.md`).
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use super::{Effects, Server};
 use crate::api::Zone;
@@ -15,6 +15,9 @@ use crate::protocol::session::{SessionRequest, SessionRequests};
 
 /// About half a millisecond of work.
 const STEP_REQUEST_COUNT: usize = 128;
+
+/// The results of one turn share the writes to their client's socket.
+const TURN_REQUEST_COUNT: usize = 64;
 
 /// What a queued request counts for in `server.max_queue_bytes`, beside an action's JSON.
 const REQUEST_COST: usize = 256;
@@ -73,7 +76,9 @@ impl RequestQueue {
         if self.served_count == STEP_REQUEST_COUNT {
             return None;
         }
-        let later = self.queues.range((Excluded(self.last_served), Unbounded));
+        let is_turn_over = self.served_count.is_multiple_of(TURN_REQUEST_COUNT);
+        let start = if is_turn_over { Excluded } else { Included };
+        let later = self.queues.range((start(self.last_served), Unbounded));
         self.last_served = *later.chain(&self.queues).next()?.0;
         let queue = self.queues.get_mut(&self.last_served)?;
         let next = queue.pop_front()?;
@@ -181,7 +186,7 @@ mod tests {
         assert_eq!(offer_actions(&mut queue, 2, 0..2), 0);
         let served = run_step(&mut queue);
         assert_eq!(served.len(), STEP_REQUEST_COUNT);
-        assert_eq!(served[..6], [(1, 128), (2, 0), (1, 129), (2, 1), (1, 130), (1, 131)]);
+        assert_eq!(served[63..67], [(1, 191), (2, 0), (2, 1), (1, 192)]);
     }
 
     #[test]
