@@ -99,4 +99,4 @@ establish that starvation alone explains the 23 s.
 A run that collapsed under overload reported `history` beside `unfinished_actions`. Only actions with an outcome were
 recorded, so one that a snapshot held and no client had heard of looked like missing gold. Pausing every gateway of
 `small` for good gave the same two reports, for 6 characters. Unfinished actions are now recorded as unknown: that run
-reports only them, and still checks 2,278 characters. The collapsed run itself was not examined again.
+reports only them, and still checks 2,278 characters. The collapsed run itself was not kept; two later ones at that load matched their history ([overload.md](overload.md)).

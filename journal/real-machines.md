@@ -183,7 +183,7 @@ shard. I did not find out why.
 A control without snapshots had 27 gaps in 50 s, on 18 hosts, which is more than the run had before its faults. It was not a pure
 measure of the machines, because its journals kept growing, and with them the page faults. A machine then vanished, by chance, and
 120 hosts had gaps of up to 275 ms within seconds. I infer a rollback over a minute of play and its resubmissions, but did not keep
-the leader's log. That is the case of a five-minute interval, and it is not fixed.
+the leader's log. That is the case of a five-minute interval; [overload.md](overload.md) has its cause and fix.
 
 ## Fewer packets in small clusters
 

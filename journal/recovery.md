@@ -65,7 +65,7 @@ was blamed any more, but two other faults showed, one after the other. Each row 
 
 So the factor became 128. That is not a cure. At four times the message rate, single servers then went without a tick for up to 36 s, the
 leader still changed about every 10 s, and one leader proposed a rollback after 9.5 s of silence. Why those threads stalled
-for so long was not traced. At the workload's own rate, three runs with the probes alone had no rollback.
+for so long is in [overload.md](overload.md). At the workload's own rate, three runs with the probes alone had no rollback.
 
 The servers measure the delay themselves, because a measurement by the leader would be lost with
 it, and would count a partition as load. A healthy server reports more often than its heartbeat period, so its delay is zero.
@@ -98,3 +98,16 @@ nodes, four shards per server, on an overloaded machine.
 
 Losing 250 of 1,000 servers took one step of 55 ms, since each lost shard is compared with each survivor.
 Every placement goes whole to every node: 44 KB to 1,500 nodes, even for a new pin. That will limit scale first.
+
+## Bans of stores across a change of leader
+
+Only the leader's ban said which stores a server could not use, so each new leader readmitted it and paid a rollback. The catalog
+would be the obvious home, but that changes a stored format for a rare fault. Probing every store for every newcomer would open two
+connections to each, and keep out a server that lacks only one. So the removed server repeats its last list in its status.
+
+## The end of a quarantine
+
+Every cold start released all quarantined handlers, in case the build had changed. The independent check showed that a routine
+restart then ran a fatal timer again, and ended every server in turn. Servers already compare their build with each shard's, so they
+now report a difference, and the leader releases the handlers when every owner does. A rollback before the first snapshot makes the
+build look new again, so a leader that has seen a fatal handler releases nothing.

@@ -122,3 +122,11 @@ sender repeats every 20 ms.
 | Relay stops, until both directions work | 11–27 ms |
 | Relay goes silent | 333–350 ms |
 | Interface up again after 0.5 s; after 3–3.8 s | 144–212 ms; 101–409 ms |
+
+## A test that timed out under load
+
+`nodes_that_dial_each_other_at_once_lose_nothing` once timed out at a load average of 400. It sends each message once, so any loss
+ends in its timeout, while the protocols would retransmit. Reading the code showed two ways for a descheduled thread to lose the
+queue. A connection's 250 ms timeout could expire before the socket had been polled once. And an attempt that finished between the
+link's two polls started a second one; of three streams, one end may close the one that the other writes. Both are closed. Neither
+keeps a link down, since each ends in a new attempt.

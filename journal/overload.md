@@ -1,0 +1,87 @@
+# Overload, and the burst after a long rollback
+
+All runs were on one 32-core virtual machine. Each row is one run unless it says otherwise.
+
+## The problem
+
+`local-1000` at four times its rates stalled single servers for 36 s, changed its leader about every 10 s, and proposed a
+rollback. A smaller copy shows the same: 125 servers on 4 cores, with the same load for each core and the same 50 ms linger,
+had tick gaps of up to 30 s, eight leaders and a rollback in 150 s, and never finished.
+
+**Admission never closed.** One run refused no action at all while results took 7 s. The only signals were byte limits, and
+32 MiB of inbox is about 60,000 messages. A server with a thirtieth of a core needs seconds for those. The other servers had
+empty queues: their backlog was in the kernel's run queue, which no limit saw. Three loops then added work:
+
+- A slow server delays every seal, seals stand in for acknowledgements, and so every server retransmits.
+- Retransmissions that stay unanswered open direct connections, and those go to the slowest servers. One run had 21,000 sockets
+  in place of 7,000.
+- The leader needs a third of a core and gets about a fifteenth. Its successor has the same share, and a handshake with each node on top.
+
+## Options for the signal
+
+| Signal | Verdict |
+|---|---|
+| The age of the oldest unsealed snapshot | Not built. One paused server would make the whole world refuse work. |
+| The leader's median round trip of a cut | Not built. It cannot tell a slow network from a queue. |
+| The heartbeat delay that extends the failure timeout | Too weak. It stayed under 16 ms while the median tick gap was 150 ms. |
+| Refuse everything while ticks are late | Not built. A game whose ticks are late for another reason would stop for good. |
+| **Late ticks lower a limit on each shard's sends in a tick, down to one** | Chosen, for a saturated host. |
+| **The time that a message waits in the inbox** | Chosen, for one hot server. Its peers already obey its pressure. |
+
+Ticks are refused before actions, because most messages are theirs, and because a client repeats a refused action: the refusal
+costs nearly as much as the action did.
+
+## What each step gave
+
+| Code | 125 servers on 4 cores |
+|---|---|
+| Before | Gaps of up to 30 s, eight leaders, one rollback. |
+| The limit, except while a tick's steps take over 50 ms | On 2 shared cores it seemed never to start. Steps are timed by the wall clock, so preemption looked like a slow game. Now eight such ticks in a row are needed. |
+| The limit, when most ticks are late | One leader, no rollback, about 2.5 snapshots a second, gaps of up to 1.9 s. |
+| From a quarter of the ticks on; a slow inbox refuses ticks first | Gaps of up to 6.4 s in a start that page faults slowed, and 21,000 sockets. A refused transfer had already paid for choosing its source and target, so the system's CPU time did not fall. |
+| `Zone::is_overloaded`; no detours above 64 servers | Gaps of up to 478 ms, 3 snapshots a second, 8,000 sockets. Every action was durable about a second after the load ended. |
+
+A congested peer also gets retransmissions half as often. Sending it none could deadlock: messages for a shard that is loading
+count as backlog, and that shard may be waiting for the lost batch. That change was not measured alone.
+
+Then 750 servers on 24 cores ran 30 s at four times the rates of `local-1000` for each core, and 12 s at a quarter or less.
+
+| Code | Leaders | Rollbacks | Longest gap | Snapshots | Peak memory | Worst p99 to `durable` |
+|---|---|---|---|---|---|---|
+| All of the above | 7 | 1 | 1.0 s | 14 | 58 GB | 49 s |
+| Managers at nice -15; a new leader waits while first reports arrive | 1 | 0 | 2.3 s | 63 | 48 GB | 24 s |
+
+In both, each of the 3.1 million actions became durable and the history matched the snapshots, so the `history` report of the
+first collapse did not recur. The second refused 55% of the simulation's messages and 9,997 actions. Snapshots came about once a
+second under the overload, with 2.6 s between two at its start. The rollback of the first was a new leader's, 2.5 s after its
+election, for servers that had not reported to it. The second run had no election, so only a unit test shows that rule.
+
+Lowering every other node's priority would need no permission. It was not tried: it would also favor the load generator and
+any other program in the session.
+
+**A wrong measurement.** 1,000 servers on all 32 cores lost their leader 17 times, starting before the world ran, while other
+sessions used 8 of those cores. The kernel divides a core among sessions first, and a session's weight among all its cores, so
+a node on a shared core gets a few percent of it. The first 36 s stall was also measured beside other load. That explanation is
+inferred; the same binary on 24 cores of its own started normally.
+
+## A rollback of a minute
+
+With a five-minute interval, a lost machine was followed by tick gaps of up to 275 ms. The guess was the undo. On 4 servers of
+120,000 objects each, undoing a minute took 150 to 600 ms for each server, but the world does not tick then, so that is no gap.
+It is still a danger: five minutes would approach the failure timeout, with no heartbeat. Above 1 MiB of journals each shard is now
+undone in a job, and returns like a loaded one.
+
+The gaps remained, at 116 to 188 ms, and came 0.65 s after the rollback. The clients resubmit 81,000 lost actions at once, and a
+server handled all that had arrived before it polled again. The table has a rollback of 12 s at 6,400 actions a second, with all
+nodes and the load generator on two cores.
+
+| Requests | Runs | Longest gap, ms | Resume, s |
+|---|---|---|---|
+| All on arrival | 6 | 108–359 | 2.5–3.8 |
+| 128 between two polls, one from each connection in turn | 3 | 75–86 | 3.8–4.6 |
+| **The same, 64 from each connection** | 3 | 72–86 | 3.5–4.3 |
+
+One queue for all connections came first (the commit "Serve a burst of requests in steps"). Most connections then see no progress,
+their gateways repeat every action, and the repeats wait in the queue too. On one core it resumed in 19 s against 10 to 11, and one
+run on shared cores took 43 s. I blamed the repeats for that run, but did not show it: on those cores the old code took up to 21 s.
+On one core, which that load saturates, every variant has gaps of over 500 ms.
