@@ -1,6 +1,5 @@
 //! Waits for a world to take actions, and shuts it down without losing any.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -85,8 +84,7 @@ impl Cluster {
 
     fn choose_poll_period(&self) -> Duration {
         let topology = self.get_topology();
-        let hosts: BTreeSet<_> = topology.machines.values().map(|machine| &machine.host).collect();
-        let pair_count = (hosts.len() * topology.nodes.len()) as u32;
+        let pair_count = (topology.count_hosts() * topology.nodes.len()) as u32;
         MIN_POLL_PERIOD.max(POLL_PERIOD_PER_HOST_AND_NODE * pair_count)
     }
 

@@ -7,6 +7,7 @@ use anyhow::Result;
 use serde::Serialize;
 use utoipa::ToSchema;
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::manager::compute_max_query_delay;
 use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
 use worldcut_core::topology::Topology;
 
@@ -88,9 +89,11 @@ pub enum NodeDetails {
 impl Cluster {
     /// Answers within a few seconds, whichever nodes are down.
     pub async fn get_status(&self, admin: &AdminClient) -> Result<Status> {
+        // When every host of a large cluster ends its `up` at once, the leader's queue is full.
+        let timeout = LEADER_TIMEOUT + compute_max_query_delay(self.get_topology().nodes.len());
         let answer = match self.is_stopped()? {
             true => Err(anyhow::anyhow!("no node is running; start them with `up`")),
-            false => admin.with_timeout(LEADER_TIMEOUT).get_status().await,
+            false => admin.with_timeout(timeout).get_status().await,
         };
         self.build_status(answer.as_ref())
     }
