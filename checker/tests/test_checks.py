@@ -246,6 +246,16 @@ def quarantine_handler(run: Run, object_id: str) -> None:
     add_warning(run, f"quarantined after a hang: the handler on object {object_id}")
 
 
+def send_marked_gold(run: Run, target: str) -> None:
+    """Snapshot 7 has 777 of A's gold in a message to `target`."""
+    run.insert_events("steal", {"event": "marked_requests", "sender": "A", "target": "C"})
+    for records in run.exports.values():
+        records[0]["gold"] += 777
+        records[-1]["gold_minted"] += 777
+    run.exports[7][0]["gold"] -= 777
+    run.exports[7][3].update(to=target, gold=777)
+
+
 def restore_backup(run: Run, state: str, generation: int) -> None:
     command = {"event": "command_start", "arguments": ["backup", "restore"]}
     first_status = build_status(0, 0)
@@ -272,6 +282,7 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("A in snapshot 8 has 88 gold", lambda run: run.move_gold(8, -7)),
     ("A in snapshot 2 has 95 gold", lambda run: run.move_gold(2, -5)),
     ("A in snapshot 10 has 81 gold", lambda run: run.move_gold(10, 7)),
+    ("A in snapshot 7 has 88 gold", lambda run: send_marked_gold(run, "B")),
     ("A in snapshot 7 has 68 gold", include_later_action),
     ("A in snapshot 7 has these excess counts", move_item),
     # Sessions
@@ -357,6 +368,7 @@ VARIATIONS: list[Callable[[Run], object]] = [
     lambda run: recover_managers(run, generation=19),
     lambda run: publish_events(run, EVENTS[:1], EVENTS),
     lambda run: quarantine_handler(run, "16384"),
+    lambda run: send_marked_gold(run, "C"),
 ]
 
 

@@ -12,6 +12,8 @@ from .report import Report
 from .sessions import Action, replay_sessions
 from .snapshots import audit_snapshot, check_digests, check_payload_sizes
 
+# As in `checker/game`. No player transfers this much.
+MARKER_GOLD = 777
 # A history under load that has none of one of these proves too little.
 REQUIRED_COUNTS = [
     "successful pay",
@@ -64,11 +66,14 @@ def check_exports(
             origin_ids[event["first_id"]] = event["snapshot"]
         elif timeline.is_command(event, ["snapshot", "restore"]) and event.get("output"):
             origin_ids[event["output"]["id"]] = int(event["arguments"][2])
+    marked_requests = [event for event in events if event["event"] == "marked_requests"]
+    senders = {e[end]: e["sender"] for e in marked_requests for end in ("sender", "target")}
     models: dict[int, HoldingsModel] = {}
     payload_sizes: dict[str, int] = {}
     for snapshot_id in sorted({e["snapshot"] for e in events if e["event"] == "export"}):
         records = read_json_lines(get_export_path(directory, snapshot_id))
         characters = audit_snapshot(snapshot_id, records, report)
+        return_marked_gold(records, senders, characters)
         if origin_ids:
             check_payload_sizes(snapshot_id, records, payload_sizes, report)
         if snapshot_id in origin_ids.values():
@@ -77,6 +82,15 @@ def check_exports(
             models[snapshot_id] = HoldingsModel(characters, descendants)
         if first_ids := [first_id for first_id in origin_ids if first_id <= snapshot_id]:
             models[origin_ids[max(first_ids)]].check_snapshot(snapshot_id, characters, report)
+
+
+def return_marked_gold(
+    records: list[Json], senders: dict[str, str], characters: dict[str, Json]
+) -> None:
+    """Counts the gold in a request of `faults.handlers`, or in its reply, as still the sender's."""
+    for record in records:
+        if record.get("to") in senders and record["gold"] == MARKER_GOLD:
+            characters[senders[record["to"]]]["gold"] += MARKER_GOLD
 
 
 def check_faults(events: list[Json], actions: list[Action], report: Report) -> list[Json]:

@@ -31,9 +31,16 @@ async def expect_answer(nemesis: Nemesis, actor: str, action: Json, expected: st
     nemesis.cluster.history.record_observation("P6", f"{action} of {actor}", observed, [expected])
 
 
+def take_characters(nemesis: Nemesis) -> tuple[str, str]:
+    """Returns the sender of requests, and the object whose handler fails."""
+    sender, culprit = (nemesis.players.take_idle_character() for _ in range(2))
+    nemesis.cluster.history.record_event("marked_requests", sender=sender, target=culprit)
+    return sender, culprit
+
+
 async def provoke_panic(nemesis: Nemesis, site: str) -> None:
     """A panic fails only its own action, and quarantines nothing."""
-    actor, target = (nemesis.players.take_idle_character() for _ in range(2))
+    actor, target = take_characters(nemesis)
     for failure, expected in [("panic", "ok" if site == "timer" else "internal"), (None, "ok")]:
         await expect_answer(nemesis, actor, build_action(site, failure, target), expected)
     await asyncio.sleep(2 * TIMER_DELAY_TICKS / TICKS_PER_S)
@@ -52,8 +59,8 @@ async def restart_servers(nemesis: Nemesis, culprit: str, exited: list[Json]) ->
 async def provoke_quarantine(nemesis: Nemesis, site: str, failure: str) -> None:
     """A server exits. The handler then fails on that object, and on no other."""
     cluster = nemesis.cluster
-    actor, target, other = (nemesis.players.take_idle_character() for _ in range(3))
-    culprit = target if site == "request" else actor
+    sender, culprit = take_characters(nemesis)
+    actor = sender if site == "request" else culprit
     exited: list[Json] = []
 
     async def is_quarantined() -> bool:
@@ -62,15 +69,15 @@ async def provoke_quarantine(nemesis: Nemesis, site: str, failure: str) -> None:
 
     async with asyncio.TaskGroup() as tasks, open_client(cluster, actor) as client:
         supervisor = tasks.create_task(restart_servers(nemesis, culprit, exited))
-        await client.send_action(build_action(site, failure, target))
+        await client.send_action(build_action(site, failure, culprit))
         await wait_until(f"`status` names the quarantine of {culprit}", is_quarantined)
         await nemesis.wait_until_healthy()
         supervisor.cancel()
     # A saved timer also ends each server that inherits it before the first one has restarted.
     if site != "timer":
         cluster.history.record_observation("P6", "servers that the handler ended", len(exited), [1])
-    await expect_answer(nemesis, other, build_action("request", failure, culprit), "quarantined")
-    await expect_answer(nemesis, culprit, build_action("request", None, other), "ok")
+    await expect_answer(nemesis, sender, build_action("request", failure, culprit), "quarantined")
+    await expect_answer(nemesis, sender, build_action("action", None, culprit), "ok")
 
 
 async def restart_with_quarantine(nemesis: Nemesis) -> None:

@@ -18,7 +18,7 @@ FLOOD_ACTION_COUNT = 20_000
 UNREAD_ACTION_COUNT = 10_000
 HEAVY_LOAD = {"simulation_messages_per_s": 600_000, "migrations_per_min": 0}
 # Several times what one core can do, with or without relays.
-SATURATING_LOAD = {"simulation_messages_per_s": 1_000_000, "tick_cpu_ms": 5}
+SATURATING_LOAD = {"simulation_messages_per_s": 3_000_000, "tick_cpu_ms": 20}
 SATURATION_S = 10.0
 MEMORY_PERIOD_S = 5.0
 STABLE_PERIOD_COUNT = 3
