@@ -98,11 +98,60 @@ The short runs above hid two things. The players' backlog after the kill takes e
 seconds. And the window from 80 to 90 s had 438 to 610 ms in three runs of three, where most others had about 200.
 I first took that for the end of the run, but it stayed at 80 s in a run of 110 s, and a run with `store.fold_percent=1000`
 had no peak there. By then the deltas have reached the size of the bases, on every store at once, since all began together.
-A threshold that differs by shard should spread that; it has not been tried.
+[archive.md](archive.md) has the fix.
 
 Those two runs were on a slower host, and had 319 to 970 ms in every window before the kill. To rule out a regression, I
 ran an earlier and the final build alternately for 10 s, while the same code needed 23 to 25 cores: 418 and 418 ms against
 204 and 343. About 22 cores for the nodes is the edge of saturation, so a host that is 8% slower triples the main number.
+
+## After a kill
+
+A timeline in steps of 100 ms (125 servers at the load of `local-250`, on 24 cores) showed the servers running again
+150 ms after the kill. The other 800 ms were a backlog of client frames: each player gets `sync`, its last result and
+`durable` again, and then sends a probe. Two things made that backlog larger than it had to be.
+
+- **Repeated results.** A client acknowledges with its next action, so nearly every player has one result that the protocol
+  repeats. The gateway queried the server for it, though it had the durable result itself. It now sends it with `sync`.
+- **Repeated requests.** The gateway's timeout was a fixed 220 ms. Once answers took longer it sent everything twice, and after
+  500 ms it also dialled the servers, which showed as 1.5 cores of TLS handshakes in a saturated run. The timeout now
+  follows the mean delay of answers.
+
+Together they took the resume from 1,177 to 761 ms on 22 cores, in one run each; they were not timed apart. A higher
+priority for the load generator gave 753 ms, so it was not the bottleneck, as I had guessed.
+
+**Tick gaps** had a cause in the server. It applied up to 512 messages between any two steps of a tick, and a tick has
+about 50 steps. A backlog could so stretch a tick of 0.6 ms to 30 ms of CPU time, of which a server on a saturated host gets
+a sixteenth. A tick now runs in slices of 1 ms. With that, and fat LTO, nine of these ten runs were valid (`local-250`
+for 20 s, with its kill, on an idle machine, in this order):
+
+| Servers' nice value and slice | Others' slice | Host wait, s | Longest tick gap, ms | Main number, ms | Resume, ms | Cores |
+|---|---|---|---|---|---|---|
+| 4, default | default | 118 | **108** | 253 | 987 | 19.9 |
+| 4, 1 ms | default | 20 | 74 | 177 | 804 | 19.7 |
+| 0, default | default | 2 | 72 | 158 | 787 | 18.6 |
+| 4, default, late ticks real-time | default | 2 | 74 | 163 | 844 | 19.5 |
+| 4, default | default | 1 | 74 | 157 | 721 | 18.6 |
+| 2, 1 ms | 1 ms | 1 | 70 | 160 | 750 | 18.8 |
+| 4, default, `SCHED_BATCH` | default | 1 | 85 | 155 | 716 | 18.7 |
+| 0, 1.5 ms | 0.5 ms | 0 | 71 | 160 | 849 | 18.8 |
+| 4, default | 0.7 ms | 0 | 74 | 156 | 772 | 18.6 |
+| 2, default, late ticks real-time | default | 0 | 74 | 160 | 817 | 19.0 |
+
+I had expected the scheduler to matter, since a server was runnable but waiting for 38% of the time while five cores were idle.
+It hardly does. The boosters cost up to 0.9 cores for nothing. Servers keep nice 4, and get the 1 ms slice, which costs nothing
+and held on a noisy host; that is weak evidence. Pinning servers to cores was tried only on a saturated machine, to no effect.
+
+## What did not save CPU time
+
+Two clusters of 64 servers ran side by side on the same cores, which cancels the host's noise.
+
+| Change | Servers' cores before | After |
+|---|---|---|
+| Tick slices, a table for Zipf draws, and fingerprints for location hints | 4.68 | 4.60 |
+| jemalloc for mimalloc, whose cold free lists are 0.75 of the 22 cores. It needs 4.2 GB instead of 7.2. | 4.58 | 4.95 |
+
+I had expected 8% from the first row. The Zipf draws fell only from 0.15 to 0.10 cores: on a cold cache a table lookup costs
+about as much as the powers that it replaces.
 
 ## Handlers on ticks only
 

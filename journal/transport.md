@@ -63,7 +63,7 @@ quarters of a server's `epoll_wait` calls were between the slices of a tick.
 
 At 250 servers a result took 3.8 lingers plus 20 ms, and a profile put 3.8 of the servers' 13 cores in sockets,
 TLS and wake-ups: about 60 µs for each wake-up, against 12 µs for a packet. One linger for every peer therefore
-overpays between relays. `pending.rs` serves servers round-robin, once per linger, and relays and gateways in each of
+overpays between relays. So a relay served servers round-robin, once per linger, and relays and gateways in each of
 several cycles. Each row is one 10 s run of `local-250` on an idle machine. Blank rows separate machines and commits.
 
 | Cycles per linger | Relays | Linger, ms | Result p50 / p99, ms | Main number, ms | Servers | Gateways and relays |
@@ -94,6 +94,26 @@ back in the relays what the servers saved, which is why the shortest is 4 ms.
   workload, whose full run already lacks the idle cores to recover from its kill without tick gaps.
 - **Unix sockets within a host** were not built. They would save an estimated 0.9 cores on one host and nothing on the
   customer's, and each read wakes a peer that `epoll` watches for writability.
+
+## One schedule for every layout
+
+Several hosts needed a period for each peer ([real-machines.md](real-machines.md)). The same schedule, with other periods,
+replaced the two-phase cycle on one host. It also lets a message from the leader start a server's linger anew, so relayed
+control messages no longer wait for it, and hardly add a wake-up. The rows of 64 servers ran side by side, with the load of
+`local-250`; those of 500 ran one after the other, with the load of `local-1000`. Each is one run of 10 s.
+
+| Servers | Relay | Control messages | Linger, ms | Result p50, ms | Main number, ms | Cores |
+|---|---|---|---|---|---|---|
+| 64 | Cycle | Direct | 12.5 | 43 | 157 | 7.28 |
+| 64 | Schedule | Direct | 12.5 | 43 | 158 | 7.19 |
+| | | | | | | |
+| 500 | Cycle | Relayed | 50 | 109 | 505 and 510 | 15.0 |
+| 500 | Schedule | Relayed | 50 | 131 | 463 | 14.3, of which the stores used 0.6 less, probably by chance |
+| | | | | | | |
+| 64 | Schedule | Direct | 12.5 | 45 | 172 | 7.07 |
+| 64 | Schedule | Relayed | 12.5 | 45 | 180 | 6.81 |
+
+Relayed control messages had cost 90 ms with the cycle.
 
 ## Failures and wrong guesses
 
