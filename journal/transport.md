@@ -115,6 +115,9 @@ control messages no longer wait for it, and hardly add a wake-up. The rows of 64
 
 Relayed control messages had cost 90 ms with the cycle.
 
+Keeping what a tick sends until the server answers its next packet should have removed a third of its writes at a linger of
+50 ms. It saved 2.2% and 0.5% of the CPU time in two runs side by side, and delays everything that a tick sends, so it was dropped.
+
 ## Failures and wrong guesses
 
 - **The fallback caused the storm that it was meant to avoid.** At first a node connected directly

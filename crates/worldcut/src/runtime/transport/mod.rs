@@ -235,7 +235,7 @@ impl Transport {
     }
 
     /// Passes the relayed messages to their link. A busy node's messages wait for a part of the
-    /// relay's cycle, so that a short tick costs one packet and no timer.
+    /// linger, so that a short tick costs one packet and no timer.
     pub fn flush_relayed(&mut self, is_busy: bool) {
         if self.relayed_frames.is_empty()
             || is_busy && self.relayed_since.elapsed() < self.linger / 3
