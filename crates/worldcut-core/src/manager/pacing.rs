@@ -15,8 +15,9 @@ const SAMPLE_COUNT: usize = 4;
 /// A round takes about four round trips, so at this interval little more than one is open.
 const ROUND_TRIPS_PER_INTERVAL: u32 = 3;
 /// A round takes a fixed CPU time for each server, whatever has changed. This bounds the share of a
-/// host that rounds take, however many servers it runs.
-const INTERVAL_PER_COLOCATED_SERVER: Duration = Duration::from_micros(200);
+/// host that rounds take, up to an interval at which latency matters more (`journal/speed.md`).
+const INTERVAL_PER_COLOCATED_SERVER: Duration = Duration::from_micros(480);
+const MAX_HOST_INTERVAL: Duration = Duration::from_millis(150);
 /// A longer interval would save little more.
 const MAX_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -48,7 +49,8 @@ impl Pacer {
     }
 
     pub fn get_min_interval(&self) -> Duration {
-        let for_hosts = INTERVAL_PER_COLOCATED_SERVER * self.colocated_server_count;
+        let for_hosts =
+            (INTERVAL_PER_COLOCATED_SERVER * self.colocated_server_count).min(MAX_HOST_INTERVAL);
         (self.get_round_trip() * ROUND_TRIPS_PER_INTERVAL).max(for_hosts).min(MAX_INTERVAL)
     }
 }
@@ -70,7 +72,7 @@ mod tests {
 
     #[test]
     fn the_interval_grows_with_the_servers_of_a_host_and_not_with_those_of_the_cluster() {
-        let intervals_ms = [1, 100].map(|host_count| {
+        let intervals_ms = [1, 4, 100].map(|host_count| {
             let build_machine =
                 |rack| Machine { host: format!("host-{}", rack % host_count), rack };
             let machines = (0..100).map(build_machine).collect();
@@ -78,6 +80,6 @@ mod tests {
             pacer.set_topology(&Topology::new(machines, WorldMap::new(1_000, 1), |_| 0));
             pacer.get_min_interval().as_millis()
         });
-        assert_eq!(intervals_ms, [200, 2]);
+        assert_eq!(intervals_ms, [150, 120, 4]);
     }
 }

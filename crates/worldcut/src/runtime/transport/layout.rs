@@ -21,8 +21,8 @@ const MAX_HOST_WAKE_UPS_PER_S: u64 = 20_000;
 /// A longer linger would delay heartbeats until nodes leave their relay.
 const MAX_DEFAULT_LINGER_US: u64 = 50_000;
 
-/// The leader takes about 0.4 cores for direct control messages with 250 servers on one host.
-const MAX_DIRECT_CONTROL_SERVER_COUNT: usize = 400;
+/// On one host, direct control messages take about a core for every 250 servers.
+const MAX_DIRECT_CONTROL_SERVER_COUNT: usize = 128;
 
 /// Returns the gateways that relay, spread over the racks, or none if nodes connect directly.
 pub fn list_relays(topology: &Topology, settings: &TransportSettings) -> Vec<NodeId> {
@@ -70,8 +70,8 @@ pub fn find_relay_linger(topology: &Topology, settings: &TransportSettings) -> O
 }
 
 /// Returns whether relays carry statuses and directives. That spares the leader most of its packets
-/// and lengthens each snapshot by several cycles, which pays unless the packets are few enough
-/// for one thread (`journal/speed.md`).
+/// and the servers a quarter of their wake-ups, and lengthens each snapshot by about 10 ms
+/// (`journal/transport.md`).
 pub fn is_control_relayed(topology: &Topology, settings: &TransportSettings) -> bool {
     let server_count = topology.map.get_initial_server_count() as usize;
     let max_direct_count = match topology.count_hosts() {
