@@ -52,5 +52,53 @@ and 14, and the servers 601, 634, 653 and 667. The median resume time was below 
 that coincided with a stall of the shared disk took 1.3 to 2.2 s. That run was invalid for eight tick gaps, while a
 1,000-server benchmark shared the machine.
 
-The servers' slow rise was not traced. It reaches about 670 MB after 6 crashes and after 88, which suggests the allocator's
-high-water mark from holding a lost server's shards, and not a leak at each crash.
+## The servers' memory
+
+The servers reached about 670 MiB after 6 crashes and after 88. I repeated the soak at `8876dff` with an allocator that
+counts live bytes and samples their call stacks, on a heavily loaded host.
+
+| Minute | 3 | 8 | 14 | 19 | 24 | 28 |
+|---|---|---|---|---|---|---|
+| Eight servers, anonymous resident MiB | 604 | 606 | 635 | 644 | 670 | 710 |
+| Their live heap, MiB | 151 | 155 | 159 | 158 | 159 | 162 |
+
+So it is the allocator, in steps at the crashes. In the live heap only directory entries grew, from 0.4 to 2.6 MiB, and an
+object has at most one. Tombstones are messages and leave no row; sessions did not show.
+
+- **Wrong guess: huge pages.** mimalloc returns memory in units of 2 MiB so as not to split them. With
+  `MIMALLOC_ALLOW_THP=1` it returns 64 KiB units, and after 40 crashes the four servers that were never killed had 330 MiB
+  against 341. (The stores had 315 against 420, and restarted servers less too, at the price of most of their huge pages.)
+- **Wrong guess: holes left by shards that moved.** mimalloc's pages for small blocks, which hold the rows, barely grew.
+
+Its statistics gave the answer, in a run that killed one of four servers every 8 s. The figures are MiB in the other four.
+
+| Crashes | 0 | 14 | 29 | 44 | 66 | 89 | 112 |
+|---|---|---|---|---|---|---|---|
+| Committed | 276 | 314 | 348 | 379 | 385 | 387 | 382 |
+| Pages for blocks up to 10 KiB | 123 | 130 | 136 | 136 | 131 | 138 | 131 |
+| Pages for blocks of 12 to 80 KiB | 54 | 90 | 106 | 113 | 114 | 118 | 114 |
+| Larger blocks | 13 | 8 | 21 | 21 | 19 | 22 | 24 |
+
+A block of 12 to 80 KiB lives in a page of 512 KiB, and a thread keeps a page for each of the twelve size classes that it has
+used. Most classes ended with five or six pages in a server, which has five long-lived threads that handle messages. A
+restore brings buffers of sizes that those threads have not seen, so the count rises with the first crashes, and then stops.
+The rest of the rise is free space inside huge pages.
+
+The whole rise is about 27 MiB a server, and it ends by 44 crashes. That is 1% of a 2 GB server, so nothing was changed.
+Fewer I/O threads would lower it, and slow the loads that they decrypt.
+
+## Resume time
+
+Six crashes had resumed in 90, 91, 128, 95, 127 and 150 ms. On a shared host the time says little (80 ms to 2.3 s over 88
+crashes, following the host's load), so I read what a restore would load from a store's disk every 25 s, in the last 21
+minutes of that run.
+
+| For one shard: least, mean, most | First half | Second half |
+|---|---|---|
+| Layers | 40, 228, 451 | 38, 224, 520 |
+| Changes | 13,335, 18,953, 24,607 | 16,597, 19,627, 26,335 |
+
+It is the sum of two sawtooth curves: 36 to 514 unmerged deltas, by the age of the log, and merged deltas of up to the size
+of the base. The work thus varies twofold with the moment of the crash, which covers the range of those six. Chains do not
+grow with retained snapshots: a path had one to seven merged layers throughout. The base itself grew by 6% in rows, probably
+directory entries, as 6,000 migrations a minute take objects away from their homes.
