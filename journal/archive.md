@@ -172,7 +172,8 @@ scaled time, as above, `slice` wrote 2.88 times the changed bytes before and 2.8
 A rollback makes every closed log old enough to merge, so after the 2 s of deferral half of the stores started at once.
 Each now adds a random part of `store.merge_delay_ms`. I first slowed repairs after a rollback too, but a dead store is
 replaced only after five failure timeouts, so re-replication cannot cause the tick gaps right after a kill. The slow start
-now follows any change of the groups, and has since become a longer ramp ([real-machines.md](real-machines.md)). These two were not measured alone.
+now follows the assignment of further shards, and has since become a ramp of 32 s. Restarting it at every change of
+the groups would have slowed running repairs whenever another one ended. These two were not measured alone.
 
 Removing a 120 MB file on this disk, which is mounted with `discard`, raised another file's sync from 3 ms to about 20 ms for
 50 ms. A store does that once in each log's life, so it was left alone.

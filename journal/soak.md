@@ -62,7 +62,7 @@ counts live bytes and samples their call stacks, on a heavily loaded host.
 | Eight servers, anonymous resident MiB | 604 | 606 | 635 | 644 | 670 | 710 |
 | Their live heap, MiB | 151 | 155 | 159 | 158 | 159 | 162 |
 
-So it is the allocator, in steps at the crashes. In the live heap only directory entries grew, from 0.4 to 2.6 MiB, and an
+So it is the allocator, in steps at the crashes. Directory entries account for 2 MiB of the live heap's growth, and an
 object has at most one. Tombstones are messages and leave no row; sessions did not show.
 
 - **Wrong guess: huge pages.** mimalloc returns memory in units of 2 MiB so as not to split them. With

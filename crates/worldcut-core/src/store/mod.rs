@@ -356,10 +356,11 @@ impl Store {
         let mut view = match self.view.take() {
             Some(view) if has_same_replicas(&view.placement, placement) => view,
             outdated => {
-                if outdated.is_some() {
+                let view = View::new(now, self.config.id, placement.clone(), directive.complete);
+                if outdated.is_some_and(|outdated| view.has_shard_beyond(&outdated)) {
                     self.repairer.start_slowly(now);
                 }
-                View::new(now, self.config.id, placement.clone(), directive.complete)
+                view
             }
         };
         view.placement = placement.clone();

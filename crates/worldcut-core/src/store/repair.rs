@@ -29,7 +29,7 @@ const FAILURE_EXPIRY: Duration = Duration::from_secs(30);
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The unused rate that may accumulate, as time.
 const MAX_BURST: Duration = Duration::from_millis(50);
-/// After the generation or the groups change, the rate rises from [`MIN_RATE_FRACTION`] in
+/// After the store gets further shards, the rate rises from [`MIN_RATE_FRACTION`] in
 /// proportion to the time, for this long. The sources are then the only replicas left, so snapshots
 /// wait for each of them. A small repair stays slow, and a large one ends at most 16 s later.
 const SLOW_START_DURATION: Duration = Duration::from_secs(32);
@@ -87,8 +87,11 @@ impl Repairer {
         }
     }
 
+    /// Lowers the rate, unless repairs are running: repeated changes must not keep them slow.
     pub fn start_slowly(&mut self, now: Time) {
-        self.slow_start_end = now + SLOW_START_DURATION;
+        if self.repairs.is_empty() {
+            self.slow_start_end = now + SLOW_START_DURATION;
+        }
     }
 
     /// Ends the repairs that are obsolete or stuck, and starts others, heads first.
