@@ -12,8 +12,11 @@ use worldcut_core::topology::Topology;
 
 use super::link::Endpoint;
 
-/// The time between two polls of a busy relay, on several hosts.
-const MAX_STEP: Duration = Duration::from_micros(1_250);
+/// The shortest time between two polls of a busy relay, on several hosts.
+const MIN_STEP: Duration = Duration::from_micros(1_250);
+
+/// How often a relay may poll, for each core. On a small host each poll preempts a tick.
+const MAX_CORE_POLLS_PER_S: u32 = 200;
 
 /// How often a relay may wake the servers of its host, for each core. That takes about 5% of it.
 const MAX_CORE_WAKE_UPS_PER_S: u32 = 800;
@@ -46,12 +49,13 @@ impl WritePeriods {
         let servers = topology.list_host_nodes(relay).filter(|node| node.role == Role::Server);
         let wake_ups_per_s = MAX_CORE_WAKE_UPS_PER_S * core_count as u32;
         let server_period = Duration::from_secs(servers.count() as u64) / wake_ups_per_s;
+        let step = Duration::from_secs(1) / (MAX_CORE_POLLS_PER_S * core_count as u32);
         let get_period = |node: NodeId| match node.role {
             Role::Server => (node, server_period.min(linger)),
             _ => (node, Duration::ZERO),
         };
         Self {
-            step: MAX_STEP.min(linger),
+            step: step.max(MIN_STEP).min(linger),
             relay: linger,
             manager: linger / MANAGER_WRITES_PER_LINGER,
             local_nodes: topology.list_host_nodes(relay).map(get_period).collect(),
