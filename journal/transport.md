@@ -153,3 +153,5 @@ ends in its timeout, while the protocols would retransmit. Reading the code show
 queue. A connection's 250 ms timeout could expire before the socket had been polled once. And an attempt that finished between the
 link's two polls started a second one; of three streams, one end may close the one that the other writes. Both are closed. Neither
 keeps a link down, since each ends in a new attempt.
+
+With the test's process stopped three times for 300 ms at random moments, 4 of 600 runs failed before and none of 600 after.
