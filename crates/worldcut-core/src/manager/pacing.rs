@@ -16,7 +16,7 @@ const SAMPLE_COUNT: usize = 4;
 const ROUND_TRIPS_PER_INTERVAL: u32 = 3;
 /// A round takes a fixed CPU time for each server, whatever has changed. This bounds the share of a
 /// host that rounds take, up to an interval at which latency matters more (`journal/speed.md`).
-const INTERVAL_PER_COLOCATED_SERVER: Duration = Duration::from_micros(480);
+const INTERVAL_PER_COLOCATED_SERVER: Duration = Duration::from_micros(360);
 const MAX_HOST_INTERVAL: Duration = Duration::from_millis(150);
 /// A longer interval would save little more.
 const MAX_INTERVAL: Duration = Duration::from_millis(300);
@@ -80,6 +80,6 @@ mod tests {
             pacer.set_topology(&Topology::new(machines, WorldMap::new(1_000, 1), |_| 0));
             pacer.get_min_interval().as_millis()
         });
-        assert_eq!(intervals_ms, [150, 120, 4]);
+        assert_eq!(intervals_ms, [150, 90, 3]);
     }
 }

@@ -16,7 +16,7 @@ const MAX_DIRECT_HOST_COUNT: usize = 5;
 const MIN_NETWORK_LINGER_US: u64 = 5_000;
 
 /// How often relays may wake the servers of a cluster on one host. That takes about two cores.
-const MAX_HOST_WAKE_UPS_PER_S: u64 = 20_000;
+const MAX_HOST_WAKE_UPS_PER_S: u64 = 16_000;
 
 /// A longer linger would delay heartbeats until nodes leave their relay.
 const MAX_DEFAULT_LINGER_US: u64 = 50_000;
@@ -43,11 +43,11 @@ pub fn list_relays(topology: &Topology, settings: &TransportSettings) -> Vec<Nod
 
 /// The square root of the node count minimizes the links of one relay. A relay on every host has
 /// about as many that leave the host if there are few hosts, and saves two network hops. On
-/// one host, half as many relays have a quarter of the links between them, and no network to fill.
+/// one host, a third as many relays have a ninth of the links between them, and no network to fill.
 fn choose_relay_count(topology: &Topology, server_count: usize, gateway_count: usize) -> usize {
     let root = (server_count + gateway_count).isqrt().max(2);
     match topology.count_hosts() {
-        1 => (root / 2).max(2),
+        1 => (root / 3 + 1).max(2),
         count if count == topology.machines.len() && gateway_count <= 2 * root => gateway_count,
         _ => root,
     }
