@@ -56,13 +56,19 @@ first collapse did not recur. The second refused 55% of the simulation's message
 second under the overload, with 2.6 s between two at its start. The rollback of the first was a new leader's, 2.5 s after its
 election, for servers that had not reported to it. The second run had no election, so only a unit test shows that rule.
 
+**It is not enough at full size.** 1,000 servers with the whole fourfold load on 24 cores, which is 5.3 times the load of a core in
+`local-1000`, had eight leaders, no snapshot for 50 s, four rollbacks and tick gaps of up to 5.7 s. Memory rose by 30 GB and sockets from
+65,000 to 150,000. It recovered by itself once the load fell, and was stopped before the history check. Leaders stalled for up to 4 s at
+nice -15, so their share of a core is no longer the cause. It was not profiled. Two guesses: the leader's review reads every server's list
+of silent peers, which grows with the square of the cluster; and nodes that hear no relay try every other one, and then connect directly.
+
 Lowering every other node's priority would need no permission. It was not tried: it would also favor the load generator and
 any other program in the session.
 
 **A wrong measurement.** 1,000 servers on all 32 cores lost their leader 17 times, starting before the world ran, while other
 sessions used 8 of those cores. The kernel divides a core among sessions first, and a session's weight among all its cores, so
 a node on a shared core gets a few percent of it. The first 36 s stall was also measured beside other load. That explanation is
-inferred; the same binary on 24 cores of its own started normally.
+inferred; 750 servers of the same binary on 24 cores of their own started normally. The run ended by exhausting the machine's memory.
 
 ## A rollback of a minute
 
