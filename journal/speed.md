@@ -84,7 +84,7 @@ guesses were wrong. Two runs each, on one idle machine:
 | The same without address randomization | 11.5, 11.3 | 20.3, 20.0 |
 | The same with its code on huge pages | 11.4, 11.2 | 20.3, 19.9 |
 
-Fat LTO takes several times as long to build, so it is the `production` profile and not the default.
+Fat LTO takes several times as long to build, so at first it was not the default.
 
 **Why 16 cores is out of reach.** 240,000 client frames a second cost 2.4 cores in the kernel alone, at 12 µs a write,
 because on loopback the sender also runs the receiver's TCP. With their parsing and sessions that is 4.4. Transfers at the
@@ -140,6 +140,31 @@ for 20 s, with its kill, on an idle machine, in this order):
 I had expected the scheduler to matter, since a server was runnable but waiting for 38% of the time while five cores were idle.
 It hardly does. The boosters cost up to 0.9 cores for nothing. Servers keep nice 4, and get the 1 ms slice, which costs nothing
 and held on a noisy host; that is weak evidence. Pinning servers to cores was tried only on a saturated machine, to no effect.
+
+## Spending the slack
+
+With `local-250` near 160 ms, the 90 ms below its target could buy CPU time. Each row is one run of 10 s without the kill,
+on an idle machine with a quiet host. Blank rows separate machines and commits.
+
+| Build | Control messages | Interval, ms | Linger, ms | Relays | Main number, ms | Cores |
+|---|---|---|---|---|---|---|
+| Thin LTO, built in 121 s | Direct | 70 | 12.5 | 8 | 171 | 20.4 |
+| Thin LTO with one code generation unit, 221 s | Direct | 70 | 12.5 | 8 | 165 | 19.4 |
+| Fat LTO, 338 s | Direct | 70 | 12.5 | 8 | 164 | 19.1 |
+| Fat LTO | Direct | 70 | 20 | 8 | 201 | 18.3 |
+| Fat LTO | Direct | 70 | 26 | 8 | 225 | 17.2 |
+| Fat LTO | Direct | 100 | 20 | 8 | 222 | 16.4 |
+| | | | | | | |
+| Fat LTO | Relayed | 120 | 12.5 | 8 | 219 | 17.0 |
+| Fat LTO | Relayed | 120 | 16 | 8 | 225 | 16.6 |
+| Fat LTO | Relayed | 120 | 16 | 6 | 223 | 15.9 |
+
+The last row meets both targets, but only for 10 s: a full run adds a core of compaction, and at 120 ms a full run on a noisy
+host had 268 ms and 20 cores. The default keeps that row's relays and linger, with an interval of 90 ms. It gives up the 16
+cores for a margin on the main number. Fat LTO became the release profile.
+
+For `local-1000`, 20 s with its kill, an interval of 150 ms instead of 200 took the main number from 502 to 412 ms, for 1.1
+cores. Ten relays for 16 gave 405 ms, and twelve with a linger of 40 ms gave 390 for 1.4 cores more.
 
 ## What did not save CPU time
 
