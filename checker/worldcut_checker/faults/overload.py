@@ -123,8 +123,9 @@ async def saturate_host(nemesis: Nemesis, target: str | None) -> None:
         set_affinity(nodes, {nemesis.random.choice(sorted(cores))})
         await asyncio.sleep(SATURATION_S)
         nemesis.kill_nodes(victims)
+        victim_pids = {node["pid"] for node in victims}
         await nemesis.players.wait_for_progress()
-        set_affinity([node for node in nodes if node not in victims], cores)
+        set_affinity([node for node in nodes if node["pid"] not in victim_pids], cores)
     # An overloaded server may have refused to pass the normal load on to its zones.
     await nemesis.players.wait_for_progress()
     await set_load(cluster, {})
