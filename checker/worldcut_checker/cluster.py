@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import ssl
 import tomllib
 from collections.abc import Awaitable, Callable, Mapping
@@ -60,6 +61,8 @@ class Cluster:
     async def start_command(self, *arguments: object) -> asyncio.subprocess.Process:
         return await asyncio.create_subprocess_exec(
             *self.build_command_line([str(argument) for argument in arguments]),
+            # A backtrace of a handler's panic would stop the tick thread for over 100 ms.
+            env=os.environ | {"RUST_BACKTRACE": "0"},
             stdin=asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,

@@ -135,6 +135,9 @@ FAULTS: dict[str, Fault] = {
     "flood": flood_gateway,
     "stop_reading": stop_reading,
     "overload": fill_queues,
+}
+# Their real-time threads also delay any other process that is scheduled on the same core.
+SATURATION_FAULTS: dict[str, Fault] = {
     "saturate": partial(saturate_host, target=None),
     "saturate_and_kill_server": partial(saturate_host, target="server"),
 }
