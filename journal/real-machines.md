@@ -3,7 +3,7 @@
 The problem: everything had run on one machine. A snapshot waits for the slowest of all servers, so the
 leader's fan-in, packet rates and stragglers could only be judged on many. The machines were virtual,
 with a tunnelled network. [docs/performance-cluster.md](../docs/performance-cluster.md) has each run's
-figures. Every comparison here is one run of each side, not three alternating ones. The sections up to "Late
+figures. Unless stated, a comparison here is one run of each side, not three alternating ones. The sections up to "Late
 ticks" describe the first release; those from there on, what was changed after it.
 
 ## What a packet costs
@@ -232,14 +232,124 @@ The leader paces status queries, 16 ms apart with 800 nodes. A hundred load mach
 machines reported a blocked cluster that was running. I first suspected the tunnel, until the same command took 1.5 s on the leader's own
 host. The timeout now covers a full queue, and a list of snapshots takes no status's turn. The next start, with 1,550 nodes, had no such error.
 
+## Where the time goes, hop by hop
+
+I had blamed the number of hops without having timed one. A temporary patch logged one relayed frame in 1,024 at six points, by
+a hash of its bytes, and every fifth round at each of its steps. Clock offsets came from the fastest frame in each direction. The
+runs are `local-250` with fewer objects, 12 to 20 s each, on 32 hosts of 4 cores. With 24 load machines that had idle time, the
+unchanged code had a main number of 280 ms, not 374, so the earlier figure was partly the load generator's.
+
+| One message between servers, mean in ms | One cycle for all peers | A period for each peer, and short slices |
+|---|---|---|
+| Sender, until its relay reads it | 3.3 | 1.6 |
+| In that relay | 2.3 | 2.9 |
+| Network, until the other relay reads it | 6.0 | 4.2 |
+| In that relay | 2.6 | 0.5 |
+| Until the receiver reads it | 1.0 | 1.0 |
+| Total; p99 | 15.3; 33 | 10.3; 26 |
+| Median to the result, which takes four of them and the client's round trip | 63 | 45 |
+
+The two-phase cycle was built for one host, where every write costs the same. Between hosts it made a message wait for a whole
+linger twice over, although only one of its three writes crosses the network.
+
+| A round, ms after the leader's cut: median node / last node | Before | After, at a 40 ms interval | Direct control, at 40 ms |
+|---|---|---|---|
+| The server has cut, and sends its counts | 10 / 23 | 6 / 22 | 10 / 27 |
+| The leader has them | 16 / 35 | 12 / 37 | 21 / 41 |
+| The server has its total | 43 / 58 | 42 / 60 | 52 / 72 |
+| It has sealed, and writes | 45 / 61 | 43 / 63 | 53 / 75 |
+| Its part is durable | 67 / 83 | 67 / 85 | 77 / 106 |
+| The leader knows | 74 / 94 | 75 / 100 | 91 / 122 |
+| Raft has committed | 100 | 109 | 137 |
+| The gateway knows | 110 / 123 | 114 / 125 | 146 / 157 |
+| Main number | 280 | 245 | 331 |
+
+The median node is fast, and the round is not, because it waits twice for the last. The last was on one of two hosts in about half
+of the rounds, and such a host pays 12 to 15 ms for each of its six crossings, in the queue of its tunnel. On 8 hosts with the same load
+for each, the notice came after 66 ms. These were not the cause:
+
+- **The interval rule.** Three round trips of the median server were 20 to 45 ms, below the setting.
+- **Raft**, at 6 to 9 ms, and **the drain of messages in flight**, which had ended 2 ms after the total arrived.
+- **Relayed control.** Direct control took the leader's host from 35,000 to 49,000 TCP segments/s and lost, unlike last time. That run
+  also had longer relay steps, with which relayed control and a 50 ms interval had 284 ms.
+- **Gateway pacing**, at about 2 ms in each direction. It is unchanged.
+
+The changes were tried apart on 8 hosts with 62 servers and a linger of 7.5 ms, one run each. Each row includes the second.
+
+| Change | Main number | Median to `durable`, to the result | Idle cores of 4, leader's host |
+|---|---|---|---|
+| None | 195 | 135, 51 | 2.13 |
+| A period for each peer | 176 | 114, 37 | 1.79 |
+| Slices of 0.5 ms, and 5 ms for servers | 156 | 107, 37 | 1.82 |
+| Interval 40 ms, gateway passes of 2 ms | 132 | 92, 35 | 1.55 |
+| That, with direct control and steps of 2 ms | 127 | 85, 38 | 1.46 |
+
+The first costs 0.3 cores a host, in wake-ups of servers, so their rate is bounded for each core. The long slice for servers only lets
+this tunnel preempt them, and lengthened tick gaps on 2 cores, so it was dropped. The shorter interval costs another 0.25 cores and is the
+default only above 16 hosts, since smaller clusters meet the target without it. On 32 hosts, steps of 2.5 ms gave 284 ms, and with one
+replica group for each machine 265. That a leader's message skips its receiver's period was not measured alone.
+
+## After a loss
+
+A trace of the resume on 32 hosts, in ms from the first unanswered action: the new placement at 2,080, the world running at 2,110, the
+median `sync` at 2,200, the median probe's result at 2,450, and the quantile that counts at 2,790. So the engine needs 0.1 s beyond the
+timeout. The rest is the replay of two seconds of actions, by gateways and bots that must also serve new ones. I attribute the earlier 3.25 s
+to its saturated load machines, and changed nothing in the engine for it. Five later losses took 2.79 to 3.01 s, so the target has no margin.
+
+The first full run then had 214 to 237 ms before the loss, and 391 in the window of the repair. The three replacement replicas had gone
+to the three voting managers' hosts, since ties went to the lowest index. They now go to the highest. The rate of a repair also rises
+for 32 s, where it had jumped to the maximum after 4: its two sources are the whole quorum meanwhile. The price is up to 12 s more with two copies.
+With both, and on other machines, that window had 270 and 268 ms. They were not timed apart.
+
+In the customer's world the resume is bound by the preload instead. One thread loads a shard of 260 MB on a 2-core host that is ticking
+and also supplies other shards. That took 1.8 to 2.3 s for seven shards, and 2.7 s for the last, where the timeout leaves 1.6.
+Sixteen shards for each server should halve it, and were not tried.
+
+## Tick gaps without real-time priority
+
+Six 2-core hosts at the customer's load took one full snapshot after another. A script changed the threads' scheduling every 10 s, in
+three or four cycles. The figures are the gaps above 70 and above 100 ms in about 3,300 ticks, and in the last column 4,500.
+
+| Policy | Adaptive rate | At most 12 MiB/s |
+|---|---|---|
+| None: background threads at nice 10 | 83, 12 | 23, 1 |
+| Slices of 0.5 ms for gateways, stores and managers | 59, 7 | 11, 1 |
+| That, and background threads `SCHED_BATCH` at nice 19 | | 13, 0 |
+| Background threads `SCHED_IDLE` | 25, 1 | 12, 0, with the slices |
+| `SCHED_IDLE`, the slices, and every thread but the tick's 6 nice levels lower | 50, 0 | |
+| `SCHED_IDLE`, the slices, and one of 10 ms for the tick thread | 83, 7 | |
+| `SCHED_IDLE`, the tick thread pinned to one core and all others to the other | 36, 3 | |
+
+The rate matters more than any policy. The rewrite now starts at its minimum, and slows at a tick delay of 5 ms instead of 20.
+`SCHED_IDLE` helps as much at the high rate, and I rejected it unmeasured under saturation: such a thread gets 0.3% of a busy core, an unprivileged
+process cannot raise it again, and preloads, compaction and the file system's journal would wait for it. Background threads are `SCHED_BATCH` and keep
+nice 10, whose gain is within the noise here. Even pinned, the tick thread waited 0.1 to 0.3 s in each second, for the tunnel.
+
+**None of this removed the gaps, and my first version made them worse.** On 8 such hosts, each with a relay, three alternating runs had
+7, 13 and 7 reports of a gap before these changes, and 10, 21 and 35 after. The relay's steps of 1.25 ms had raised its wake-ups by 60%, so it
+now polls every 2.5 ms on 2 cores. On other hosts the final code then had 5, 6 and 3 against 2, 6 and 1. A second trial of the policies did not
+confirm the slices' gain for ticks: 119 gaps above 70 ms with them, 84 without, and 73 with the other nodes 5 nice levels lower instead.
+The gaps are on the hosts that lose 0.1 to 0.25 cores to the hypervisor. There the tick thread runs for 0.5 s and waits for 0.4 s in each
+second, with or without these policies. Only real-time priority, or more cores, has fixed that.
+
+## Choosing hosts
+
+Steal time decides the large runs, and it moves. On 32 hosts I discarded the six of 38 with the most, and one of the rest lost 0.6 cores five minutes
+later, with the run's only long gap. For the customer's world a 15 s probe chose the hosts. A relay's host that had passed it lost 1.1
+cores in the first windows, which had 550 to 890 ms; after the failover, with no rewrite, they had 310 to 410. Nodes leave a relay that is silent, but
+not one that is slow. The window of 1,480 ms did not recur, in a run that was shorter and had paced compaction.
+
 ## Mistakes of the method
 
 - A cluster directory that was copied without `sync` lost its configuration in a power loss. The deployment guide now says to sync.
 - Nodes of one run that outlived it joined the next, which had the same certificate. The new cluster blocked and said why, as it should.
 - A partition took 3.7 s to reach all of 372 machines, so the customer's resume time may include a gradual start.
+- Such a leftover cluster cost a second run. Each run now has its own certificate.
+- `up` ended with a summary whose status had 2 s, so 210 of 272 hosts called a running cluster blocked. It now has the queue's time too.
 
 ## Still open
 
-- Replacement replicas go to the stores with the lowest index, which share hosts with the managers.
+- On 2-core hosts without real-time priority, a full snapshot causes tick gaps of up to 120 ms.
+- A slow relay keeps its nodes, and a slow host its shards, so one such host sets the main number.
+- A gateway on the host of the player's server would save two of an action's four hops. It needs a redirect in the client protocol.
 - The balancer moves shards toward the fastest hosts. One server grew from 2.3 to 3.9 GB that way.
-- The last window of the customer's run had a p99 of 1,480 ms, with normal result latencies. The cause is unknown.
