@@ -55,7 +55,7 @@ fn auto_mode_relays_only_in_a_large_cluster() {
         list_relays(&cluster.topology, &Default::default()).len()
     };
     assert_eq!(count_relays(8), 0);
-    assert_eq!(count_relays(32), 4);
+    assert_eq!(count_relays(32), 3);
 }
 
 #[test]
@@ -67,7 +67,7 @@ fn every_gateway_relays_on_a_few_hosts_with_many_servers() {
     };
     assert_eq!(count_relays(32, |index| format!("host-{index}")), 32);
     assert_eq!(count_relays(250, |index| format!("host-{index}")), 22);
-    assert_eq!(count_relays(32, |_| "127.0.0.1".to_owned()), 8);
+    assert_eq!(count_relays(32, |_| "127.0.0.1".to_owned()), 6);
 }
 
 /// Exchanges statuses and directives until one of each has arrived.
