@@ -181,7 +181,7 @@ that is saturated without a paused node. It missed three deliberate defects.
 | A handler that aborts or publishes | Add actions to the reference game; run the examples; a game of the checker's own | Its own binary, which registers the reference game and four more actions. The shipped game must not let a player abort a server, and the examples have no economy, so the check of holdings would not apply. Each faulty handler mints gold first, and that check finds any trace of it. |
 | Repairs under load | Model them as actions; use objects that nothing else changes; a second currency | A second currency, on characters that play and migrate. Only repairs change it, so the allowed balances are a short list. Items and components are repaired in a frozen world. |
 | Five voters | New faults; targets that depend on the voter count | The targets `minority` and `majority`. The existing faults then test both sizes. |
-| Saturation | A load that fills the machine; all nodes on one core | One core. It disturbs no parallel run, and needs no particular hardware. |
+| Saturation | A load that fills the machine; all nodes on one core | One core, which needs no particular hardware. The guess that it would disturb no parallel run was wrong; see below. |
 
 ### The three defects
 
@@ -202,10 +202,58 @@ Each was caught in two of two runs, with and without relays. The other ten were 
 | A saved timer that aborts cost six rollbacks, one for each server, and one that hangs cost two. | The next owner ran it before the first had restarted and named it. |
 | After a cold start of the same binary that timer ended every server again. The shuffled order of two faults found it. | A cold start cleared the quarantine. |
 
+The first, second and fourth were fixed, and their faults now pass. The third is documented as a cost, so the checker
+allows a saved timer one rollback for each server that it ends. A single run also showed that a quarantine outlasts `down` and
+`up`, and ends with another executable; no fault repeats that.
+
+A reading of the engine's changes found that the protocol version had not been raised although two messages had changed, that
+the first new server of a rolling restart released a quarantine, and that the changelog lacked the earlier refusal of a
+system's sends. The first two were fixed.
+
 ### Checks that were changed after they failed
+
+The model that works on the engine's robustness reviewed the change of load, and each change from the third row on.
 
 | Failure | Change |
 |---|---|
-| Under saturation, the `set_load` that ends the fault failed. The answer was cut off in the output, and `overloaded` is the documented one. | `overloaded` is repeated, and any other answer fails the run. The load was also lowered from 3,000,000 to 1,000,000 transfers a second, because players had waited 54 s of the allowed 60 on a core that other work shared. |
+| Under saturation, the `set_load` that ends the fault failed. The answer was cut off in the output, and `overloaded` is the documented one. | `overloaded` is repeated, and any other answer fails the run. The load was also lowered from 3,000,000 to 1,000,000 transfers a second, because players had waited 54 s of the allowed 60 on a core that other work shared. It was then put back. At that load one run timed out on shared cores, and the longest waits of the others were 22 to 34 s, or more on shared cores. One run with `server.boost_late_ticks = false` had 9 s: servers budget real time for the cores that they had at their start. |
 | `status` had generation and snapshot 0 while a cluster from a backup was `starting`. | Allowed in that state and fault only. |
 | One rollback in `delay_cuts`, at a load average of 220. | The checker ran `status` before it healed the partition, which took 1.3 s and stretched 0.25 s to 1.65 s. It now heals at once. That is still below the timeout of 2 s; the rest was not isolated, and the next `status` commands took up to 5 s. |
+| A character was 777 gold short in one export. | That gold was in a faulty handler's request, which the model did not know. Only such a message, to one of the fault's two characters, counts as the sender's. |
+| The checker set the affinity of a server that it had killed. | It compared two outputs of `status`, and now compares pids. |
+| At 5cd8eaa, each panic of a handler came with a tick gap of 142 to 182 ms. | The nodes had inherited `RUST_BACKTRACE=1`. The checker turns it off, and the gaps are gone. |
+| At 5cd8eaa, the `hosts` run had six tick gaps of 100 to 129 ms. | Five fell in the half of the time in which another run saturated a core. Saturation now runs after the rest. The next two `hosts` runs had one gap above 100 ms, so that was not the only cause. |
+
+### Result
+
+Each row is one seed of `checker/check`, with b46cedc and 8876dff as the earlier binaries. The first four shared 8 cores with
+other work, and had no limit on tick gaps. The others had 24 cores, with priority.
+
+| Commit | Seed | Reports, beside the checker's own mistakes above |
+|---|---|---|
+| 70b153f | 1 | `up --restore`, `repair` with TLS, and the quarantine after a cold start |
+| e7e8508 | 2 | The quarantine after a cold start |
+| 62bff07 | 3 | Two rollbacks for one machine; the timeout under saturation |
+| 62bff07 | 4 | None |
+| 5cd8eaa | 1 | The tick gaps above |
+| 8b76840 | 1 | Two rollbacks for one machine; a tick gap of 111 ms by b46cedc |
+| 8b76840 | 4 | A tick gap of 103 ms in `hosts`; one of 120 ms by b46cedc |
+
+The last two had 414 faults, 256 rollbacks, 551,486 durable and 59,518 lost actions, and 2,229 exports, of which 1,578 had
+assets in flight and 953 had migrating objects. Neither was repeated to get a pass.
+
+Two rollbacks for one machine looked like a regression, since three earlier rounds of 556 faults had none. In 100 kills of a
+machine with each binary, side by side, 8876dff had one and 8b76840 none. The leader waits 15 ms for the machine's other
+servers, and longer only once it has seen two of its processes exit. Why that failed in these cases was not traced.
+
+### Installation
+
+At 8b76840, each in a fresh clone with an empty target directory. A `demo` passes if it prints its addresses, serves the
+dashboard and the page, and exits with status 0 on SIGINT.
+
+| Command | Result |
+|---|---|
+| `cargo run --release -- demo` | Passes |
+| `cargo install --git file://… lumen-reach`, and `demo` after the clone was deleted | Passes |
+| `cargo package --workspace --no-verify`, `cargo install --path` of the unpacked crates with `patch.crates-io`, and `demo` | Passes |
+| `cargo test --workspace` | Two tests still expected the earlier number of relays. In a warm checkout the other 484 passed, and those two pass since their correction. |
