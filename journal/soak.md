@@ -102,3 +102,13 @@ It is the sum of two sawtooth curves: 36 to 514 unmerged deltas, by the age of t
 of the base. The work thus varies twofold with the moment of the crash, which covers the range of those six. Chains do not
 grow with retained snapshots: a path had one to seven merged layers throughout. The base itself grew by 6% in rows, probably
 directory entries, as 6,000 migrations a minute take objects away from their homes.
+
+## The soak at `5cd8eaa`
+
+It had only two cores, because the other final checks ran at the same time, and it was invalid for 234 tick gaps. With more
+than four nodes for each core the servers get a lower priority and no real-time boost. The gaps came throughout the run,
+and nearly stopped (2 in the last four minutes) when the host's load fell. No control confirms that cause. The figures are
+in [guarantees.md](../docs/guarantees.md#soak).
+
+Archive writes were 3.5 times the changed bytes, as they were at `8876dff`. The probable cause is that this world's deltas
+are small, so that tails and keys weigh more, and that it retains a snapshot every 30 s.
