@@ -58,9 +58,23 @@ election, for servers that had not reported to it. The second run had no electio
 
 **It is not enough at full size.** 1,000 servers with the whole fourfold load on 24 cores, which is 5.3 times the load of a core in
 `local-1000`, had eight leaders, no snapshot for 50 s, four rollbacks and tick gaps of up to 5.7 s. Memory rose by 30 GB and sockets from
-65,000 to 150,000. It recovered by itself once the load fell, and was stopped before the history check. Leaders stalled for up to 4 s at
-nice -15, so their share of a core is no longer the cause. It was not profiled. Two guesses: the leader's review reads every server's list
-of silent peers, which grows with the square of the cluster; and nodes that hear no relay try every other one, and then connect directly.
+65,000 to 150,000. It recovered by itself once the load fell, and was stopped before the history check.
+
+The original case, `local-1000` at four times its rates on all 32 cores of a quiet machine, fails too (at `8b76840`). It was traced:
+
+| Seconds of overload | Event |
+|---|---|
+| 0–4 | Late ticks start the limit on most servers. One snapshot completes, and then no other is seen. |
+| 7–24 | The leader's thread never sleeps: it runs for 60% of the time and waits for a core otherwise. It blocks on nothing. |
+| 24 on | The leader changes four times in 23 s, and each new one's thread is as busy. No rollback starts. |
+| 18–45 | Sockets rise from 83,000 to 327,000, and memory by 30 GB since the start. The run was stopped to save the machine's memory. |
+
+A quarter of the leader's samples are B-tree searches, beside filtering into vectors. No call stacks were recorded, but that fits
+`Evictions::review_links`, which every 50 ms looks up each silent peer of each server: a million when no link is acknowledged. The
+sockets fit the rule that a node connects directly after 10 s without a relay's answer. Snapshots stop before either, so the first cause
+is elsewhere, probably a backlog in the relays, which no signal of admission sees. Nothing of this is fixed. Next to try: refuse a tick's
+sends while the server's batches go unacknowledged by most peers, cap the silent peers in a status, and never fall back to a full mesh in a
+large cluster.
 
 Lowering every other node's priority would need no permission. It was not tried: it would also favor the load generator and
 any other program in the session.
