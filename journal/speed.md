@@ -163,6 +163,10 @@ The last row meets both targets, but only for 10 s: a full run adds a core of co
 host had 268 ms and 20 cores. The default keeps that row's relays and linger, with an interval of 90 ms. It gives up the 16
 cores for a margin on the main number. Fat LTO became the release profile.
 
+Three full runs with that default had 18 of 24 windows under 250 ms and main numbers of 438, 487 and 235 ms, on a noisy host. Those
+18 were 208 to 239 ms, where I had predicted 195: compaction and the noise cost more than 10 s runs show. Two of the three had no
+peak at 80 s, nor had the full run at 120 ms, so the pacing of compaction removed it at least in part.
+
 For `local-1000`, 20 s with its kill, an interval of 150 ms instead of 200 took the main number from 502 to 412 ms, for 1.1
 cores. Ten relays for 16 gave 405 ms, and twelve with a linger of 40 ms gave 390 for 1.4 cores more.
 
