@@ -47,19 +47,28 @@ fn a_lasting_one_way_partition_costs_one_rollback_at_most() -> Result {
     Ok(())
 }
 
+/// Crashes the leader while an outage keeps a server out. The only warning `observation_s` later
+/// must be `expected_warning`, and the server must return without a second rollback.
+fn check_exclusion_across_leaders(
+    mut simulation: Simulation,
+    observation_s: u64,
+    expected_warning: &str,
+) -> Result {
+    let leader = simulation.get_status()?.leader;
+    simulation.inject_fault(Fault::Stop(vec![leader], StopMode::Crash), Duration::from_secs(5));
+    simulation.run_for(Duration::from_secs(observation_s))?;
+    assert_eq!(simulation.get_status()?.warnings, [expected_warning]);
+    wait_for_all_members(&mut simulation)?;
+    assert_eq!(simulation.finish()?.rollback_count, 1);
+    Ok(())
+}
+
 #[test]
 fn a_new_leader_does_not_readmit_a_partitioned_server() -> Result {
     let outage = build_one_way_outage(&SERVERS[..1], &SERVERS[1..2]);
     let mut simulation = start_cluster_with_outage(outage, Duration::from_secs(40))?;
     simulation.run_for(Duration::from_secs(10))?;
-    let leader = simulation.get_status()?.leader;
-    simulation.inject_fault(Fault::Stop(vec![leader], StopMode::Crash), Duration::from_secs(5));
-    simulation.run_for(Duration::from_secs(25))?;
-    let warnings = simulation.get_status()?.warnings;
-    assert_eq!(warnings, ["server-1 cannot join until it reaches server-0"]);
-    wait_for_all_members(&mut simulation)?;
-    assert_eq!(simulation.finish()?.rollback_count, 1);
-    Ok(())
+    check_exclusion_across_leaders(simulation, 25, "server-1 cannot join until it reaches server-0")
 }
 
 #[test]
@@ -67,14 +76,8 @@ fn a_new_leader_does_not_readmit_a_server_that_cannot_use_the_stores() -> Result
     let outage = build_one_way_outage(&SERVERS[..1], &STORES);
     let mut simulation = start_cluster_with_outage(outage, Duration::from_secs(70))?;
     simulation.run_for(Duration::from_secs(18))?;
-    let leader = simulation.get_status()?.leader;
-    simulation.inject_fault(Fault::Stop(vec![leader], StopMode::Crash), Duration::from_secs(5));
-    simulation.run_for(Duration::from_secs(45))?;
-    let warnings = simulation.get_status()?.warnings;
-    assert_eq!(warnings, ["server-0 cannot join until it reaches store-0, store-1, store-2"]);
-    wait_for_all_members(&mut simulation)?;
-    assert_eq!(simulation.finish()?.rollback_count, 1);
-    Ok(())
+    let expected_warning = "server-0 cannot join until it reaches store-0, store-1, store-2";
+    check_exclusion_across_leaders(simulation, 45, expected_warning)
 }
 
 #[test]
