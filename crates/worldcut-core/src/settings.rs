@@ -63,6 +63,12 @@ impl FailureSettings {
     pub fn get_timeout(&self) -> Duration {
         Duration::from_millis(self.timeout_ms)
     }
+
+    /// Returns the heartbeat period of servers and stores. The silence that the leader sees is
+    /// longer than an outage by up to a period at each end, so a short timeout needs a short one.
+    pub fn get_heartbeat_period(&self) -> Duration {
+        HEARTBEAT_PERIOD.min(self.get_timeout() / 10)
+    }
 }
 
 define_section!(ServerSettings {

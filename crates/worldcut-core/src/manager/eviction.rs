@@ -9,9 +9,8 @@ use std::time::Duration;
 use super::admission::Admissions;
 use super::health::Health;
 use super::leader::View;
-use super::links::{Link, LinkTests};
+use super::links::{Link, LinkReports, LinkTests, Statuses};
 use crate::ids::{Epoch, NodeId, Role};
-use crate::node::Effects;
 use crate::protocol::Lane;
 use crate::protocol::control::ServerStatus;
 use crate::protocol::probe::{Probe, ProbePath};
@@ -43,8 +42,6 @@ pub struct Evictions {
     bans: BTreeMap<NodeId, Ban>,
     link_tests: LinkTests,
     admissions: Admissions,
-    /// The probes that the last review has asked for.
-    due_probes: Vec<(Link, ProbePath)>,
     /// Since when some link between members has been known to be broken.
     partition_time: Option<Duration>,
     stalls: BTreeMap<NodeId, (Stall, Duration)>,
@@ -79,18 +76,9 @@ impl Evictions {
         })
     }
 
-    pub fn send_probes<E>(&mut self, leader: NodeId, health: &Health, effects: &mut Effects<E>) {
-        for (link, path) in self.due_probes.drain(..) {
-            Probe::new(leader, link, path, health.clock).forward(effects);
-        }
-    }
-
-    pub fn handle_probe<E>(&mut self, probe: Probe, health: &Health, effects: &mut Effects<E>) {
-        if !probe.has_returned() {
-            return probe.forward(effects);
-        }
-        self.link_tests.handle_probe(&probe, health);
-        self.admissions.handle_probe(&probe);
+    pub fn handle_probe(&mut self, probe: &Probe, health: &Health) {
+        self.link_tests.handle_probe(probe, health);
+        self.admissions.handle_probe(probe);
     }
 
     /// Reports a snapshot whose messages have not all arrived although every server is reachable.
@@ -101,7 +89,8 @@ impl Evictions {
             .then(|| format!("snapshot {epoch}: messages are still missing after {delay:.0?}"))
     }
 
-    pub fn review(&mut self, view: View) {
+    /// Returns the probes to send.
+    pub fn review(&mut self, view: View) -> Vec<(Link, ProbePath)> {
         let View { placement, health, rounds, .. } = view;
         let is_candidate = |server: &&NodeId| {
             !health.is_nearly_lost(**server) && self.get_cause(**server, health).is_none()
@@ -111,35 +100,30 @@ impl Evictions {
             (status.incarnation == placement.members[server].incarnation)
                 .then_some((*server, status))
         });
-        let statuses: BTreeMap<_, _> = statuses.collect();
-        self.review_links(view, &statuses);
+        let statuses: Statuses = statuses.collect();
+        let mut probes = self.review_links(view, &statuses);
         self.review_stalls(view, &statuses);
-        self.review_newcomers(view, &statuses);
+        probes.extend(self.review_newcomers(view, &statuses));
         let is_unexplained =
             rounds.sealed < rounds.cut && statuses.len() == placement.members.len();
         let last = self.unsealed.filter(|(epoch, _)| *epoch == rounds.sealed + 1);
         self.unsealed = is_unexplained.then(|| last.unwrap_or((rounds.sealed + 1, health.clock)));
+        probes
     }
 
-    fn review_links(&mut self, view: View, statuses: &BTreeMap<NodeId, &ServerStatus>) {
-        let reports = statuses.iter().filter_map(|(server, status)| {
-            let peers = status.unreachable.iter().filter(|peer| statuses.contains_key(peer));
-            let peers: Vec<_> = peers.copied().collect();
-            let is_current = status.generation == view.placement.generation;
-            (is_current && !peers.is_empty()).then_some((*server, peers))
-        });
-        let (reports, health) = (reports.collect(), view.health);
-        for link in self.link_tests.review(&reports, health) {
-            let paths = [ProbePath::Link(Lane::Control), ProbePath::Reference];
-            self.due_probes.extend(paths.map(|path| (link, path)));
-        }
+    fn review_links(&mut self, view: View, statuses: &Statuses) -> Vec<(Link, ProbePath)> {
+        let reports = LinkReports { statuses, generation: view.placement.generation };
+        let health = view.health;
+        let links = self.link_tests.review(reports, health);
         let broken = self.link_tests.list_broken_links(health);
         self.partition_time =
             (!broken.is_empty()).then(|| self.partition_time.unwrap_or(health.clock));
         // The delay lets the other servers' tests finish, so that one rollback covers them all.
         if self.partition_time.is_some_and(|time| health.clock >= time + health.timeout / 4) {
-            self.ban_partitioned_servers(view, &reports, broken);
+            self.ban_partitioned_servers(view, reports, broken);
         }
+        let paths = [ProbePath::Link(Lane::Control), ProbePath::Reference];
+        links.into_iter().flat_map(|link| paths.map(|path| (link, path))).collect()
     }
 
     /// Bans an end of each `broken` link. Only some links are tested, so all `reports` choose the
@@ -147,14 +131,14 @@ impl Evictions {
     fn ban_partitioned_servers(
         &mut self,
         view: View,
-        reports: &BTreeMap<NodeId, Vec<NodeId>>,
+        reports: LinkReports,
         mut broken: BTreeSet<Link>,
     ) {
         let mut silent = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
-        for (server, peers) in reports {
-            for peer in peers {
-                silent.entry(*server).or_default().insert(*peer);
-                silent.entry(*peer).or_default().insert(*server);
+        for server in reports.statuses.keys().copied() {
+            for peer in reports.list_silent_peers(server) {
+                silent.entry(server).or_default().insert(peer);
+                silent.entry(peer).or_default().insert(server);
             }
         }
         while let Some(server) = broken.iter().flat_map(|link| [link.0, link.1]).max_by_key(|it| {
@@ -170,7 +154,7 @@ impl Evictions {
     }
 
     /// Probes each server that could join, from and to `members` and the stores that it failed on.
-    fn review_newcomers(&mut self, view: View, members: &BTreeMap<NodeId, &ServerStatus>) {
+    fn review_newcomers(&mut self, view: View, members: &Statuses) -> Vec<(Link, ProbePath)> {
         let View { placement, health, .. } = view;
         let is_banned =
             |server| self.bans.get(&server).is_some_and(|it| health.clock < it.end_time);
@@ -187,10 +171,10 @@ impl Evictions {
             let peers = members.keys().map(|member| (*member, Lane::World)).chain(stores);
             peers.filter(|(peer, _)| health.is_up(*peer))
         };
-        self.due_probes.extend(self.admissions.review(newcomers, list_peers, health));
+        self.admissions.review(newcomers, list_peers, health)
     }
 
-    fn review_stalls(&mut self, view: View, statuses: &BTreeMap<NodeId, &ServerStatus>) {
+    fn review_stalls(&mut self, view: View, statuses: &Statuses) {
         let View { placement, health, .. } = view;
         // A server cannot be blamed for waiting on a group that no server could use.
         let has_quorum: Vec<_> =

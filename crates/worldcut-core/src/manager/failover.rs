@@ -144,18 +144,3 @@ pub fn assign_lost_shards(
         shard.server = *server;
     }
 }
-
-/// Returns whether a member has been silent for `duration` on a machine on which several processes
-/// have exited. A process closes its sockets only after it has freed its memory, so the refusals of
-/// one machine can be 100 ms apart, and one rollback should cover them all.
-pub fn is_machine_exiting(View { placement, health, .. }: View, duration: Duration) -> bool {
-    let mut exit_counts = BTreeMap::<_, usize>::new();
-    for (_, address) in placement.topology.nodes.iter().filter(|(id, _)| health.has_exited(**id)) {
-        *exit_counts.entry(Some(address.machine)).or_default() += 1;
-    }
-    placement.members.keys().any(|server| {
-        exit_counts.get(&placement.topology.get_machine(*server)) > Some(&1)
-            && !health.has_exited(*server)
-            && health.get_silence(*server) >= duration
-    })
-}

@@ -7,7 +7,7 @@ use crate::ids::{Epoch, Generation, Incarnation, NodeId, Role};
 use crate::node::Time;
 use crate::placement::{Member, Placement};
 use crate::protocol::control::{GatewayStatus, ServerLoad, ServerStatus, StoreStatus};
-use crate::settings::HEARTBEAT_PERIOD;
+use crate::settings::{FailureSettings, HEARTBEAT_PERIOD};
 use crate::topology::Topology;
 
 /// The most that the clock advances at once. A longer gap was a pause of the leader itself.
@@ -17,8 +17,8 @@ const MAX_CLOCK_STEP: Duration = Duration::from_millis(100);
 /// A status this soon after a refusal may have been sent before the exit.
 const REORDERING_WINDOW: Duration = Duration::from_millis(200);
 
-/// A leader that hears from no server or store for longer than this was cut off from them.
-const MAX_CONTACT_GAP: Duration = Duration::from_millis(200);
+/// A leader that hears from no server or store for this many heartbeats was cut off from them.
+const MAX_CONTACT_GAP_HEARTBEATS: u32 = 2;
 
 /// A new leader gives every node this long to report, so that no pause below a second counts.
 const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(1_400);
@@ -63,7 +63,7 @@ pub struct Health {
     last_contact_time: Duration,
     /// The total of the periods in which none of them reported. They count as no node's silence.
     isolation_duration: Duration,
-    configured_timeout: Duration,
+    settings: FailureSettings,
     /// `failure.timeout_ms`, or more while most servers are starved of CPU time.
     pub timeout: Duration,
     contacts: BTreeMap<NodeId, Contact>,
@@ -77,14 +77,14 @@ pub struct Health {
 }
 
 impl Health {
-    pub fn new(now: Time, timeout: Duration) -> Self {
+    pub fn new(now: Time, settings: &FailureSettings) -> Self {
         Self {
             clock: Duration::ZERO,
             last_update_time: now,
             last_contact_time: Duration::ZERO,
             isolation_duration: Duration::ZERO,
-            configured_timeout: timeout,
-            timeout,
+            settings: settings.clone(),
+            timeout: settings.get_timeout(),
             contacts: BTreeMap::new(),
             inherited_silences: BTreeMap::new(),
             last_new_server_time: Duration::ZERO,
@@ -111,14 +111,14 @@ impl Health {
     /// Extends the timeout while most servers are late with their heartbeats. A silent one is then
     /// probably starved too, and a rollback would only add its shards to the others' load.
     pub fn adapt_timeout(&mut self) {
+        let least = self.settings.get_timeout();
         // The last report of a server that has died must not keep the timeout extended.
-        let is_current = |server: &NodeId| self.get_silence(*server) <= self.configured_timeout;
+        let is_current = |server: &NodeId| self.get_silence(*server) <= least;
         let records = self.servers.iter().filter(|(server, _)| is_current(server));
         let mut delays_ms = Vec::from_iter(records.map(|(_, it)| it.status.heartbeat_delay_ms));
         let Some(last_index) = delays_ms.len().checked_sub(1) else { return };
         let median =
             Duration::from_millis((*delays_ms.select_nth_unstable(last_index / 2).1).into());
-        let least = self.configured_timeout;
         self.timeout = (median * TIMEOUT_PER_DELAY).clamp(least, least * MAX_TIMEOUT_FACTOR);
     }
 
@@ -182,7 +182,7 @@ impl Health {
 
     fn excuse_contact_gap(&mut self) {
         let gap = self.clock - std::mem::replace(&mut self.last_contact_time, self.clock);
-        if gap > MAX_CONTACT_GAP {
+        if gap > self.settings.get_heartbeat_period() * MAX_CONTACT_GAP_HEARTBEATS {
             self.isolation_duration += gap;
             for contact in self.contacts.values_mut() {
                 contact.last_heard_time = (contact.last_heard_time + gap).min(self.clock);

@@ -24,6 +24,7 @@ use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest};
 use crate::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS, ServerStatus};
+use crate::protocol::probe::Probe;
 use crate::settings::Settings;
 use crate::topology::Topology;
 
@@ -112,7 +113,7 @@ pub struct Leader {
 
 impl Leader {
     pub fn new(now: Time, replica: &Replica, config: NodeConfig, options: ManagerOptions) -> Self {
-        let mut health = Health::new(now, config.settings.failure.get_timeout());
+        let mut health = Health::new(now, &config.settings.failure);
         if let (Some(previous), Some(placement)) =
             (replica.get_previous_leader(), &replica.catalog.placement)
         {
@@ -177,13 +178,7 @@ impl Leader {
             (Role::Gateway, Message::TicketRequest { request_id, count }) => {
                 return self.tickets.add_request(from, request_id, count);
             }
-            (_, Message::Probe(probe)) => {
-                return self.recovery.evictions.handle_probe(
-                    *probe,
-                    &self.observed.health,
-                    effects,
-                );
-            }
+            (_, Message::Probe(probe)) => return self.handle_probe(*probe, effects),
             (_, Message::AdminRequest { request_id, request }) => {
                 let key = (from, request_id);
                 return match request {
@@ -251,6 +246,14 @@ impl Leader {
             );
             tracing::warn!("{reason}");
             self.observed.staleness = Some((reason, self.observed.health.clock));
+        }
+    }
+
+    fn handle_probe(&mut self, probe: Probe, effects: &mut Effects<Event>) {
+        if !probe.has_returned() {
+            probe.forward(effects);
+        } else if self.recovery.handle_probe(&probe, &self.observed.health) {
+            self.next_review_time = Time::ZERO;
         }
     }
 
@@ -349,7 +352,7 @@ impl Leader {
             self.is_placement_pending = false;
             self.propose_next_entry(now, replica, effects);
             let Observations { config, health, .. } = &self.observed;
-            self.recovery.evictions.send_probes(config.id, health, effects);
+            self.recovery.send_probes(config.id, health, effects);
             deadline = self.next_review_time.max(now + Duration::from_millis(1));
         }
         let node_count = self.observed.get_topology().nodes.len();

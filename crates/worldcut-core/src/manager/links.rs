@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::health::Health;
-use crate::ids::NodeId;
+use crate::ids::{Generation, NodeId};
 use crate::protocol::Lane;
+use crate::protocol::control::ServerStatus;
 use crate::protocol::probe::{Probe, ProbePath};
 
 /// The reference probes that must return, one after the other, while no other probe does.
@@ -21,6 +22,35 @@ const STALL_TIMEOUTS: u32 = 15;
 
 /// A server and one of its peers.
 pub type Link = (NodeId, NodeId);
+
+/// The last status of each member that could be banned.
+pub type Statuses<'a> = BTreeMap<NodeId, &'a ServerStatus>;
+
+/// The silent peers that servers report. Under overload each reports nearly all the others, so a
+/// review must not look up every one.
+#[derive(Clone, Copy)]
+pub struct LinkReports<'a> {
+    pub statuses: &'a Statuses<'a>,
+    pub generation: Generation,
+}
+
+impl<'a> LinkReports<'a> {
+    fn get_unreachable(self, server: NodeId) -> &'a [NodeId] {
+        let status = self.statuses.get(&server).filter(|it| it.generation == self.generation);
+        status.map_or(&[], |status| &status.unreachable)
+    }
+
+    fn contains(self, (server, peer): Link) -> bool {
+        self.statuses.contains_key(&peer) && self.get_unreachable(server).contains(&peer)
+    }
+
+    /// Each server's list starts at another index, which spreads the probes over the peers.
+    pub fn list_silent_peers(self, server: NodeId) -> impl Iterator<Item = NodeId> {
+        let nodes = self.get_unreachable(server);
+        let (last, first) = nodes.split_at(server.index as usize % nodes.len().max(1));
+        first.iter().chain(last).copied().filter(move |peer| self.statuses.contains_key(peer))
+    }
+}
 
 struct LinkTest {
     peer: NodeId,
@@ -40,24 +70,19 @@ pub struct LinkTests {
 }
 
 impl LinkTests {
-    /// Follows `reports`, each server's silent peers. Returns the links to probe now.
-    pub fn review(
-        &mut self,
-        reports: &BTreeMap<NodeId, Vec<NodeId>>,
-        health: &Health,
-    ) -> Vec<Link> {
+    /// Follows `reports`, and returns the links to probe now.
+    pub fn review(&mut self, reports: LinkReports, health: &Health) -> Vec<Link> {
         let clock = health.clock;
         // A test outlasts its report, so that a server opens at most one connection per timeout.
         self.tests.retain(|server, test| {
-            let is_reported = reports.get(server).is_some_and(|peers| peers.contains(&test.peer));
-            test.is_reported &= is_reported;
+            test.is_reported &= reports.contains((*server, test.peer));
             test.is_reported || clock < test.start_time + health.timeout
         });
         let mut due = Vec::new();
-        for (server, peers) in reports {
-            // The index spreads the probes over the peers.
+        for server in reports.statuses.keys() {
+            let Some(peer) = reports.list_silent_peers(*server).next() else { continue };
             let test = self.tests.entry(*server).or_insert_with(|| LinkTest {
-                peer: peers[server.index as usize % peers.len()],
+                peer,
                 start_time: clock,
                 awaited: None,
                 next_send_time: clock,
@@ -84,7 +109,7 @@ impl LinkTests {
                 (test.awaited, test.reference_count) = (None, test.reference_count + 1);
                 test.next_send_time = probe.send_time + health.get_probe_period();
             }
-            ProbePath::Link(_) | ProbePath::Reference => {}
+            ProbePath::Link(_) | ProbePath::Reference | ProbePath::Echo => {}
         }
     }
 

@@ -24,6 +24,7 @@ mod broadcast;
 mod catalog;
 mod consensus;
 mod eviction;
+mod exits;
 mod failover;
 mod groups;
 mod handoff;

@@ -7,24 +7,27 @@ use std::time::Duration;
 
 use super::catalog::{Catalog, Change, Fault, Operation, edit_placement};
 use super::eviction::Evictions;
-use super::failover::{Preloads, Targets, assign_lost_shards, is_machine_exiting};
+use super::exits::ExitCheck;
+use super::failover::{Preloads, Targets, assign_lost_shards};
 use super::health::Health;
 use super::leader::{Observations, View};
+use super::links::Link;
 use super::quarantine::Quarantine;
 use super::{ManagerOptions, groups, join_names, retention};
 use crate::ids::{Generation, NodeId, Role, ShardId};
-use crate::node::NodeConfig;
+use crate::node::{Effects, NodeConfig};
 use crate::origin::Origin;
 use crate::placement::{Member, Placement, Restore};
 use crate::protocol::admin::{ABANDONED_BY_ROLLBACK, RollbackInfo, SnapshotInfo};
 use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
+use crate::protocol::probe::{Probe, ProbePath};
 use crate::settings::Settings;
 use crate::topology::Topology;
 
 /// How long a rollback waits for news of the other servers of a failed machine.
 pub const GATHER_DELAY: Duration = Duration::from_millis(15);
-/// The same, while that machine is known to be failing.
-const MAX_GATHER_DELAY: Duration = Duration::from_millis(200);
+/// The same, while one of them does not answer. The world could not resume without it either.
+const MAX_GATHER_DELAY: Duration = Duration::from_millis(500);
 
 /// A second fault within this time halts the world.
 const FAULT_RECURRENCE_MS: u64 = 10 * 60 * 1000;
@@ -48,8 +51,10 @@ pub struct Recovery {
     pub evictions: Evictions,
     pub preloads: Preloads,
     quarantine: Quarantine,
-    /// Since when a new generation has been due.
-    due_time: Option<Duration>,
+    /// Present while a new generation is due.
+    exit_check: Option<ExitCheck>,
+    /// The probes that the last review has asked for.
+    due_probes: Vec<(Link, ProbePath)>,
     /// The last review put off a rollback, because more losses may be about to show.
     pub is_gathering: bool,
     pub obstacle: Option<Obstacle>,
@@ -82,7 +87,19 @@ impl Roster {
 impl Recovery {
     /// Returns whether the current generation is about to end.
     pub fn is_pending(&self) -> bool {
-        self.due_time.is_some()
+        self.exit_check.is_some()
+    }
+
+    pub fn send_probes<E>(&mut self, leader: NodeId, health: &Health, effects: &mut Effects<E>) {
+        for (link, path) in self.due_probes.drain(..) {
+            Probe::new(leader, link, path, health.clock).forward(effects);
+        }
+    }
+
+    /// Takes a probe that has returned, and returns whether a rollback was waiting only for it.
+    pub fn handle_probe(&mut self, probe: &Probe, health: &Health) -> bool {
+        self.evictions.handle_probe(probe, health);
+        self.exit_check.as_mut().is_some_and(|check| check.handle_probe(probe))
     }
 
     pub fn plan_changes(
@@ -106,18 +123,16 @@ impl Recovery {
                 if let Some(change) = self.quarantine.plan_change(view) {
                     return Some(vec![change]);
                 }
-                self.evictions.review(view);
+                self.due_probes.extend(self.evictions.review(view));
                 let roster = self.build_roster(view, false);
                 let fault = self.find_fault(view);
                 if fault.is_none()
                     && !roster.lost.keys().any(|lost| view.rounds.is_essential(*lost))
                 {
-                    self.due_time = None;
+                    self.exit_check = None;
                     return update_members(view, &roster).map(|change| vec![change]);
                 }
-                let delay = health.clock - *self.due_time.get_or_insert(health.clock);
-                self.is_gathering = delay < GATHER_DELAY
-                    || delay < MAX_GATHER_DELAY && is_machine_exiting(view, delay);
+                self.is_gathering = self.gather_exits(view);
                 if self.is_gathering {
                     return None;
                 }
@@ -125,8 +140,21 @@ impl Recovery {
             }
         };
         self.obstacle = plan.as_ref().err().cloned();
-        self.due_time = plan.is_err().then(|| self.due_time.unwrap_or(health.clock));
+        let check = self.exit_check.take().unwrap_or_else(|| ExitCheck::new(health.clock));
+        self.exit_check = plan.is_err().then_some(check);
         plan.ok()
+    }
+
+    /// Returns whether the rollback that is due should wait for more losses to show.
+    fn gather_exits(&mut self, view: View) -> bool {
+        let check = self.exit_check.get_or_insert_with(|| ExitCheck::new(view.health.clock));
+        let delay = view.health.clock - check.start_time;
+        if !(GATHER_DELAY..MAX_GATHER_DELAY).contains(&delay) {
+            return delay < GATHER_DELAY;
+        }
+        check.review(view);
+        self.due_probes.extend(check.awaited.iter().map(|it| ((*it, *it), ProbePath::Echo)));
+        !check.awaited.is_empty()
     }
 
     /// Returns the changes that start a generation from the older snapshot `base`.

@@ -16,6 +16,8 @@ pub enum ProbePath {
     Link(Lane),
     /// The same, but through the leader. It shows whether both nodes are quick enough to answer.
     Reference,
+    /// To the server and back, without its peer.
+    Echo,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +49,7 @@ impl Probe {
             ProbePath::Reference => {
                 [server, leader, peer, leader, server, leader].map(|node| (node, lane)).into()
             }
+            ProbePath::Echo => vec![(server, lane), (leader, lane)],
         };
         route.reverse();
         Self { server, peer, path, send_time, lane, route }

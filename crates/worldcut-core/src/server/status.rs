@@ -52,14 +52,15 @@ impl Server {
         {
             self.reporter.request_status();
         }
+        let period = self.config.settings.failure.get_heartbeat_period();
         if now >= self.reporter.due {
             self.reporter.update_mean_delay(now);
             let status = self.build_status(now, directive.term);
             self.reporter.has_reported = (status.has_changes, status.needs_cut);
-            self.reporter.due = now + HEARTBEAT_PERIOD;
+            self.reporter.due = now + period;
             effects.send(leader, Message::ServerStatus(Box::new(status)));
         }
-        self.reporter.due + HEARTBEAT_SLACK
+        self.reporter.due + HEARTBEAT_SLACK.min(period / 2)
     }
 
     fn has_changes(&self) -> bool {

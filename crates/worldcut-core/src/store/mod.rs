@@ -58,7 +58,6 @@ use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::control::{Directive, StoreStatus};
 use crate::protocol::storage::{FetchRequest, Write, Written};
-use crate::settings::HEARTBEAT_PERIOD;
 
 /// How often garbage collection visits each shard in the lifetime of one log file. Each heartbeat
 /// takes a share of the shards, so that no call is long.
@@ -372,7 +371,7 @@ impl Store {
     }
 
     fn run_heartbeat(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
-        self.next_heartbeat = now + HEARTBEAT_PERIOD;
+        self.next_heartbeat = now + self.config.settings.failure.get_heartbeat_period();
         self.heartbeat_count += 1;
         self.is_status_due |= self.heartbeat_count.is_multiple_of(STATUS_HEARTBEATS);
         self.is_repair_due = true;
@@ -416,7 +415,8 @@ impl Store {
             return;
         };
         let sweep_ms = self.config.settings.store.segment_age_ms / SWEEPS_PER_SEGMENT;
-        let phase_count = (sweep_ms / HEARTBEAT_PERIOD.as_millis() as u64).max(1);
+        let period = self.config.settings.failure.get_heartbeat_period();
+        let phase_count = (sweep_ms / period.as_millis() as u64).max(1);
         let phase = self.heartbeat_count % phase_count;
         let mut phases = (0..phase_count).cycle();
         self.index.graphs.retain(|shard, graph| {

@@ -111,6 +111,24 @@ fn managers_that_could_not_send_blame_no_server() -> Result {
     isolate_followers_and_expect_no_rollback(false)
 }
 
+/// Each outage is too short to count, and no heartbeat of the server fell between them.
+#[test]
+fn two_short_outages_in_a_row_cause_no_rollback_at_a_short_timeout() -> Result {
+    for phase_ms in (0..100).step_by(10) {
+        let mut plan = build_manual_plan();
+        plan.settings.failure.timeout_ms = 500;
+        let mut simulation = start_cluster(plan)?;
+        let leader = simulation.get_status()?.leader;
+        simulation.run_for(milliseconds(phase_ms))?;
+        simulation.inject_fault(isolate_nodes(&[leader]), milliseconds(120));
+        simulation.run_for(milliseconds(200))?;
+        simulation.inject_fault(isolate_nodes(&[SERVERS[0]]), milliseconds(240));
+        simulation.run_for(milliseconds(500))?;
+        assert_eq!(simulation.finish()?.rollback_count, 0);
+    }
+    Ok(())
+}
+
 /// A group lost a store just before a snapshot completed on that store and one other.
 #[test]
 fn a_retiring_store_keeps_the_newest_snapshot_until_the_others_hold_it() -> Result {

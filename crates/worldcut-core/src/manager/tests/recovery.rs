@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Cluster, SECOND, to_server, to_store};
-use crate::ids::{ObjectId, Role, ShardId};
+use crate::ids::{NodeId, ObjectId, Role, ShardId};
 use crate::protocol::admin::ClusterState;
 use crate::quarantine::HandlerId;
 
@@ -73,9 +73,26 @@ fn one_rollback_covers_a_machine_whose_processes_exit_100_ms_apart() {
     lost[..2].iter().for_each(|server| cluster.kill_node(*server));
     cluster.run_for(Duration::from_millis(100));
     cluster.kill_node(lost[2]);
+    expect_one_rollback(cluster, &lost);
+}
+
+#[test]
+fn one_rollback_covers_a_machine_although_a_status_arrives_after_its_first_exit() {
+    let mut cluster = Cluster::launch(4, 8);
+    let (lost, leader) = ([3, 7].map(to_server), cluster.get_leader());
+    cluster.kill_node(lost[0]);
+    // The second server's statuses still arrive, but it answers nothing.
+    cluster.broken_links.insert((leader, lost[1]));
+    cluster.run_for(Duration::from_millis(300));
+    cluster.broken_links.clear();
+    cluster.kill_node(lost[1]);
+    expect_one_rollback(cluster, &lost);
+}
+
+fn expect_one_rollback(mut cluster: Cluster, expected: &[NodeId]) {
     cluster.run_for(SECOND);
     let rollbacks = cluster.get_status().rollbacks;
-    assert_eq!(rollbacks.iter().map(|info| &info.lost_servers).collect::<Vec<_>>(), [&lost]);
+    assert_eq!(rollbacks.iter().map(|info| &info.lost_servers).collect::<Vec<_>>(), [expected]);
 }
 
 #[test]

@@ -1,0 +1,48 @@
+//! Finds out whether a server has exited alone or with its machine, so that one rollback covers all.
+//!
+//! A process closes its sockets only after it has freed its memory, so the refusals of one machine
+//! can be 100 ms apart. A status that arrives meanwhile may have been sent before the kill. Only the
+//! answer to a new probe shows that a server still runs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::leader::View;
+use crate::ids::NodeId;
+use crate::protocol::probe::{Probe, ProbePath};
+
+/// The probes of one rollback that is due.
+pub struct ExitCheck {
+    pub start_time: Duration,
+    answered: BTreeSet<NodeId>,
+    /// The result of the last review, less the answers since.
+    pub awaited: BTreeSet<NodeId>,
+}
+
+impl ExitCheck {
+    pub fn new(start_time: Duration) -> Self {
+        Self { start_time, answered: BTreeSet::new(), awaited: BTreeSet::new() }
+    }
+
+    /// Sets `awaited` to the members that seem alive on a machine on which another has exited.
+    pub fn review(&mut self, View { placement, health, .. }: View) {
+        let members = placement.members.keys().copied();
+        let (exited, others): (Vec<_>, Vec<_>) = members.partition(|it| health.has_exited(*it));
+        let get_machine = |server: &NodeId| placement.topology.get_machine(*server);
+        let machines = BTreeSet::from_iter(exited.iter().map(get_machine));
+        self.awaited = BTreeSet::from_iter(others.into_iter().filter(|server| {
+            machines.contains(&get_machine(server))
+                && !health.is_nearly_lost(*server)
+                && !self.answered.contains(server)
+        }));
+    }
+
+    /// Returns whether `probe` is the last answer that was awaited.
+    pub fn handle_probe(&mut self, probe: &Probe) -> bool {
+        if probe.path != ProbePath::Echo || probe.send_time < self.start_time {
+            return false;
+        }
+        self.answered.insert(probe.server);
+        self.awaited.remove(&probe.server) && self.awaited.is_empty()
+    }
+}
