@@ -26,6 +26,9 @@ const RETRANSMISSION_SCANS: u64 = 7;
 const CONGESTION_SCANS: u64 = 3;
 /// A congested peer is more likely behind than missing a batch, and each copy slows it further.
 const CONGESTION_BACKOFF: u64 = 2;
+/// Scans are this many times less frequent behind a congested relay. Acknowledgements and copies
+/// would each add about as many packets as the batches themselves.
+const RELAY_BACKOFF: u32 = 4;
 
 type Sends = Vec<(NodeId, Message)>;
 
@@ -70,6 +73,7 @@ pub(super) struct Channels {
     congested: BTreeMap<NodeId, (Pressure, u64)>,
     /// See [`crate::protocol::control::Directive::min_interval_ms`].
     pub min_interval: Duration,
+    pub is_relay_congested: bool,
     scan: u64,
     next_scan: Time,
 }
@@ -170,7 +174,8 @@ impl Channels {
         if now >= self.next_scan {
             // A batch is sealed within two intervals. In a saturated cluster that must still come
             // before the timers, or acknowledgements and retransmissions would add to the load.
-            let period = SCAN_PERIOD.max(self.min_interval * 2 / 3);
+            let backoff = if self.is_relay_congested { RELAY_BACKOFF } else { 1 };
+            let period = SCAN_PERIOD.max(self.min_interval * 2 / 3) * backoff;
             self.next_scan = (self.next_scan + period).max(now + period / 2);
             self.scan += 1;
             self.congested.retain(|_, (_, scan)| self.scan <= *scan + CONGESTION_SCANS);

@@ -74,6 +74,7 @@ pub struct Server {
     run: Run,
     meter: Meter,
     reporter: Reporter,
+    is_relay_congested: bool,
     fatal_handler: Option<HandlerId>,
     origin_reader: Option<OriginReader>,
     /// The last id given to a run, a loader, a fetch or a rewrite.
@@ -116,6 +117,7 @@ impl Server {
             run: Run::default(),
             meter: Meter::default(),
             reporter: Reporter::default(),
+            is_relay_congested: false,
             fatal_handler: None,
             origin_reader: None,
             last_id: incarnation >> 1,
@@ -241,6 +243,10 @@ impl Node for Server {
         self.loaders.values_mut().for_each(|loader| loader.handle_refusal(now, peer));
     }
 
+    fn set_congested(&mut self, is_congested: bool) {
+        self.is_relay_congested = is_congested;
+    }
+
     fn poll(&mut self, now: Time, effects: &mut Effects) -> Time {
         self.meter.stop_interval(now);
         self.meter.stop_requests(now);
@@ -258,6 +264,7 @@ impl Node for Server {
                 deadline = now;
             }
             let sealed = self.run.cuts.sealed_everywhere;
+            self.run.channels.is_relay_congested = self.is_relay_congested;
             deadline = deadline.min(self.run.channels.poll(now, sealed, &mut effects.sends));
             self.start_encoding(effects);
             deadline = deadline.min(self.poll_uploads(now, &placement, effects));

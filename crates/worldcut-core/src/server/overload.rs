@@ -58,7 +58,8 @@ impl InboxDelay {
 }
 
 /// Limits the messages that each shard's systems, timers and tick handlers send in one tick, while
-/// the server lacks the CPU time to start its ticks. Actions keep their capacity.
+/// the server lacks the CPU time to start its ticks, or its relay is congested. Actions keep their
+/// capacity.
 #[derive(Default)]
 pub(super) struct Throttle {
     score: u32,
@@ -82,11 +83,12 @@ impl Throttle {
     /// Adapts the limit to a tick that starts `delay` late, after one whose steps took `work_time`.
     /// If those alone always overrun the period, the slower ticks already limit what they send. A
     /// preemption makes only some of them look that long.
-    pub fn start_tick(&mut self, delay: Duration, work_time: Duration) {
+    pub fn start_tick(&mut self, delay: Duration, work_time: Duration, is_relay_congested: bool) {
         let peak_count = std::mem::take(&mut self.peak_count) as f32;
         self.overrun_count =
             if work_time > TICK_PERIOD { self.overrun_count.saturating_add(1) } else { 0 };
-        if delay <= MAX_TICK_DELAY || self.overrun_count >= MIN_OVERRUN_COUNT {
+        let is_late = delay > MAX_TICK_DELAY && self.overrun_count < MIN_OVERRUN_COUNT;
+        if !is_late && !is_relay_congested {
             self.score = self.score.saturating_sub(1);
             let is_needed = |limit: &f32| self.score > 0 || *limit < 2.0 * peak_count;
             self.limit = self.limit.filter(is_needed).map(|limit| limit * INCREASE_FACTOR);
@@ -94,7 +96,11 @@ impl Throttle {
             self.score += LATE_TICK_SCORE;
         } else {
             if self.limit.is_none() {
-                tracing::warn!("ticks are late, so their sends may fail as overloaded");
+                tracing::warn!(
+                    is_late,
+                    is_relay_congested,
+                    "a tick's sends may fail as overloaded"
+                );
             }
             let used = self.limit.map_or(peak_count, |limit| limit.min(peak_count));
             (self.score, self.limit) = (MAX_SCORE, Some((used * DECREASE_FACTOR).max(1.0)));
@@ -111,7 +117,7 @@ mod tests {
     /// Runs ticks in which a shard tries to send 100 messages, and returns how many the last sent.
     fn run_ticks(throttle: &mut Throttle, count: u32, delay: Duration, work_time: Duration) -> u32 {
         for _ in 0..count {
-            throttle.start_tick(delay, work_time);
+            throttle.start_tick(delay, work_time, false);
             throttle.record_shard(throttle.get_limit().min(100));
         }
         throttle.peak_count
@@ -126,6 +132,17 @@ mod tests {
         assert!(run_ticks(&mut throttle, 20, Duration::ZERO, Duration::ZERO) < 10);
         run_ticks(&mut throttle, 100, Duration::ZERO, Duration::ZERO);
         assert_eq!(throttle.get_limit(), u32::MAX);
+    }
+
+    #[test]
+    fn a_relay_that_stays_congested_limits_the_sends_of_punctual_ticks() {
+        let mut throttle = Throttle::default();
+        let limits = Vec::from_iter((0..30).map(|_| {
+            throttle.start_tick(Duration::ZERO, Duration::ZERO, true);
+            throttle.record_shard(throttle.get_limit().min(100));
+            throttle.get_limit()
+        }));
+        assert_eq!([limits[7], limits[8], limits[29]], [u32::MAX, 75, 1]);
     }
 
     #[test]

@@ -101,7 +101,8 @@ impl Server {
     fn start_tick(&mut self, now: Time, due: Time) {
         self.run.rewrite.pace.record_tick(now - due);
         let ticker = &mut self.run.ticker;
-        ticker.throttle.start_tick(now - due, std::mem::take(&mut self.meter.tick_work_time));
+        let work_time = std::mem::take(&mut self.meter.tick_work_time);
+        ticker.throttle.start_tick(now - due, work_time, self.is_relay_congested);
         self.meter.record_tick(now, ticker.last_start.replace(now).map(|start| now - start));
         // A late tick shortens the next gap, which keeps the rate; a long delay is not made up.
         ticker.due = Some((due + TICK_PERIOD).max(now.saturating_sub(TICK_PERIOD)));

@@ -100,27 +100,18 @@ fn scan_frames(bytes: &[u8]) -> io::Result<(usize, usize)> {
 pub enum RelayFrame {
     /// An encoded `Message` follows, which relays do not decode. `is_rerouted` says that a relay
     /// has passed it from one relay to another, which happens at most once.
-    Data {
-        from: NodeId,
-        to: NodeId,
-        is_rerouted: bool,
-    },
+    Data { from: NodeId, to: NodeId, is_rerouted: bool },
     /// Manager to relay: like one `Data` for each node in `to`.
-    Multicast {
-        from: NodeId,
-        to: Vec<NodeId>,
-    },
+    Multicast { from: NodeId, to: Vec<NodeId> },
     /// Node to relay, on each heartbeat: deliver my messages, and send a `Reply`.
     Attach,
     /// Node to relay: only send a `Reply`.
     Probe,
-    Reply,
+    /// Relay to node: whether the relay is falling behind, so that the node should send less.
+    Reply { is_congested: bool },
     /// Relay to relay, on each heartbeat: the nodes that are attached to the sender, and whether
     /// it receives the addressee's advertisements.
-    Advertisement {
-        attached: Vec<NodeId>,
-        is_receiving: bool,
-    },
+    Advertisement { attached: Vec<NodeId>, is_receiving: bool },
 }
 
 #[cfg(test)]

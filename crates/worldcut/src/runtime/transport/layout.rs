@@ -24,6 +24,16 @@ const MAX_DEFAULT_LINGER_US: u64 = 50_000;
 /// On one host, direct control messages take about a core for every 250 servers.
 const MAX_DIRECT_CONTROL_SERVER_COUNT: usize = 128;
 
+/// A host with more sockets than this for a full mesh runs out of memory and CPU time while it
+/// opens them (`journal/overload.md`).
+const MAX_MESH_SOCKETS_PER_HOST: usize = 1 << 16;
+
+/// Returns whether nodes may connect directly when no relay answers.
+pub fn allows_mesh(topology: &Topology) -> bool {
+    let server_count = topology.list_nodes(Role::Server).count();
+    server_count.pow(2) <= MAX_MESH_SOCKETS_PER_HOST * topology.count_hosts()
+}
+
 /// Returns the gateways that relay, spread over the racks, or none if nodes connect directly.
 pub fn list_relays(topology: &Topology, settings: &TransportSettings) -> Vec<NodeId> {
     let gateways = topology.list_nodes(Role::Gateway);

@@ -180,7 +180,9 @@ impl Transport {
             let relays = layout::list_relays(&topology, &self.host.settings);
             let relays = uplink::sort_relays(relays, &topology, self.host.id);
             if relays != self.uplink.as_ref().map_or(&[][..], Uplink::get_relays) {
-                self.uplink = (!relays.is_empty()).then(|| Uplink::new(relays.clone()));
+                let allows_mesh = layout::allows_mesh(&topology);
+                self.uplink =
+                    (!relays.is_empty()).then(|| Uplink::new(relays.clone(), allows_mesh));
             }
             *self.host.relays.write().unwrap() = relays;
         }
@@ -232,6 +234,10 @@ impl Transport {
 
     fn get_relay_link(&self) -> Option<LinkId> {
         self.uplink.as_ref()?.get_link()
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.uplink.as_ref().is_some_and(Uplink::is_congested)
     }
 
     /// Passes the relayed messages to their link. A busy node's messages wait for a part of the
@@ -370,8 +376,12 @@ impl Transport {
             uplink.handle_frames(relay);
         }
         for body in frames.list_bodies() {
-            if let Some((RelayFrame::Data { from, .. }, message)) =
-                decode_relay_frame(Endpoint::Relay(relay), body)
+            let Some((frame, message)) = decode_relay_frame(Endpoint::Relay(relay), body) else {
+                continue;
+            };
+            if let (RelayFrame::Reply { is_congested }, Some(uplink)) = (&frame, &mut self.uplink) {
+                uplink.handle_reply(relay, *is_congested);
+            } else if let RelayFrame::Data { from, .. } = frame
                 && !self.host.is_partitioned_from(from)
                 && let Some(message) = decode_message(from, message)
             {

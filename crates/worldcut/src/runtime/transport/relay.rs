@@ -5,6 +5,7 @@
 //! learn their routes from heartbeats, so they hold no state that matters.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use rand::seq::IteratorRandom;
@@ -31,6 +32,10 @@ pub const MAX_SILENT_PERIOD_COUNT: u32 = 3;
 /// The most reads, of about 16 KiB each, that a relay takes in one step.
 const INPUT_QUEUE_CAPACITY: usize = 2048;
 
+/// A step handles what arrived during the one before, so steps grow while a relay lacks CPU time.
+/// It is congested after two in a row that end this late. A pause lengthens only one.
+const MAX_STEP_DELAY: Duration = Duration::from_millis(50);
+
 /// A running relay, which stops when this value is dropped.
 pub struct RelayThread {
     pub inputs: mpsc::Sender<Input>,
@@ -43,6 +48,8 @@ impl RelayThread {
         let (stop, stopped) = oneshot::channel();
         let sender = inputs.clone();
         let run = move || {
+            #[cfg(target_os = "linux")]
+            crate::runtime::tuning::promote_thread(host.id, &host.topology.read().unwrap());
             block_on(async {
                 let links = Links::new(host.clone(), Endpoint::Relay(host.id), sender);
                 let _task =
@@ -84,6 +91,8 @@ struct Relay {
     pending: PendingFrames,
     periods: WritePeriods,
     schedule: WriteSchedule,
+    /// The steps in a row that were late by [`MAX_STEP_DELAY`].
+    slow_step_count: u64,
 }
 
 impl Relay {
@@ -100,6 +109,7 @@ impl Relay {
             has_changed: false,
             next_heartbeat,
             pending,
+            slow_step_count: 0,
         }
     }
 
@@ -123,6 +133,8 @@ impl Relay {
             // This runs the writers.
             yield_now().await;
             std::thread::sleep(self.periods.get_step().saturating_sub(start.elapsed()));
+            let is_slow = start.elapsed() >= self.periods.get_step() + MAX_STEP_DELAY;
+            self.slow_step_count = if is_slow { self.slow_step_count + 1 } else { 0 };
         }
     }
 
@@ -199,9 +211,9 @@ impl Relay {
                     let old_route =
                         self.routes.insert(sender, Route::Attached { silent_period_count: 0 });
                     self.has_changed |= !old_route.is_some_and(Route::is_advertised);
-                    self.send_frame(peer, &RelayFrame::Reply, &[]);
+                    self.send_reply(peer);
                 }
-                RelayFrame::Probe => self.send_frame(peer, &RelayFrame::Reply, &[]),
+                RelayFrame::Probe => self.send_reply(peer),
                 RelayFrame::Advertisement { attached, is_receiving } => {
                     let neighbor = Neighbor { silent_period_count: 0, is_receiving };
                     self.has_changed |= self.neighbors.insert(sender, neighbor).is_none();
@@ -212,7 +224,7 @@ impl Relay {
                         }
                     }
                 }
-                RelayFrame::Reply => {}
+                RelayFrame::Reply { .. } => {}
             }
         }
     }
@@ -232,6 +244,10 @@ impl Relay {
             third_relay = candidates.choose(&mut rand::rng());
         }
         third_relay.or(relay).copied().map(Endpoint::Relay)
+    }
+
+    fn send_reply(&mut self, peer: Endpoint) {
+        self.send_frame(peer, &RelayFrame::Reply { is_congested: self.slow_step_count >= 2 }, &[]);
     }
 
     fn send_advertisements(&mut self) {

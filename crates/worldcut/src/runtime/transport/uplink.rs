@@ -16,10 +16,20 @@ const FAILBACK_PERIOD_COUNT: u32 = 5;
 /// It is long because overload also silences relays, and a full mesh would make that worse.
 const MAX_OUTAGE_PERIOD_COUNT: u32 = 100;
 
+/// The timeout of a relay doubles with each failover that brings no answer, up to this many times.
+/// Each failover costs handshakes and loses messages, which slows overloaded relays further.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+
 pub struct Uplink {
     /// Every relay, in this node's order of preference. The first is its home.
     relays: Vec<NodeId>,
     current_index: usize,
+    /// Whether the node may connect directly to its peers when no relay is left.
+    allows_mesh: bool,
+    /// What the last reply of a current relay said.
+    is_relay_congested: bool,
+    /// The failovers for silence since a current relay last sent a frame.
+    timeout_count: u32,
     /// The periods since the current relay was chosen or last sent a frame.
     silent_period_count: u32,
     /// Like `silent_period_count`, but a failover does not reset it.
@@ -47,10 +57,13 @@ pub fn sort_relays(mut relays: Vec<NodeId>, topology: &Topology, node: NodeId) -
 
 impl Uplink {
     /// Attaches to the first of `relays`, which is not empty, at the first heartbeat.
-    pub fn new(relays: Vec<NodeId>) -> Self {
+    pub fn new(relays: Vec<NodeId>, allows_mesh: bool) -> Self {
         Self {
             relays,
             current_index: 0,
+            allows_mesh,
+            is_relay_congested: false,
+            timeout_count: 0,
             silent_period_count: 0,
             outage_period_count: 0,
             refusal_count: 0,
@@ -64,11 +77,23 @@ impl Uplink {
         &self.relays
     }
 
-    /// Returns the link to the current relay, or `None` if no relay is left.
+    /// Returns the link to the current relay, or `None` if direct connections replace it.
     pub fn get_link(&self) -> Option<LinkId> {
         let has_relay = self.refusal_count < self.relays.len()
             && self.outage_period_count < MAX_OUTAGE_PERIOD_COUNT;
-        has_relay.then(|| LinkId::from_relay(self.relays[self.current_index]))
+        (has_relay || !self.allows_mesh)
+            .then(|| LinkId::from_relay(self.relays[self.current_index]))
+    }
+
+    /// Returns whether the relay says that it is behind, or two in a row have not answered.
+    pub fn is_congested(&self) -> bool {
+        (self.is_relay_congested || self.timeout_count > 1) && self.get_link().is_some()
+    }
+
+    pub fn handle_reply(&mut self, relay: NodeId, is_congested: bool) {
+        if relay == self.relays[self.current_index] {
+            self.is_relay_congested = is_congested;
+        }
     }
 
     /// Records that frames arrived from `relay`.
@@ -81,6 +106,7 @@ impl Uplink {
         }
         if relay == self.relays[self.current_index] {
             (self.silent_period_count, self.outage_period_count, self.refusal_count) = (0, 0, 0);
+            self.timeout_count = 0;
         }
         self.has_home_answered |= relay == self.relays[0];
     }
@@ -98,22 +124,30 @@ impl Uplink {
 
     pub fn send_heartbeat(&mut self, now: Instant, links: &mut Links) {
         self.next_heartbeat = now + HEARTBEAT_PERIOD;
+        self.count_period();
+        self.send_frame(self.current_index, &RelayFrame::Attach, links);
+        if self.current_index != 0 {
+            self.send_frame(0, &RelayFrame::Probe, links);
+        }
+    }
+
+    fn count_period(&mut self) {
         self.home_answer_count = match std::mem::take(&mut self.has_home_answered) {
             true => self.home_answer_count.saturating_add(1),
             false => 0,
         };
-        if self.silent_period_count >= MAX_SILENT_PERIOD_COUNT {
-            self.refusal_count = 0;
+        let exponent = match self.is_relay_congested {
+            true => MAX_BACKOFF_EXPONENT,
+            false => self.timeout_count.min(MAX_BACKOFF_EXPONENT),
+        };
+        if self.silent_period_count >= MAX_SILENT_PERIOD_COUNT << exponent {
+            (self.refusal_count, self.timeout_count) = (0, self.timeout_count.saturating_add(1));
             self.fail_over();
         } else if self.home_answer_count >= FAILBACK_PERIOD_COUNT {
             self.current_index = 0;
         }
         self.silent_period_count += 1;
         self.outage_period_count = self.outage_period_count.saturating_add(1);
-        self.send_frame(self.current_index, &RelayFrame::Attach, links);
-        if self.current_index != 0 {
-            self.send_frame(0, &RelayFrame::Probe, links);
-        }
     }
 
     fn fail_over(&mut self) {
@@ -124,5 +158,53 @@ impl Uplink {
 
     fn send_frame(&self, relay_index: usize, frame: &RelayFrame, links: &mut Links) {
         links.get_outbox(LinkId::from_relay(self.relays[relay_index])).push_frame(frame);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use worldcut_core::ids::Role;
+
+    use super::*;
+
+    fn build_uplink(allows_mesh: bool) -> Uplink {
+        Uplink::new((0..11).map(|index| NodeId::new(Role::Gateway, index)).collect(), allows_mesh)
+    }
+
+    /// Returns those of 50 silent periods in which `uplink` changes its relay.
+    fn list_failover_periods(uplink: &mut Uplink) -> Vec<u32> {
+        Vec::from_iter((0..50).filter(|_| {
+            let index = uplink.current_index;
+            uplink.count_period();
+            uplink.current_index != index
+        }))
+    }
+
+    #[test]
+    fn failovers_back_off_until_a_relay_answers() {
+        let mut uplink = build_uplink(true);
+        for _ in 0..2 {
+            assert!(!uplink.is_congested());
+            assert_eq!(list_failover_periods(&mut uplink), [3, 9, 21, 45]);
+            assert!(uplink.is_congested());
+            uplink.handle_frames(uplink.relays[0]);
+        }
+    }
+
+    #[test]
+    fn a_congested_relay_gets_the_longest_timeout() {
+        let mut uplink = build_uplink(true);
+        uplink.handle_reply(uplink.relays[0], true);
+        assert!(uplink.is_congested());
+        assert_eq!(list_failover_periods(&mut uplink), [24, 48]);
+    }
+
+    #[test]
+    fn a_cluster_that_is_too_large_for_a_mesh_keeps_trying_its_relays() {
+        for allows_mesh in [true, false] {
+            let mut uplink = build_uplink(allows_mesh);
+            (0..MAX_OUTAGE_PERIOD_COUNT).for_each(|_| uplink.count_period());
+            assert_eq!(uplink.get_link().is_none(), allows_mesh);
+        }
     }
 }
