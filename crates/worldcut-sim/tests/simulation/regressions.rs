@@ -114,14 +114,16 @@ fn managers_that_could_not_send_blame_no_server() -> Result {
 /// Each outage is too short to count, and no heartbeat of the server fell between them.
 #[test]
 fn two_short_outages_in_a_row_cause_no_rollback_at_a_short_timeout() -> Result {
-    for phase_ms in (0..100).step_by(10) {
-        let mut plan = build_manual_plan();
+    for phase_ms in (0..100).step_by(5) {
+        let mut plan = Plan { seed: phase_ms, server_count: 6, ..build_manual_plan() };
         plan.settings.failure.timeout_ms = 500;
         let mut simulation = start_cluster(plan)?;
         let leader = simulation.get_status()?.leader;
-        simulation.run_for(milliseconds(phase_ms))?;
+        // The pause moves this server's heartbeats away from those of the others.
+        simulation.inject_fault(Fault::Pause(vec![SERVERS[1]]), milliseconds(150));
+        simulation.run_for(milliseconds(500 + phase_ms))?;
         simulation.inject_fault(isolate_nodes(&[leader]), milliseconds(120));
-        simulation.run_for(milliseconds(200))?;
+        simulation.run_for(milliseconds(210))?;
         simulation.inject_fault(isolate_nodes(&[SERVERS[0]]), milliseconds(240));
         simulation.run_for(milliseconds(500))?;
         assert_eq!(simulation.finish()?.rollback_count, 0);
