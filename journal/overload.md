@@ -72,9 +72,7 @@ The original case, `local-1000` at four times its rates on all 32 cores of a qui
 A quarter of the leader's samples are B-tree searches, beside filtering into vectors. No call stacks were recorded, but that fits
 `Evictions::review_links`, which every 50 ms looks up each silent peer of each server: a million when no link is acknowledged. The
 sockets fit the rule that a node connects directly after 10 s without a relay's answer. Snapshots stop before either, so the first cause
-is elsewhere, probably a backlog in the relays, which no signal of admission sees. Nothing of this is fixed. Next to try: refuse a tick's
-sends while the server's batches go unacknowledged by most peers, cap the silent peers in a status, and never fall back to a full mesh in a
-large cluster.
+is elsewhere, probably a backlog in the relays, which no signal of admission sees. [The next section](#the-relays-were-the-first-cause) confirms that.
 
 Lowering every other node's priority would need no permission. It was not tried: it would also favor the load generator and
 any other program in the session.
@@ -83,6 +81,36 @@ any other program in the session.
 sessions used 8 of those cores. The kernel divides a core among sessions first, and a session's weight among all its cores, so
 a node on a shared core gets a few percent of it. The first 36 s stall was also measured beside other load. That explanation is
 inferred; 750 servers of the same binary on 24 cores of their own started normally. The run ended by exhausting the machine's memory.
+
+## The relays were the first cause
+
+Each thread's `schedstat` gave the answer that the profiles had not. In the collapse, the eleven relays ran for 1.1 to 2.3 cores and
+waited for about ten: every one was runnable all the time, on a sixth of a core. A fair scheduler gives a server the hundredth of a core
+that it needs long before it gives a relay its third. So the limit on sends, which watched the ticks, watched the wrong thread. Three loops followed:
+
+- A node left a relay after 300 ms of silence, and the next one after another 300 ms, with a handshake for each.
+- Without seals, each server acknowledged to each peer, which is as many packets as the normal load, and then retransmitted everything.
+- Every server reported every peer as silent, and the leader looked each one up twenty times a second.
+
+| Signal | Verdict |
+|---|---|
+| Batches that most peers have not acknowledged, as I had planned | Not built. Acknowledgements are lazy by design, so it would come a second late. |
+| The round trip of a node's heartbeat to its relay | Not built. It cannot tell a slow network from a queue. |
+| Congestion of any relay, passed on in advertisements | Not built. One starved host would throttle the world. |
+| **The relay times its own steps, and sets a bit in its replies** | Chosen. A step handles what came during the last, so its length is the queue. |
+
+The bit feeds the existing limit, slows the channels' timers, and lengthens the relay's timeout. The list of silent peers was not capped,
+because bans choose by its length; the review now reads it lazily. These parts were not measured apart, but priority was, by dropping
+`CAP_SYS_NICE`. Each row is one run of `local-1000` with 30 s at four times its rates.
+
+| Code | Rollbacks | Sockets | Memory during the overload | Worst p99 to `durable` | Longest tick gap | What started the limit |
+|---|---|---|---|---|---|---|
+| Before (the overload as a `burst`) | 11 | 60,000 to 152,000 | 27 GB more, and then 13 more | Stopped after 130 s | | |
+| The above, without priority | 0 | 63,000 | 3 GB more | 8.0 s | 367 ms | Congestion |
+| **The same, with relays at nice -15** | 0 | 56,000 | 3 GB more | 4.2 s | 1,000 ms | Late ticks |
+
+In both later runs all 4.4 million actions became durable, and the history matched. With priority no relay reported congestion, so
+priority alone might have passed this test, and would have left every host without the permission exposed.
 
 ## A rollback of a minute
 

@@ -111,3 +111,17 @@ Every cold start released all quarantined handlers, in case the build had change
 restart then ran a fatal timer again, and ended every server in turn. Servers already compare their build with each shard's, so they
 now report a difference, and the leader releases the handlers when every owner does. A rollback before the first snapshot makes the
 build look new again, so a leader that has seen a fatal handler releases nothing.
+
+## Two rollbacks for one machine
+
+About one killed machine in a hundred cost two rollbacks. The leader waited for the rest of a machine only after two of its processes had
+refused a connection, and only for servers that had been silent since. Both tests can fail: the second exit may come after the first 15 ms, and a status
+may be delivered after its sender was killed. Waiting 200 ms after every exit would have doubled the resume time of a small cluster. The leader now
+probes the machine's other servers, since a killed process cannot answer. That costs one round trip, and replaces both tests.
+
+## Heartbeats at a short timeout
+
+One seed in a million rolled back at a timeout of 500 ms, after outages of 119 ms (the leader) and 236 ms (a server). The check allows a rollback
+from half the timeout on, and I first suspected it of being too strict. But with heartbeats 100 to 150 ms apart, the silence can exceed an outage by 300 ms,
+so the margin was missing even for a single outage. The same arithmetic showed that a store, which reports every 200 ms, could not meet the
+shortest timeout that the configuration accepts. Their periods are now a tenth and a fifth of the timeout at most. Nothing changes from 1 s up.
