@@ -65,8 +65,9 @@ pub(super) struct Repairer {
     /// By `fetch_id`.
     repairs: BTreeMap<u64, Repair>,
     retry_times: BTreeMap<(Target, ShardId), Time>,
-    /// The time before which no further chunk is accepted.
-    next_chunk_time: Time,
+    /// A token bucket. No chunk is accepted while it is negative.
+    credit_bytes: f64,
+    last_refill: Time,
     is_paced: bool,
     slow_start_end: Time,
     pub fetched_bytes: u64,
@@ -80,7 +81,8 @@ impl Repairer {
             random,
             repairs: BTreeMap::new(),
             retry_times: BTreeMap::new(),
-            next_chunk_time: Time::ZERO,
+            credit_bytes: 0.0,
+            last_refill: Time::ZERO,
             is_paced: true,
             slow_start_end: Time::ZERO,
             fetched_bytes: 0,
@@ -166,11 +168,15 @@ impl Repairer {
         sends: &mut Vec<(NodeId, Message)>,
     ) -> Time {
         let mut deadline = Time::MAX;
-        let remaining = self.slow_start_end.saturating_sub(now);
-        let fraction =
-            (1.0 - remaining.div_duration_f64(SLOW_START_DURATION)).max(MIN_RATE_FRACTION);
+        let rate = self.compute_rate(now);
+        let elapsed = now - std::mem::replace(&mut self.last_refill, now);
+        let credit_bytes = self.credit_bytes + rate * elapsed.as_secs_f64();
+        self.credit_bytes = match self.is_paced {
+            true => credit_bytes.min(rate * MAX_BURST.as_secs_f64()),
+            false => f64::INFINITY,
+        };
         for (fetch_id, repair) in &mut self.repairs {
-            while now >= self.next_chunk_time
+            while self.credit_bytes >= 0.0
                 && !bulk.has_backlog()
                 && let Some(event) = repair.fetch.take_event()
             {
@@ -178,11 +184,7 @@ impl Repairer {
                     FetchEvent::Blocks(blocks) => {
                         let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
                         self.fetched_bytes += byte_count as u64;
-                        let start = self.next_chunk_time.max(now.saturating_sub(MAX_BURST));
-                        let seconds = byte_count as f64 / (self.bytes_per_s as f64 * fraction);
-                        if self.is_paced {
-                            self.next_chunk_time = start + Duration::from_secs_f64(seconds);
-                        }
+                        self.credit_bytes -= byte_count as f64;
                         let records = blocks.into_iter().map(|b| Record::new(b, repair.variant));
                         bulk.enqueue(records.collect(), None);
                     }
@@ -194,7 +196,18 @@ impl Repairer {
             }
             deadline = deadline.min(repair.fetch.poll(now, sends));
         }
-        if now < self.next_chunk_time { deadline.min(self.next_chunk_time) } else { deadline }
+        if self.credit_bytes < 0.0 {
+            let delay_ms = (-self.credit_bytes / rate * 1e3).ceil();
+            deadline = deadline.min(now + Duration::from_millis(delay_ms as u64));
+        }
+        deadline
+    }
+
+    /// Returns the rate of a paced repair at `now`, in bytes per second.
+    fn compute_rate(&self, now: Time) -> f64 {
+        let remaining = self.slow_start_end.saturating_sub(now);
+        let fraction = 1.0 - remaining.div_duration_f64(SLOW_START_DURATION);
+        self.bytes_per_s as f64 * fraction.max(MIN_RATE_FRACTION)
     }
 
     pub fn handle_reply(&mut self, now: Time, from: NodeId, reply: FetchReply) {

@@ -57,7 +57,7 @@ pub struct Cluster {
     pub snapshots: BTreeMap<Epoch, Vec<ShardImage>>,
     /// The bytes of every block that the model has produced.
     pub block_bytes: u64,
-    now: Time,
+    pub now: Time,
     processes: Vec<Option<Process>>,
     messages: Vec<(NodeId, NodeId, Message)>,
     /// Messages to the driver from the last step.

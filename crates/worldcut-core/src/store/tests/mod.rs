@@ -3,6 +3,7 @@ mod cluster;
 mod durability;
 mod fetching;
 mod fuzz;
+mod pacing;
 mod retention;
 
 use std::time::Duration;
