@@ -19,6 +19,11 @@ use crate::ids::Epoch;
 const HEAD_TIER_RATIO: u64 = 16;
 /// The same, between two pinned snapshots, where no further delta will arrive.
 const PINNED_TIER_RATIO: u64 = 2;
+/// The fewest merged deltas that are merged again when the deltas up to a pin leave the log.
+const MIN_PINNED_FAN_IN: usize = 4;
+/// The same afterwards, when released pins join segments. Pins are released oldest first, so such a
+/// segment grows with each release, and a lower value rewrites it repeatedly (`journal/archive.md`).
+const MIN_JOINED_FAN_IN: usize = 32;
 const MAX_COVER_RANGES: usize = 32;
 /// At this multiple of `store.fold_percent` a shard gets its new base whatever the budget.
 const OVERDUE_FOLD_FACTOR: u64 = 2;
@@ -83,8 +88,12 @@ pub(super) struct Plan {
 }
 
 pub(super) fn is_draining(file: &File, view: &View) -> bool {
-    let is_old_log = file.kind == FileKind::Log && view.is_settled(file.max_epoch.load(Relaxed));
-    !file.is_open.load(Relaxed) && (is_old_log || file.is_sparse() || file.is_damaged.load(Relaxed))
+    let is_due = match file.kind {
+        // Even a sparse log waits, or its newest deltas would be copied just before their merge.
+        FileKind::Log => view.is_settled(file.max_epoch.load(Relaxed)),
+        FileKind::Bulk | FileKind::Pack => file.is_sparse(),
+    };
+    !file.is_open.load(Relaxed) && (is_due || file.is_damaged.load(Relaxed))
 }
 
 pub(super) fn count_draining_logs(files: &FileTable, view: &View) -> usize {
@@ -164,7 +173,7 @@ pub(super) fn select_merges<'a>(
         steps.truncate(steps.partition_point(|step| view.is_settled(step.get_to())));
         steps
     };
-    let mut merges = Vec::new();
+    let mut merges = Vec::<Vec<Step>>::new();
     for end in boundaries.iter().copied() {
         let is_inside = |step: &Step| step.get_to() == end || !is_boundary(step.get_to());
         let mut segment: Vec<_> = paths.trace_back(end).take_while(is_inside).collect();
@@ -174,11 +183,17 @@ pub(super) fn select_merges<'a>(
         // The head gets a base of its own, even across pins, or restores would slow down with age.
         let fold = if is_head { keep_settled(paths.build_path(end)) } else { segment.clone() };
         if budget.admit_fold(&fold) {
+            // A pin that is not settled yet has a merge up to the same epoch. The base displaces it.
+            let get_end = |steps: &[Step]| steps.last().map(Step::get_to);
+            merges.retain(|steps| get_end(steps) != get_end(&fold));
             merges.push(fold);
         } else {
             let deltas = &segment[segment.partition_point(|step| step.from == 0)..];
-            let ratio = if is_head { HEAD_TIER_RATIO } else { PINNED_TIER_RATIO };
-            merges.push(deltas[find_merge_start(deltas, ratio)..].to_vec());
+            let start = match is_head {
+                true => find_merge_start(deltas, HEAD_TIER_RATIO),
+                false => find_pinned_merge_start(deltas),
+            };
+            merges.push(deltas[start..].to_vec());
         }
     }
     merges.retain(|steps| steps.len() > 1);
@@ -224,6 +239,16 @@ fn find_merge_start(deltas: &[Step], ratio: u64) -> usize {
     deltas.iter().position(is_start).unwrap_or(deltas.len())
 }
 
+/// Like [`find_merge_start`], for `deltas` that end at a pin. Too few merged ones stay as they are.
+fn find_pinned_merge_start(deltas: &[Step]) -> usize {
+    let (log_start, min_fan_in) = match deltas.iter().position(is_in_log) {
+        Some(index) => (index, MIN_PINNED_FAN_IN),
+        None => (deltas.len(), MIN_JOINED_FAN_IN),
+    };
+    let start = find_merge_start(deltas, PINNED_TIER_RATIO);
+    if log_start - start >= min_fan_in { start } else { log_start }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -235,19 +260,42 @@ mod tests {
 
     const BASE_BYTES: u32 = 1_000;
 
-    /// Returns how many of ten shards, each a base and a merged delta of `delta_bytes`, may fold.
-    fn count_folds(budget: &mut FoldBudget, delta_bytes: u32) -> usize {
-        let file = FileTable::new(Arc::new(MemoryDisk::new(0))).create_file(FileKind::Pack);
-        let blocks = [(0, BASE_BYTES), (1, delta_bytes)].map(|(from, length)| {
+    /// Returns an index of one chain from epoch 0, with the file kind and length of each layer.
+    fn build_chain(layers: &[(FileKind, u32)]) -> Index {
+        let mut files = FileTable::new(Arc::new(MemoryDisk::new(0)));
+        let blocks = (0..).zip(layers).map(|(from, &(kind, length))| {
             let key =
                 LayerKey { id: LayerId { shard: ShardId(0), from, to: from + 1 }, variant: 1 };
             let entry = Entry { key, index: 0, is_last: true, length, covers: Covers::new() };
-            StoredBlock::new(&file, 0, entry)
+            StoredBlock::new(&files.create_file(kind), 0, entry)
         });
         let mut index = Index::default();
-        index.insert_blocks(Time::ZERO, blocks.into());
+        index.insert_blocks(Time::ZERO, blocks.collect());
+        index
+    }
+
+    /// Returns how many of ten shards, each a base and a merged delta of `delta_bytes`, may fold.
+    fn count_folds(budget: &mut FoldBudget, delta_bytes: u32) -> usize {
+        let index = build_chain(&[(FileKind::Pack, BASE_BYTES), (FileKind::Pack, delta_bytes)]);
         let steps = index.get_graph(ShardId(0)).find_kept_paths().build_path(2);
         (0..10).filter(|_| budget.admit_fold(&steps)).count()
+    }
+
+    /// Returns how many of `merged_count` equal deltas before a pin are merged again.
+    fn count_remerged_deltas(merged_count: usize, logged_count: usize) -> usize {
+        let mut layers = vec![(FileKind::Pack, 10); 1 + merged_count];
+        layers.resize(layers.len() + logged_count, (FileKind::Log, 10));
+        let index = build_chain(&layers);
+        let steps = index.get_graph(ShardId(0)).find_kept_paths().build_path(layers.len() as u64);
+        merged_count - find_pinned_merge_start(&steps[1..])
+    }
+
+    #[test]
+    fn deltas_before_a_pin_are_merged_again_only_with_enough_fan_in() {
+        for (fan_in, logged_count) in [(MIN_PINNED_FAN_IN, 50), (MIN_JOINED_FAN_IN, 0)] {
+            assert_eq!(count_remerged_deltas(fan_in - 1, logged_count), 0);
+            assert_eq!(count_remerged_deltas(fan_in, logged_count), fan_in);
+        }
     }
 
     #[test]
