@@ -27,6 +27,10 @@ pub trait Disk: Send + Sync + 'static {
     /// later call succeeds.
     fn sync_file(&self, name: &str) -> io::Result<()>;
 
+    /// Frees the memory that caches the file's synced contents, for later appends to reuse. It is
+    /// only advice, and changes the result of no other call.
+    fn release_cache(&self, _name: &str) {}
+
     fn sync_directory(&self) -> io::Result<()>;
 
     /// Renames a file atomically, replacing `new_name` if it exists.

@@ -261,6 +261,15 @@ impl Store {
         let duration = appender.get_frame_duration(now);
         if is_log {
             self.throttle.record_log_frame(now, duration);
+            if self.throttle.is_congested(now) {
+                // Growing the page cache can take longer than the sync (`journal/archive.md`).
+                // Otherwise the log stays cached, for compaction and restores.
+                let file = commit.file.clone();
+                effects.spawn(JobClass::Urgent, move || {
+                    file.disk.release_cache(&file.name);
+                    StoreEvent(Event::Finished)
+                });
+            }
             self.unconfirmed.clear();
             self.displaced_blocks.clear();
             self.synced_watermark = (commit.watermark, Some(commit.file));
@@ -286,6 +295,8 @@ impl Store {
         effects: &mut Effects<StoreEvent>,
     ) {
         self.compactor.handle_outcome(now, &outcome);
+        let lengths = outcome.blocks.iter().map(|block| u64::from(block.entry.length));
+        self.throttle.record_step(now, lengths.sum());
         if let Some(error) = &outcome.write_error {
             self.record_disk_error(error);
         }

@@ -16,6 +16,9 @@ const CONGESTION_DURATION: Duration = Duration::from_secs(2);
 pub(super) const RECOVERY_DURATION: Duration = Duration::from_secs(2);
 /// Compaction and scrubbing may start a step this often, however congested the log is.
 const MAX_DEFERRAL: Duration = Duration::from_secs(1);
+/// Compaction may write at this rate, however congested the log is. A step takes all of a shard's
+/// backlog, so deferred steps grow, and a limit on their number alone does not limit their bytes.
+const CONGESTED_BYTES_PER_S: f64 = (4 << 20) as f64;
 /// The longest pause between two bulk frames. It is below the writers' retransmission timeout.
 const MAX_BULK_PAUSE: Duration = Duration::from_millis(100);
 /// The logs may exceed the size of the other files by this many times `store.segment_bytes`.
@@ -26,6 +29,8 @@ pub(super) struct Throttle {
     congested_until: Time,
     recovering_until: Time,
     next_step: Time,
+    /// When the last compaction step would have ended at [`CONGESTED_BYTES_PER_S`].
+    next_congested_step: Time,
 }
 
 impl Throttle {
@@ -36,6 +41,7 @@ impl Throttle {
             congested_until: Time::ZERO,
             recovering_until: Time::ZERO,
             next_step: Time::ZERO,
+            next_congested_step: Time::ZERO,
         }
     }
 
@@ -44,6 +50,16 @@ impl Throttle {
         if duration >= SLOW_FRAME_DURATION {
             self.congested_until = now + CONGESTION_DURATION;
         }
+    }
+
+    pub fn is_congested(&self, now: Time) -> bool {
+        now < self.congested_until
+    }
+
+    /// Records that a compaction step has ended, and wrote `byte_count` bytes.
+    pub fn record_step(&mut self, now: Time, byte_count: u64) {
+        let seconds = byte_count as f64 / CONGESTED_BYTES_PER_S;
+        self.next_congested_step = now + Duration::from_secs_f64(seconds);
     }
 
     /// Defers the next step because a generation has started or a server is loading a shard. Steps
@@ -58,14 +74,15 @@ impl Throttle {
     /// Returns the pause after a bulk frame that took `duration`. While the log is congested, this
     /// leaves bases and repairs at least half their speed.
     pub fn get_bulk_pause(&self, now: Time, duration: Duration) -> Duration {
-        if now < self.congested_until { duration.min(MAX_BULK_PAUSE) } else { Duration::ZERO }
+        if self.is_congested(now) { duration.min(MAX_BULK_PAUSE) } else { Duration::ZERO }
     }
 
     /// Returns whether compaction and scrubbing may start a step now. They always may once the logs
     /// are larger than the rest of the archive, so deferring them about doubles disk use at most.
     pub fn admit_step(&mut self, now: Time, files: &FileTable) -> bool {
+        let exceeds_rate = self.is_congested(now) && now < self.next_congested_step;
         let is_admitted = now >= self.congested_until.max(self.recovering_until)
-            || now >= self.next_step
+            || (now >= self.next_step && !exceeds_rate)
             || self.has_excess_logs(files);
         if is_admitted {
             self.next_step = now + MAX_DEFERRAL;
@@ -106,6 +123,24 @@ mod tests {
         assert!(throttle.admit_step(Time::ZERO + MAX_DEFERRAL, &files));
         assert!(!throttle.admit_step(Time::ZERO + MAX_DEFERRAL, &files));
         assert_eq!(throttle.get_bulk_pause(Time::ZERO, Duration::MAX), MAX_BULK_PAUSE);
+    }
+
+    #[test]
+    fn congestion_limits_the_bytes_of_large_steps_until_it_ends() {
+        let (mut throttle, files) = build_congested_throttle();
+        let step_bytes = 5 * CONGESTED_BYTES_PER_S as u64;
+        let admitted = (1..15).filter(|seconds| {
+            let now = Time::from_secs(*seconds);
+            if *seconds <= 11 {
+                throttle.record_log_frame(now, SLOW_FRAME_DURATION);
+            }
+            let is_admitted = throttle.admit_step(now, &files);
+            if is_admitted {
+                throttle.record_step(now, step_bytes);
+            }
+            is_admitted
+        });
+        assert_eq!(admitted.collect::<Vec<_>>(), [1, 6, 11, 13, 14]);
     }
 
     #[test]

@@ -152,6 +152,13 @@ impl Disk for FileDisk {
         Ok(())
     }
 
+    #[cfg(target_os = "linux")]
+    fn release_cache(&self, name: &str) {
+        if let Ok(open) = self.get_file(name, false) {
+            _ = rustix::fs::fadvise(&open.file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         self.delay_sync();
         self.directory.sync_all()
@@ -230,7 +237,9 @@ mod tests {
         disk.append("a", &[&b"xy"[..]; 3000]).unwrap();
         disk.append("b", &[b"old", b""]).unwrap();
         disk.rename_file("a", "b").unwrap();
+        disk.sync_file("b").unwrap();
         disk.append("b", &[b"z"]).unwrap();
+        disk.release_cache("b");
         assert_eq!(disk.list_files().unwrap(), [("b".into(), 6001)]);
         assert_eq!(disk.read_at("b", 5998, 3).unwrap(), b"xyz");
         assert_eq!(disk.read_at("b", 5998, 4).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
