@@ -1,16 +1,23 @@
-//! Schedules compaction plans, one at a time.
+//! Runs one compaction plan at a time, and writes the output for all its shards to one file.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::file::FileTable;
+use super::file::{File, FileKind, FileTable, ReadError, StoredBlock};
+use super::frame::{self, BULK_FRAME_BYTES, Record, Watermark};
 use super::index::Index;
-use super::pack::{Outcome, PackWriter};
+use super::merge::Merger;
 use super::policy::{
-    FoldBudget, Plan, count_draining_logs, is_draining, list_draining_blocks, select_merges,
+    FoldBudget, Merge, Plan, count_draining_logs, is_draining, list_draining_blocks, select_merges,
 };
+use super::prefetch::Prefetch;
 use super::view::View;
 use super::{Event, StoreEvent};
+use crate::archive::{Block, ImageError};
+use crate::defect::Defects;
 use crate::ids::ShardId;
 use crate::node::{Effects, JobClass, Time};
 use crate::settings::StoreSettings;
@@ -37,6 +44,17 @@ pub(super) struct Compactor {
     next_shard: Option<ShardId>,
     /// For each shard whose merge failed, the time of the next attempt.
     invalid_shards: BTreeMap<ShardId, Time>,
+}
+
+/// The outcome of a plan. A merge that fails leaves its inputs in place.
+#[derive(Default)]
+pub(super) struct Outcome {
+    pub blocks: Vec<Arc<StoredBlock>>,
+    pub read_errors: Vec<ReadError>,
+    pub write_error: Option<io::Error>,
+    invalid_shards: Vec<ShardId>,
+    /// The size of the merged deltas among `blocks`.
+    merged_bytes: u64,
 }
 
 impl Compactor {
@@ -87,7 +105,14 @@ impl Compactor {
             return;
         }
         self.start_time = Some(now);
-        let writer = PackWriter::new(&plan, files, view.get_watermark(), variant);
+        let writer = PackWriter {
+            file: files.create_file(FileKind::Pack),
+            watermark: view.get_watermark(),
+            variant,
+            records: Vec::new(),
+            record_bytes: 0,
+            outcome: Outcome::default(),
+        };
         effects.spawn(JobClass::Background, || StoreEvent(Event::Compacted(writer.run_plan(plan))));
     }
 
@@ -121,5 +146,103 @@ impl Compactor {
         for shard in &outcome.invalid_shards {
             self.invalid_shards.insert(*shard, now + INVALID_SHARD_DELAY);
         }
+    }
+}
+
+enum MergeError {
+    Read(ReadError),
+    Invalid(ImageError),
+    Write(io::Error),
+}
+
+struct PackWriter {
+    file: Arc<File>,
+    watermark: Watermark,
+    variant: u64,
+    /// The next frame.
+    records: Vec<Record>,
+    record_bytes: usize,
+    outcome: Outcome,
+}
+
+impl PackWriter {
+    fn run_plan(mut self, plan: Plan) -> Outcome {
+        match self.write_plan(plan) {
+            Ok(()) => frame::write_trailer(&self.file),
+            Err(error) => {
+                // Keeping partial output would hold space on a disk that may be full.
+                self.outcome.blocks.clear();
+                self.outcome.write_error = Some(error);
+            }
+        }
+        self.file.is_open.store(false, Relaxed);
+        self.outcome
+    }
+
+    fn write_plan(&mut self, plan: Plan) -> io::Result<()> {
+        let inputs = plan.merges.iter().flat_map(|merge| &merge.blocks);
+        let prefetch = Prefetch::read_ranges(inputs.chain(&plan.moves));
+        for merge in plan.merges {
+            match self.write_merge(&merge, &prefetch) {
+                Ok(()) => {}
+                Err(MergeError::Write(error)) => return Err(error),
+                Err(MergeError::Read(error)) => self.outcome.read_errors.push(error),
+                Err(MergeError::Invalid(error)) => {
+                    tracing::error!(layer = ?merge.output, %error, "cannot merge layers");
+                    self.outcome.invalid_shards.push(merge.output.shard);
+                }
+            }
+        }
+        for stored in plan.moves {
+            match prefetch.read_block(&stored) {
+                Ok(Block { bytes, .. }) => {
+                    self.push_record(Record { entry: stored.entry.clone(), bytes })?
+                }
+                Err(error) => self.outcome.read_errors.push(error),
+            }
+        }
+        self.flush_frame()
+    }
+
+    fn write_merge(&mut self, merge: &Merge, prefetch: &Prefetch) -> Result<(), MergeError> {
+        let (mut merger, mut output) = (Merger::new(merge.output), Vec::new());
+        for stored in merge.blocks.iter().rev() {
+            let block = prefetch.read_block(stored).map_err(MergeError::Read)?;
+            merger.add_older_block(&block, &mut output).map_err(MergeError::Invalid)?;
+            self.push_blocks(merge, &mut output).map_err(MergeError::Write)?;
+        }
+        merger.finish(&mut output).map_err(MergeError::Invalid)?;
+        self.push_blocks(merge, &mut output).map_err(MergeError::Write)
+    }
+
+    fn push_blocks(&mut self, merge: &Merge, blocks: &mut Vec<Block>) -> io::Result<()> {
+        for block in blocks.drain(..) {
+            if merge.output.from != 0 {
+                self.outcome.merged_bytes += block.bytes.len() as u64;
+            }
+            let mut record = Record::new(block, self.variant);
+            if record.entry.is_last {
+                record.entry.covers.clone_from(&merge.covers);
+            }
+            self.push_record(record)?;
+        }
+        Ok(())
+    }
+
+    fn push_record(&mut self, record: Record) -> io::Result<()> {
+        if self.record_bytes >= BULK_FRAME_BYTES {
+            self.flush_frame()?;
+        }
+        self.record_bytes += record.bytes.len();
+        self.records.push(record);
+        Ok(())
+    }
+
+    fn flush_frame(&mut self) -> io::Result<()> {
+        self.record_bytes = 0;
+        let records = std::mem::take(&mut self.records);
+        let blocks = frame::write_frame(&self.file, self.watermark, records, Defects::default())?;
+        self.outcome.blocks.extend(blocks);
+        Ok(())
     }
 }
