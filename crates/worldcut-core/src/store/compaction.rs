@@ -86,8 +86,11 @@ impl Compactor {
         variant: u64,
         effects: &mut Effects<StoreEvent>,
     ) {
-        let has_work = || files.list_files().any(|file| is_draining(file, view));
-        if self.start_time.is_some() || now < self.next_start || !has_work() {
+        if self.start_time.is_some() || now < self.next_start {
+            return;
+        }
+        files.mark_sparse_files();
+        if !files.list_files().any(|file| is_draining(file, view)) {
             return;
         }
         let log_count = count_draining_logs(files, view);

@@ -13,6 +13,10 @@ use super::frame::Entry;
 use crate::archive::Block;
 use crate::disk::Disk;
 
+/// Files that are mostly garbage stay until that garbage is this fraction of the archive. The rest
+/// of such a file usually becomes garbage soon, and then it need not be moved.
+const MAX_SPARSE_GARBAGE_FRACTION: f64 = 1.0 / 16.0;
+
 /// What wrote a file. Data of different kinds has different lifetimes; the format is the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum FileKind {
@@ -56,6 +60,8 @@ pub(super) struct File {
     pub is_open: AtomicBool,
     /// Part of the file is corrupt, so compaction moves the rest.
     pub is_damaged: AtomicBool,
+    /// Set by [`FileTable::mark_sparse_files`]. Compaction moves the live blocks.
+    pub is_sparse: AtomicBool,
     block_bytes: AtomicU64,
     live_bytes: AtomicU64,
     /// Shared by every file of the store.
@@ -71,9 +77,8 @@ impl File {
         Ok(())
     }
 
-    /// Returns whether less than half of the file's block bytes are still needed.
-    pub fn is_sparse(&self) -> bool {
-        self.live_bytes.load(Relaxed) * 2 < self.block_bytes.load(Relaxed)
+    fn get_garbage_bytes(&self) -> u64 {
+        self.block_bytes.load(Relaxed).saturating_sub(self.live_bytes.load(Relaxed))
     }
 
     pub fn has_live_blocks(&self) -> bool {
@@ -184,6 +189,7 @@ impl FileTable {
             max_epoch: AtomicU64::default(),
             is_open: AtomicBool::default(),
             is_damaged: AtomicBool::default(),
+            is_sparse: AtomicBool::default(),
             block_bytes: AtomicU64::default(),
             live_bytes: AtomicU64::default(),
             written_bytes: self.written_bytes.clone(),
@@ -220,11 +226,56 @@ impl FileTable {
         unused.map(|(_, file)| file).collect()
     }
 
+    /// Marks the closed files that are less than half live, once their garbage exceeds
+    /// [`MAX_SPARSE_GARBAGE_FRACTION`]. Logs are left out, since their deltas are about to be merged.
+    pub fn mark_sparse_files(&self) {
+        let candidates = self.files.values().filter(|file| {
+            file.kind != FileKind::Log
+                && !file.is_open.load(Relaxed)
+                && (1..file.get_garbage_bytes()).contains(&file.live_bytes.load(Relaxed))
+        });
+        let garbage_bytes: u64 = candidates.clone().map(|file| file.get_garbage_bytes()).sum();
+        if garbage_bytes as f64 > self.get_disk_bytes() as f64 * MAX_SPARSE_GARBAGE_FRACTION {
+            candidates.for_each(|file| file.is_sparse.store(true, Relaxed));
+        }
+    }
+
     pub fn get_disk_bytes(&self) -> u64 {
         self.list_files().map(|file| file.length.load(Relaxed)).sum()
     }
 
     pub fn get_written_bytes(&self) -> u64 {
         self.written_bytes.load(Relaxed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::MemoryDisk;
+
+    fn add_closed_file(files: &mut FileTable, kind: FileKind, length: u64, live_bytes: u64) {
+        let file = files.create_file(kind);
+        file.is_open.store(false, Relaxed);
+        file.length.store(length, Relaxed);
+        file.block_bytes.store(length, Relaxed);
+        file.live_bytes.store(live_bytes, Relaxed);
+    }
+
+    fn list_sparse_numbers(files: &FileTable) -> Vec<u64> {
+        files.mark_sparse_files();
+        let sparse_files = files.list_files().filter(|file| file.is_sparse.load(Relaxed));
+        sparse_files.map(|file| file.number).collect()
+    }
+
+    #[test]
+    fn mostly_dead_files_are_marked_once_their_garbage_is_a_sixteenth_of_the_archive() {
+        let mut files = FileTable::new(Arc::new(MemoryDisk::new(0)));
+        add_closed_file(&mut files, FileKind::Pack, 1_000, 500);
+        add_closed_file(&mut files, FileKind::Log, 400, 1);
+        add_closed_file(&mut files, FileKind::Pack, 100, 49);
+        assert!(list_sparse_numbers(&files).is_empty());
+        add_closed_file(&mut files, FileKind::Bulk, 100, 49);
+        assert_eq!(list_sparse_numbers(&files), [3, 4]);
     }
 }

@@ -56,12 +56,13 @@ impl FoldBudget {
             std::mem::take(&mut self.merged_bytes) * 100 / self.fold_percent.max(1);
     }
 
-    /// Returns whether `steps` are a base and deltas that become a new base now.
-    fn admit_fold(&mut self, steps: &[Step]) -> bool {
+    /// Returns whether `steps` are a base and deltas that become a new base now. Unless `is_head`,
+    /// they must be overdue: such a base serves only its pin, which is often the next to be released.
+    fn admit_fold(&mut self, steps: &[Step], is_head: bool) -> bool {
         let Some((base, deltas)) = steps.split_first().filter(|(base, _)| base.from == 0) else {
             return false;
         };
-        let factor = if self.remaining_bytes > 0 { 1 } else { OVERDUE_FOLD_FACTOR };
+        let factor = if is_head && self.remaining_bytes > 0 { 1 } else { OVERDUE_FOLD_FACTOR };
         let percent = self.fold_percent.saturating_mul(factor);
         let is_admitted =
             base.layer.byte_count.saturating_mul(percent) <= 100 * sum_merged_bytes(deltas);
@@ -88,12 +89,9 @@ pub(super) struct Plan {
 }
 
 pub(super) fn is_draining(file: &File, view: &View) -> bool {
-    let is_due = match file.kind {
-        // Even a sparse log waits, or its newest deltas would be copied just before their merge.
-        FileKind::Log => view.is_settled(file.max_epoch.load(Relaxed)),
-        FileKind::Bulk | FileKind::Pack => file.is_sparse(),
-    };
-    !file.is_open.load(Relaxed) && (is_due || file.is_damaged.load(Relaxed))
+    let is_old_log = file.kind == FileKind::Log && view.is_settled(file.max_epoch.load(Relaxed));
+    !file.is_open.load(Relaxed)
+        && (is_old_log || file.is_sparse.load(Relaxed) || file.is_damaged.load(Relaxed))
 }
 
 pub(super) fn count_draining_logs(files: &FileTable, view: &View) -> usize {
@@ -182,7 +180,7 @@ pub(super) fn select_merges<'a>(
         let is_head = Some(end) == head;
         // The head gets a base of its own, even across pins, or restores would slow down with age.
         let fold = if is_head { keep_settled(paths.build_path(end)) } else { segment.clone() };
-        if budget.admit_fold(&fold) {
+        if budget.admit_fold(&fold, is_head) {
             // A pin that is not settled yet has a merge up to the same epoch. The base displaces it.
             let get_end = |steps: &[Step]| steps.last().map(Step::get_to);
             merges.retain(|steps| get_end(steps) != get_end(&fold));
@@ -275,10 +273,10 @@ mod tests {
     }
 
     /// Returns how many of ten shards, each a base and a merged delta of `delta_bytes`, may fold.
-    fn count_folds(budget: &mut FoldBudget, delta_bytes: u32) -> usize {
+    fn count_folds(budget: &mut FoldBudget, delta_bytes: u32, is_head: bool) -> usize {
         let index = build_chain(&[(FileKind::Pack, BASE_BYTES), (FileKind::Pack, delta_bytes)]);
         let steps = index.get_graph(ShardId(0)).find_kept_paths().build_path(2);
-        (0..10).filter(|_| budget.admit_fold(&steps)).count()
+        (0..10).filter(|_| budget.admit_fold(&steps, is_head)).count()
     }
 
     /// Returns how many of `merged_count` equal deltas before a pin are merged again.
@@ -303,8 +301,9 @@ mod tests {
         let mut budget = FoldBudget::new(100);
         budget.add_merged_bytes(2_500);
         budget.renew();
-        assert_eq!(count_folds(&mut budget, BASE_BYTES - 1), 0);
-        assert_eq!(count_folds(&mut budget, BASE_BYTES), 3);
+        assert_eq!(count_folds(&mut budget, BASE_BYTES - 1, true), 0);
+        assert_eq!(count_folds(&mut budget, BASE_BYTES, false), 0);
+        assert_eq!(count_folds(&mut budget, BASE_BYTES, true), 3);
     }
 
     #[test]
@@ -313,7 +312,8 @@ mod tests {
         budget.add_merged_bytes(2_500);
         budget.renew();
         budget.renew();
-        assert_eq!(count_folds(&mut budget, 2 * BASE_BYTES - 1), 0);
-        assert_eq!(count_folds(&mut budget, 2 * BASE_BYTES), 10);
+        assert_eq!(count_folds(&mut budget, 2 * BASE_BYTES - 1, true), 0);
+        assert_eq!(count_folds(&mut budget, 2 * BASE_BYTES, true), 10);
+        assert_eq!(count_folds(&mut budget, 2 * BASE_BYTES, false), 10);
     }
 }
