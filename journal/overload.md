@@ -99,7 +99,7 @@ that it needs long before it gives a relay its third. So the limit on sends, whi
 | Congestion of any relay, passed on in advertisements | Not built. One starved host would throttle the world. |
 | **The relay times its own steps, and sets a bit in its replies** | Chosen. A step handles what came during the last, so its length is the queue. |
 
-The bit feeds the existing limit, slows the channels' timers, and lengthens the relay's timeout. The list of silent peers was not capped,
+The bit feeds the existing limit, slows retransmissions, and lengthens the relay's timeout. The list of silent peers was not capped,
 because bans choose by its length; the review now reads it lazily. These parts were not measured apart, but priority was, by dropping
 `CAP_SYS_NICE`. Each row is one run of `local-1000` with 30 s at four times its rates.
 
@@ -111,6 +111,11 @@ because bans choose by its length; the review now reads it lazily. These parts w
 
 In both later runs all 4.4 million actions became durable, and the history matched. With priority no relay reported congestion, so
 priority alone might have passed this test, and would have left every host without the permission exposed.
+
+Those runs stretched the channels' whole scan period. A review showed two faults in that. Peers behind a healthy relay retransmitted 325 of 400
+batches, because the acknowledgements came later. And silent peers were reported only after 33 s, so that an outage of the relays counted as
+missing messages, which halts the world when it recurs. Now only retransmissions back off. The review also showed that, without the mesh, losing
+every relay banned all servers but one. Statuses now carry the bit, and the leader blames no link while most servers have it.
 
 ## A rollback of a minute
 

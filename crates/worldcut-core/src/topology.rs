@@ -92,6 +92,16 @@ impl Topology {
         self.machines.values().map(|machine| &machine.host).collect::<BTreeSet<_>>().len()
     }
 
+    /// Returns the most servers that share a host.
+    pub fn count_colocated_servers(&self) -> usize {
+        let mut counts = BTreeMap::<_, usize>::new();
+        for server in self.list_nodes(Role::Server) {
+            let machine = self.machines.get(&self.nodes[&server].machine);
+            *counts.entry(machine.map(|machine| &machine.host)).or_default() += 1;
+        }
+        counts.into_values().max().unwrap_or(0)
+    }
+
     /// Lists the nodes on the host of `node`, itself included.
     pub fn list_host_nodes(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         let get_host = |node| Some(&self.machines.get(&self.get_machine(node)?)?.host);

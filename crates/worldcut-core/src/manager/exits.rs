@@ -8,12 +8,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::leader::View;
+use super::links::Link;
 use crate::ids::NodeId;
 use crate::protocol::probe::{Probe, ProbePath};
 
 /// The probes of one rollback that is due.
 pub struct ExitCheck {
     pub start_time: Duration,
+    next_send_time: Duration,
     answered: BTreeSet<NodeId>,
     /// The result of the last review, less the answers since.
     pub awaited: BTreeSet<NodeId>,
@@ -21,11 +23,17 @@ pub struct ExitCheck {
 
 impl ExitCheck {
     pub fn new(start_time: Duration) -> Self {
-        Self { start_time, answered: BTreeSet::new(), awaited: BTreeSet::new() }
+        Self {
+            start_time,
+            next_send_time: start_time,
+            answered: BTreeSet::new(),
+            awaited: BTreeSet::new(),
+        }
     }
 
     /// Sets `awaited` to the members that seem alive on a machine on which another has exited.
-    pub fn review(&mut self, View { placement, health, .. }: View) {
+    /// Returns the probes to send.
+    pub fn review(&mut self, View { placement, health, .. }: View) -> Vec<(Link, ProbePath)> {
         let members = placement.members.keys().copied();
         let (exited, others): (Vec<_>, Vec<_>) = members.partition(|it| health.has_exited(*it));
         let get_machine = |server: &NodeId| placement.topology.get_machine(*server);
@@ -35,6 +43,11 @@ impl ExitCheck {
                 && !health.is_nearly_lost(*server)
                 && !self.answered.contains(server)
         }));
+        if health.clock < self.next_send_time || self.awaited.is_empty() {
+            return Vec::new();
+        }
+        self.next_send_time = health.clock + health.get_probe_period();
+        self.awaited.iter().map(|server| ((*server, *server), ProbePath::Echo)).collect()
     }
 
     /// Returns whether `probe` is the last answer that was awaited.

@@ -67,6 +67,8 @@ struct LinkTest {
 #[derive(Default)]
 pub struct LinkTests {
     tests: BTreeMap<NodeId, LinkTest>,
+    /// When most servers last lacked a working relay. A link's stall counts only from then on.
+    pub relay_failure_time: Duration,
 }
 
 impl LinkTests {
@@ -116,7 +118,8 @@ impl LinkTests {
     pub fn list_broken_links(&self, health: &Health) -> BTreeSet<Link> {
         let is_broken = |test: &LinkTest| {
             test.reference_count >= REFERENCE_COUNT
-                || health.clock > test.start_time + health.timeout * STALL_TIMEOUTS
+                || health.clock
+                    > test.start_time.max(self.relay_failure_time) + health.timeout * STALL_TIMEOUTS
         };
         let broken = self.tests.iter().filter(|(_, test)| test.is_reported && is_broken(test));
         broken.map(|(server, test)| (*server, test.peer)).collect()

@@ -4,10 +4,8 @@
 //! duration of a whole round, it does not grow with a slow disk, a lost message or a straggler, for
 //! which fewer snapshots would be no remedy.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::ids::Role;
 use crate::topology::Topology;
 
 /// Only a delay that lasts for this many cuts counts.
@@ -31,12 +29,7 @@ pub struct Pacer {
 
 impl Pacer {
     pub fn set_topology(&mut self, topology: &Topology) {
-        let mut counts = BTreeMap::<_, u32>::new();
-        for server in topology.list_nodes(Role::Server) {
-            let machine = topology.machines.get(&topology.nodes[&server].machine);
-            *counts.entry(machine.map(|machine| &machine.host)).or_default() += 1;
-        }
-        self.colocated_server_count = counts.into_values().max().unwrap_or(0);
+        self.colocated_server_count = topology.count_colocated_servers() as u32;
     }
 
     pub fn record_round_trip(&mut self, round_trip: Duration) {

@@ -51,7 +51,7 @@ pub struct Recovery {
     pub evictions: Evictions,
     pub preloads: Preloads,
     quarantine: Quarantine,
-    /// Present while a new generation is due.
+    /// Present while a new generation is due, whatever the cause and the obstacle.
     exit_check: Option<ExitCheck>,
     /// The probes that the last review has asked for.
     due_probes: Vec<(Link, ProbePath)>,
@@ -152,8 +152,7 @@ impl Recovery {
         if !(GATHER_DELAY..MAX_GATHER_DELAY).contains(&delay) {
             return delay < GATHER_DELAY;
         }
-        check.review(view);
-        self.due_probes.extend(check.awaited.iter().map(|it| ((*it, *it), ProbePath::Echo)));
+        self.due_probes.extend(check.review(view));
         !check.awaited.is_empty()
     }
 

@@ -26,9 +26,8 @@ const RETRANSMISSION_SCANS: u64 = 7;
 const CONGESTION_SCANS: u64 = 3;
 /// A congested peer is more likely behind than missing a batch, and each copy slows it further.
 const CONGESTION_BACKOFF: u64 = 2;
-/// Scans are this many times less frequent behind a congested relay. Acknowledgements and copies
-/// would each add about as many packets as the batches themselves.
-const RELAY_BACKOFF: u32 = 4;
+/// The same for this server's relay, which would have to carry a copy of every batch.
+const RELAY_BACKOFF: u64 = 4;
 
 type Sends = Vec<(NodeId, Message)>;
 
@@ -174,8 +173,7 @@ impl Channels {
         if now >= self.next_scan {
             // A batch is sealed within two intervals. In a saturated cluster that must still come
             // before the timers, or acknowledgements and retransmissions would add to the load.
-            let backoff = if self.is_relay_congested { RELAY_BACKOFF } else { 1 };
-            let period = SCAN_PERIOD.max(self.min_interval * 2 / 3) * backoff;
+            let period = SCAN_PERIOD.max(self.min_interval * 2 / 3);
             self.next_scan = (self.next_scan + period).max(now + period / 2);
             self.scan += 1;
             self.congested.retain(|_, (_, scan)| self.scan <= *scan + CONGESTION_SCANS);
@@ -195,8 +193,12 @@ impl Channels {
         for index in 0..self.sent.len() {
             let batch = &self.sent[index];
             let is_congested = self.congested.contains_key(&NodeId::new(Role::Server, batch.peer));
-            let period = RETRANSMISSION_SCANS * if is_congested { CONGESTION_BACKOFF } else { 1 };
-            if self.count_silent_scans(batch).is_multiple_of(period) {
+            let backoff = match (self.is_relay_congested, is_congested) {
+                (true, _) => RELAY_BACKOFF,
+                (false, true) => CONGESTION_BACKOFF,
+                (false, false) => 1,
+            };
+            if self.count_silent_scans(batch).is_multiple_of(RETRANSMISSION_SCANS * backoff) {
                 let (sequence, color, messages) =
                     (batch.sequence, batch.color, batch.messages.clone());
                 let payload = Payload::Batch { sequence, color, is_retransmission: true, messages };

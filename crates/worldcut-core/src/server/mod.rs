@@ -243,7 +243,7 @@ impl Node for Server {
         self.loaders.values_mut().for_each(|loader| loader.handle_refusal(now, peer));
     }
 
-    fn set_congested(&mut self, is_congested: bool) {
+    fn set_relay_congested(&mut self, is_congested: bool) {
         self.is_relay_congested = is_congested;
     }
 

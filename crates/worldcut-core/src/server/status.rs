@@ -35,10 +35,10 @@ impl Reporter {
     }
 
     /// Weights each status by the time since the last, so that a burst does not hide a stall.
-    fn update_mean_delay(&mut self, now: Time) {
+    fn update_mean_delay(&mut self, now: Time, max_period: Duration) {
         let elapsed = now - self.last_sent.replace(now).unwrap_or(now);
         let weight = elapsed.div_duration_f64(elapsed + DELAY_DECAY_TIME);
-        let delay = elapsed.saturating_sub(HEARTBEAT_PERIOD + HEARTBEAT_SLACK);
+        let delay = elapsed.saturating_sub(max_period);
         self.mean_delay = self.mean_delay.mul_f64(1.0 - weight) + delay.mul_f64(weight);
     }
 }
@@ -53,14 +53,15 @@ impl Server {
             self.reporter.request_status();
         }
         let period = self.config.settings.failure.get_heartbeat_period();
+        let slack = HEARTBEAT_SLACK.min(period / 2);
         if now >= self.reporter.due {
-            self.reporter.update_mean_delay(now);
+            self.reporter.update_mean_delay(now, period + slack);
             let status = self.build_status(now, directive.term);
             self.reporter.has_reported = (status.has_changes, status.needs_cut);
             self.reporter.due = now + period;
             effects.send(leader, Message::ServerStatus(Box::new(status)));
         }
-        self.reporter.due + HEARTBEAT_SLACK.min(period / 2)
+        self.reporter.due + slack
     }
 
     fn has_changes(&self) -> bool {
@@ -127,6 +128,7 @@ impl Server {
             parts: self.run.uploader.list_durable_parts(),
             finished_rewrite_id: self.run.rewrite.finished_id,
             heartbeat_delay_ms: self.reporter.mean_delay.as_millis() as u32,
+            is_relay_congested: self.is_relay_congested,
             unreachable,
             failed_stores: self.reporter.failed_stores.clone(),
             fault: self.run.fault.clone(),

@@ -102,7 +102,7 @@ impl Config {
         let min_timeout_ms = 2 * HEARTBEAT_PERIOD.as_millis() as u64;
         ensure!(
             settings.failure.timeout_ms >= min_timeout_ms,
-            "failure.timeout_ms is {}; expected at least two heartbeat periods, {min_timeout_ms}",
+            "failure.timeout_ms is {}; expected at least two of the leader's heartbeat periods, {min_timeout_ms}",
             settings.failure.timeout_ms
         );
         let voter_count = settings.manager.voter_count;

@@ -127,7 +127,7 @@ impl<N: Node> Driver<N> {
             }
             Delivery::Refusal(peer) => self.node.handle_refusal(time, peer),
         });
-        self.node.set_congested(self.transport.is_congested());
+        self.node.set_relay_congested(self.transport.is_congested());
         for _ in 0..self.events.len() {
             let Ok(event) = self.events.try_recv() else { break };
             self.node.handle_event(time, event, &mut self.effects);

@@ -89,6 +89,22 @@ fn one_rollback_covers_a_machine_although_a_status_arrives_after_its_first_exit(
     expect_one_rollback(cluster, &lost);
 }
 
+#[test]
+fn an_outage_of_every_relay_bans_no_server_and_is_no_inconsistency() {
+    let mut cluster = Cluster::launch(3, 3);
+    let servers = [0, 1, 2].map(to_server);
+    for server in servers {
+        cluster.edit_server_status(server, move |status| {
+            status.unreachable = servers.into_iter().filter(|peer| *peer != server).collect();
+            (status.is_relay_congested, status.sealed, status.parts) = (true, 0, Vec::new());
+        });
+    }
+    cluster.run_for(70 * SECOND);
+    assert_eq!(cluster.get_placement().generation, 1);
+    cluster.status_edits.clear();
+    cluster.expect_progress(SECOND);
+}
+
 fn expect_one_rollback(mut cluster: Cluster, expected: &[NodeId]) {
     cluster.run_for(SECOND);
     let rollbacks = cluster.get_status().rollbacks;

@@ -31,7 +31,7 @@ const MAX_MESH_SOCKETS_PER_HOST: usize = 1 << 16;
 /// Returns whether nodes may connect directly when no relay answers.
 pub fn allows_mesh(topology: &Topology) -> bool {
     let server_count = topology.list_nodes(Role::Server).count();
-    server_count.pow(2) <= MAX_MESH_SOCKETS_PER_HOST * topology.count_hosts()
+    server_count * topology.count_colocated_servers() <= MAX_MESH_SOCKETS_PER_HOST
 }
 
 /// Returns the gateways that relay, spread over the racks, or none if nodes connect directly.

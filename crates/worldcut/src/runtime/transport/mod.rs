@@ -180,9 +180,10 @@ impl Transport {
             let relays = layout::list_relays(&topology, &self.host.settings);
             let relays = uplink::sort_relays(relays, &topology, self.host.id);
             if relays != self.uplink.as_ref().map_or(&[][..], Uplink::get_relays) {
-                let allows_mesh = layout::allows_mesh(&topology);
-                self.uplink =
-                    (!relays.is_empty()).then(|| Uplink::new(relays.clone(), allows_mesh));
+                self.uplink = (!relays.is_empty()).then(|| Uplink::new(relays.clone()));
+            }
+            if let Some(uplink) = &mut self.uplink {
+                uplink.allows_mesh = layout::allows_mesh(&topology);
             }
             *self.host.relays.write().unwrap() = relays;
         }

@@ -25,7 +25,7 @@ pub struct Uplink {
     relays: Vec<NodeId>,
     current_index: usize,
     /// Whether the node may connect directly to its peers when no relay is left.
-    allows_mesh: bool,
+    pub allows_mesh: bool,
     /// What the last reply of a current relay said.
     is_relay_congested: bool,
     /// The failovers for silence since a current relay last sent a frame.
@@ -57,11 +57,11 @@ pub fn sort_relays(mut relays: Vec<NodeId>, topology: &Topology, node: NodeId) -
 
 impl Uplink {
     /// Attaches to the first of `relays`, which is not empty, at the first heartbeat.
-    pub fn new(relays: Vec<NodeId>, allows_mesh: bool) -> Self {
+    pub fn new(relays: Vec<NodeId>) -> Self {
         Self {
             relays,
             current_index: 0,
-            allows_mesh,
+            allows_mesh: true,
             is_relay_congested: false,
             timeout_count: 0,
             silent_period_count: 0,
@@ -79,15 +79,21 @@ impl Uplink {
 
     /// Returns the link to the current relay, or `None` if direct connections replace it.
     pub fn get_link(&self) -> Option<LinkId> {
-        let has_relay = self.refusal_count < self.relays.len()
-            && self.outage_period_count < MAX_OUTAGE_PERIOD_COUNT;
-        (has_relay || !self.allows_mesh)
-            .then(|| LinkId::from_relay(self.relays[self.current_index]))
+        let link = LinkId::from_relay(self.relays[self.current_index]);
+        (self.has_relay() || !self.allows_mesh).then_some(link)
     }
 
-    /// Returns whether the relay says that it is behind, or two in a row have not answered.
+    fn has_relay(&self) -> bool {
+        self.refusal_count < self.relays.len() && self.outage_period_count < MAX_OUTAGE_PERIOD_COUNT
+    }
+
+    /// Returns whether messages go to a relay that says that it is behind, or to relays that do
+    /// not answer. One failover is no congestion.
     pub fn is_congested(&self) -> bool {
-        (self.is_relay_congested || self.timeout_count > 1) && self.get_link().is_some()
+        match self.has_relay() {
+            true => self.is_relay_congested || self.timeout_count > 1,
+            false => !self.allows_mesh,
+        }
     }
 
     pub fn handle_reply(&mut self, relay: NodeId, is_congested: bool) {
@@ -168,7 +174,8 @@ mod tests {
     use super::*;
 
     fn build_uplink(allows_mesh: bool) -> Uplink {
-        Uplink::new((0..11).map(|index| NodeId::new(Role::Gateway, index)).collect(), allows_mesh)
+        let relays = (0..11).map(|index| NodeId::new(Role::Gateway, index));
+        Uplink { allows_mesh, ..Uplink::new(relays.collect()) }
     }
 
     /// Returns those of 50 silent periods in which `uplink` changes its relay.
@@ -205,6 +212,7 @@ mod tests {
             let mut uplink = build_uplink(allows_mesh);
             (0..MAX_OUTAGE_PERIOD_COUNT).for_each(|_| uplink.count_period());
             assert_eq!(uplink.get_link().is_none(), allows_mesh);
+            assert_eq!(uplink.is_congested(), !allows_mesh);
         }
     }
 }

@@ -7,7 +7,7 @@ use worldcut_core::settings::TransportMode;
 use worldcut_core::topology::{Machine, Topology, WorldMap};
 
 use super::harness::*;
-use crate::runtime::transport::layout::list_relays;
+use crate::runtime::transport::layout::{allows_mesh, list_relays};
 use crate::runtime::{Delivery, Faults, Partition};
 
 /// Starts three machines. Server `k` attaches to the relay of gateway `k`.
@@ -68,6 +68,17 @@ fn every_gateway_relays_on_a_few_hosts_with_many_servers() {
     assert_eq!(count_relays(32, |index| format!("host-{index}")), 32);
     assert_eq!(count_relays(250, |index| format!("host-{index}")), 22);
     assert_eq!(count_relays(32, |_| "127.0.0.1".to_owned()), 6);
+}
+
+#[test]
+fn a_mesh_may_replace_the_relays_unless_a_host_would_have_too_many_sockets() {
+    let results =
+        [(1, 250), (1, 1_000), (4, 1_000), (50, 1_000)].map(|(host_count, server_count)| {
+            let machines =
+                (0..host_count).map(|rack| Machine { host: format!("host-{rack}"), rack });
+            allows_mesh(&Topology::new(machines.collect(), WorldMap::new(server_count, 1), |_| 0))
+        });
+    assert_eq!(results, [true, false, false, true]);
 }
 
 /// Exchanges statuses and directives until one of each has arrived.
