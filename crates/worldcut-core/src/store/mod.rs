@@ -261,9 +261,7 @@ impl Store {
         let duration = appender.get_frame_duration(now);
         if is_log {
             self.throttle.record_log_frame(now, duration);
-            if self.throttle.is_congested(now) {
-                // Growing the page cache can take longer than the sync (`journal/archive.md`).
-                // Otherwise the log stays cached, for compaction and restores.
+            if self.throttle.should_release_log_cache(now) {
                 let file = commit.file.clone();
                 effects.spawn(JobClass::Urgent, move || {
                     file.disk.release_cache(&file.name);

@@ -14,7 +14,7 @@ const SLOW_FRAME_DURATION: Duration = Duration::from_millis(100);
 const CONGESTION_DURATION: Duration = Duration::from_secs(2);
 /// How long a recovery counts as going on after its last sign. Clients resubmit in this time.
 pub(super) const RECOVERY_DURATION: Duration = Duration::from_secs(2);
-/// Compaction and scrubbing may start a step this often, however congested the log is.
+/// Compaction and scrubbing may start a step this often during a recovery or a congestion.
 const MAX_DEFERRAL: Duration = Duration::from_secs(1);
 /// Compaction may write at this rate, however congested the log is. A step takes all of a shard's
 /// backlog, so deferred steps grow, and a limit on their number alone does not limit their bytes.
@@ -52,8 +52,14 @@ impl Throttle {
         }
     }
 
-    pub fn is_congested(&self, now: Time) -> bool {
+    fn is_congested(&self, now: Time) -> bool {
         now < self.congested_until
+    }
+
+    /// Growing the page cache can take longer than the sync (`journal/archive.md`). Otherwise the
+    /// log stays cached, for compaction and above all for a recovery.
+    pub fn should_release_log_cache(&self, now: Time) -> bool {
+        self.is_congested(now) && now >= self.recovering_until
     }
 
     /// Records that a compaction step has ended, and wrote `byte_count` bytes.
