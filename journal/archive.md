@@ -72,6 +72,52 @@ multiply the layers in the index by 14, and a higher `store.fold_percent` length
 and nothing afterwards: the compaction of the last log, which the 10 s measurement sometimes caught. From 45 s on, a
 million objects wrote 0 bytes in a minute.
 
+### In the soak
+
+`soak.toml` wrote 3.5 times the changed bytes, and small deltas got the blame. I kept a hard link to every file of one store
+and classified each block. The log is indeed 2.1: by a sample, compressed values are 0.85, keys 0.67 and tails 0.44. But
+that run stayed near 2.9 until retention began to release snapshots, and then wrote 4.0. Compaction kept rewriting data
+that was about to become garbage:
+
+1. **Merging again.** Each release lengthens the oldest segment, which was then merged again. A new pin did the same to as
+   few as two merged deltas. These now take a fan-in of 32 and 4.
+2. **Sparse logs.** A pass for a sparse pack also merged the settled half of a closed log. That log was then sparse, and its
+   other deltas were copied unmerged. A log now waits until it is settled. A plan also omits a merge that its own new base displaces.
+3. **The oldest snapshots.** Their packs were copied, and their bases renewed, shortly before their release. Sparse files now
+   wait until their garbage is a sixteenth of the archive, and a pin gets a base of its own only at twice `store.fold_percent`.
+
+Every cell is one valid run. "Scaled" divides the objects, the duration, the three periods above and the disk budget.
+
+| Times the changed bytes | The soak, 30 minutes | Scaled by 3 | Scaled by 10 |
+|---|---|---|---|
+| Before | 3.44 | 3.39 | 3.24 |
+| Separate packs for bases, alone | | | 3.21 |
+| 1 | | | 3.01 |
+| 1, with separate packs | | | 3.07 |
+| 1 and 2 | 3.04 | | |
+| 1 and 2, with separate packs | 2.97 | | |
+| **1, 2 and 3** | 2.88* | 2.87 | 2.95 |
+
+| | Log | Framing | First merge | Merging again | New bases | Moves |
+|---|---|---|---|---|---|---|
+| Before | 2.07 | 0.04 | 0.40 | 0.31 | 0.36 | 0.26 |
+| 1 and 2 | 2.06 | 0.04 | 0.42 | 0.00 | 0.39 | 0.12 |
+| 1, 2 and 3* | 2.08 | 0.03 | 0.42 | 0.00 | 0.31 | 0.04 |
+
+\* 16 minutes with half the disk budget, and no crashes. In its last 6.5 minutes, at the budget, that store wrote 3.0, so a
+longer run has no margin.
+
+The cost is garbage that stays longer. Scaled by 3, disk use averaged 397 MB before and 395 after, but peaked at 571 and
+603 MB. A path has a few more layers; restores were not timed.
+
+- **Separate packs for bases** (`491dac1`) were removed on the evidence of the scaled runs and two thirds of the soak. That
+  was premature: the whole soak gained 0.07. They stay out because change 3 leaves only 0.04 of moves.
+- **Compressing from 256 bytes** instead of 512 shrank the log by 0.4%, and was dropped. The rows between the first and
+  the last include it.
+- **Sorting a delta's changes** would save 0.02, by re-encoding a sample of the log. LZ4's high-compression mode would save
+  0.19 and zstd as much, for CPU time on every server. **Keys relative to the previous change** would save 0.27, and need a
+  new format version. None was built; the last is the next step if a margin is needed.
+
 ## CPU and syncs
 
 A profile of a store with 384 shards showed 8% of a core, a fifth of it in path searches for garbage
@@ -175,6 +221,10 @@ replaced only after five failure timeouts, so re-replication cannot cause the ti
 now follows the assignment of further shards, and has since become a ramp of 32 s. Restarting it at every change of
 the groups would have slowed running repairs whenever another one ended. These two were not measured alone.
 
+The first directed tests of the ramp failed. A repair accepts four chunks at once, and computed its wait from the rate at
+that moment. At 2 MiB/s it thus stayed at an eighth for over 16 s, and kept waiting after snapshots had stopped. It now uses a
+token bucket.
+
 Removing a 120 MB file on this disk, which is mounted with `discard`, raised another file's sync from 3 ms to about 20 ms for
 50 ms. A store does that once in each log's life, so it was left alone.
 
@@ -229,6 +279,47 @@ once deltas alone exceed the disk.
 
 During `--full` of the 120,000-object world, with no added delay, the main number was 119 ms before and
 124 ms after (one run each). That disk was not slow, so the pacing of bases has no measured gain yet.
+
+### The page cache and a disk that slows down
+
+Later runs of the 60 s rewrite had 3 to 6 s again. The roofline comes from four threads that each append and sync 8 MiB:
+
+| MB/s | The page cache grows | It is released after each sync | `O_DIRECT` |
+|---|---|---|---|
+| The first 25 to 40 GB | 520 to 640; about 1,900 with recently freed pages | 1,340 to 2,580 | 1,420 to 1,640 |
+| Afterwards, alternating for 4 s each | **335 to 419** | 469 to 603 | |
+
+The three replicas' logs need 420 MB/s, and creating the world has already written 25 GB. So the disk's slow phase, which
+probably is the host's write-back, can begin during the rewrite. Two traced runs of the old code missed it, wrote 900 MB/s
+and had 996 and 485 ms. A third, limited to 600 MB/s, met it for 22 s and had 9,863 ms. Its logs got 320 MB/s, and then
+caught up at only 490. No run repaired anything, so a lagging third replica was not the cause.
+
+- **Growing the page cache** took half of each log thread's time, at about 0.2 GB/s. A congested log now releases its cache
+  after each sync, and the next frame reuses the pages. Doing so always, or `O_DIRECT`, would make every compaction and
+  restore read the disk.
+- **The throttle counted steps**, but a step takes a shard's whole backlog, so deferred compaction still wrote 40 to 110 MB/s.
+  It is now limited to 4 MiB/s a store.
+
+I could not produce the slow phase on demand: after 27 GB of other writes it ended before the rewrite began, and both
+versions had 126 ms. The comparison therefore delays `fdatasync` as one queue of a fixed rate would; reads are not limited.
+It rewrites 400,000 objects in 25 s, which is the same bytes per second. Every run was valid.
+
+| 600 MB/s, and 380 for 8 s; alternating | Main number, ms | Cores of the stores | Memory, times the live bytes |
+|---|---|---|---|
+| Before | 3,033 / 2,976 / 3,049 | 1.94 / 1.89 / 1.82 | 1.57 / 1.58 / 1.57 |
+| Both changes | 1,759 / 1,450 / 1,785 | 1.46 / 1.28 / 1.18 | 1.50 / 1.47 / 1.50 |
+
+| A steady 480 MB/s, one run each | Before | The byte limit | Releasing the cache | Both |
+|---|---|---|---|---|
+| Main number, ms | 295 | 274 | 255 | 265 |
+| Cores of the stores | 1.84 | 1.80 | 1.39 | 1.26 |
+
+I had expected the old code to fail at 480 MB/s. It does not, because a log's frames grow until it has its share of a fair
+queue. That table thus separates the changes only in CPU time.
+
+At full size the new code had 410 ms and 1.21 times the live bytes, and 204 ms when limited to 600 MB/s (one run each).
+A disk that stays below 420 MB/s still misses the target. Writing only two replicas meanwhile would need 280 MB/s, but one
+store's failure would then stop snapshots until a repair ends, so it was not built.
 
 ## Restore after a silent machine loss
 
