@@ -257,3 +257,39 @@ dashboard and the page, and exits with status 0 on SIGINT.
 | `cargo install --git file://… lumen-reach`, and `demo` after the clone was deleted | Passes |
 | `cargo package --workspace --no-verify`, `cargo install --path` of the unpacked crates with `patch.crates-io`, and `demo` | Passes |
 | `cargo test --workspace` | Two tests still expected the earlier number of relays. In a warm checkout the other 484 passed, and those two pass since their correction. |
+
+## After the exit probes and the changes to compaction
+
+The checker was unchanged, and ran at c344201 on thin-LTO binaries, on 18 cores that were 82 to 98% busy in the first 35 s. The
+earlier binaries were a10e39d and b46cedc. No run was repeated to get a pass.
+
+| Run | Faults | Rollbacks | Durable actions | Exports | Longest tick gap of c344201 | Reports |
+|---|---|---|---|---|---|---|
+| `checker/check 1` | 207 | 129 | 267,333 | 1,146 | 93 ms | A tick gap of 138 ms by b46cedc |
+| `checker/check 4` | 207 | 118 | 266,636 | 1,265 | 80 ms | None |
+| `kill_machine`, 50 times in each of 12 parallel runs | 600 | 561 | 315,981 | 1,440 | 68 ms | None |
+| `attach` on [five machines](../docs/performance-cluster.md#the-independent-check-on-5-machines), twice | 14 | 12 | 61,688 | 278 | 60 ms | None |
+
+The gap of 138 ms was reported 5.5 s into an upgrade run, before the change of binary. That release does not log gaps, and the cause was not isolated.
+
+### Two rollbacks for one machine
+
+The defect is too rare for random kills alone to show a fix, so a scratch fault made the second exit slow. Half of the first two rows' runs used relays.
+
+| Fault | Double rollbacks at a10e39d | At c344201 |
+|---|---|---|
+| `kill_machine`; about half of the kills ended two servers | 2 of 600 | 0 of 600 |
+| One server is stopped, its neighbor is killed, and 300 ms later so is the first | 20 of 20 | 0 of 20 |
+| The same, but the first keeps running until it is killed | Not run | 5 of 5 |
+
+The last row is by design, since a running server answers the probe. The 500 ms cover slow exits after one kill, and not separate kills.
+
+The 600 kills at a10e39d also had one tick gap of 266 ms, on a server that had just received four shards. No other server logged a gap, and the cause was not isolated.
+
+### Other observations
+
+| Observation | Cause |
+|---|---|
+| With every relay killed, or paused, for 36 s, six servers had no rollback. | A cluster of that size connects directly instead. The case above 256 servers on a host was not tested. |
+| After the power loss of all five machines, the stores logged `ignoring the rest of a file` 75 times, for long-closed files too. | A closed file's trailer is not synced, which would explain it; the bytes were not inspected. Every replica passed `snapshot verify`. |
+| Two fault runs with `retention.period_s=1` and `retention.max_store_bytes=8000000` timed out waiting for `status` to have no warning. | That budget is too small for this world, so its warning stayed. The growth looked like a regression of compaction, but in 240 s without faults a store reached 17 to 20 MB, and 20 to 21 MB at a10e39d. |
