@@ -107,8 +107,13 @@ directory entries, as 6,000 migrations a minute take objects away from their hom
 
 It had only two cores, because the other final checks ran at the same time, and it was invalid for 234 tick gaps. With more
 than four nodes for each core the servers get a lower priority and no real-time boost. The gaps came throughout the run,
-and nearly stopped (2 in the last four minutes) when the host's load fell. No control confirms that cause. The figures are
-in [guarantees.md](../docs/guarantees.md#soak).
+and nearly stopped (2 in the last four minutes) when the host's load fell.
 
 Archive writes were 3.5 times the changed bytes, as they were at `8876dff`. The probable cause is that this world's deltas
 are small, so that tails and keys weigh more, and that it retains a snapshot every 30 s.
+
+## The soak at `c344201`
+
+With six cores of its own it was valid, with gaps of at most 72 ms, and resumed in 80 to 132 ms instead of about 400. So the cores were the cause.
+Archive writes fell to 2.87 times the changed bytes; [archive.md](archive.md) has those changes. The figures are in
+[guarantees.md](../docs/guarantees.md#soak).
