@@ -195,3 +195,55 @@ that. `peer-slice` with half of its targets on neighbors, default interval, two 
 A quarter of the CPU time for 120 ms is a worse rate than the linger's, which users can already set, so it is not a switch.
 The other trade-offs are in [transport.md](transport.md), [cut-protocol.md](cut-protocol.md) and
 [recovery.md](recovery.md).
+
+## The scheduler again
+
+One run of `local-250` without compaction changed the threads' affinity and priority every 10 s.
+
+| Setting | Servers' cores | Gateways' | Relays that wait for a core | p99 to `durable`, ms |
+|---|---|---|---|---|
+| Default, with relays at nice -15 | 10.5 | 4.5 | 0.3 | 216 |
+| Each server on one core | 10.5 | 4.6 | 0.3 | 225 |
+| Each gateway and store too | 10.2 | 4.3 | 0.4 | 228 |
+| Default again | 10.6 | 4.6 | 0.3 | 223 |
+| Relays at nice 0 | 10.9 | 4.7 | 1.6 | 227 |
+| Gateways and stores at nice -10 | 10.9 | 4.8 | 0.5 | 242 |
+
+I had expected pinning to save a fifth, by keeping each server with one L3 cache. It saves 3% at most. The relays' priority matters only
+[under overload](overload.md).
+
+Two further runs had 400 to 1,700 ms, and I blamed compaction, which began at the same time. Three small clusters of another experiment
+were running beside them. Without those, compaction does not show in the main number. So about three cores of other work double it.
+
+The remaining tick gaps come in the second after a rollback, when the players' backlog takes every core. I guessed that relays at nice -15 starve a
+server on their core. Each row is one run with ten kills, 3 s apart.
+
+| Nice value of relays, of servers | Gaps above 100 ms | Longest, ms | Resume, ms |
+|---|---|---|---|
+| -15, 4 | 2 | 103 | 822 to 1,174 |
+| -8, 4 | 2 | 117 | 744 to 1,067 |
+| -15, 0, on a noisier host | 0 | 95 | 819 to 1,379 |
+
+The guess was wrong. Servers at nice 0 may trade those gaps for resume time, but one run does not show it, so nothing changed.
+
+## Profile-guided optimization
+
+A flat profile with cold caches is what it suits. The training run had 8 servers, so `local-250` was new to the build. Each row is one full run.
+
+| Build | Linger, ms | Servers' cores | Gateways' and relays' | All roles | Main number, ms |
+|---|---|---|---|---|---|
+| Release | 15.6 | 10.4 | 6.4 | 19.4 | 224 |
+| Profile-guided | 15.6 | 8.9 | 6.1 | 17.3 | 211 |
+| Profile-guided | 22 | 8.3 | 5.7 | 16.2 | 239 |
+
+It saves 15% of the servers' time, and still misses 16 cores. Gateways gain little, because 2.2 of their 4.7 cores are `sendto`, spread over the whole TCP
+stack. That agrees with [the roofline](#cpu-time-per-message): 12.4 cores before any wake-up or relayed packet. It is a script and not the default, because
+a committed profile would go stale with each change, and would not fit a studio's game.
+
+The first attempt could not merge its profiles. They are written continuously, so that killed nodes keep them, and that needs value profiling turned off.
+
+## The cost of snapshots
+
+On `peer-slice` a cut every 70 ms cost 0.16, 0.04 and 0.15 cores of about 1.3. The servers' share is within the noise. The rest is steady: 0.07 to 0.08 cores in the stores,
+and 0.03 to 0.04 in the managers, for 14 rounds a second of synced appends and Raft commits. That alone is 9% of so small a load, so 10% is met or missed
+by the noise. The [curve](#the-default-interval) shows that a longer interval buys little.
