@@ -16,9 +16,9 @@ const MAX_NODES_PER_CORE: usize = 4;
 
 const CROWDED_SERVER_NICE_VALUE: i32 = 4;
 
-/// Among 1,000 servers, the leader and each relay need a third of a core. At nice 0 they get about a
-/// tenth of a saturated one (`journal/overload.md`).
-const PROMOTED_NICE_VALUE: i32 = -15;
+/// The leader of 1,000 servers needs a third of a core. At nice 0 it gets about a fifteenth of a
+/// saturated one, and misses its Raft heartbeats (`journal/overload.md`).
+const CROWDED_MANAGER_NICE_VALUE: i32 = -15;
 
 /// On a saturated host, a server's turn comes after a time that is proportional to its slice.
 const CROWDED_SERVER_SLICE: Duration = Duration::from_millis(1);
@@ -71,30 +71,23 @@ pub(crate) fn tune_process(id: NodeId, topology: &Topology) -> io::Result<()> {
     if node_count as u64 * HUGE_PAGE_OVERHEAD_BYTES > memory_bytes / 4 {
         rustix::thread::disable_transparent_huge_pages(true)?;
     }
-    match (id.role, is_crowded(id, topology)) {
-        (Role::Server, true) => {
-            rustix::process::nice(CROWDED_SERVER_NICE_VALUE)?;
-            set_fair_policy(libc::SCHED_OTHER, CROWDED_SERVER_SLICE);
-        }
-        (Role::Manager, true) => promote_thread(id, topology),
-        (Role::Server, false) | (_, true) => {}
-        (_, false) => set_fair_policy(libc::SCHED_OTHER, FORWARDING_SLICE),
+    // A manager or a relay does work for many servers, so with an equal share of a busy host it
+    // would be the first to fall behind.
+    let is_crowded = node_count > MAX_NODES_PER_CORE * count_cores();
+    if id.role == Role::Server && is_crowded {
+        rustix::process::nice(CROWDED_SERVER_NICE_VALUE)?;
+        set_fair_policy(libc::SCHED_OTHER, CROWDED_SERVER_SLICE);
+    }
+    if id.role == Role::Manager
+        && is_crowded
+        && let Err(error) = rustix::process::nice(CROWDED_MANAGER_NICE_VALUE)
+    {
+        tracing::info!(%error, "the manager keeps its priority on a crowded host; see RLIMIT_NICE");
+    }
+    if id.role != Role::Server && !is_crowded {
+        set_fair_policy(libc::SCHED_OTHER, FORWARDING_SLICE);
     }
     Ok(())
-}
-
-fn is_crowded(id: NodeId, topology: &Topology) -> bool {
-    topology.list_host_nodes(id).count() > MAX_NODES_PER_CORE * count_cores()
-}
-
-/// Raises the calling thread's priority if the host of `id` is crowded. A manager or a relay does
-/// work for many servers, so with an equal share it would be the first to fall behind.
-pub(super) fn promote_thread(id: NodeId, topology: &Topology) {
-    if is_crowded(id, topology)
-        && let Err(error) = rustix::process::nice(PROMOTED_NICE_VALUE)
-    {
-        tracing::info!(%error, "cannot raise a thread's priority on a crowded host; see RLIMIT_NICE");
-    }
 }
 
 /// Lowers the calling thread's share of a busy core, and keeps it from preempting others when it

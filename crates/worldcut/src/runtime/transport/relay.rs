@@ -48,8 +48,6 @@ impl RelayThread {
         let (stop, stopped) = oneshot::channel();
         let sender = inputs.clone();
         let run = move || {
-            #[cfg(target_os = "linux")]
-            crate::runtime::tuning::promote_thread(host.id, &host.topology.read().unwrap());
             block_on(async {
                 let links = Links::new(host.clone(), Endpoint::Relay(host.id), sender);
                 let _task =
