@@ -107,7 +107,7 @@ because bans choose by its length; the review now reads it lazily. These parts w
 |---|---|---|---|---|---|---|
 | Before (the overload as a `burst`) | 11 | 60,000 to 152,000 | 27 GB more, and then 13 more | Stopped after 130 s | | |
 | The above, without priority | 0 | 63,000 | 3 GB more | 8.0 s | 367 ms | Congestion |
-| **The same, with relays at nice -15** | 0 | 56,000 | 3 GB more | 4.2 s | 1,000 ms | Late ticks |
+| The same, with relays at nice -15 | 0 | 56,000 | 3 GB more | 4.2 s | 1,000 ms | Late ticks |
 
 In both later runs all 4.4 million actions became durable, and the history matched. With priority no relay reported congestion, so
 priority alone might have passed this test, and would have left every host without the permission exposed.
@@ -116,6 +116,21 @@ Those runs stretched the channels' whole scan period. A review showed two faults
 batches, because the acknowledgements came later. And silent peers were reported only after 33 s, so that an outage of the relays counted as
 missing messages, which halts the world when it recurs. Now only retransmissions back off. The review also showed that, without the mesh, losing
 every relay banned all servers but one. Statuses now carry the bit, and the leader blames no link while most servers have it.
+
+## Priority for relays was a mistake
+
+I kept it for its latency, and overlooked the tick gaps in the table above. A full `local-1000` then had 734 reports of a long gap. Each row is one run, and the
+managers had their priority in all.
+
+| Workload | Relays' nice value | Reports of a gap above 100 ms | Longest gap, ms | Worst p99 to `durable` | Host wait, s |
+|---|---|---|---|---|---|
+| `local-1000` for 20 s, with a kill | -15 | 69 | 149 | 414 ms | 11 |
+| | 0 (thin LTO) | 6 | 145 | 474 ms | 4 |
+| `overload` | -15 | 20,981 | 701 | 5.2 s | 51 |
+| | 0 (thin LTO) | 608 | 264 | 2.7 s | 8 |
+
+The host's noise favors the second row of each pair, but the earlier pair points the same way. With priority, the queue forms at the ticks, which have a
+promise. Without it, the queue forms at the relays, which now report it. The priority is gone.
 
 ## A rollback of a minute
 

@@ -209,8 +209,8 @@ One run of `local-250` without compaction changed the threads' affinity and prio
 | Relays at nice 0 | 10.9 | 4.7 | 1.6 | 227 |
 | Gateways and stores at nice -10 | 10.9 | 4.8 | 0.5 | 242 |
 
-I had expected pinning to save a fifth, by keeping each server with one L3 cache. It saves 3% at most. The relays' priority matters only
-[under overload](overload.md).
+I had expected pinning to save a fifth, by keeping each server with one L3 cache. It saves 3% at most. The relays' priority was later
+[removed](overload.md#priority-for-relays-was-a-mistake).
 
 Two further runs had 400 to 1,700 ms, and I blamed compaction, which began at the same time. Three small clusters of another experiment
 were running beside them. Without those, compaction does not show in the main number. So about three cores of other work double it.
