@@ -241,8 +241,9 @@ def act_after_another_client(run: Run, url: str, next_label: str) -> None:
     run.edit_frame("accept result", epoch=3)
 
 
-def quarantine_handler(run: Run, object_id: str) -> None:
-    run.insert_events("status", {"event": "handler_failure", "object": "16384"})
+def quarantine_handler(run: Run, object_id: str, omitted_event: str = "") -> None:
+    names = [name for name in ("fatal_request", "handler_failure") if name != omitted_event]
+    run.insert_events("status", *({"event": name, "object": "16384"} for name in names))
     add_warning(run, f"quarantined after a hang: the handler on object {object_id}")
 
 
@@ -342,6 +343,8 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("explains the warning", lambda run: add_warning(run, "store-0 has found 1 corrupt blocks")),
     ("explains the warning", lambda run: add_warning(run, "rolled back after an inconsistency")),
     ("explains the warning", lambda run: quarantine_handler(run, "163840")),
+    ("explains the warning", lambda run: quarantine_handler(run, "16384", "fatal_request")),
+    ("explains the warning", lambda run: quarantine_handler(run, "16384", "handler_failure")),
     ("has generation 0, after 3", lambda run: restore_backup(run, "running", 2000)),
     ("had 5 rollbacks for 2 causes", lambda run: restore_backup(run, "starting", 6)),
     ("had 2 rollbacks for 1 causes", lambda run: run.events["kill"].update(nodes=[])),

@@ -160,12 +160,14 @@ def has_current_catalog(status: Json) -> bool:
 
 
 def check_warnings(events: list[Json], report: Report) -> None:
+    """A quarantine needs an earlier request for a fatal handler, which must end a server too."""
+    fatal_objects = {event["object"] for event in events if event["event"] == "handler_failure"}
     causes: set[str] = set()
     unexplained: set[str] = set()
     for event in events:
         if event["event"] == "damage" and event["kind"] == "corrupt":
             causes.add("corrupt blocks")
-        elif event["event"] == "handler_failure":
+        elif event["event"] == "fatal_request" and event["object"] in fatal_objects:
             causes.add(rf"quarantined.*\b{event['object']}\b")
         for text in get_status_output(event).get("warnings", []):
             if SUSPECT_WARNING.search(text) and not any(re.search(c, text) for c in causes):

@@ -69,13 +69,12 @@ async def provoke_quarantine(nemesis: Nemesis, site: str, failure: str) -> None:
 
     async with asyncio.TaskGroup() as tasks, open_client(cluster, actor) as client:
         supervisor = tasks.create_task(restart_servers(nemesis, culprit, exited))
+        cluster.history.record_event("fatal_request", object=culprit)
         await client.send_action(build_action(site, failure, culprit))
         await wait_until(f"`status` names the quarantine of {culprit}", is_quarantined)
         await nemesis.wait_until_healthy()
         supervisor.cancel()
-    # A saved timer also ends each server that inherits it before the first one has restarted.
-    if site != "timer":
-        cluster.history.record_observation("P6", "servers that the handler ended", len(exited), [1])
+    cluster.history.record_observation("P6", "servers that the handler ended", len(exited), [1])
     await expect_answer(nemesis, sender, build_action("request", failure, culprit), "quarantined")
     await expect_answer(nemesis, sender, build_action("action", None, culprit), "ok")
 

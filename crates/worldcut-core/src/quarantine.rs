@@ -1,15 +1,18 @@
 //! Keeps a handler that hangs or aborts its process from doing so again after each rollback.
 //!
 //! The server publishes the running handler in a [`Probe`]. If the handler never returns, the
-//! driver saves its id and ends the process. The restarted server reports it, the managers add it
-//! to the placement, and from then on it fails at once, like a handler that returns an error.
+//! driver has the managers add it to the placement, and only then ends the process: the rollback
+//! may find its timer or message in the snapshot. From then on it fails at once, like a handler that
+//! returns an error. If no leader answers in time, the restarted server reports the handler.
 
 use std::fmt;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 
 use crate::ids::ObjectId;
+use crate::topology::Topology;
 
 /// One of the game's handlers, on one object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,6 +51,7 @@ pub struct Probe {
     sequence: AtomicU64,
     object: AtomicU64,
     tag: AtomicU32,
+    topology: Mutex<Option<Arc<Topology>>>,
 }
 
 impl Probe {
@@ -56,6 +60,16 @@ impl Probe {
         let sequence = self.sequence.load(Relaxed);
         let (object, tag) = (ObjectId(self.object.load(Relaxed)), self.tag.load(Relaxed));
         (sequence % 2 == 1).then_some((sequence, HandlerId { object, tag }))
+    }
+
+    /// Returns the newest placement's topology, which may have other managers than at the start.
+    /// A signal handler must not call this.
+    pub fn get_topology(&self) -> Option<Arc<Topology>> {
+        self.topology.lock().unwrap().clone()
+    }
+
+    pub(crate) fn set_topology(&self, topology: Arc<Topology>) {
+        *self.topology.lock().unwrap() = Some(topology);
     }
 
     pub(crate) fn enter_handler(&self, handler: HandlerId) {

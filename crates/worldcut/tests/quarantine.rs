@@ -6,15 +6,22 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use libtest_mimic::{Arguments, Trial};
+use libtest_mimic::{Arguments, Failed, Trial};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use worldcut::admin::AdminClient;
 use worldcut::cluster::{Cluster, Config};
 use worldcut::{Context, Game, Message, ObjectId, Outcome, ShardId};
 use worldcut_client::{Client, ClientOptions};
+use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::session::Principal;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(180);
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// With this, a starved server adds no rollback of its own.
+const LONG_FAILURE_TIMEOUT_MS: u64 = 20_000;
+/// The server that has the actor, zone 0, in the first generation.
+const FIRST_OWNER: NodeId = NodeId::new(Role::Server, 0);
 
 #[derive(Serialize, Deserialize, Message)]
 #[worldcut(tag = 1)]
@@ -62,47 +69,103 @@ async fn perform_action(client: &Client, kind: &str, mode: &str) -> Result<Strin
     Ok(result.value.map_or_else(|error| error.code, |_| "ok".into()))
 }
 
-async fn check_quarantine(cluster: &Cluster, mode: &str) -> Result<()> {
-    cluster.start_all()?;
-    cluster.start_supervisor(None)?;
-    let admin = cluster.connect_admin().await?;
-    cluster.wait_until_running(&admin).await?;
-    let token = cluster.issue_token(ObjectId::from_zone(ShardId(0)), Principal::Player)?;
-    let options = ClientOptions::new(cluster.list_gateway_urls(), token);
-    let client = Client::connect(ClientOptions { resubmit_lost: true, ..options }).await?;
+struct Fixture<'a> {
+    cluster: &'a Cluster,
+    admin: AdminClient,
+    client: Client,
+}
 
-    ensure!(perform_action(&client, "fail", "panic").await? == "internal");
-    ensure!(perform_action(&client, "schedule", mode).await? == "ok");
+impl<'a> Fixture<'a> {
+    async fn start(cluster: &'a Cluster) -> Result<Self> {
+        cluster.start_all()?;
+        let admin = cluster.connect_admin().await?;
+        cluster.wait_until_running(&admin).await?;
+        let token = cluster.issue_token(ObjectId::from_zone(ShardId(0)), Principal::Player)?;
+        let options = ClientOptions::new(cluster.list_gateway_urls(), token);
+        let client = Client::connect(ClientOptions { resubmit_lost: true, ..options }).await?;
+        Ok(Self { cluster, admin, client })
+    }
+}
+
+async fn wait_for_quarantine(admin: &AdminClient) {
     loop {
         let warnings = admin.get_status().await.map(|status| status.warnings).unwrap_or_default();
         if warnings.iter().any(|warning| warning.contains("quarantined")) {
-            break;
+            return;
         }
-        tokio::time::sleep(Duration::from_millis(100)).await;
+        tokio::time::sleep(POLL_PERIOD).await;
     }
-    ensure!(perform_action(&client, "fail", mode).await? == "quarantined");
-    ensure!(perform_action(&client, "schedule", mode).await? == "ok");
+}
+
+async fn check_saved_timer(Fixture { admin, client, .. }: &Fixture<'_>, mode: &str) -> Result<()> {
+    ensure!(perform_action(client, "fail", "panic").await? == "internal");
+    ensure!(perform_action(client, "schedule", mode).await? == "ok");
+    wait_for_quarantine(admin).await;
+    ensure!(perform_action(client, "fail", mode).await? == "quarantined");
+    ensure!(perform_action(client, "schedule", mode).await? == "ok");
     Ok(())
 }
 
-fn run_test(mode: &str) -> Result<()> {
+/// No server restarts, so the process that ends must report the handler itself.
+async fn check_single_rollback(fixture: Fixture<'_>, mode: &str) -> Result<()> {
+    check_saved_timer(&fixture, mode).await?;
+    let rollbacks = fixture.admin.get_status().await?.rollbacks;
+    ensure!(rollbacks.len() == 1, "expected one rollback, found {rollbacks:?}");
+    let path = fixture.cluster.get_data_directory(FIRST_OWNER).join("fatal-handler");
+    ensure!(std::fs::read(path)?.is_empty(), "a patched build would report the handler again");
+    Ok(())
+}
+
+async fn check_hang(fixture: Fixture<'_>) -> Result<()> {
+    fixture.cluster.start_supervisor(None)?;
+    check_saved_timer(&fixture, "hang").await
+}
+
+/// The action is in no snapshot, so no other server can run it and report the handler.
+async fn check_report_after_restart(Fixture { cluster, admin, client }: Fixture<'_>) -> Result<()> {
+    ensure!(perform_action(&client, "fail", "panic").await? == "internal");
+    cluster.kill_nodes(&Vec::from_iter(cluster.get_topology().list_nodes(Role::Manager)))?;
+    drop(client.submit(&json!({"kind": "fail", "mode": "abort"})).await?);
+    while cluster.get_pid(FIRST_OWNER)?.is_some() {
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
+    drop(client);
+    cluster.start_all()?;
+    wait_for_quarantine(&admin).await;
+    Ok(())
+}
+
+fn run_test(
+    failure_timeout_ms: u64,
+    check: impl AsyncFnOnce(Fixture) -> Result<()>,
+) -> Result<(), Failed> {
     let directory = tempfile::tempdir()?;
-    let config = Config::parse("[cluster]\nmachines = 3\nservers = 3\nshards_per_server = 1\n")?;
+    let config = Config::parse(&format!(
+        "cluster = {{ machines = 3, servers = 3, shards_per_server = 1 }}\n\
+         failure.timeout_ms = {failure_timeout_ms}"
+    ))?;
     let cluster = Cluster::create(directory.path().join("cluster"), &config)?;
-    let test =
-        async { tokio::time::timeout(TEST_TIMEOUT, check_quarantine(&cluster, mode)).await? };
+    let test = async { check(Fixture::start(&cluster).await?).await };
+    let test = async { tokio::time::timeout(TEST_TIMEOUT, test).await? };
     let result = tokio::runtime::Runtime::new()?.block_on(test);
     cluster.stop_all()?;
-    result
+    result.map_err(|error| format!("{error:#}").into())
 }
 
 fn main() -> ExitCode {
     if std::env::args().any(|argument| argument.starts_with("--dir")) {
         return worldcut::run_cli(register_game);
     }
-    let trials = ["abort", "overflow", "hang"].map(|mode| {
-        let name = format!("a_handler_is_quarantined_after_{mode}");
-        Trial::test(name, || run_test(mode).map_err(|error| format!("{error:#}").into()))
-    });
-    libtest_mimic::run(&Arguments::from_args(), trials.into()).exit_code()
+    let mut trials = Vec::from(["abort", "overflow"].map(|mode| {
+        Trial::test(format!("a_saved_{mode}_costs_one_rollback"), move || {
+            run_test(LONG_FAILURE_TIMEOUT_MS, async |it| check_single_rollback(it, mode).await)
+        })
+    }));
+    trials.extend([
+        Trial::test("a_handler_is_quarantined_after_hang", || run_test(2_000, check_hang)),
+        Trial::test("without_a_leader_the_restarted_server_reports_the_handler", || {
+            run_test(2_000, check_report_after_restart)
+        }),
+    ]);
+    libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }

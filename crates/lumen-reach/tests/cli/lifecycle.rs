@@ -146,4 +146,5 @@ fn sigabrt_ends_a_server_and_blames_no_handler() {
     wait_until(|| nodes.get_pid(server).unwrap().is_none());
     let record = std::fs::read(nodes.get_data_directory(server).join("fatal-handler")).unwrap();
     assert_eq!(record, [0_u8; 0]);
+    assert!(!cluster.run_command("status").contains("quarantined"));
 }

@@ -174,6 +174,11 @@ impl<'a> Evaluator<'a> {
             AdminRequest::SetTopology { expected, topology } => {
                 self.set_topology(expected, topology)
             }
+            // `Recovery` proposes the change, so that it precedes any rollback.
+            AdminRequest::QuarantineHandler { handler } => {
+                let is_listed = self.view.placement.quarantined.contains(handler);
+                Ok(if is_listed { Step::Reply(AdminReply::Done) } else { NOT_STARTED })
+            }
             AdminRequest::GetStatus | AdminRequest::ListSnapshots => {
                 unreachable!("the leader answers reads on arrival")
             }

@@ -181,6 +181,11 @@ impl Leader {
             (_, Message::Probe(probe)) => return self.handle_probe(*probe, effects),
             (_, Message::AdminRequest { request_id, request }) => {
                 let key = (from, request_id);
+                if let AdminRequest::QuarantineHandler { handler } = request
+                    && self.recovery.quarantine.reported.insert(handler)
+                {
+                    self.next_review_time = Time::ZERO;
+                }
                 return match request {
                     AdminRequest::GetStatus | AdminRequest::ListSnapshots => {
                         self.queries.add_query(key, request);

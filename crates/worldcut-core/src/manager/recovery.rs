@@ -50,7 +50,7 @@ pub enum Obstacle {
 pub struct Recovery {
     pub evictions: Evictions,
     pub preloads: Preloads,
-    quarantine: Quarantine,
+    pub quarantine: Quarantine,
     /// Present while a new generation is due, whatever the cause and the obstacle.
     exit_check: Option<ExitCheck>,
     /// The probes that the last review has asked for.

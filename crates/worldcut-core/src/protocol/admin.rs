@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::control::{GatewayStatus, ServerLoad, StoreStatus};
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
 use crate::placement::Placement;
+use crate::quarantine::HandlerId;
 use crate::split::ZoneLoad;
 use crate::topology::Topology;
 
@@ -51,6 +52,8 @@ pub enum AdminRequest {
     /// Like `RestoreSnapshot`, unless snapshot `id` has ever been restored. Then it changes
     /// nothing, and is answered by `Done` once that restore is durable.
     RestoreSnapshotOnce { id: Epoch },
+    /// Sent by a server that `handler` is about to end. Answered by `Done` once the placement lists it.
+    QuarantineHandler { handler: HandlerId },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -25,6 +25,7 @@ impl Server {
             return;
         }
         effects.topology = Some(placement.topology.clone());
+        self.executor.probe.set_topology(placement.topology.clone());
         let previous = self.placement.replace(placement.clone());
         let membership = self.find_membership(&placement);
         let is_same_run = previous.is_some_and(|previous| {

@@ -12,6 +12,7 @@ use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{
     AdminReply, AdminRequest, ClusterState, ClusterStatus, SnapshotInfo,
 };
+use worldcut_core::quarantine::HandlerId;
 use worldcut_core::topology::Topology;
 
 use super::connection::{Connection, Incoming};
@@ -134,6 +135,11 @@ impl AdminClient {
     /// no shard, replica or vote.
     pub async fn set_topology(&self, expected: Arc<Topology>, new: Arc<Topology>) -> Result<()> {
         self.wait_until_done(AdminRequest::SetTopology { expected, topology: new }).await
+    }
+
+    /// Waits until no later generation can run `handler`.
+    pub(crate) async fn quarantine_handler(&self, handler: HandlerId) -> Result<()> {
+        self.wait_until_done(AdminRequest::QuarantineHandler { handler }).await
     }
 
     /// Asks `nodes` to exit, and returns those that were not seen to have exited in the timeout.

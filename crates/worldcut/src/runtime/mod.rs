@@ -3,6 +3,7 @@
 mod credentials;
 mod disk;
 mod driver;
+mod fatal_report;
 mod faults;
 #[cfg(target_os = "linux")]
 mod priority;

@@ -1,20 +1,19 @@
-//! Ends a server whose handler hangs, and remembers a handler that hung or aborted the process.
+//! Ends a server whose handler hangs, and reports a handler that hung or aborted the process.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rustix::process::Signal;
 use rustix::time::{ClockId, clock_gettime};
 use signal_hook_registry::register_sigaction;
-use worldcut_core::ids::ObjectId;
 use worldcut_core::quarantine::{HandlerId, Probe};
 
+use super::fatal_report::{FatalReporter, read_saved_handler};
+
 /// The watchdog counts its own checks, so that a pause of the whole process blames no handler.
-const CHECKS_PER_TIMEOUT: u32 = 4;
+const CHECKS_PER_TIMEOUT: u32 = 8;
 
 /// How many timeouts a handler that uses no CPU may take.
 const BLOCKED_TIMEOUT_FACTOR: u32 = 10;
@@ -23,56 +22,49 @@ const BLOCKED_TIMEOUT_FACTOR: u32 = 10;
 /// and says nothing about the handler that happens to be running.
 const SI_TKILL: i32 = -6;
 
-/// The object id and the tag, each as a little-endian `u64`.
-type Record = [[u8; 8]; 2];
-
 thread_local! {
     static IS_TICK_THREAD: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 
-/// Watches the handlers that the calling thread runs, and returns the handler that ended the
-/// previous process with this `path`, if one did. A handler hangs if it runs for `timeout`.
+/// Watches the handlers that the calling thread runs. If one aborts or runs for `timeout`, the
+/// process ends after `quarantine_handler` has returned, or after another `timeout`.
+///
+/// Returns the handler that the previous process with this `path` could not have quarantined.
 pub(crate) fn start_watchdog(
     probe: Arc<Probe>,
     path: &Path,
     timeout: Duration,
+    quarantine_handler: impl FnOnce(HandlerId) -> Result<()> + Send + 'static,
 ) -> Result<Option<HandlerId>> {
-    let previous = std::fs::read(path).unwrap_or_default();
-    let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
-    let file = Arc::new(file);
+    let previous = read_saved_handler(path);
+    let reporter = FatalReporter::start(path, timeout, quarantine_handler)?;
 
     IS_TICK_THREAD.set(true);
-    let (signal_probe, signal_file) = (probe.clone(), file.clone());
+    let (signal_probe, signal_reporter) = (probe.clone(), reporter.clone());
     let handle_abort = move |signal_code| {
         if signal_code == SI_TKILL
             && IS_TICK_THREAD.get()
             && let Some((_, handler)) = signal_probe.get_running_handler()
         {
-            write_record(&signal_file, handler);
+            signal_reporter.report_handler(handler);
         }
         _ = signal_hook::low_level::emulate_default_handler(Signal::ABORT.as_raw());
     };
     // SAFETY: the action is async-signal-safe. It loads atomics and a constant-initialized
-    // thread-local without a destructor, and calls `pwrite`, `sigaction`, `sigprocmask`, `raise`
-    // and `abort`.
+    // thread-local without a destructor, and calls `pwrite`, `send`, `recv`, `sigaction`,
+    // `sigprocmask`, `raise` and `abort`.
     #[expect(unsafe_code, reason = "a signal handler is the only code that runs after an abort")]
     unsafe { register_sigaction(Signal::ABORT.as_raw(), move |info| handle_abort(info.si_code)) }?;
 
     let watch = move || {
         let handler = wait_for_hang(&probe, timeout);
-        write_record(&file, handler);
+        reporter.report_handler(handler);
         tracing::error!("aborting, because {handler} has run for at least {timeout:?}");
         std::process::abort();
     };
     std::thread::Builder::new().name("watchdog".into()).spawn(watch)?;
 
-    Ok(match previous.as_chunks() {
-        (&[object, tag], []) => Some(HandlerId {
-            object: ObjectId(u64::from_le_bytes(object)),
-            tag: u64::from_le_bytes(tag) as u32,
-        }),
-        _ => None,
-    })
+    Ok(previous)
 }
 
 /// A starved process sits in one handler too, so the handler must also have used the CPU, or else
@@ -96,10 +88,4 @@ fn wait_for_hang(probe: &Probe, timeout: Duration) -> HandlerId {
             return handler;
         }
     }
-}
-
-fn write_record(file: &File, handler: HandlerId) {
-    let record: Record = [handler.object.0, handler.tag.into()].map(u64::to_le_bytes);
-    // The process is ending, so there is no one to report a failure to.
-    _ = file.write_at(record.as_flattened(), 0);
 }
