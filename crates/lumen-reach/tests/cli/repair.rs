@@ -60,7 +60,8 @@ fn an_exploit_is_found_and_undone() {
 
 #[test]
 fn a_component_returns_to_its_rows_in_an_older_snapshot() {
-    let cluster = TestCluster::start(NO_TRANSFERS);
+    // The ledger lists repairs in their order only within one shard.
+    let cluster = TestCluster::start(&format!("{NO_TRANSFERS} --set load.migrations_per_min=0"));
     let [offerer, other] = cluster.find_characters();
     let before = cluster.run_json("snapshot create")["id"].take();
     let offer = json!({"kind": "trade_offer", "to": other["id"], "give": {"gold": 1}});

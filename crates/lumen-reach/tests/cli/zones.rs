@@ -17,7 +17,8 @@ fn expect_cells(cluster: &TestCluster, expected: &Value) {
 
 #[test]
 fn a_split_takes_a_connected_player_along_and_survives_a_restart_and_a_backup() {
-    let cluster = TestCluster::start("");
+    // The background load would move the payer to another zone while it is offline.
+    let cluster = TestCluster::start("--set load.migrations_per_min=0");
     cluster.expect_error("zone split 60000", "zone 60000 does not exist");
     cluster.expect_error("zone split 0 --cells 16", "other servers have shards");
     let [payer, payee] = cluster.find_characters();
