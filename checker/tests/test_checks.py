@@ -247,6 +247,12 @@ def quarantine_handler(run: Run, object_id: str, omitted_event: str = "") -> Non
     add_warning(run, f"quarantined after a hang: the handler on object {object_id}")
 
 
+def exit_after_quarantine(run: Run, delay_s: int) -> None:
+    quarantine_handler(run, "16384", "handler_failure")
+    time = list(run.events).index("status") + 1 + delay_s
+    run.events["exit"] = {"event": "handler_failure", "object": "16384", "time": time}
+
+
 def send_marked_gold(run: Run, target: str) -> None:
     """Snapshot 7 has 777 of A's gold in a message to `target`."""
     run.insert_events("steal", {"event": "marked_requests", "sender": "A", "target": "C"})
@@ -345,6 +351,7 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("explains the warning", lambda run: quarantine_handler(run, "163840")),
     ("explains the warning", lambda run: quarantine_handler(run, "16384", "fatal_request")),
     ("explains the warning", lambda run: quarantine_handler(run, "16384", "handler_failure")),
+    ("explains the warning", lambda run: exit_after_quarantine(run, 3)),
     ("has generation 0, after 3", lambda run: restore_backup(run, "running", 2000)),
     ("had 5 rollbacks for 2 causes", lambda run: restore_backup(run, "starting", 6)),
     ("had 2 rollbacks for 1 causes", lambda run: run.events["kill"].update(nodes=[])),
@@ -371,6 +378,7 @@ VARIATIONS: list[Callable[[Run], object]] = [
     lambda run: recover_managers(run, generation=19),
     lambda run: publish_events(run, EVENTS[:1], EVENTS),
     lambda run: quarantine_handler(run, "16384"),
+    lambda run: exit_after_quarantine(run, 2),
     lambda run: send_marked_gold(run, "C"),
 ]
 

@@ -29,6 +29,8 @@ DISCONNECTING_DISRUPTIONS = {"kill", "pause", "reset"}
 STALLING_DISRUPTIONS = {"pause", "short_pause", "overload"}
 # Such a warning needs a fault that explains it, and none explains an inconsistency.
 SUSPECT_WARNING = re.compile("inconsistency|quarantined|corrupt blocks")
+# A server waits up to 1.5 s for the confirmation of a quarantine, and then a poll finds its exit.
+MAX_EXIT_DELAY_S = 2.5
 # What `snapshot verify` may report until the replicas are rebuilt. Anything else is wrong data.
 MISSING_REPLICA_PHRASES = ("has no intact replica", "intact replicas; expected")
 
@@ -160,17 +162,21 @@ def has_current_catalog(status: Json) -> bool:
 
 
 def check_warnings(events: list[Json], report: Report) -> None:
-    """A quarantine needs an earlier request for a fatal handler, which must end a server too."""
-    fatal_objects = {event["object"] for event in events if event["event"] == "handler_failure"}
-    causes: set[str] = set()
+    """A quarantine follows the request for a fatal handler, and at most just precedes the exit."""
+    exits = [event for event in events if event["event"] == "handler_failure"]
+    first_exit_times = {event["object"]: event["time"] for event in reversed(exits)}
+    # Each pattern of a warning, with the time from which it has a cause.
+    causes: dict[str, float] = {}
     unexplained: set[str] = set()
     for event in events:
         if event["event"] == "damage" and event["kind"] == "corrupt":
-            causes.add("corrupt blocks")
-        elif event["event"] == "fatal_request" and event["object"] in fatal_objects:
-            causes.add(rf"quarantined.*\b{event['object']}\b")
+            causes["corrupt blocks"] = 0
+        elif event["event"] == "fatal_request":
+            exit_time = first_exit_times.get(event["object"], math.inf)
+            causes[rf"quarantined.*\b{event['object']}\b"] = exit_time - MAX_EXIT_DELAY_S
         for text in get_status_output(event).get("warnings", []):
-            if SUSPECT_WARNING.search(text) and not any(re.search(c, text) for c in causes):
+            patterns = (pattern for pattern, time in causes.items() if time <= event["time"])
+            if SUSPECT_WARNING.search(text) and not any(re.search(p, text) for p in patterns):
                 unexplained.add(text)
     for text in sorted(unexplained):
         report.require(False, "P6", f"no fault explains the warning {text!r}")

@@ -67,11 +67,15 @@ async def provoke_quarantine(nemesis: Nemesis, site: str, failure: str) -> None:
         warnings = (await cluster.get_status())["warnings"]
         return any("quarantined" in text and culprit in text for text in warnings)
 
+    async def has_exited() -> bool:
+        return bool(exited)
+
     async with asyncio.TaskGroup() as tasks, open_client(cluster, actor) as client:
         supervisor = tasks.create_task(restart_servers(nemesis, culprit, exited))
         cluster.history.record_event("fatal_request", object=culprit)
         await client.send_action(build_action(site, failure, culprit))
         await wait_until(f"`status` names the quarantine of {culprit}", is_quarantined)
+        await wait_until("a server has exited", has_exited)
         await nemesis.wait_until_healthy()
         supervisor.cancel()
     cluster.history.record_observation("P6", "servers that the handler ended", len(exited), [1])

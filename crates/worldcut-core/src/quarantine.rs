@@ -2,8 +2,8 @@
 //!
 //! The server publishes the running handler in a [`Probe`]. If the handler never returns, the
 //! driver has the managers add it to the placement, and only then ends the process: the rollback
-//! may find its timer or message in the snapshot. From then on it fails at once, like a handler that
-//! returns an error. If no leader answers in time, the restarted server reports the handler.
+//! may find its timer or message in the snapshot. From then on it fails at once, as if it had
+//! returned an error. If no leader answers in time, the restarted server reports the handler.
 
 use std::fmt;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::ObjectId;
+use crate::ids::{Incarnation, NodeId, ObjectId};
 use crate::topology::Topology;
 
 /// One of the game's handlers, on one object.
@@ -39,6 +39,23 @@ impl fmt::Display for HandlerId {
         }?;
         write!(formatter, " on object {}", self.object)
     }
+}
+
+/// What a server's watchdog knows of a handler that has not returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The process is about to end because of it.
+    Fatal,
+    /// It has used little CPU time in this many timeouts: it is blocked, or the server is starved.
+    Stalled { timeout_count: u32 },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HandlerReport {
+    pub server: NodeId,
+    pub incarnation: Incarnation,
+    pub handler: HandlerId,
+    pub verdict: Verdict,
 }
 
 /// Tells another thread, or a signal handler, what the tick thread is running.

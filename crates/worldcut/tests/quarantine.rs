@@ -19,9 +19,7 @@ use worldcut_core::protocol::session::Principal;
 const TEST_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// With this, a starved server adds no rollback of its own.
-const LONG_FAILURE_TIMEOUT_MS: u64 = 20_000;
-/// The server that has the actor, zone 0, in the first generation.
-const FIRST_OWNER: NodeId = NodeId::new(Role::Server, 0);
+const LONG_FAILURE_TIMEOUT_MS: u64 = 12_000;
 
 #[derive(Serialize, Deserialize, Message)]
 #[worldcut(tag = 1)]
@@ -97,28 +95,33 @@ async fn wait_for_quarantine(admin: &AdminClient) {
     }
 }
 
-async fn check_saved_timer(Fixture { admin, client, .. }: &Fixture<'_>, mode: &str) -> Result<()> {
-    ensure!(perform_action(client, "fail", "panic").await? == "internal");
-    ensure!(perform_action(client, "schedule", mode).await? == "ok");
-    wait_for_quarantine(admin).await;
-    ensure!(perform_action(client, "fail", mode).await? == "quarantined");
-    ensure!(perform_action(client, "schedule", mode).await? == "ok");
-    Ok(())
+async fn wait_for_exit(cluster: &Cluster) -> Result<NodeId> {
+    loop {
+        for server in cluster.get_topology().list_nodes(Role::Server) {
+            if cluster.get_pid(server)?.is_none() {
+                return Ok(server);
+            }
+        }
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
 }
 
-/// No server restarts, so the process that ends must report the handler itself.
-async fn check_single_rollback(fixture: Fixture<'_>, mode: &str) -> Result<()> {
-    check_saved_timer(&fixture, mode).await?;
-    let rollbacks = fixture.admin.get_status().await?.rollbacks;
-    ensure!(rollbacks.len() == 1, "expected one rollback, found {rollbacks:?}");
-    let path = fixture.cluster.get_data_directory(FIRST_OWNER).join("fatal-handler");
+/// No server restarts, so the processes that the handler ends must report it themselves.
+async fn check_saved_timer(
+    Fixture { cluster, admin, client }: Fixture<'_>,
+    mode: &str,
+    rollback_count: usize,
+) -> Result<()> {
+    ensure!(perform_action(&client, "fail", "panic").await? == "internal");
+    ensure!(perform_action(&client, "schedule", mode).await? == "ok");
+    wait_for_quarantine(&admin).await;
+    ensure!(perform_action(&client, "fail", mode).await? == "quarantined");
+    ensure!(perform_action(&client, "schedule", mode).await? == "ok");
+    let rollbacks = admin.get_status().await?.rollbacks;
+    ensure!(rollbacks.len() == rollback_count, "expected {rollback_count}, found {rollbacks:?}");
+    let path = cluster.get_data_directory(wait_for_exit(cluster).await?).join("fatal-handler");
     ensure!(std::fs::read(path)?.is_empty(), "a patched build would report the handler again");
     Ok(())
-}
-
-async fn check_hang(fixture: Fixture<'_>) -> Result<()> {
-    fixture.cluster.start_supervisor(None)?;
-    check_saved_timer(&fixture, "hang").await
 }
 
 /// The action is in no snapshot, so no other server can run it and report the handler.
@@ -126,9 +129,7 @@ async fn check_report_after_restart(Fixture { cluster, admin, client }: Fixture<
     ensure!(perform_action(&client, "fail", "panic").await? == "internal");
     cluster.kill_nodes(&Vec::from_iter(cluster.get_topology().list_nodes(Role::Manager)))?;
     drop(client.submit(&json!({"kind": "fail", "mode": "abort"})).await?);
-    while cluster.get_pid(FIRST_OWNER)?.is_some() {
-        tokio::time::sleep(POLL_PERIOD).await;
-    }
+    wait_for_exit(cluster).await?;
     drop(client);
     cluster.start_all()?;
     wait_for_quarantine(&admin).await;
@@ -144,7 +145,9 @@ fn run_test(
         "cluster = {{ machines = 3, servers = 3, shards_per_server = 1 }}\n\
          failure.timeout_ms = {failure_timeout_ms}"
     ))?;
-    let cluster = Cluster::create(directory.path().join("cluster"), &config)?;
+    // A name, unlike an address, must be resolved after the failure.
+    let hosts = vec!["localhost".to_owned(); 3];
+    let cluster = Cluster::create_on_hosts(directory.path().join("cluster"), &config, &hosts)?;
     let test = async { check(Fixture::start(&cluster).await?).await };
     let test = async { tokio::time::timeout(TEST_TIMEOUT, test).await? };
     let result = tokio::runtime::Runtime::new()?.block_on(test);
@@ -156,16 +159,17 @@ fn main() -> ExitCode {
     if std::env::args().any(|argument| argument.starts_with("--dir")) {
         return worldcut::run_cli(register_game);
     }
-    let mut trials = Vec::from(["abort", "overflow"].map(|mode| {
-        Trial::test(format!("a_saved_{mode}_costs_one_rollback"), move || {
-            run_test(LONG_FAILURE_TIMEOUT_MS, async |it| check_single_rollback(it, mode).await)
-        })
+    // A handler that blocks is told from a starved server only when it blocks a second one.
+    let mut trials =
+        Vec::from([("abort", 1), ("overflow", 1), ("hang", 2)].map(|(mode, count)| {
+            Trial::test(format!("a_saved_{mode}_is_quarantined_by_rollback_{count}"), move || {
+                run_test(LONG_FAILURE_TIMEOUT_MS, async |it| {
+                    check_saved_timer(it, mode, count).await
+                })
+            })
+        }));
+    trials.push(Trial::test("without_a_leader_the_restarted_server_reports_the_handler", || {
+        run_test(2_000, check_report_after_restart)
     }));
-    trials.extend([
-        Trial::test("a_handler_is_quarantined_after_hang", || run_test(2_000, check_hang)),
-        Trial::test("without_a_leader_the_restarted_server_reports_the_handler", || {
-            run_test(2_000, check_report_after_restart)
-        }),
-    ]);
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }

@@ -22,6 +22,7 @@ use crate::ids::{Epoch, NodeId, Role, ShardId};
 use crate::node::Effects;
 use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
+use crate::quarantine::HandlerId;
 use crate::split::MAX_CELL_COUNT;
 use crate::topology::Topology;
 
@@ -174,11 +175,7 @@ impl<'a> Evaluator<'a> {
             AdminRequest::SetTopology { expected, topology } => {
                 self.set_topology(expected, topology)
             }
-            // `Recovery` proposes the change, so that it precedes any rollback.
-            AdminRequest::QuarantineHandler { handler } => {
-                let is_listed = self.view.placement.quarantined.contains(handler);
-                Ok(if is_listed { Step::Reply(AdminReply::Done) } else { NOT_STARTED })
-            }
+            AdminRequest::ReportHandler(report) => self.await_quarantine(report.handler),
             AdminRequest::GetStatus | AdminRequest::ListSnapshots => {
                 unreachable!("the leader answers reads on arrival")
             }
@@ -292,6 +289,17 @@ impl<'a> Evaluator<'a> {
             None => self.restore_snapshot(key, id),
             Some(restore) if catalog.highest_epoch < restore.first_epoch => Ok(NOT_STARTED),
             Some(_) => Ok(Step::Reply(AdminReply::Done)),
+        }
+    }
+
+    /// `Recovery` proposes the quarantine, so that it precedes any rollback.
+    fn await_quarantine(&self, handler: HandlerId) -> StepResult {
+        if self.view.placement.quarantined.contains(&handler) {
+            Ok(Step::Reply(AdminReply::Done))
+        } else if self.recovery.quarantine.fatal_handlers.contains(&handler) {
+            Ok(NOT_STARTED)
+        } else {
+            Err(format!("{handler} stalls no other server"))
         }
     }
 

@@ -71,6 +71,8 @@ pub struct Health {
     inherited_silences: BTreeMap<NodeId, Duration>,
     /// When a server last reported to this leader for the first time.
     last_new_server_time: Duration,
+    /// The members that have reported a fatal handler. A core dump may delay an exit by seconds.
+    pub aborting_members: BTreeMap<NodeId, Member>,
     pub servers: BTreeMap<NodeId, ServerRecord>,
     pub stores: BTreeMap<NodeId, StoreRecord>,
     pub gateways: BTreeMap<NodeId, GatewayStatus>,
@@ -88,6 +90,7 @@ impl Health {
             contacts: BTreeMap::new(),
             inherited_silences: BTreeMap::new(),
             last_new_server_time: Duration::ZERO,
+            aborting_members: BTreeMap::new(),
             servers: BTreeMap::new(),
             stores: BTreeMap::new(),
             gateways: BTreeMap::new(),
@@ -120,6 +123,11 @@ impl Health {
         let median =
             Duration::from_millis((*delays_ms.select_nth_unstable(last_index / 2).1).into());
         self.timeout = (median * TIMEOUT_PER_DELAY).clamp(least, least * MAX_TIMEOUT_FACTOR);
+    }
+
+    /// Returns whether most servers are starved of CPU time.
+    pub fn is_timeout_extended(&self) -> bool {
+        self.timeout > self.settings.get_timeout()
     }
 
     /// Records a status, unless it is older than the last one. Returns whether it was recorded.
@@ -266,7 +274,10 @@ impl Health {
 
     /// Returns why `member` counts as lost, or `None` if it does not.
     pub fn describe_loss(&self, server: NodeId, member: &Member) -> Option<String> {
-        if self.get_incarnation(server).is_some_and(|current| current != member.incarnation) {
+        if self.aborting_members.get(&server) == Some(member) {
+            Some(format!("{server} ran a handler that hung or aborted"))
+        } else if self.get_incarnation(server).is_some_and(|current| current != member.incarnation)
+        {
             Some(format!("{server} restarted"))
         } else if self.has_exited(server) {
             Some(format!("{server} exited"))

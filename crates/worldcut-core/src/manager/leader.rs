@@ -25,6 +25,7 @@ use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest};
 use crate::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS, ServerStatus};
 use crate::protocol::probe::Probe;
+use crate::quarantine::HandlerReport;
 use crate::settings::Settings;
 use crate::topology::Topology;
 
@@ -181,10 +182,8 @@ impl Leader {
             (_, Message::Probe(probe)) => return self.handle_probe(*probe, effects),
             (_, Message::AdminRequest { request_id, request }) => {
                 let key = (from, request_id);
-                if let AdminRequest::QuarantineHandler { handler } = request
-                    && self.recovery.quarantine.reported.insert(handler)
-                {
-                    self.next_review_time = Time::ZERO;
+                if let AdminRequest::ReportHandler(report) = request {
+                    self.handle_handler_report(report, catalog);
                 }
                 return match request {
                     AdminRequest::GetStatus | AdminRequest::ListSnapshots => {
@@ -251,6 +250,18 @@ impl Leader {
             );
             tracing::warn!("{reason}");
             self.observed.staleness = Some((reason, self.observed.health.clock));
+        }
+    }
+
+    fn handle_handler_report(&mut self, report: HandlerReport, catalog: &Catalog) {
+        let health = &mut self.observed.health;
+        if !self.recovery.quarantine.record_report(report, health) {
+            return;
+        }
+        self.next_review_time = Time::ZERO;
+        let member = catalog.placement.as_ref().and_then(|it| it.members.get(&report.server));
+        if let Some(member) = member.filter(|member| member.incarnation == report.incarnation) {
+            health.aborting_members.insert(report.server, *member);
         }
     }
 

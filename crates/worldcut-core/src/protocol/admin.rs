@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::control::{GatewayStatus, ServerLoad, StoreStatus};
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
 use crate::placement::Placement;
-use crate::quarantine::HandlerId;
+use crate::quarantine::HandlerReport;
 use crate::split::ZoneLoad;
 use crate::topology::Topology;
 
@@ -52,8 +52,9 @@ pub enum AdminRequest {
     /// Like `RestoreSnapshot`, unless snapshot `id` has ever been restored. Then it changes
     /// nothing, and is answered by `Done` once that restore is durable.
     RestoreSnapshotOnce { id: Epoch },
-    /// Sent by a server that `handler` is about to end. Answered by `Done` once the placement lists it.
-    QuarantineHandler { handler: HandlerId },
+    /// From a server's watchdog. Answered by `Done` once the handler is quarantined, or by `Failed`
+    /// if it has only stalled this server.
+    ReportHandler(HandlerReport),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

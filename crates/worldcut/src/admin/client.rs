@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use worldcut_core::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{
     AdminReply, AdminRequest, ClusterState, ClusterStatus, SnapshotInfo,
 };
-use worldcut_core::quarantine::HandlerId;
+use worldcut_core::quarantine::HandlerReport;
 use worldcut_core::topology::Topology;
 
 use super::connection::{Connection, Incoming};
@@ -137,9 +137,11 @@ impl AdminClient {
         self.wait_until_done(AdminRequest::SetTopology { expected, topology: new }).await
     }
 
-    /// Waits until no later generation can run `handler`.
-    pub(crate) async fn quarantine_handler(&self, handler: HandlerId) -> Result<()> {
-        self.wait_until_done(AdminRequest::QuarantineHandler { handler }).await
+    /// Waits until no later generation can run the handler. Fails if it is not known to be fatal,
+    /// or after the timeout, even if the leader is still working.
+    pub(crate) async fn report_handler(&self, report: HandlerReport) -> Result<()> {
+        let reply = timeout(self.timeout, self.send_request(AdminRequest::ReportHandler(report)));
+        expect_done(reply.await??)
     }
 
     /// Asks `nodes` to exit, and returns those that were not seen to have exited in the timeout.
@@ -166,10 +168,7 @@ impl AdminClient {
     }
 
     async fn wait_until_done(&self, request: AdminRequest) -> Result<()> {
-        match self.send_unless_blocked(request).await? {
-            AdminReply::Done => Ok(()),
-            reply => Err(describe_unexpected(reply)),
-        }
+        expect_done(self.send_unless_blocked(request).await?)
     }
 
     async fn send_unless_blocked(&self, request: AdminRequest) -> Result<AdminReply> {
@@ -233,6 +232,13 @@ impl AdminClient {
             }
         }
         bail!(cause)
+    }
+}
+
+fn expect_done(reply: AdminReply) -> Result<()> {
+    match reply {
+        AdminReply::Done => Ok(()),
+        reply => Err(describe_unexpected(reply)),
     }
 }
 

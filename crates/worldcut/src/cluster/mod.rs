@@ -19,6 +19,7 @@ mod node;
 mod origin;
 mod ports;
 mod processes;
+mod quarantine;
 mod restart;
 mod splits;
 mod status;

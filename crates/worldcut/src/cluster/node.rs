@@ -16,12 +16,8 @@ use worldcut_core::store::Store;
 use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory};
 use crate::admin::{AdminClient, build_router, build_server};
 use crate::gateway::run_gateway;
-use crate::runtime::{
-    FaultHooks, FileDisk, bind_public_listener, block_on, run_node, run_server, start_watchdog,
-};
+use crate::runtime::{FaultHooks, FileDisk, bind_public_listener, run_node, run_server};
 
-/// The only file of a server. See [`worldcut_core::quarantine`].
-const FATAL_HANDLER_FILE: &str = "fatal-handler";
 const CREATION_POLL_PERIOD: Duration = Duration::from_millis(100);
 const MARKER_RETRY_PERIOD: Duration = Duration::from_secs(10);
 
@@ -100,25 +96,6 @@ impl Cluster {
         }
         tracing::info!(node = %id, "stopping at an operator's request");
         self.mark_stopped(id)
-    }
-
-    fn watch_handlers(&self, server: &mut Server, config: &NodeConfig) -> Result<()> {
-        let (probe, credentials) = (server.get_probe(), self.credentials.clone());
-        let quarantine_handler = move |handler| {
-            let topology = probe.get_topology().context("the server has no placement")?;
-            block_on(async {
-                AdminClient::new(topology, &credentials).quarantine_handler(handler).await
-            })
-        };
-        // Below the failure timeout, so that a handler that hangs is quarantined before the rollback.
-        let timeout = config.settings.failure.get_timeout() * 3 / 4;
-        let path = self.get_data_directory(config.id).join(FATAL_HANDLER_FILE);
-        if let Some(handler) =
-            start_watchdog(server.get_probe(), &path, timeout, quarantine_handler)?
-        {
-            server.report_fatal_handler(handler);
-        }
-        Ok(())
     }
 
     fn open_disk(&self, id: NodeId, hooks: &FaultHooks) -> Result<Arc<dyn Disk>> {

@@ -1,4 +1,4 @@
-//! Takes the id of a fatal handler from a signal handler to the managers, or else to the next process.
+//! Takes a fatal handler's id from a signal handler to the managers, or else to the next process.
 
 use std::fs::File;
 use std::io::{Read, Write};
@@ -37,15 +37,20 @@ impl FatalReporter {
         let reporter = Arc::new(Self { file, socket });
         let thread_reporter = reporter.clone();
         std::thread::Builder::new().name("fatal-report".into()).spawn(move || {
-            if read_record(&thread_socket).is_some_and(|it| quarantine_handler(it).is_ok()) {
+            let Some(handler) = read_record(&thread_socket) else { return };
+            let result = quarantine_handler(handler);
+            if result.is_ok() {
                 // A patched build would otherwise report the handler again.
                 _ = thread_reporter.file.set_len(0);
             }
+            let report_error = result.err().map(|error| format!("{error:#}"));
+            tracing::error!(report_error, "exiting, because {handler} hung or aborted");
         })?;
         Ok(reporter)
     }
 
-    /// Blocks until `handler` is quarantined, or for the timeout. It is async-signal-safe.
+    /// Blocks until `handler` is quarantined, or for the timeout. It is async-signal-safe, and must
+    /// stay shallow: after an overflow, about 1 KB of the alternate signal stack is left.
     pub fn report_handler(&self, handler: HandlerId) {
         let record: Record = [handler.object.0, handler.tag.into()].map(u64::to_le_bytes);
         // The process is ending, so there is no one to report a failure to.

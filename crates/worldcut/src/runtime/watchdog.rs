@@ -8,7 +8,7 @@ use anyhow::Result;
 use rustix::process::Signal;
 use rustix::time::{ClockId, clock_gettime};
 use signal_hook_registry::register_sigaction;
-use worldcut_core::quarantine::{HandlerId, Probe};
+use worldcut_core::quarantine::{HandlerId, Probe, Verdict};
 
 use super::fatal_report::{FatalReporter, read_saved_handler};
 
@@ -27,17 +27,21 @@ thread_local! {
 }
 
 /// Watches the handlers that the calling thread runs. If one aborts or runs for `timeout`, the
-/// process ends after `quarantine_handler` has returned, or after another `timeout`.
+/// process ends after `send_report` has returned, or after another `timeout`. `send_report`
+/// succeeds if the handler is quarantined.
 ///
 /// Returns the handler that the previous process with this `path` could not have quarantined.
 pub(crate) fn start_watchdog(
     probe: Arc<Probe>,
     path: &Path,
     timeout: Duration,
-    quarantine_handler: impl FnOnce(HandlerId) -> Result<()> + Send + 'static,
+    send_report: impl Fn(HandlerId, Verdict) -> Result<()> + Clone + Send + 'static,
 ) -> Result<Option<HandlerId>> {
     let previous = read_saved_handler(path);
-    let reporter = FatalReporter::start(path, timeout, quarantine_handler)?;
+    let send_last_report = send_report.clone();
+    let reporter = FatalReporter::start(path, timeout, move |handler| {
+        send_last_report(handler, Verdict::Fatal)
+    })?;
 
     IS_TICK_THREAD.set(true);
     let (signal_probe, signal_reporter) = (probe.clone(), reporter.clone());
@@ -57,9 +61,8 @@ pub(crate) fn start_watchdog(
     unsafe { register_sigaction(Signal::ABORT.as_raw(), move |info| handle_abort(info.si_code)) }?;
 
     let watch = move || {
-        let handler = wait_for_hang(&probe, timeout);
+        let handler = wait_for_hang(&probe, timeout, send_report);
         reporter.report_handler(handler);
-        tracing::error!("aborting, because {handler} has run for at least {timeout:?}");
         std::process::abort();
     };
     std::thread::Builder::new().name("watchdog".into()).spawn(watch)?;
@@ -67,9 +70,13 @@ pub(crate) fn start_watchdog(
     Ok(previous)
 }
 
-/// A starved process sits in one handler too, so the handler must also have used the CPU, or else
-/// have been blocked for much longer.
-fn wait_for_hang(probe: &Probe, timeout: Duration) -> HandlerId {
+/// A starved process sits in one handler too, so the handler must also have used the CPU, have
+/// been blocked for much longer, or have stalled another server, which the leader knows.
+fn wait_for_hang(
+    probe: &Probe,
+    timeout: Duration,
+    send_report: impl Fn(HandlerId, Verdict) -> Result<()>,
+) -> HandlerId {
     let (mut previous, mut repeat_count, mut first_cpu_time) = (None, 0_u32, Duration::ZERO);
     loop {
         std::thread::sleep(timeout / CHECKS_PER_TIMEOUT);
@@ -81,10 +88,13 @@ fn wait_for_hang(probe: &Probe, timeout: Duration) -> HandlerId {
             (repeat_count, first_cpu_time) = (0, cpu_time);
         }
         let is_spinning = cpu_time - first_cpu_time >= timeout / 2;
-        let timeout_count = if is_spinning { 1 } else { BLOCKED_TIMEOUT_FACTOR };
-        if let Some((_, handler)) = running
-            && repeat_count >= timeout_count * CHECKS_PER_TIMEOUT
-        {
+        let timeout_count = repeat_count / CHECKS_PER_TIMEOUT;
+        let Some((_, handler)) = running.filter(|_| timeout_count > 0) else { continue };
+        if is_spinning || timeout_count >= BLOCKED_TIMEOUT_FACTOR {
+            return handler;
+        }
+        let is_report_due = repeat_count.is_multiple_of(CHECKS_PER_TIMEOUT);
+        if is_report_due && send_report(handler, Verdict::Stalled { timeout_count }).is_ok() {
             return handler;
         }
     }

@@ -6,6 +6,7 @@ mod cluster;
 mod consensus;
 mod nodes;
 mod placement;
+mod quarantine;
 mod recovery;
 mod rounds;
 mod splits;

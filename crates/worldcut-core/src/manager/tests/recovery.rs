@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Cluster, SECOND, to_server, to_store};
-use crate::ids::{NodeId, ObjectId, Role, ShardId};
+use crate::ids::{NodeId, Role, ShardId};
 use crate::protocol::admin::ClusterState;
-use crate::quarantine::HandlerId;
 
 #[test]
 fn a_pause_below_a_second_of_any_node_causes_no_rollback() {
@@ -270,30 +269,6 @@ fn a_cold_start_goes_on_without_a_server_that_stays_down() {
     cluster.expect_no_progress(SECOND);
     cluster.expect_progress(3 * SECOND);
     assert_eq!(cluster.newest.generation, 2);
-}
-
-#[test]
-fn a_quarantine_outlasts_a_cold_start_and_ends_with_a_new_build() {
-    const HANDLER: HandlerId = HandlerId { object: ObjectId(1), tag: 1 };
-    let mut cluster = Cluster::launch(3, 3);
-    cluster.edit_server_status(to_server(0), |status| status.fatal_handler = Some(HANDLER));
-    cluster.run_for(SECOND);
-    for index in 0..3 {
-        cluster.edit_server_status(to_server(index), |status| status.has_new_build = true);
-    }
-    cluster.run_for(SECOND);
-    assert!(cluster.get_placement().quarantined.contains(&HANDLER));
-    cluster.status_edits.clear();
-    cluster.topology.clone().nodes.keys().for_each(|node| cluster.kill_node(*node));
-    cluster.start_all();
-    cluster.run_for(5 * SECOND);
-    assert_eq!(cluster.get_placement().generation, 2);
-    for index in 0..3 {
-        assert!(cluster.get_placement().quarantined.contains(&HANDLER));
-        cluster.edit_server_status(to_server(index), |status| status.has_new_build = true);
-        cluster.run_for(SECOND);
-    }
-    assert!(cluster.get_placement().quarantined.is_empty());
 }
 
 #[test]

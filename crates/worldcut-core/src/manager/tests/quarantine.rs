@@ -1,0 +1,79 @@
+//! Reports of handlers that hang or abort.
+
+use super::{Cluster, SECOND, to_server};
+use crate::ids::ObjectId;
+use crate::protocol::admin::{AdminReply, AdminRequest};
+use crate::quarantine::{HandlerId, HandlerReport, Verdict};
+
+const HANDLER: HandlerId = HandlerId { object: ObjectId(1), tag: 1 };
+
+/// Returns whether the leader answers that the handler is quarantined.
+fn report_handler(cluster: &mut Cluster, server_index: u32, verdict: Verdict) -> bool {
+    let server = to_server(server_index);
+    let incarnation = cluster.get_placement().members[&server].incarnation;
+    let report = HandlerReport { server, incarnation, handler: HANDLER, verdict };
+    matches!(cluster.run_request(AdminRequest::ReportHandler(report)), AdminReply::Done)
+}
+
+#[test]
+fn a_fatal_handler_costs_one_rollback_even_if_its_server_does_not_exit() {
+    let mut cluster = Cluster::launch(3, 3);
+    assert!(report_handler(&mut cluster, 0, Verdict::Fatal));
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+    let causes = cluster.get_status().rollbacks.into_iter().map(|rollback| rollback.cause);
+    assert_eq!(Vec::from_iter(causes), ["server-0 ran a handler that hung or aborted"]);
+    cluster.expect_progress(SECOND);
+}
+
+#[test]
+fn a_stalled_handler_is_quarantined_only_while_it_stalls_two_servers() {
+    let mut cluster = Cluster::launch(3, 3);
+    for reports in [[(0, 1), (0, 2)], [(1, 1), (2, 1)]] {
+        for (index, timeout_count) in reports {
+            assert!(!report_handler(&mut cluster, index, Verdict::Stalled { timeout_count }));
+        }
+        cluster.run_for(5 * SECOND);
+    }
+    assert!(cluster.get_placement().quarantined.is_empty());
+    assert_eq!(cluster.newest.generation, 1);
+    assert!(!report_handler(&mut cluster, 1, Verdict::Stalled { timeout_count: 2 }));
+    assert!(report_handler(&mut cluster, 2, Verdict::Stalled { timeout_count: 1 }));
+    cluster.run_for(SECOND);
+    assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+}
+
+#[test]
+fn stalls_blame_no_handler_while_most_servers_are_starved() {
+    let mut cluster = Cluster::launch(3, 3);
+    for index in 0..3 {
+        cluster.edit_server_status(to_server(index), |status| status.heartbeat_delay_ms = 50);
+    }
+    cluster.run_for(SECOND);
+    for index in 0..3 {
+        assert!(!report_handler(&mut cluster, index, Verdict::Stalled { timeout_count: 2 }));
+    }
+}
+
+#[test]
+fn a_quarantine_outlasts_a_cold_start_and_ends_with_a_new_build() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.edit_server_status(to_server(0), |status| status.fatal_handler = Some(HANDLER));
+    cluster.run_for(SECOND);
+    for index in 0..3 {
+        cluster.edit_server_status(to_server(index), |status| status.has_new_build = true);
+    }
+    cluster.run_for(SECOND);
+    assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+    cluster.status_edits.clear();
+    cluster.topology.clone().nodes.keys().for_each(|node| cluster.kill_node(*node));
+    cluster.start_all();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_placement().generation, 2);
+    for index in 0..3 {
+        assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+        cluster.edit_server_status(to_server(index), |status| status.has_new_build = true);
+        cluster.run_for(SECOND);
+    }
+    assert!(cluster.get_placement().quarantined.is_empty());
+}
