@@ -148,3 +148,20 @@ fn sigabrt_ends_a_server_and_blames_no_handler() {
     assert_eq!(record, [0_u8; 0]);
     assert!(!cluster.run_command("status").contains("quarantined"));
 }
+
+#[test]
+fn a_node_that_is_stopped_while_the_supervisor_restarts_it_stays_down() {
+    let cluster = TestCluster::start("");
+    let nodes = worldcut::cluster::Cluster::open(cluster.get_directory()).unwrap();
+    let [stopped, crashed] = ["gateway-0", "gateway-1"].map(|name| name.parse().unwrap());
+    nodes.kill_nodes(&[stopped]).unwrap();
+    let read_log = || std::fs::read_to_string(nodes.get_log_path("supervisor")).unwrap();
+    // The new process takes its lock within milliseconds, so this polls without sleeping.
+    wait_until(|| (0..100_000).any(|_| read_log().contains("restarting node")));
+    nodes.stop_nodes(&[stopped]).unwrap();
+
+    // The supervisor finishes one restart before it begins the next.
+    nodes.kill_nodes(&[crashed]).unwrap();
+    wait_until(|| nodes.get_pid(crashed).unwrap().is_some());
+    assert_eq!(nodes.get_pid(stopped).unwrap(), None);
+}

@@ -4,6 +4,7 @@
 //! and a new one can take over at any time.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -44,34 +45,41 @@ impl Supervisor {
     /// Restarts the nodes that have crashed. Returns false once an operator has stopped all nodes.
     pub fn check_nodes(&mut self) -> Result<bool> {
         for (name, status) in self.cluster.reap_children() {
-            if !self.cluster.get_stop_marker(&name).exists() {
+            if !self.is_stopped(&name) {
                 tracing::warn!(node = %name, "exited ({status})");
             }
         }
         self.cluster.reload_topology()?;
         let mut nodes = self.cluster.list_nodes(self.machine)?;
-        nodes.retain(|node| !self.cluster.get_stop_marker(*node).exists());
+        nodes.retain(|node| !self.is_stopped(*node));
         for &node in &nodes {
             if self.restarts_nodes && self.cluster.get_pid(node)?.is_none() {
-                self.restart_node(node);
+                self.restart_node(node).unwrap_or_else(|error| tracing::error!(%node, "{error:#}"));
             }
         }
         Ok(!nodes.is_empty())
     }
 
-    fn restart_node(&mut self, node: NodeId) {
+    fn is_stopped(&self, node: impl Display) -> bool {
+        self.cluster.get_stop_marker(node).exists()
+    }
+
+    fn restart_node(&mut self, node: NodeId) -> Result<()> {
+        // A stop writes its marker and then kills, so only a check after the exit is conclusive.
+        if self.is_stopped(node) {
+            return Ok(());
+        }
         let delay = match self.backoffs.get(&node) {
-            Some((restarted, delay)) if restarted.elapsed() < *delay => return,
+            Some((restarted, delay)) if restarted.elapsed() < *delay => return Ok(()),
             Some((restarted, delay)) if restarted.elapsed() < 2 * MAX_RESTART_DELAY => *delay * 2,
             _ => CHECK_PERIOD,
         };
         self.backoffs.insert(node, (Instant::now(), delay.min(MAX_RESTART_DELAY)));
         tracing::warn!(%node, "restarting node");
-        let child = self.cluster.spawn_node(node, &[]);
-        let started = child.map(|child| vec![(node.to_string(), child)]);
-        if let Err(error) = started.and_then(|started| self.cluster.wait_for_locks(started)) {
-            tracing::error!(%node, "{error:#}");
-        }
+        let child = self.cluster.spawn_node(node, &[])?;
+        self.cluster.wait_for_locks(vec![(node.to_string(), child)])?;
+        // A stop during the start has found no process to kill.
+        if self.is_stopped(node) { self.cluster.kill_nodes(&[node]) } else { Ok(()) }
     }
 }
 
