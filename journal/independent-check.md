@@ -202,8 +202,8 @@ Each was caught in two of two runs, with and without relays. The other ten were 
 | A saved timer that aborts cost six rollbacks, one for each server, and one that hangs cost two. | The next owner ran it before the first had restarted and named it. |
 | After a cold start of the same binary that timer ended every server again. The shuffled order of two faults found it. | A cold start cleared the quarantine. |
 
-The first, second and fourth were fixed, and their faults now pass. The third is documented as a cost, so the checker
-allows a saved timer one rollback for each server that it ends. A single run also showed that a quarantine outlasts `down` and
+The first, second and fourth were fixed, and their faults now pass. The third was documented as a cost, and
+[fixed only later](quarantine.md), when a request did the same. A single run also showed that a quarantine outlasts `down` and
 `up`, and ends with another executable; no fault repeats that.
 
 A reading of the engine's changes found that the protocol version had not been raised although two messages had changed, that
@@ -293,3 +293,18 @@ The 600 kills at a10e39d also had one tick gap of 266 ms, on a server that had j
 | With every relay killed, or paused, for 36 s, six servers had no rollback. | A cluster of that size connects directly instead. The case above 256 servers on a host was not tested. |
 | After the power loss of all five machines, the stores logged `ignoring the rest of a file` 75 times, for long-closed files too. | A closed file's trailer is not synced, which would explain it; the bytes were not inspected. Every replica passed `snapshot verify`. |
 | Two fault runs with `retention.period_s=1` and `retention.max_store_bytes=8000000` timed out waiting for `status` to have no warning. | That budget is too small for this world, so its warning stayed. The growth looked like a regression of compaction, but in 240 s without faults a store reached 17 to 20 MB, and 20 to 21 MB at a10e39d. |
+
+## Repeating CI under load
+
+After [a race failed CI](quarantine.md), each stage was repeated at a load average of 50 to 85 on 32 cores. One pass had been too little
+evidence: that race showed in one abort of 40. The repeats also found [a defect of the supervisor](process-supervision.md#a-stop-that-looked-like-a-crash).
+
+Three checks were changed after they failed. A model that had not written the changes accepted each as being as strict.
+
+| Failure | Change |
+|---|---|
+| The checker allowed a quarantine's warning only after the server's exit. The fix reverses that order. | The warning must follow the request for the fatal handler, and precede the exit by at most 2.5 s. The first replacement had no such bound, and was rejected. A saved timer must now end one server too. |
+| A test of `zone split` found its character in another zone, in 1 of 12 runs, and in 2 of 3 with a hundred times the migrations. | The world's background load had moved it. That test's world has no random migrations; its assertions are the same. |
+| A test of `repair component` found two ledger entries in reverse order, in 1 of 12 runs. | The same. The character had moved from shard 0 to 12, and entries are sorted by ids from each shard's counter. The manual now says so. |
+
+The checker allows one exit for a spinning timer, although a starved host may have two. Its full run needs idle cores anyway, for the limit on tick gaps.

@@ -50,6 +50,14 @@ snapshot with its in-flight messages. It needs no draining state in gateways or 
 would hear `durable` only after the restart, so `down` takes one more snapshot first. It took 0.3 s in
 all on 8 servers. Nodes are then killed: with no shutdown path, every restart exercises crash recovery.
 
+## A stop that looked like a crash
+
+In one of 30 runs of the tests on a loaded host, a store came back after `node stop`. The supervisor read all stop markers, and then
+each lock. A stop between the two left a node without a process and, as far as the supervisor knew, without a marker. It now reads the marker
+again before a restart, and after it, since a stop during the start finds nothing to kill. A directed test failed 9 of 10 times before, and 0 of 40 after.
+
+The node could check the marker itself, but an init system that runs it directly would then be unable to start it after `down`.
+
 ## Open
 
 Starting 1,000 servers on a 32-core machine that already had a load average above 100 failed. All 1,254

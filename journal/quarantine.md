@@ -1,0 +1,47 @@
+# Quarantining a handler before the rollback
+
+## Problem
+
+CI failed once in the checker's `abort_in_request`: one request had ended all six servers. Repeating the fault 192 times, eight to a
+cluster, gave five such cases, of four to six servers, about 35 ms apart.
+
+A server used to write the id of a fatal handler to a file, and report it after its restart, about 150 ms later. The rollback came
+first. If the snapshot held the handler's input, each heir of the shard ran it again.
+
+We knew that for timers, and had documented it as a cost. That was a mistake: at one server every 35 ms, a cluster without a fast supervisor
+loses all of them. We had also assumed that a request aborts its server before a snapshot with it can complete. In the case that
+we inspected, the snapshot held the request, and its target had migrated. A home that logs a late message and then forwards it would explain that.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Delay each rollback until the server has restarted | Not built. Every crash would resume later, and a lost machine never reports. |
+| The signal handler calls `execve` | Not built. That closes the sockets, so the report still races with the rollback. |
+| **The signal handler wakes a thread, and waits until the leader has committed the quarantine** | Chosen. It needs no supervisor, and other crashes pay nothing. The file remains for when no leader answers. |
+
+| Fault | Ended more than one server, before | After |
+|---|---|---|
+| `abort_in_request` | 5 of 192 | 0 of 576 |
+| `abort_in_timer` and `hang_in_timer`, in equal numbers | 16 of 18 | 0 of 54 |
+
+The watchdog now checks eight times in its timeout, not four. A spinning handler is then reported by 0.84 `T`; at 0.94 `T` the report tied with the rollback.
+
+## What the first version got wrong
+
+| Defect | Found by | Fix |
+|---|---|---|
+| Between the quarantine and the exit, `status` said `running`, with the warning. A script took that for the end of the recovery. | 2 of 80 acceptance runs | The leader counts the server as lost from its report on. 0 of 150 runs. |
+| After a stack overflow the report never left if hosts had names. Tokio resolves on a new thread, and the standard library's handler holds a lock that every new thread takes. | A second model's reading | Resolve on the reporting thread. The overflow test uses `localhost`, and fails without this. |
+| A handler that blocks, or spins on a starved host, still stalled one heir every `T` for 7.5 `T`. | The same reading: six servers on two busy cores | The next section. |
+
+## Handlers that block
+
+A blocked handler and a starved server look alike from inside, and a wrong quarantine disables part of the game until the next build.
+The thread's state in `/proc` would not separate them: a tick thread also sleeps on an allocator's lock that a starved thread holds.
+
+So the watchdog reports a stall as such, and the leader waits for the same handler, on the same object, to stall a second process. One of
+the two must have lasted two timeouts, and reports are ignored while most servers are starved. A saved timer that blocks then costs two rollbacks.
+
+The price: a handler that blocks on something that both servers share, such as a stalled log service, is quarantined after about 4 s instead of 15 s.
+Both are far above a handler's documented limit.
