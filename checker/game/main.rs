@@ -19,6 +19,7 @@ enum Failure {
     Panic,
     Abort,
     Hang,
+    Block,
 }
 
 /// Runs as an action, a request or a timer. Without `failure` it succeeds and has no effect.
@@ -51,6 +52,9 @@ fn handle_fail(cx: &mut Context, Fail { failure }: Fail) -> Outcome<Fail> {
         Failure::Abort => std::process::abort(),
         Failure::Hang => loop {
             std::hint::spin_loop();
+        },
+        Failure::Block => loop {
+            std::thread::park();
         },
     }
 }

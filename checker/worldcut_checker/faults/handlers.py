@@ -1,4 +1,4 @@
-"""Handlers of `checker/game` that panic, abort or hang.
+"""Handlers of `checker/game` that panic, abort, spin or block.
 
 Each mints gold on a character first, so the check of holdings finds any effect that remains.
 """
@@ -56,8 +56,10 @@ async def restart_servers(nemesis: Nemesis, culprit: str, exited: list[Json]) ->
         await asyncio.sleep(RESTART_DELAY_S)
 
 
-async def provoke_quarantine(nemesis: Nemesis, site: str, failure: str) -> None:
-    """A server exits. The handler then fails on that object, and on no other."""
+async def provoke_quarantine(
+    nemesis: Nemesis, site: str, failure: str, exit_count: int = 1
+) -> None:
+    """`exit_count` servers exit. The handler then fails on that object, and on no other."""
     cluster = nemesis.cluster
     sender, culprit = take_characters(nemesis)
     actor = sender if site == "request" else culprit
@@ -78,7 +80,8 @@ async def provoke_quarantine(nemesis: Nemesis, site: str, failure: str) -> None:
         await wait_until("a server has exited", has_exited)
         await nemesis.wait_until_healthy()
         supervisor.cancel()
-    cluster.history.record_observation("P6", "servers that the handler ended", len(exited), [1])
+    subject = "servers that the handler ended"
+    cluster.history.record_observation("P6", subject, len(exited), [exit_count])
     await expect_answer(nemesis, sender, build_action("request", failure, culprit), "quarantined")
     await expect_answer(nemesis, sender, build_action("action", None, culprit), "ok")
 
@@ -96,5 +99,7 @@ FAULTS: dict[str, Fault] = {
         for failure in ("abort", "hang")
         for site in SITES
     },
+    # A starved server looks the same, so the shard's heir must stall too.
+    "block_in_timer": partial(provoke_quarantine, site="timer", failure="block", exit_count=2),
     "restart_with_quarantine": restart_with_quarantine,
 }
