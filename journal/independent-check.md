@@ -308,3 +308,49 @@ Three checks were changed after they failed. A model that had not written the ch
 | A test of `repair component` found two ledger entries in reverse order, in 1 of 12 runs. | The same. The character had moved from shard 0 to 12, and entries are sorted by ids from each shard's counter. The manual now says so. |
 
 The checker allows one exit for a spinning timer, although a starved host may have two. Its full run needs idle cores anyway, for the limit on tick gaps.
+
+## After the changes to the quarantine
+
+The engine was 32c6e33 with thin LTO, on 32 cores. No run gave a wrong answer or lost a durable action.
+
+| Run | Faults | Rollbacks | Durable actions | Exports | Reports |
+|---|---|---|---|---|---|
+| `checker/check 1` | 207 | 120 | 258,792 | 1,236 | A timeout in `saturate` |
+| `checker/check 5` | 207 | 119 | 263,305 | 1,192 | None |
+| `attach` on [five machines](../docs/performance-cluster.md#the-independent-check-on-5-machines), twice | 14 | 14 | 58,647 | 217 | Two tick gaps of 102 ms, on a host with 29% steal time |
+
+`block_in_timer` is now a fault of the checker. The others below were scratch faults.
+
+| Fault | Result |
+|---|---|
+| A saved timer blocks: 20 times alone, 6 without a supervisor, 20 with the leader killed or paused | Always two exits and two rollbacks |
+| It aborts within about 0.3 s of a kill or pause: 46 times of the leader, 16 of two voters | Always one exit and one rollback. Two runs then timed out, because `status` names only 16 quarantined handlers. |
+| Busy servers are paused: three in succession, six times; all for 17 s, twice | No quarantine |
+
+### A healthy system is quarantined
+
+Two, three or all six servers ran for 20 s at nice 19, on one core with three busy loops, and with `tick_cpu_ms = 35`.
+
+| Build | `server.boost_late_ticks` | Runs with a wrong quarantine |
+|---|---|---|
+| 32c6e33 | Off | 5 of 16, each with three starved servers |
+| 32c6e33 | On | 0 of 14 |
+| c344201 | Off | 0 of 14, but in one the watchdog ended a server |
+
+The leader assumes that starvation would not stall a shard's heir in the same handler. But a starved server is most likely inside the
+system that takes most of its tick, and the heir can be starved too. In the case inspected, shard 10 went from one starved server to another and back.
+
+The last eight runs of each row ran all at once and overloaded the host, by mistake. They had four of the five quarantines, and 13 others of them timed out.
+
+### The timeout under saturation
+
+Fifteen players had a new durable action within 14 s. The other sent 12 `hello` frames and got one `sync`: the checker drops a connection
+that is silent for 2.5 s. The cause is the one suspected before: real-time ticks starve the other nodes of the core. Four more runs of each variant had a core each.
+
+| Build | `server.boost_late_ticks` | Longest wait of a player, s | Timeouts | Longest tick gap |
+|---|---|---|---|---|
+| c344201 | On | 25, 32, 62, 65 | 0 | 13 s |
+| 32c6e33 | On | 24, 62, 64, 68 | 2 | 13 s |
+| 32c6e33 | Off | 3, 3, 6, 9 | 0 | 0.4 s |
+
+The timeout of 60 s starts 10 s into the fault, so a wait of 68 s can pass.
