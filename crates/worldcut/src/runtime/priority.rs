@@ -15,11 +15,13 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use worldcut_core::ids::Role;
 use worldcut_core::node::{NodeConfig, Time};
 use worldcut_core::server::Server;
 use worldcut_core::settings::TICK_PERIOD;
 
-use super::tuning::{HugePageSwitch, count_servers_per_core};
+use super::threads::read_core_count;
+use super::tuning::HugePageSwitch;
 use super::{Credentials, Driver, FaultHooks, block_on};
 
 /// How often the booster checks whether the tick thread has caught up.
@@ -47,9 +49,11 @@ pub(crate) fn run_server(
     block_on(async {
         let driver = Driver::bind(server, config, credentials, hooks).await?;
         let booster = Arc::new(Booster::new(driver.get_start()));
-        let servers_per_core = count_servers_per_core(config.id, &config.topology);
-        if config.settings.server.boost_late_ticks && servers_per_core <= MAX_SERVERS_PER_CORE {
-            booster.clone().spawn_thread(servers_per_core)?;
+        let host_nodes = config.topology.list_host_nodes(config.id);
+        let server_count = host_nodes.filter(|node| node.role == Role::Server).count();
+        if config.settings.server.boost_late_ticks && find_servers_per_core(server_count).is_some()
+        {
+            booster.clone().spawn_thread(server_count)?;
         }
         let mut huge_pages = HugePageSwitch::new();
         let after_poll = move |server: &mut Server| {
@@ -58,6 +62,12 @@ pub(crate) fn run_server(
         };
         Ok(tokio::task::spawn_local(driver.run(after_poll)).await?)
     })
+}
+
+/// Returns `None` if the host is now too crowded for boosts.
+fn find_servers_per_core(server_count: usize) -> Option<f32> {
+    let servers_per_core = server_count as f32 / read_core_count() as f32;
+    (servers_per_core <= MAX_SERVERS_PER_CORE).then_some(servers_per_core)
 }
 
 struct Booster {
@@ -72,10 +82,10 @@ impl Booster {
     }
 
     /// Call this on the tick thread.
-    fn spawn_thread(self: Arc<Self>, servers_per_core: f32) -> io::Result<()> {
+    fn spawn_thread(self: Arc<Self>, server_count: usize) -> io::Result<()> {
         let thread_id = rustix::thread::gettid().as_raw_pid();
         let run = move || {
-            let Err(error) = self.boost_thread(thread_id, servers_per_core);
+            let Err(error) = self.boost_thread(thread_id, server_count);
             tracing::info!(%error, "late ticks get no real-time priority; see RLIMIT_RTPRIO");
         };
         std::thread::Builder::new().name("booster".into()).spawn(run).map(drop)
@@ -89,7 +99,7 @@ impl Booster {
         Duration::from_micros(self.deadline_us.load(Relaxed)).saturating_sub(self.origin.elapsed())
     }
 
-    fn boost_thread(&self, thread_id: i32, servers_per_core: f32) -> io::Result<Infallible> {
+    fn boost_thread(&self, thread_id: i32, server_count: usize) -> io::Result<Infallible> {
         set_realtime_priority(CURRENT_THREAD, 2)?;
         loop {
             let slack = self.get_slack();
@@ -97,6 +107,11 @@ impl Booster {
                 sleep(slack.min(TICK_PERIOD));
                 continue;
             }
+            // With a budget for cores that the host has lost, boosts would starve its other nodes.
+            let Some(servers_per_core) = find_servers_per_core(server_count) else {
+                sleep(TICK_PERIOD);
+                continue;
+            };
             set_realtime_priority(thread_id, 1)?;
             let check_count = (1..=MAX_CHECK_COUNT).find(|_| {
                 sleep(CHECK_PERIOD);

@@ -73,11 +73,15 @@ pub(super) fn abort_on_panic<T>(work: impl FnOnce() -> T) -> T {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| std::process::abort())
 }
 
+/// Returns the first result of [`read_core_count`].
 pub(super) fn count_cores() -> usize {
-    // The standard library reads the control group's files on each call.
-    static COUNT: LazyLock<usize> =
-        LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+    static COUNT: LazyLock<usize> = LazyLock::new(read_core_count);
     *COUNT
+}
+
+/// Reads the thread's affinity and the control group's files, which an operator may change.
+pub(super) fn read_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// A spawned future, which is cancelled when this value is dropped.

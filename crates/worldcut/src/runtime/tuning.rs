@@ -57,12 +57,6 @@ impl HugePageSwitch {
     }
 }
 
-/// Returns the servers on the host of `id` for each of its cores.
-pub(super) fn count_servers_per_core(id: NodeId, topology: &Topology) -> f32 {
-    let servers = topology.list_host_nodes(id).filter(|node| node.role == Role::Server);
-    servers.count() as f32 / count_cores() as f32
-}
-
 /// Call this before the process starts threads, which inherit the priority.
 pub(crate) fn tune_process(id: NodeId, topology: &Topology) -> io::Result<()> {
     let node_count = topology.list_host_nodes(id).count();
