@@ -46,7 +46,7 @@ impl fmt::Display for HandlerId {
 pub enum Verdict {
     /// The process is about to end because of it.
     Fatal,
-    /// It has used little CPU time in this many timeouts: it is blocked, or the server is starved.
+    /// It is asleep after this many timeouts, perhaps only on a lock that a starved thread holds.
     Stalled { timeout_count: u32 },
 }
 

@@ -35,8 +35,7 @@ impl Quarantine {
         let is_fatal = match report.verdict {
             Verdict::Fatal => true,
             Verdict::Stalled { .. } if health.is_timeout_extended() => false,
-            // Starvation would hardly stall a shard's heir in the same handler as its last owner.
-            // A blocked owner has by then reported a second timeout, which a brief stall has not.
+            // When a handler blocks a shard's heir, the last owner has reported a second timeout.
             Verdict::Stalled { timeout_count } => {
                 let expiry = health.clock + health.timeout * STALL_EXPIRY_FACTOR;
                 let last =

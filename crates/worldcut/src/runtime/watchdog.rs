@@ -60,8 +60,9 @@ pub(crate) fn start_watchdog(
     #[expect(unsafe_code, reason = "a signal handler is the only code that runs after an abort")]
     unsafe { register_sigaction(Signal::ABORT.as_raw(), move |info| handle_abort(info.si_code)) }?;
 
+    let status_path = std::fs::canonicalize("/proc/thread-self/status").unwrap_or_default();
     let watch = move || {
-        let handler = wait_for_hang(&probe, timeout, send_report);
+        let handler = wait_for_hang(&probe, &status_path, timeout, send_report);
         reporter.report_handler(handler);
         std::process::abort();
     };
@@ -70,10 +71,12 @@ pub(crate) fn start_watchdog(
     Ok(previous)
 }
 
-/// A starved process sits in one handler too, so the handler must also have used the CPU, have
-/// been blocked for much longer, or have stalled another server, which the leader knows.
+/// A starved process sits in one handler too, so the handler must also have used the CPU, or be
+/// blocked. It may wait for a lock that a starved thread holds, so it must then stay blocked for much
+/// longer, or have stalled another server too, which the leader knows.
 fn wait_for_hang(
     probe: &Probe,
+    status_path: &Path,
     timeout: Duration,
     send_report: impl Fn(HandlerId, Verdict) -> Result<()>,
 ) -> HandlerId {
@@ -90,12 +93,49 @@ fn wait_for_hang(
         let is_spinning = cpu_time - first_cpu_time >= timeout / 2;
         let timeout_count = repeat_count / CHECKS_PER_TIMEOUT;
         let Some((_, handler)) = running.filter(|_| timeout_count > 0) else { continue };
-        if is_spinning || timeout_count >= BLOCKED_TIMEOUT_FACTOR {
+        if is_spinning {
             return handler;
         }
-        let is_report_due = repeat_count.is_multiple_of(CHECKS_PER_TIMEOUT);
-        if is_report_due && send_report(handler, Verdict::Stalled { timeout_count }).is_ok() {
-            return handler;
+        if !repeat_count.is_multiple_of(CHECKS_PER_TIMEOUT) {
+            continue;
         }
+        let status = std::fs::read_to_string(status_path).unwrap_or_default();
+        // This thread can be starved too, so the handler may have returned before that read.
+        let is_current = probe.get_running_handler() == running;
+        match judge_stall(&status, timeout_count).filter(|_| is_current) {
+            Some(Verdict::Fatal) => return handler,
+            Some(verdict) if send_report(handler, verdict).is_ok() => return handler,
+            _ => {}
+        }
+    }
+}
+
+/// `status` is the tick thread's file in `/proc`, or empty on a system without one.
+fn judge_stall(status: &str, timeout_count: u32) -> Option<Verdict> {
+    match status.lines().find_map(|line| line.strip_prefix("State:\t")?.chars().next()) {
+        // The thread is waiting for a core.
+        Some('R') => None,
+        _ if timeout_count >= BLOCKED_TIMEOUT_FACTOR => Some(Verdict::Fatal),
+        // It may be waiting for swapped memory, as would an heir on the same host.
+        Some('D') => None,
+        _ => Some(Verdict::Stalled { timeout_count }),
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_runnable_thread_is_never_blocked_and_one_that_waits_for_a_disk_only_in_the_end() {
+        let runnable = std::fs::read_to_string("/proc/thread-self/status").unwrap();
+        let list_verdicts = |state| {
+            let status = runnable.replace("R (running)", state);
+            [1, BLOCKED_TIMEOUT_FACTOR].map(|timeout_count| judge_stall(&status, timeout_count))
+        };
+        let (stalled, fatal) = (Some(Verdict::Stalled { timeout_count: 1 }), Some(Verdict::Fatal));
+        assert_eq!(list_verdicts("R (running)"), [None, None]);
+        assert_eq!(list_verdicts("D (disk sleep)"), [None, fatal]);
+        assert_eq!(list_verdicts("S (sleeping)"), [stalled, fatal]);
     }
 }
