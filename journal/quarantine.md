@@ -37,11 +37,21 @@ The watchdog now checks eight times in its timeout, not four. A spinning handler
 
 ## Handlers that block
 
-A blocked handler and a starved server look alike from inside, and a wrong quarantine disables part of the game until the next build.
-The thread's state in `/proc` would not separate them: a tick thread also sleeps on an allocator's lock that a starved thread holds.
-
+A blocked handler and a starved server both use little CPU time, and a wrong quarantine disables part of the game until the next build.
 So the watchdog reports a stall as such, and the leader waits for the same handler, on the same object, to stall a second process. One of
 the two must have lasted two timeouts, and reports are ignored while most servers are starved. A saved timer that blocks then costs two rollbacks.
+
+We guessed that starvation would hardly stop two servers in one handler. [The independent check](independent-check.md#a-healthy-system-is-quarantined)
+showed the opposite: a starved server is most likely inside its heaviest system, and so is a starved heir.
+
+| Evidence of a stall | Runs with a wrong quarantine; three of six servers starved |
+|---|---|
+| The handler has not returned on two servers | 20 of 20 |
+| **The same, and `/proc` shows both threads asleep** | 0 of 20, with 80 faults |
+| One thread asleep | Not built. A tick thread also sleeps on an allocator's lock that a starved thread holds. |
+
+The older rule, ten timeouts in one handler, now spares a runnable thread too. A handler that spins on a starved host is therefore found only by
+its CPU time, and can still stall several heirs.
 
 The price: a handler that blocks on something that both servers share, such as a stalled log service, is quarantined after about 4 s instead of 15 s.
 Both are far above a handler's documented limit.
