@@ -354,3 +354,33 @@ that is silent for 2.5 s. The cause is the one suspected before: real-time ticks
 | 32c6e33 | Off | 3, 3, 6, 9 | 0 | 0.4 s |
 
 The timeout of 60 s starts 10 s into the fault, so a wait of 68 s can pass.
+
+## After the fixes for starvation
+
+The engine was 44cae27 with thin LTO, on 32 cores. No run gave a wrong answer or lost a durable action.
+
+| Run | Faults | Rollbacks | Durable actions | Exports | Longest tick gap | Reports |
+|---|---|---|---|---|---|---|
+| `checker/check 1` | 208 | 124 | 256,825 | 1,231 | 64 ms | None |
+| `checker/check 6` | 196 | 116 | 254,708 | 1,316 | 72 ms | A refused `zone split`, and two of coverage in the run that it ended |
+| `attach` on [five machines](../docs/performance-cluster.md#the-independent-check-on-5-machines), twice | 14 | 12 | 60,000 | 290 | 61 ms | None |
+
+The author of the fixes repeated the two failures above with the same scratch faults, and this check confirmed the figures from those logs.
+
+| Fault | Figure | 32c6e33 | 44cae27 |
+|---|---|---|---|
+| Three starved servers without real-time priority, ten runs of each build at a time | Runs with a wrong quarantine | 20 of 20 | 0 of 20, with 80 faults |
+| `saturate`, four runs | Longest tick gap, s | 2.6, 5.6, 6.1, 8.0 | 0.38, 0.44, 0.51, 0.53 |
+| | Longest wait of a player, s | 32, 38, 41, 49 | 6, 7, 9, 11 |
+
+The 80 faults cost 399 rollbacks, which that fault does not limit. Their longest reported tick gap was 13.7 s, so they are no evidence
+about the watchdog's rule for 15 s in one handler. With six servers on one core, `saturate` now turns real-time ticks off, so it does not test a smaller budget.
+
+### A split before the refill
+
+In part 6 of seed 6, `split_in_half` left all shards on three servers. The other three were readmitted, `status` had no warning, and about 0.3 s later
+`merge_and_kill_leader_machine` began with `zone split 0 --cells 4`. The balancer samples once a second and had not refilled them, so the command failed with
+`zone 0 needs 3 more cells, but only 2 other servers have shards`.
+
+[That refusal is documented](../docs/cli.md#zone-split-and-merge), so the race is the checker's: it does not wait for enough servers to have shards.
+The run ended after 19 s and 12 exports, none with assets in flight or a migrating object. It was not repeated, and its last 12 faults ran with seed 1.
