@@ -3,6 +3,7 @@
 import asyncio
 from functools import partial
 
+from ..cluster import wait_until
 from ..nemesis import Fault, Nemesis
 from ..players import CROWDED_ZONE
 
@@ -13,6 +14,13 @@ MAX_FAILURE_DELAY_S = 2.5
 async def divide_zone(nemesis: Nemesis, cell_count: int) -> None:
     """Leaves `CROWDED_ZONE` with `cell_count` cells, which `status` must then show."""
     cluster = nemesis.cluster
+
+    async def has_owner_for_each_cell() -> bool:
+        servers = await cluster.list_nodes(role="server", up=True)
+        return sum(server["object_count"] > 0 for server in servers) >= cell_count
+
+    # A server that has just rejoined has no shard yet, and so cannot host a cell.
+    await wait_until(f"{cell_count} servers have objects", has_owner_for_each_cell)
     await cluster.run_command(*build_arguments(cell_count))
     zones = [z for z in (await cluster.get_status())["split_zones"] if z["zone"] == CROWDED_ZONE]
     observed = len(zones[0]["cells"]) if zones else 1
