@@ -50,7 +50,7 @@ showed the opposite: a starved server is most likely inside its heaviest system,
 | **The same, and `/proc` shows both threads asleep** | 0 of 20, with 80 faults |
 | One thread asleep | Not built. A tick thread also sleeps on an allocator's lock that a starved thread holds. |
 
-The older rule, ten timeouts in one handler, now spares a runnable thread too. A handler that spins on a starved host is therefore found only by
+The older rule, ten timeouts in one handler, now counts only those in which the thread is not runnable, and the rule for spinning only that thread's CPU time. A handler that spins on a starved host is therefore found only by
 its CPU time, and can still stall several heirs.
 
 The price: a handler that blocks on something that both servers share, such as a stalled log service, is quarantined after about 4 s instead of 15 s.

@@ -7,6 +7,7 @@ mod fatal_report;
 mod faults;
 #[cfg(target_os = "linux")]
 mod priority;
+mod thread_monitor;
 mod threads;
 pub(crate) mod tls;
 mod tool;

@@ -4,13 +4,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rustix::process::Signal;
-use rustix::time::{ClockId, clock_gettime};
 use signal_hook_registry::register_sigaction;
 use worldcut_core::quarantine::{HandlerId, Probe, Verdict};
 
 use super::fatal_report::{FatalReporter, read_saved_handler};
+use super::thread_monitor::{ThreadMonitor, ThreadState};
 
 /// The watchdog counts its own checks, so that a pause of the whole process blames no handler.
 const CHECKS_PER_TIMEOUT: u32 = 8;
@@ -60,9 +60,10 @@ pub(crate) fn start_watchdog(
     #[expect(unsafe_code, reason = "a signal handler is the only code that runs after an abort")]
     unsafe { register_sigaction(Signal::ABORT.as_raw(), move |info| handle_abort(info.si_code)) }?;
 
-    let status_path = std::fs::canonicalize("/proc/thread-self/status").unwrap_or_default();
+    let thread =
+        ThreadMonitor::for_current_thread().context("cannot open /proc/thread-self/stat")?;
     let watch = move || {
-        let handler = wait_for_hang(&probe, &status_path, timeout, send_report);
+        let handler = wait_for_hang(&probe, &thread, timeout, send_report);
         reporter.report_handler(handler);
         std::process::abort();
     };
@@ -76,66 +77,59 @@ pub(crate) fn start_watchdog(
 /// longer, or have stalled another server too, which the leader knows.
 fn wait_for_hang(
     probe: &Probe,
-    status_path: &Path,
+    thread: &ThreadMonitor,
     timeout: Duration,
     send_report: impl Fn(HandlerId, Verdict) -> Result<()>,
 ) -> HandlerId {
-    let (mut previous, mut repeat_count, mut first_cpu_time) = (None, 0_u32, Duration::ZERO);
+    let (mut previous, mut repeat_count, mut blocked_count) = (None, 0_u32, 0);
+    let mut first_cpu_time = Duration::ZERO;
     loop {
         std::thread::sleep(timeout / CHECKS_PER_TIMEOUT);
-        let running = probe.get_running_handler();
-        let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime));
-        let cpu_time = cpu_time.expect("CPU time is not negative");
-        repeat_count = repeat_count.saturating_add(1);
+        let running @ Some((_, handler)) = probe.get_running_handler() else { continue };
+        let Some((state, cpu_time)) = thread.read_sample() else { continue };
+        repeat_count += 1;
         if std::mem::replace(&mut previous, running) != running {
-            (repeat_count, first_cpu_time) = (0, cpu_time);
+            (repeat_count, blocked_count, first_cpu_time) = (0, 0, cpu_time);
         }
-        let is_spinning = cpu_time - first_cpu_time >= timeout / 2;
-        let timeout_count = repeat_count / CHECKS_PER_TIMEOUT;
-        let Some((_, handler)) = running.filter(|_| timeout_count > 0) else { continue };
-        if is_spinning {
-            return handler;
-        }
-        if !repeat_count.is_multiple_of(CHECKS_PER_TIMEOUT) {
+        // This thread can be starved too, so the handler may have returned before the sample.
+        if repeat_count < CHECKS_PER_TIMEOUT || probe.get_running_handler() != running {
             continue;
         }
-        let status = std::fs::read_to_string(status_path).unwrap_or_default();
-        // This thread can be starved too, so the handler may have returned before that read.
-        let is_current = probe.get_running_handler() == running;
-        match judge_stall(&status, timeout_count).filter(|_| is_current) {
-            Some(Verdict::Fatal) => return handler,
-            Some(verdict) if send_report(handler, verdict).is_ok() => return handler,
-            _ => {}
+        if cpu_time.saturating_sub(first_cpu_time) >= timeout / 2 {
+            return handler;
+        }
+        if repeat_count.is_multiple_of(CHECKS_PER_TIMEOUT) {
+            match judge_stall(state, &mut blocked_count) {
+                Some(Verdict::Fatal) => return handler,
+                Some(verdict) if send_report(handler, verdict).is_ok() => return handler,
+                _ => {}
+            }
         }
     }
 }
 
-/// `status` is the tick thread's file in `/proc`, or empty on a system without one.
-fn judge_stall(status: &str, timeout_count: u32) -> Option<Verdict> {
-    match status.lines().find_map(|line| line.strip_prefix("State:\t")?.chars().next()) {
-        // The thread is waiting for a core.
-        Some('R') => None,
-        _ if timeout_count >= BLOCKED_TIMEOUT_FACTOR => Some(Verdict::Fatal),
-        // It may be waiting for swapped memory, as would an heir on the same host.
-        Some('D') => None,
-        _ => Some(Verdict::Stalled { timeout_count }),
+/// Takes the tick thread's `state` at the end of a timeout, and counts it unless it is runnable.
+fn judge_stall(state: ThreadState, blocked_count: &mut u32) -> Option<Verdict> {
+    *blocked_count += u32::from(state != ThreadState::Runnable);
+    match state {
+        _ if *blocked_count >= BLOCKED_TIMEOUT_FACTOR => Some(Verdict::Fatal),
+        ThreadState::Sleeping => Some(Verdict::Stalled { timeout_count: *blocked_count }),
+        // An heir on the same host would wait for a core, or for swapped memory, as well.
+        ThreadState::Runnable | ThreadState::WaitingForDisk => None,
     }
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn a_runnable_thread_is_never_blocked_and_one_that_waits_for_a_disk_only_in_the_end() {
-        let runnable = std::fs::read_to_string("/proc/thread-self/status").unwrap();
-        let list_verdicts = |state| {
-            let status = runnable.replace("R (running)", state);
-            [1, BLOCKED_TIMEOUT_FACTOR].map(|timeout_count| judge_stall(&status, timeout_count))
-        };
-        let (stalled, fatal) = (Some(Verdict::Stalled { timeout_count: 1 }), Some(Verdict::Fatal));
-        assert_eq!(list_verdicts("R (running)"), [None, None]);
-        assert_eq!(list_verdicts("D (disk sleep)"), [None, fatal]);
-        assert_eq!(list_verdicts("S (sleeping)"), [stalled, fatal]);
+    fn only_the_timeouts_in_which_the_thread_was_blocked_count() {
+        let count = &mut 0;
+        assert!((0..100).all(|_| judge_stall(ThreadState::Runnable, count).is_none()));
+        let expected = Some(Verdict::Stalled { timeout_count: 1 });
+        assert_eq!(judge_stall(ThreadState::Sleeping, count), expected);
+        assert!((0..8).all(|_| judge_stall(ThreadState::WaitingForDisk, count).is_none()));
+        assert_eq!(judge_stall(ThreadState::WaitingForDisk, count), Some(Verdict::Fatal));
     }
 }
