@@ -384,3 +384,21 @@ In part 6 of seed 6, `split_in_half` left all shards on three servers. The other
 
 [That refusal is documented](../docs/cli.md#zone-split-and-merge), so the race is the checker's: it does not wait for enough servers to have shards.
 The run ended after 19 s and 12 exports, none with assets in flight or a migrating object. It was not repeated, and its last 12 faults ran with seed 1.
+
+## After the watchdog's change to one thread's CPU time
+
+The engine was 8c37df9 with thin LTO, on 32 cores. Each run was made once, and none had a violation.
+
+| Run | Faults | Rollbacks | Durable actions | Exports | Longest tick gap |
+|---|---|---|---|---|---|
+| `checker/check 1` | 208 | 122 | 258,155 | 1,262 | 63 ms |
+| `checker/check 6` | 208 | 121 | 267,345 | 1,391 | 71 ms |
+| `attach` on [five machines](../docs/performance-cluster.md#the-independent-check-on-5-machines), twice | 14 | 12 | 60,682 | 249 | 61 ms |
+| Three starved servers without real-time priority, 20 runs at once | 80 | 392 | 208,322 | 1,211 | 13.6 s, with no limit |
+
+The change's author ran the last row, and this check confirmed it from the logs. No node's log in the last two rows has a panic or a quarantine.
+No run distinguishes the new rules from those of 44cae27, which had no wrong quarantine either, and no reported gap reached 15 s. Only unit tests cover the difference.
+
+Since 155f8b2 the checker waits before a split until enough servers have objects, which removes [the race above](#a-split-before-the-refill).
+A model that had not written that change accepted it as being as strict. The command still has one attempt, the count of cells is still checked,
+and too few owners after 60 s is a violation of P6. Seed 6 again ran `merge_and_kill_leader_machine` directly after `split_in_half`.
