@@ -100,3 +100,9 @@ A run that collapsed under overload reported `history` beside `unfinished_action
 recorded, so one that a snapshot held and no client had heard of looked like missing gold. Pausing every gateway of
 `small` for good gave the same two reports, for 6 characters. Unfinished actions are now recorded as unknown: that run
 reports only them, and still checks 2,278 characters. The collapsed run itself was not kept; two later ones at that load matched their history ([overload.md](overload.md)).
+
+## Low rates in short runs
+
+One of 298 fault scenarios was invalid with 116 of 120 spawns, and one other low rate. It had no rollback and no tick gap outside its pause.
+Each of its 24 zones rounds its own share down, which by calculation moves the total of two spans by up to 2. A reading that comes a tick early
+loses 1 more. Together they could give 116, but we did not confirm it. Evenly spaced phases, instead of the golden ratio's, would remove the first error. That is not built.
