@@ -81,6 +81,10 @@ fn decode_item_row(row: &[u8]) -> ItemRow<'_> {
     codec::decode(row).expect("only the engine writes item rows")
 }
 
+fn decode_balance_row(row: &[u8]) -> u64 {
+    codec::decode(row).expect("only the engine writes balance rows")
+}
+
 fn get_balance_key(pocket: PocketNumber, currency: Currency) -> RowKey {
     RowKey::new(tag::BALANCE, pack_balance_key(pocket, currency))
 }
@@ -101,12 +105,13 @@ impl Context<'_> {
 
     /// Lists the items in `pocket`, in id order.
     pub fn list_items(&self, pocket: Pocket) -> impl Iterator<Item = ItemId> {
-        self.list_pocket_items(pocket.to_number().ok(), None)
+        let find_next = move |item: &ItemId| self.get_next_item(pocket, Some(*item));
+        std::iter::successors(self.get_next_item(pocket, None), find_next)
     }
 
     /// Returns the item in `pocket` with the lowest id above `after`.
     pub fn get_next_item(&self, pocket: Pocket, after: Option<ItemId>) -> Option<ItemId> {
-        self.list_pocket_items(pocket.to_number().ok(), after).next()
+        self.find_next_item(pocket.to_number().ok()?, after.map(|item| item.0)).map(ItemId)
     }
 
     /// Returns the data of an item in any of this object's pockets.
@@ -133,18 +138,15 @@ impl Context<'_> {
     /// Creates currency in the main pocket. The ledger keeps a total for each `reason`;
     /// [`super::REPAIR_REASON`] is reserved.
     pub fn mint_currency(&mut self, currency: Currency, amount: u64, reason: u16) -> Result<()> {
-        let staged = self.executor.staging.mints.iter().map(|(holding, _)| match holding {
-            Holding::Amount(minted, amount) if *minted == currency => i128::from(*amount),
-            _ => 0,
-        });
-        let supply = self.shard.summary.ledger.net.get_amount(currency) + staged.sum::<i128>();
+        let staged = self.executor.staging.get_minted_amount(currency);
+        let supply = self.shard.summary.ledger.net.get_amount(currency) + staged;
         // A shard that has destroyed more than it minted gains no larger allowance for one mint.
         if supply.max(0) + i128::from(amount) > MAX_SUPPLY_PER_SHARD {
             let message = format!("minting {amount} would pass a supply of {MAX_SUPPLY_PER_SHARD}");
             return Err(Error::new(Error::LIMIT_EXCEEDED, message));
         }
         self.add_to_balance(MAIN_POCKET, currency, amount);
-        self.executor.staging.mints.push((Holding::Amount(currency, amount), reason));
+        self.executor.staging.stage_currency_mint(currency, amount, reason);
         Ok(())
     }
 
@@ -227,47 +229,40 @@ impl Context<'_> {
 
     /// Returns whether a pocket other than the attached one holds anything.
     pub(crate) fn holds_assets(&self) -> bool {
-        let balances = self.list_rows(tag::BALANCE).map(|(key, _)| unpack_balance_key(key).0);
-        let items = self.list_rows(tag::ITEM).map(|(_, row)| decode_item_row(row).pocket);
-        balances.chain(items).any(|pocket| pocket != ATTACHED_POCKET)
+        // The attached pocket has the highest number, so its balances come last.
+        let first_balance = self.read_next_row(tag::BALANCE, None);
+        first_balance.is_some_and(|(key, _)| unpack_balance_key(key).0 < ATTACHED_POCKET)
+            || self.executor.staging.rows.has_item_below(self.object, ATTACHED_POCKET)
     }
 
     fn list_assets(&self, pocket: PocketNumber) -> SmallVec<[Asset; 2]> {
-        let select = |key: RowKey, row: &[u8]| match key.tag {
-            tag::BALANCE if unpack_balance_key(key.key).0 == pocket => {
-                Some(Asset::Amount(unpack_balance_key(key.key).1, codec::decode(row).ok()?))
-            }
-            tag::ITEM if decode_item_row(row).pocket == pocket => {
-                Some(Asset::Item(ItemId(key.key)))
-            }
-            _ => None,
+        let first_key = get_balance_key(pocket, Currency(0));
+        let to_amount = |(key, row): (u64, &[u8])| {
+            let (row_pocket, currency) = unpack_balance_key(key);
+            (row_pocket == pocket).then(|| Asset::Amount(currency, decode_balance_row(row)))
         };
+        let to_item = |item| Asset::Item(ItemId(item));
         if pocket == ATTACHED_POCKET {
-            // Every request empties this pocket, which must not cost a scan of the inventory.
-            let staged = self.executor.staging.rows.iter();
-            return staged.filter_map(|(key, row)| select(*key, row.as_ref()?)).collect();
+            // Every request empties this pocket, and the object's own rows have none of it.
+            let staged = &self.executor.staging.rows;
+            let rows = staged.list_written_rows(first_key);
+            let balances =
+                rows.map_while(|(key, row)| (key.tag == tag::BALANCE).then_some((key.key, row)));
+            let items = staged.list_written_items(pocket);
+            return balances.map_while(to_amount).chain(items.map(to_item)).collect();
         }
-        let list = |tag| self.list_rows(tag).map(move |(key, row)| (RowKey::new(tag, key), row));
-        list(tag::BALANCE)
-            .chain(list(tag::ITEM))
-            .filter_map(|(key, row)| select(key, row))
-            .collect()
+        let balances = self.list_rows_after(tag::BALANCE, first_key.key.checked_sub(1));
+        let find_next = |item: &u64| self.find_next_item(pocket, Some(*item));
+        let items = std::iter::successors(self.find_next_item(pocket, None), find_next);
+        balances.map_while(to_amount).chain(items.map(to_item)).collect()
     }
 
-    fn list_pocket_items(
-        &self,
-        pocket: Option<PocketNumber>,
-        after: Option<ItemId>,
-    ) -> impl Iterator<Item = ItemId> {
-        let first = self.read_next_row(tag::ITEM, after.map(|item| item.0));
-        std::iter::successors(first, |(key, _)| self.read_next_row(tag::ITEM, Some(*key)))
-            .filter(move |(_, row)| Some(decode_item_row(row).pocket) == pocket)
-            .map(|(key, _)| ItemId(key))
+    fn find_next_item(&self, pocket: PocketNumber, after: Option<u64>) -> Option<u64> {
+        self.executor.staging.rows.find_next_item(self.object, pocket, after)
     }
 
     fn read_balance(&self, pocket: PocketNumber, currency: Currency) -> u64 {
-        let row = self.read_row(get_balance_key(pocket, currency));
-        row.map_or(0, |row| codec::decode(row).expect("only the engine writes balance rows"))
+        self.read_row(get_balance_key(pocket, currency)).map_or(0, decode_balance_row)
     }
 
     fn write_balance(&mut self, pocket: PocketNumber, currency: Currency, amount: u64) {

@@ -145,20 +145,19 @@ impl<'a> Context<'a> {
         // The leading 0 is the version that starts every component's row.
         let value = Value::from_parts(&[&[0], bytes], &mut self.executor.scratch);
         let row_key = self.get_blob_key::<B>(key);
-        self.executor.staging.stage_row(row_key, Some(value));
+        self.executor.staging.rows.write_row(row_key, value);
     }
 
     /// Overwrites part of a blob. A snapshot saves only the range that changed.
     pub fn patch_blob<B: Blob>(&mut self, key: u64, offset: usize, bytes: &[u8]) -> Result<()> {
         let range = offset.saturating_add(1)..offset.saturating_add(1 + bytes.len());
         let row_key = self.get_blob_key::<B>(key);
-        let row = self.read_row(row_key).filter(|row| range.end <= row.len()).ok_or_else(|| {
+        let row = self.executor.staging.rows.edit_row(self.object, row_key);
+        let target = row.and_then(|row| row.get_mut(range)).ok_or_else(|| {
             let message = format!("blob {key} has no {} bytes at offset {offset}", bytes.len());
             Error::new(Error::NOT_FOUND, message)
         })?;
-        let mut value = Value::from(row);
-        value.make_mut()[range].copy_from_slice(bytes);
-        self.executor.staging.stage_row(row_key, Some(value));
+        target.copy_from_slice(bytes);
         Ok(())
     }
 
@@ -168,8 +167,8 @@ impl<'a> Context<'a> {
 
     /// Starts or stops running the kind's tick handler on this object.
     pub fn set_ticking(&mut self, is_ticking: bool) {
-        let value = is_ticking.then(|| Value::from(&[][..]));
-        self.executor.staging.stage_row(RowKey::new(tag::TICKING, 0), value);
+        let key = RowKey::new(tag::TICKING, 0);
+        if is_ticking { self.write_row(key, &()) } else { self.remove_row(key) }
     }
 
     /// Creates an empty object in this zone, and sends it `first`.
@@ -260,16 +259,25 @@ impl<'a> Context<'a> {
 
     /// Reads a row as this handler sees it: its own writes come first.
     pub(crate) fn read_row(&self, key: RowKey) -> Option<&[u8]> {
-        self.executor.staging.read_row(self.object, key)
+        self.executor.staging.rows.read_row(self.object, key)
     }
 
     pub(crate) fn read_next_row(&self, tag: u32, after: Option<u64>) -> Option<(u64, &[u8])> {
-        self.executor.staging.read_next_row(self.object, tag, after)
+        self.executor.staging.rows.read_next_row(self.object, tag, after)
     }
 
     /// Lists the rows with `tag`, in key order.
     pub(crate) fn list_rows(&self, tag: u32) -> impl Iterator<Item = (u64, &[u8])> {
-        let first = self.read_next_row(tag, None);
+        self.list_rows_after(tag, None)
+    }
+
+    /// Lists the rows with `tag` and a key above `after`, in key order.
+    pub(crate) fn list_rows_after(
+        &self,
+        tag: u32,
+        after: Option<u64>,
+    ) -> impl Iterator<Item = (u64, &[u8])> {
+        let first = self.read_next_row(tag, after);
         std::iter::successors(first, move |(key, _)| self.read_next_row(tag, Some(*key)))
     }
 
@@ -280,11 +288,11 @@ impl<'a> Context<'a> {
 
     pub(crate) fn write_row(&mut self, key: RowKey, value: &impl Serialize) {
         let value = Value::encode(value, &mut self.executor.scratch);
-        self.executor.staging.stage_row(key, Some(value));
+        self.executor.staging.rows.write_row(key, value);
     }
 
     pub(crate) fn remove_row(&mut self, key: RowKey) {
-        self.executor.staging.stage_row(key, None);
+        self.executor.staging.rows.remove_row(self.object, key);
     }
 }
 

@@ -109,14 +109,16 @@ impl Context<'_> {
     /// `overloaded` while the outbox is full.
     pub fn publish_event<E: Serialize>(&mut self, event: E) -> Result<UniqueId> {
         let Notification { name, value } = encode_event(&event)?;
-        let staged = self.executor.staging.outbox_rows.iter().map(|(_, row)| row.len());
-        if self.shard.table.indexes.event_bytes + staged.sum::<usize>() >= MAX_OUTBOX_BYTES {
+        if self.shard.table.indexes.event_bytes + self.executor.staging.event_bytes
+            >= MAX_OUTBOX_BYTES
+        {
             let message = format!("the outbox of shard {} is full", self.shard.id);
             return Err(Error::new(Error::OVERLOADED, message));
         }
         let id = self.generate_id()?;
         let event = Event { id, epoch: self.executor.epoch, object: self.id, name, value };
         let row = Value::encode(&event, &mut self.executor.scratch);
+        self.executor.staging.event_bytes += row.len();
         self.executor.staging.outbox_rows.push((RowKey::new(tag::EVENT, id.0), row));
         Ok(id)
     }

@@ -134,8 +134,8 @@ fn replace_component(context: &mut Context, type_tag: u32, rows: &[(u64, Vec<u8>
     old_keys.into_iter().for_each(|key| context.remove_row(RowKey::new(row_tag, key)));
     for (key, row) in rows {
         (entry.check_value)(Typed::from_row(type_tag, row)?)?;
-        let value = Some(Value::from(&row[..]));
-        context.executor.staging.stage_row(RowKey::new(row_tag, *key), value);
+        let value = Value::from(&row[..]);
+        context.executor.staging.rows.write_row(RowKey::new(row_tag, *key), value);
     }
     Ok(())
 }

@@ -65,8 +65,8 @@ impl Context<'_> {
 
     /// Returns a row of a nearby object, if [`Component::VISIBLE`] is set for `C`.
     pub fn get_visible<C: Component>(&self, object: ObjectId, key: C::Key) -> Option<C> {
-        let mut rows = self.shard.replicas.get_replica(object)?.list_components();
-        rows.find(|(other, value)| (value.tag, *other) == (C::TAG, key.to_u64()))?.1.decode().ok()
+        let replica = self.shard.replicas.get_replica(object)?;
+        replica.get_component(C::TAG, key.to_u64())?.decode().ok()
     }
 
     /// Migrates this object to the zone of `shard` when the handler returns. An object with a position keeps

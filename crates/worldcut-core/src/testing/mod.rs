@@ -1,6 +1,8 @@
 //! A whole world in one thread, for unit tests of game logic.
 
 #[cfg(test)]
+mod large_objects;
+#[cfg(test)]
 mod misuse;
 mod sessions;
 #[cfg(test)]

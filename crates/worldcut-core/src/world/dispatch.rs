@@ -178,7 +178,7 @@ impl Zone<'_> {
     fn commit_staging(&mut self, id: ObjectId) {
         let (staging, shard) = (&mut self.executor.staging, &mut *self.shard);
         shard.summary.counters = staging.counters;
-        shard.table.write_rows(id, staging.rows.drain(..));
+        shard.table.write_rows(id, staging.rows.drain());
         for (new_id, key, row) in staging.new_objects.drain(..) {
             shard.table.write_row(new_id, key, Some(row));
         }
@@ -229,7 +229,7 @@ fn check_object_limits(context: &Context) -> Result<()> {
     // Credits cannot be refused, so an object can be above the limit. It may shrink, but not move.
     let may_stay_large = staging.migration_target.is_none();
     let current_bytes = if may_stay_large { context.object.get_byte_count() } else { 0 };
-    match staging.find_excess_size(context.object, MAX_OBJECT_BYTES.max(current_bytes)) {
+    match staging.rows.find_excess_size(context.object, MAX_OBJECT_BYTES.max(current_bytes)) {
         None => Ok(()),
         Some(size) => Err(Error::new(
             Error::LIMIT_EXCEEDED,

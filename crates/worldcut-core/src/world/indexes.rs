@@ -6,8 +6,8 @@ use foldhash::fast::FixedState;
 use indexmap::{IndexMap, IndexSet};
 
 use super::Value;
+use super::object::get_row_bytes;
 use super::session::{CONNECTION_KEY, ConnectionRow};
-use super::table::get_row_bytes;
 use crate::codec;
 use crate::ids::{ObjectId, ShardId, Tick};
 use crate::rows::{RowKey, tag};

@@ -9,9 +9,13 @@ mod dispatch;
 mod executor;
 mod indexes;
 mod mail;
+mod object;
 mod replicas;
+mod scan;
 mod session;
 mod shard;
+mod sorted_list;
+mod staged_rows;
 mod staging;
 mod table;
 mod ticking;
@@ -21,9 +25,13 @@ pub(crate) use directory::Location;
 pub(crate) use dispatch::Invocation;
 pub(crate) use executor::Executor;
 pub(crate) use mail::{list_messages, peek_destination, peek_shard, push_message, split_message};
+pub(crate) use object::{Object, PREFETCH_COUNT, prefetch_objects};
 pub(crate) use replicas::{BorderSet, Replica, Replicas};
+pub(crate) use scan::RowImage;
 pub(crate) use shard::Shard;
-pub(crate) use table::{Journal, JournalEntry, Object, PREFETCH_COUNT, RowImage, prefetch_objects};
+#[cfg(test)]
+pub(crate) use sorted_list::{MAX_LEAF_LENGTH, STEP_COUNT};
+pub(crate) use table::{Journal, JournalEntry};
 pub(crate) use ticking::TickProgress;
 
 /// The bytes of a row, which the table, the journal and a background writer can all hold.

@@ -6,7 +6,7 @@
 //! emigrates stays in the sets of the zone that it left until the next zone's copy appears, so that
 //! observers see neither a gap nor a duplicate.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use foldhash::fast::FixedState;
@@ -58,6 +58,11 @@ impl Replica {
         self.get_meta().migration_count > other.get_meta().migration_count
     }
 
+    pub fn get_component(&self, type_tag: u32, key: u64) -> Option<Typed<'_>> {
+        let index = self.rows.binary_search_by_key(&(type_tag, key), |row| (row.0, row.1)).ok()?;
+        Typed::from_row(type_tag, &self.rows[index].2).ok()
+    }
+
     /// Lists the key and value of each visible row, in order of type tag.
     pub fn list_components(&self) -> impl Iterator<Item = (u64, Typed<'_>)> {
         let rows = self.rows.iter();
@@ -82,8 +87,8 @@ pub(crate) struct Replicas {
     received: BTreeMap<ShardId, (u64, BorderSet)>,
     /// The neighbors whose last set from this zone was not empty.
     served: Vec<ShardId>,
-    /// Recent emigrants, with the tick of their departure.
-    departed: Vec<(Tick, Replica)>,
+    /// Recent emigrants, with the tick of their departure, oldest first.
+    departed: VecDeque<(Tick, Replica)>,
     /// The newest copy of each object as of the last round, in order of strip and then of `x`.
     current: IndexMap<ObjectId, Replica, FixedState>,
     /// The positions of `current`, packed so that a search touches few cache lines.
@@ -261,8 +266,9 @@ impl Zone<'_> {
         {
             // Rounds may have stopped, so they cannot be what bounds this list.
             let tick = self.executor.tick;
-            replicas.departed.retain(|(departure, _)| tick < departure + DEPARTURE_TICKS);
-            replicas.departed.push((tick, Replica::new(self.game, id, object, *position)));
+            let is_expired = |entry: &mut (Tick, Replica)| tick >= entry.0 + DEPARTURE_TICKS;
+            while replicas.departed.pop_front_if(is_expired).is_some() {}
+            replicas.departed.push_back((tick, Replica::new(self.game, id, object, *position)));
         }
     }
 }

@@ -74,12 +74,10 @@ impl Shard {
         Ok(contents.tail)
     }
 
-    /// Drains consecutive changes to one object into one sorted write. One at a time, each change
-    /// could move all of the object's other rows.
+    /// Drains consecutive changes to one object into one write, which allocates a new object's
+    /// rows at their exact size.
     fn load_rows(&mut self, object: ObjectId, rows: &mut Vec<(RowKey, Option<Value>)>) {
         if !rows.is_empty() {
-            // The sort is stable, so the last change to a row is still applied last.
-            rows.sort_by_key(|(key, _)| *key);
             self.table.write_rows(object, rows.drain(..));
         }
     }

@@ -2,124 +2,21 @@
 //!
 //! The *journal* keeps the before- and after-image of each row that the current epoch changed. A
 //! cut hands it over whole, to be written as a delta and kept as the undo log. A *scan* yields
-//! every row as of one cut, a few at a time; an object that is about to change is yielded first.
+//! every row as of one cut, a few at a time.
 
 use std::cell::Cell;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
-use smallvec::SmallVec;
 
-use super::Value;
 use super::indexes::Indexes;
-use crate::codec;
+use super::object::{Row, get_row_bytes};
+use super::scan::Scan;
+use super::{Object, RowImage, Value};
 use crate::ids::ObjectId;
-use crate::rows::{Meta, RowKey, tag};
+use crate::rows::RowKey;
 
-/// How many objects [`prefetch_objects`] should get at once.
-pub(crate) const PREFETCH_COUNT: usize = 16;
-
-/// The size of a row's object id, tag and key.
-const ROW_KEY_BYTES: usize = 20;
-
-/// What an action's row counts for beside its bytes. It bounds the number of such rows, and with
-/// it the time that inserting one takes.
-const RESULT_ROW_COST: usize = 1 << 10;
-
-/// Above this many rows, a write moves the object's other rows once instead of once for each row.
-const BULK_ROW_COUNT: usize = 32;
-
-/// Returns the size of a row for limits and statistics.
-pub(super) fn get_row_bytes(value: Option<&[u8]>) -> usize {
-    value.map_or(0, |value| ROW_KEY_BYTES + value.len())
-}
-
-struct Row {
-    key: u64,
-    tag: u32,
-    /// The number of this row's last journal entry. Numbers continue from one journal to the
-    /// next, so a cut does not have to reset it.
-    entry_number: u32,
-    value: Value,
-}
-
-impl Row {
-    fn get_key(&self) -> RowKey {
-        RowKey::new(self.tag, self.key)
-    }
-}
-
-/// The rows that a shard has for one object id: the object, its directory entry, or both.
-pub(crate) struct Object {
-    /// Sorted by key.
-    rows: Vec<Row>,
-    /// Without the rows of actions, whose number the client chooses and not the game.
-    byte_count: usize,
-    result_cost: usize,
-    /// The last scan that has yielded this object, or that started before it existed.
-    scan_id: u32,
-}
-
-impl Object {
-    pub fn get_row(&self, key: RowKey) -> Option<&Value> {
-        self.search_row(key).ok().map(|index| &self.rows[index].value)
-    }
-
-    /// Lists the rows from `first` on, in key order.
-    pub fn list_rows(&self, first: RowKey) -> impl Iterator<Item = (RowKey, &Value)> {
-        let (Ok(start) | Err(start)) = self.search_row(first);
-        self.rows[start..].iter().map(|row| (row.get_key(), &row.value))
-    }
-
-    /// Returns `None` if the object itself is not in this shard.
-    pub fn get_meta(&self) -> Option<Meta<'_>> {
-        self.is_present().then(|| codec::decode(&self.rows[0].value).ok())?
-    }
-
-    pub fn get_byte_count(&self) -> usize {
-        self.byte_count
-    }
-
-    /// Returns the size of the unacknowledged actions' rows, with [`RESULT_ROW_COST`] for each.
-    pub fn get_result_cost(&self) -> usize {
-        self.result_cost
-    }
-
-    /// Accounts for a row with `tag` whose size changes. A row that does not exist has size 0.
-    fn update_size(&mut self, tag: u32, old_bytes: usize, new_bytes: usize) {
-        let get_cost = |bytes| if bytes == 0 { 0 } else { bytes + RESULT_ROW_COST };
-        match tag {
-            tag::ACTION => {
-                self.result_cost = self.result_cost + get_cost(new_bytes) - get_cost(old_bytes);
-            }
-            _ => self.byte_count = self.byte_count + new_bytes - old_bytes,
-        }
-    }
-
-    /// Moves rows to or from `higher_rows`, which is in descending order, until that has exactly
-    /// those above `key`. Inserting or removing the row with `key` then moves no other.
-    fn move_gap(&mut self, key: RowKey, higher_rows: &mut Vec<Row>) {
-        let end = self.rows.partition_point(|row| row.get_key() <= key);
-        higher_rows.extend(self.rows.drain(end..).rev());
-        self.rows.extend(std::iter::from_fn(|| higher_rows.pop_if(|row| row.get_key() <= key)));
-    }
-
-    fn is_present(&self) -> bool {
-        self.rows.first().is_some_and(|row| row.get_key() == RowKey::META)
-    }
-
-    fn search_row(&self, key: RowKey) -> Result<usize, usize> {
-        // Balances come right after the first row. Looking there first spares the cache misses
-        // of a binary search through the items.
-        let near_count = self.rows.len().min(3);
-        let near = self.rows[..near_count].iter().position(|row| row.get_key() >= key);
-        let index = near.unwrap_or_else(|| self.rows.partition_point(|row| row.get_key() < key));
-        match self.rows.get(index) {
-            Some(row) if row.get_key() == key => Ok(index),
-            _ => Err(index),
-        }
-    }
-}
+pub(super) type Objects = IndexMap<ObjectId, Object, FixedState>;
 
 /// What one epoch did to one row.
 pub(crate) struct JournalEntry {
@@ -138,21 +35,10 @@ pub(crate) struct Journal {
     first_number: u32,
 }
 
-/// A row as of the cut at which a scan started.
-pub(crate) type RowImage = (ObjectId, RowKey, Value);
-
-struct Scan {
-    /// Every slot from here on has been yielded. It counts down, because removing an object moves
-    /// the last one into its slot.
-    end_slot: usize,
-    /// Objects that were yielded ahead of the cursor, because they were about to change.
-    images: Vec<RowImage>,
-}
-
 #[derive(Default)]
 pub(crate) struct Table {
     /// The objects that are here come first, and then the ids that have only a directory entry.
-    objects: IndexMap<ObjectId, Object, FixedState>,
+    objects: Objects,
     /// The slot of the object that was last found or picked, which is nearly always the next one
     /// to be looked up. That spares a handler the cache misses of the hash index.
     recent_slot: Cell<usize>,
@@ -201,9 +87,9 @@ impl Table {
     }
 
     pub fn list_rows(&self) -> impl Iterator<Item = (ObjectId, RowKey, &Value)> {
-        self.objects
-            .iter()
-            .flat_map(|(id, object)| object.rows.iter().map(|row| (*id, row.get_key(), &row.value)))
+        self.objects.iter().flat_map(|(id, object)| {
+            object.list_rows(RowKey::META).map(|(key, value)| (*id, key, value))
+        })
     }
 
     /// Sets or removes one row.
@@ -212,7 +98,6 @@ impl Table {
     }
 
     /// Sets or removes rows of one object. Every change to a running shard goes through here.
-    /// It takes linear time if `rows` are sorted, in either direction.
     pub fn write_rows(
         &mut self,
         id: ObjectId,
@@ -221,58 +106,26 @@ impl Table {
         let (rows, scan_id) = (rows.into_iter(), self.scan_id);
         let slot = self.find_slot(id).unwrap_or_else(|| {
             // An object that is created, loaded or received gets all its rows in one write.
-            let rows = Vec::with_capacity(rows.size_hint().0);
-            let object = Object { rows, byte_count: 0, result_cost: 0, scan_id };
-            self.objects.insert_full(id, object).0
+            self.objects.insert_full(id, Object::new(rows.size_hint().0, scan_id)).0
         });
         let object = &mut self.objects[slot];
         if let Some(scan) = &mut self.scan {
-            capture_object(id, object, scan_id, &mut scan.images);
+            scan.capture_object(id, object);
         }
-        let (mut higher_rows, old_count) = (Vec::new(), self.indexes.object_count);
-        let is_bulk = rows.size_hint().0 > BULK_ROW_COUNT;
-        for (key, mut after) in rows {
-            if is_bulk {
-                object.move_gap(key, &mut higher_rows);
-            }
-            let position = object.search_row(key);
-            if let (Ok(index), Some(after)) = (position, &mut after) {
-                // The row keeps its allocation, and the short-lived before-image gets the new one.
-                // Otherwise each write leaves a hole that the allocator is slow to reuse.
-                object.rows[index].value.swap_allocations(after);
-            }
-            let old_row = position.ok().map(|index| &object.rows[index]);
-            let before = old_row.map(|row| &row.value);
-            if before.is_none() && after.is_none() {
-                continue;
-            }
-            self.indexes.update(id, key, before, after.as_ref());
-            let old_bytes = get_row_bytes(before.map(|value| &**value));
-            let new_bytes = get_row_bytes(after.as_deref());
-            let journal = self.journal.as_mut();
-            let entry_number =
-                journal.map_or(0, |journal| journal.record(id, key, old_row, &after));
-            object.update_size(key.tag, old_bytes, new_bytes);
-            self.byte_count = self.byte_count + new_bytes - old_bytes;
-            let new_row =
-                after.map(|value| Row { key: key.key, tag: key.tag, entry_number, value });
-            match (position, new_row) {
-                (Ok(index), Some(row)) => object.rows[index] = row,
-                (Err(index), Some(row)) => {
-                    // Doubling would waste a third of the memory of a world of small objects.
-                    if object.rows.len() == object.rows.capacity() {
-                        object.rows.reserve_exact(object.rows.len() / 4 + 4);
-                    }
-                    object.rows.insert(index, row);
+        let old_count = self.indexes.object_count;
+        for (key, after) in rows {
+            object.write_row(key, after, |old_row, after| {
+                let before = old_row.map(|row| &row.value);
+                if let Some(scan) = &mut self.scan {
+                    scan.capture_row(id, key, before);
                 }
-                (Ok(index) | Err(index), None) => drop(object.rows.remove(index)),
-            }
+                self.indexes.update(id, key, before, after.as_ref());
+                self.byte_count += get_row_bytes(after.as_deref());
+                self.byte_count -= get_row_bytes(before.map(|value| &**value));
+                self.journal.as_mut().map_or(0, |journal| journal.record(id, key, old_row, after))
+            });
         }
-        if is_bulk {
-            object.rows.reserve_exact(higher_rows.len());
-            object.rows.extend(higher_rows.into_iter().rev());
-        }
-        let (is_empty, new_count) = (object.rows.is_empty(), self.indexes.object_count);
+        let (is_empty, new_count) = (object.is_empty(), self.indexes.object_count);
         let slot = match new_count == old_count {
             true => slot,
             false => self.move_slot(slot, old_count.min(new_count)),
@@ -287,7 +140,7 @@ impl Table {
     fn move_slot(&mut self, slot: usize, target: usize) -> usize {
         if let Some(scan) = &mut self.scan {
             let (id, object) = self.objects.get_index_mut(target).expect("the slot is in use");
-            capture_object(*id, object, self.scan_id, &mut scan.images);
+            scan.capture_object(*id, object);
         }
         self.objects.swap_indices(slot, target);
         target
@@ -298,8 +151,7 @@ impl Table {
     pub fn patch_row(&mut self, id: ObjectId, key: RowKey, offset: usize, bytes: &[u8]) {
         debug_assert!(self.journal.is_none() && self.scan.is_none());
         if let Some(object) = self.objects.get_mut(&id)
-            && let Ok(index) = object.search_row(key)
-            && let Some(rest) = object.rows[index].value.make_mut().get_mut(offset..)
+            && let Some(rest) = object.get_row_mut(key).and_then(|row| row.get_mut(offset..))
             && let Some(range) = rest.get_mut(..bytes.len())
         {
             range.copy_from_slice(bytes);
@@ -333,10 +185,7 @@ impl Table {
 
     fn undo_journal(&mut self, journal: &Journal) {
         for entries in journal.entries.chunk_by(|left, right| left.object == right.object).rev() {
-            let mut entries: SmallVec<[_; 8]> = entries.iter().rev().collect();
-            // The sort is stable, so a row's oldest image is still written last.
-            entries.sort_by_key(|entry| entry.key);
-            let rows = entries.iter().map(|entry| (entry.key, entry.before.clone()));
+            let rows = entries.iter().rev().map(|entry| (entry.key, entry.before.clone()));
             self.write_rows(entries[0].object, rows);
         }
     }
@@ -344,40 +193,16 @@ impl Table {
     /// Starts a scan of the table as it is now, in constant time.
     pub fn start_scan(&mut self) {
         self.scan_id += 1;
-        self.scan = Some(Scan { end_slot: self.objects.len(), images: Vec::new() });
+        self.scan = Some(Scan::new(self.scan_id, self.objects.len()));
     }
 
     /// Returns up to about `row_limit` more rows of the scan, or `None` when it has ended.
     pub fn continue_scan(&mut self, row_limit: usize) -> Option<Vec<RowImage>> {
-        let scan = self.scan.as_mut()?;
-        scan.end_slot = scan.end_slot.min(self.objects.len());
-        let mut images = scan.images.split_off(scan.images.len().saturating_sub(row_limit));
-        while images.len() < row_limit && scan.end_slot > 0 {
-            scan.end_slot -= 1;
-            let (id, object) = self.objects.get_index_mut(scan.end_slot)?;
-            capture_object(*id, object, self.scan_id, &mut images);
-        }
+        let images = self.scan.as_mut()?.take_images(&mut self.objects, row_limit);
         if images.is_empty() {
             self.scan = None;
         }
         self.scan.is_some().then_some(images)
-    }
-}
-
-/// Brings the first rows of objects into the cache. Finding a row is a chain of up to five cache
-/// misses; short loops over independent objects let the processor overlap them.
-pub(crate) fn prefetch_objects<'a>(objects: impl Iterator<Item = &'a Object>) {
-    let mut first_rows: [&[Row]; PREFETCH_COUNT] = Default::default();
-    for (rows, object) in first_rows.iter_mut().zip(objects) {
-        *rows = &object.rows[..object.rows.len().min(3)];
-    }
-    std::hint::black_box(first_rows.into_iter().flatten().fold(0, |sum, row| sum ^ row.tag));
-}
-
-fn capture_object(id: ObjectId, object: &mut Object, scan_id: u32, images: &mut Vec<RowImage>) {
-    if object.scan_id != scan_id {
-        object.scan_id = scan_id;
-        images.extend(object.rows.iter().map(|row| (id, row.get_key(), row.value.clone())));
     }
 }
 
@@ -415,6 +240,8 @@ mod tests {
     use rand_pcg::Pcg64Mcg;
 
     use super::*;
+    use crate::rows::tag;
+    use crate::world::sorted_list::{MAX_LEAF_LENGTH, STEP_COUNT};
 
     type Model = BTreeMap<(ObjectId, RowKey), Vec<u8>>;
 
@@ -464,10 +291,10 @@ mod tests {
         let (id, mut random) = (ObjectId(1), Pcg64Mcg::seed_from_u64(1));
         let (mut table, mut expected) = (Table::default(), Table::default());
         for round in 0..200 {
-            let mut rows = Vec::from_iter((0..4 * BULK_ROW_COUNT).map(|_| {
+            let mut rows = Vec::from_iter((0..MAX_LEAF_LENGTH).map(|_| {
                 let row_tag = [tag::ACTION, tag::FIRST_COMPONENT][random.random_range(0..2)];
                 let value = Value::from(&vec![round; random.random_range(0..40)][..]);
-                let key = RowKey::new(row_tag, random.random_range(0..100));
+                let key = RowKey::new(row_tag, random.random_range(0..400));
                 (key, random.random_bool(0.5).then_some(value))
             }));
             if round % 2 == 0 {
@@ -514,6 +341,41 @@ mod tests {
                     assert_eq!(scanned.insert((id, key), value.to_vec()), None, "seed {seed}");
                 }
                 write_random_rows(&mut table, &mut random, 10);
+            }
+            assert_eq!(scanned, expected, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn a_scan_yields_large_objects_in_short_steps_while_they_change_and_leave() {
+        const KEY_COUNT: u64 = 8 * MAX_LEAF_LENGTH as u64;
+        let list_rows = |value: Option<Value>| {
+            (0..KEY_COUNT).step_by(2).map(move |key| (RowKey::new(20, key), value.clone()))
+        };
+        for seed in 0..20 {
+            let (mut table, mut random) = (Table::default(), Pcg64Mcg::seed_from_u64(seed));
+            for id in 0..3 {
+                table.write_rows(ObjectId(id), list_rows(Some(Value::from(&[0][..]))));
+            }
+            let (expected, mut scanned) = (read_table(&table), Model::new());
+            table.start_scan();
+            while let Some(images) = table.continue_scan(16) {
+                assert!(images.len() <= 32, "seed {seed}");
+                for (id, key, value) in images {
+                    assert_eq!(scanned.insert((id, key), value.to_vec()), None, "seed {seed}");
+                }
+                for _ in 0..8 {
+                    let id = ObjectId(random.random_range(0..3));
+                    let value = random.random_bool(0.5).then(|| Value::from(&[1][..]));
+                    if random.random_bool(0.002) {
+                        let keys = (0..KEY_COUNT).map(|key| (RowKey::new(20, key), None));
+                        table.write_rows(id, keys);
+                        table.write_rows(id, list_rows(value.clone()));
+                    }
+                    STEP_COUNT.set(0);
+                    table.write_row(id, RowKey::new(20, random.random_range(0..KEY_COUNT)), value);
+                    assert!(STEP_COUNT.get() < 3 * MAX_LEAF_LENGTH, "seed {seed}");
+                }
             }
             assert_eq!(scanned, expected, "seed {seed}");
         }

@@ -1,0 +1,216 @@
+//! The rows of one object.
+
+use super::Value;
+use super::sorted_list::{Keyed, NEAR_COUNT, SortedList};
+use crate::codec;
+use crate::rows::{Meta, PocketNumber, RowKey, tag};
+
+/// How many objects [`prefetch_objects`] should get at once.
+pub(crate) const PREFETCH_COUNT: usize = 16;
+
+/// The size of a row's object id, tag and key.
+const ROW_KEY_BYTES: usize = 20;
+
+/// What an action's row counts for beside its bytes. It bounds the number of such rows.
+const RESULT_ROW_COST: usize = 1 << 10;
+
+/// Returns the size of a row for limits and statistics.
+pub(super) fn get_row_bytes(value: Option<&[u8]>) -> usize {
+    value.map_or(0, |value| ROW_KEY_BYTES + value.len())
+}
+
+pub(super) struct Row {
+    key: u64,
+    tag: u32,
+    /// The number of this row's last journal entry. Numbers continue from one journal to the
+    /// next, so a cut does not have to reset it.
+    pub entry_number: u32,
+    pub value: Value,
+}
+
+impl Keyed for Row {
+    type Key = RowKey;
+
+    fn get_key(&self) -> RowKey {
+        RowKey::new(self.tag, self.key)
+    }
+}
+
+/// The ids of items, by pocket. An item's row is keyed by its id alone.
+#[derive(Default)]
+pub(super) struct PocketIndex(SortedList<((PocketNumber, u64), ())>);
+
+impl PocketIndex {
+    /// Accounts for a row that changes from `before` to `after`.
+    #[inline]
+    pub fn update_row(&mut self, key: RowKey, before: Option<&Value>, after: Option<&Value>) {
+        if key.tag == tag::ITEM {
+            self.move_item(key.key, before.map(peek_pocket), after.map(peek_pocket));
+        }
+    }
+
+    fn move_item(&mut self, item: u64, from: Option<PocketNumber>, to: Option<PocketNumber>) {
+        if let Some(pocket) = from.filter(|_| from != to) {
+            self.0.remove((pocket, item));
+        }
+        if let Some(pocket) = to.filter(|_| from != to) {
+            self.0.insert(((pocket, item), ()));
+        }
+    }
+
+    /// Returns the lowest id from `first` on of an item in `pocket`.
+    pub fn find_item(&self, pocket: PocketNumber, first: u64) -> Option<u64> {
+        let ((found_pocket, item), ()) = self.0.find_from((pocket, first))?;
+        (*found_pocket == pocket).then_some(*item)
+    }
+
+    /// Returns the lowest pocket that has an item.
+    pub fn get_first_pocket(&self) -> Option<PocketNumber> {
+        self.0.get_first_leaf().first().map(|((pocket, _), ())| *pocket)
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+}
+
+/// Returns the first field of an encoded [`crate::rows::ItemRow`].
+fn peek_pocket(row: &Value) -> PocketNumber {
+    codec::decode_next(&mut &row[..]).expect("only the engine writes item rows")
+}
+
+/// The rows that a shard has for one object id: the object, its directory entry, or both.
+pub(crate) struct Object {
+    rows: SortedList<Row>,
+    /// Present while the object [is large](Self::is_large). A small one searches its rows.
+    pockets: Option<Box<PocketIndex>>,
+    /// Without the rows of actions, whose number the client chooses and not the game.
+    byte_count: usize,
+    result_cost: u32,
+    /// The last scan that has reached this object, or that started before it existed.
+    pub(super) scan_id: u32,
+}
+
+// A world has tens of millions of objects, and several rows in each.
+const _: () = assert!(size_of::<Object>() <= 48 && size_of::<Row>() <= 40);
+
+impl Object {
+    pub(super) fn new(row_capacity: usize, scan_id: u32) -> Self {
+        let rows = SortedList::with_capacity(row_capacity);
+        Self { rows, pockets: None, byte_count: 0, result_cost: 0, scan_id }
+    }
+
+    pub fn get_row(&self, key: RowKey) -> Option<&Value> {
+        self.rows.get(key).map(|row| &row.value)
+    }
+
+    /// Lists the rows from `first` on, in key order.
+    pub fn list_rows(&self, first: RowKey) -> impl Iterator<Item = (RowKey, &Value)> {
+        self.rows.list_from(first).map(|row| (row.get_key(), &row.value))
+    }
+
+    /// Returns the row with `tag` that has the lowest key from `first` on.
+    pub(super) fn find_row(&self, tag: u32, first: u64) -> Option<(u64, &Value)> {
+        let row = self.rows.find_from(RowKey::new(tag, first))?;
+        (row.tag == tag).then_some((row.key, &row.value))
+    }
+
+    /// Returns the lowest id from `first` on of an item in `pocket`.
+    pub(super) fn find_item(&self, pocket: PocketNumber, first: u64) -> Option<u64> {
+        if let Some(pockets) = &self.pockets {
+            return pockets.find_item(pocket, first);
+        }
+        let rows = self.rows.list_from(RowKey::new(tag::ITEM, first));
+        let mut items = rows.take_while(|row| row.tag == tag::ITEM);
+        items.find(|row| peek_pocket(&row.value) == pocket).map(|row| row.key)
+    }
+
+    /// Returns `None` if the object itself is not in this shard.
+    pub fn get_meta(&self) -> Option<Meta<'_>> {
+        self.is_present().then(|| codec::decode(&self.rows.get_first_leaf()[0].value).ok())?
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Returns the size of the unacknowledged actions' rows, with [`RESULT_ROW_COST`] for each.
+    pub fn get_result_cost(&self) -> usize {
+        self.result_cost as usize
+    }
+
+    pub(super) fn is_present(&self) -> bool {
+        self.rows.get_first_leaf().first().is_some_and(|row| row.get_key() == RowKey::META)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.rows.get_first_leaf().is_empty()
+    }
+
+    /// Returns whether the object may have too many rows to visit them all in one operation.
+    pub(super) fn is_large(&self) -> bool {
+        !self.rows.is_flat()
+    }
+
+    /// Sets or removes a row. Unless that changes nothing, `record` gets the old row and the new
+    /// value, and returns the number of their journal entry.
+    #[inline]
+    pub(super) fn write_row(
+        &mut self,
+        key: RowKey,
+        mut after: Option<Value>,
+        record: impl FnOnce(Option<&Row>, &Option<Value>) -> u32,
+    ) {
+        self.rows.edit(key, |mut old_row| {
+            match (&mut old_row, &mut after) {
+                (None, None) => return None,
+                // The row keeps its allocation, and the short-lived before-image gets the new one.
+                // Otherwise each write leaves a hole that the allocator is slow to reuse.
+                (Some(row), Some(after)) => row.value.swap_allocations(after),
+                _ => {}
+            }
+            let before = old_row.as_deref().map(|row| &row.value);
+            if let Some(pockets) = &mut self.pockets {
+                pockets.update_row(key, before, after.as_ref());
+            }
+            let old_bytes = get_row_bytes(before.map(|value| &**value));
+            let new_bytes = get_row_bytes(after.as_deref());
+            if key.tag == tag::ACTION {
+                let get_cost =
+                    |bytes| if bytes == 0 { 0 } else { (bytes + RESULT_ROW_COST) as u32 };
+                self.result_cost = self.result_cost + get_cost(new_bytes) - get_cost(old_bytes);
+            } else {
+                self.byte_count = self.byte_count + new_bytes - old_bytes;
+            }
+            let entry_number = record(old_row.as_deref(), &after);
+            after.map(|value| Row { key: key.key, tag: key.tag, entry_number, value })
+        });
+        if self.is_large() != self.pockets.is_some() {
+            self.pockets = self.is_large().then(|| Box::new(self.build_pocket_index()));
+        }
+    }
+
+    /// Returns the bytes of a component's row, to be changed without a journal.
+    pub(super) fn get_row_mut(&mut self, key: RowKey) -> Option<&mut [u8]> {
+        Some(self.rows.get_mut(key)?.value.make_mut())
+    }
+
+    #[cold]
+    fn build_pocket_index(&self) -> PocketIndex {
+        let mut pockets = PocketIndex::default();
+        self.list_rows(RowKey::META)
+            .for_each(|(key, row)| pockets.update_row(key, None, Some(row)));
+        pockets
+    }
+}
+
+/// Brings the first rows of objects into the cache. Finding a row is a chain of up to five cache
+/// misses; short loops over independent objects let the processor overlap them.
+pub(crate) fn prefetch_objects<'a>(objects: impl Iterator<Item = &'a Object>) {
+    let mut first_rows: [&[Row]; PREFETCH_COUNT] = Default::default();
+    for (rows, object) in first_rows.iter_mut().zip(objects) {
+        let leaf = object.rows.get_first_leaf();
+        *rows = &leaf[..leaf.len().min(NEAR_COUNT)];
+    }
+    std::hint::black_box(first_rows.into_iter().flatten().fold(0, |sum, row| sum ^ row.tag));
+}

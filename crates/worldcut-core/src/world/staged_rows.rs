@@ -1,0 +1,199 @@
+//! The rows that a running handler has changed, and reads of its object through them.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use super::object::{PocketIndex, get_row_bytes};
+use super::sorted_list::SortedList;
+use super::{Object, Value};
+use crate::rows::{PocketNumber, RowKey, tag};
+
+/// A search that passes fewer staged keys records no range, and so allocates nothing.
+const MIN_SKIPPED_COUNT: usize = 4;
+
+/// Keys of an object that can be searched in order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Sequence {
+    Tag(u32),
+    Pocket(PocketNumber),
+}
+
+#[derive(Default)]
+pub(crate) struct StagedRows {
+    writes: SortedList<(RowKey, Value)>,
+    /// Separate from `writes`, so that a search there never has to pass them. No key is in both.
+    removals: SortedList<(RowKey, ())>,
+    /// The items in `writes`.
+    pockets: PocketIndex,
+    /// The start and exclusive end of ranges in which each of the object's keys is staged. Without
+    /// them, a loop that removes the first row would pass all earlier removals each time.
+    staged_ranges: RefCell<BTreeMap<(Sequence, u64), u64>>,
+}
+
+impl StagedRows {
+    pub(super) fn clear(&mut self) {
+        self.writes.clear();
+        self.removals.clear();
+        self.pockets.clear();
+        if !self.staged_ranges.get_mut().is_empty() {
+            self.staged_ranges.get_mut().clear();
+        }
+    }
+
+    /// Removes and returns the changes. `None` removes a row.
+    pub(super) fn drain(&mut self) -> impl Iterator<Item = (RowKey, Option<Value>)> {
+        let removals = self.removals.drain().map(|(key, ())| (key, None));
+        removals.chain(self.writes.drain().map(|(key, value)| (key, Some(value))))
+    }
+
+    pub fn write_row(&mut self, key: RowKey, value: Value) {
+        self.writes.edit(key, |old| {
+            if old.is_none() {
+                self.removals.remove(key);
+            }
+            self.pockets.update_row(key, old.map(|(_, old)| &*old), Some(&value));
+            Some((key, value))
+        });
+    }
+
+    pub fn remove_row(&mut self, object: &Object, key: RowKey) {
+        self.writes.edit(key, |old| {
+            self.pockets.update_row(key, old.map(|(_, old)| &*old), None);
+            None
+        });
+        if object.get_row(key).is_some() {
+            self.removals.insert((key, ()));
+        }
+    }
+
+    /// Returns the bytes of a row of `object` for writing. Only the first call copies them.
+    pub fn edit_row(&mut self, object: &Object, key: RowKey) -> Option<&mut [u8]> {
+        if !self.is_staged(key) {
+            self.write_row(key, Value::from(&object.get_row(key)?[..]));
+        }
+        Some(self.writes.get_mut(key)?.1.make_mut())
+    }
+
+    /// Reads a row of `object` as it would be after a commit.
+    pub fn read_row<'a>(&'a self, object: &'a Object, key: RowKey) -> Option<&'a [u8]> {
+        match self.writes.get(key) {
+            Some((_, value)) => Some(value),
+            None if self.removals.get(key).is_some() => None,
+            None => object.get_row(key).map(|value| &**value),
+        }
+    }
+
+    /// Reads the first row with `tag` and a key above `after`, as it would be after a commit.
+    pub fn read_next_row<'a>(
+        &'a self,
+        object: &'a Object,
+        tag: u32,
+        after: Option<u64>,
+    ) -> Option<(u64, &'a [u8])> {
+        let first = get_first_key(after)?;
+        let written = self.writes.find_from(RowKey::new(tag, first));
+        let written = written.filter(|(key, _)| key.tag == tag).map(|(key, row)| (key.key, row));
+        let stored = self.find_unstaged(Sequence::Tag(tag), first, |key| object.find_row(tag, key));
+        choose_lower(written, stored).map(|(key, row)| (key, &**row))
+    }
+
+    /// Returns the lowest id above `after` of an item in `pocket`, as it would be after a commit.
+    pub fn find_next_item(
+        &self,
+        object: &Object,
+        pocket: PocketNumber,
+        after: Option<u64>,
+    ) -> Option<u64> {
+        let first = get_first_key(after)?;
+        let written = self.pockets.find_item(pocket, first).map(|item| (item, ()));
+        let find_stored = |first| object.find_item(pocket, first).map(|item| (item, ()));
+        let stored = self.find_unstaged(Sequence::Pocket(pocket), first, find_stored);
+        choose_lower(written, stored).map(|(item, ())| item)
+    }
+
+    /// Lists the rows from `first` on that the handler has written, in key order.
+    pub fn list_written_rows(&self, first: RowKey) -> impl Iterator<Item = (RowKey, &[u8])> {
+        self.writes.list_from(first).map(|(key, value)| (*key, &**value))
+    }
+
+    /// Lists the items in `pocket` whose rows the handler has written, in id order.
+    pub fn list_written_items(&self, pocket: PocketNumber) -> impl Iterator<Item = u64> {
+        let find_next = move |item: &u64| self.pockets.find_item(pocket, item.checked_add(1)?);
+        std::iter::successors(self.pockets.find_item(pocket, 0), find_next)
+    }
+
+    /// Returns whether `object` would have an item in a pocket below `limit` after a commit. All
+    /// of its committed items must be in such pockets.
+    pub fn has_item_below(&self, object: &Object, limit: PocketNumber) -> bool {
+        let find_stored = |first| object.find_row(tag::ITEM, first);
+        self.pockets.get_first_pocket().is_some_and(|pocket| pocket < limit)
+            || self.find_unstaged(Sequence::Tag(tag::ITEM), 0, find_stored).is_some()
+    }
+
+    /// Returns the size that `object` would have after a commit, if that is above `limit`.
+    pub fn find_excess_size(&self, object: &Object, limit: usize) -> Option<usize> {
+        let measure_row = |key: RowKey, value: Option<&Value>| match key.tag {
+            tag::ACTION => 0,
+            _ => get_row_bytes(value.map(|value| &**value)),
+        };
+        let list_writes = || self.writes.list_from(RowKey::META);
+        let added: usize = list_writes().map(|(key, value)| measure_row(*key, Some(value))).sum();
+        let upper_bound = Some(object.get_byte_count() + added).filter(|bound| *bound > limit)?;
+        let removed_keys = self.removals.list_from(RowKey::META).map(|(key, ())| *key);
+        let keys = list_writes().map(|(key, _)| *key).chain(removed_keys);
+        let removed: usize = keys.map(|key| measure_row(key, object.get_row(key))).sum();
+        Some(upper_bound - removed).filter(|size| *size > limit)
+    }
+
+    fn is_staged(&self, key: RowKey) -> bool {
+        self.writes.get(key).is_some() || self.removals.get(key).is_some()
+    }
+
+    /// Returns the object's entry of `sequence` with the lowest key from `first` on that is not
+    /// staged. `find_stored` returns its entry with the lowest key from its argument on.
+    #[inline]
+    fn find_unstaged<T>(
+        &self,
+        sequence: Sequence,
+        first: u64,
+        find_stored: impl Fn(u64) -> Option<(u64, T)>,
+    ) -> Option<(u64, T)> {
+        let tag = if let Sequence::Tag(tag) = sequence { tag } else { tag::ITEM };
+        let is_staged = |key| self.is_staged(RowKey::new(tag, key));
+        let found = find_stored(first)?;
+        if !is_staged(found.0) {
+            return Some(found);
+        }
+        // A key stays staged until the handler ends, so a recorded range stays valid.
+        let mut ranges = self.staged_ranges.borrow_mut();
+        let (mut range, mut skipped_count) = (found.0..found.0, 0);
+        let unstaged = loop {
+            let known = ranges.range((sequence, 0)..=(sequence, range.end)).next_back();
+            if let Some((&(_, start), &end)) = known.filter(|(_, end)| **end >= range.end) {
+                ranges.remove(&(sequence, start));
+                (range, skipped_count) = (range.start.min(start)..end, MIN_SKIPPED_COUNT);
+            }
+            match find_stored(range.end) {
+                Some((u64::MAX, _)) if is_staged(u64::MAX) => break None,
+                Some((key, _)) if is_staged(key) => range.end = key + 1,
+                unstaged => break unstaged,
+            }
+            skipped_count += 1;
+        };
+        if skipped_count >= MIN_SKIPPED_COUNT {
+            ranges.insert((sequence, range.start), range.end);
+        }
+        unstaged
+    }
+}
+
+fn get_first_key(after: Option<u64>) -> Option<u64> {
+    after.map_or(Some(0), |key| key.checked_add(1))
+}
+
+fn choose_lower<T>(left: Option<(u64, T)>, right: Option<(u64, T)>) -> Option<(u64, T)> {
+    match (left, right) {
+        (Some(left), Some(right)) if right.0 < left.0 => Some(right),
+        (left, right) => left.or(right),
+    }
+}
