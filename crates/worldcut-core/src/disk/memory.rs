@@ -19,6 +19,7 @@ type InodeNumber = u64;
 struct State {
     random: Pcg64Mcg,
     error_probability: f64,
+    capacity_bytes: Option<u64>,
     inodes: BTreeMap<InodeNumber, Inode>,
     next_inode: InodeNumber,
     directory: BTreeMap<String, InodeNumber>,
@@ -111,6 +112,7 @@ impl MemoryDisk {
         Self(Mutex::new(State {
             random: Pcg64Mcg::seed_from_u64(seed),
             error_probability: 0.0,
+            capacity_bytes: None,
             inodes: BTreeMap::new(),
             next_inode: 0,
             directory: BTreeMap::new(),
@@ -127,6 +129,11 @@ impl MemoryDisk {
     /// Makes each append and sync fail with `probability`; 1.0 models a full disk.
     pub fn set_error_probability(&self, probability: f64) {
         self.lock_state().error_probability = probability;
+    }
+
+    /// Sets the size from which [`Disk::measure_free_bytes`] subtracts the files. No append fails.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.lock_state().capacity_bytes = Some(capacity_bytes);
     }
 
     /// Drops, tears or keeps each file's unsynced bytes and each unsynced directory change.
@@ -215,6 +222,12 @@ impl Disk for MemoryDisk {
         let state = self.lock_state();
         let get_length = |number| state.inodes[number].bytes.len() as u64;
         Ok(state.directory.iter().map(|(name, inode)| (name.clone(), get_length(inode))).collect())
+    }
+
+    fn measure_free_bytes(&self) -> Option<u64> {
+        let capacity_bytes = self.lock_state().capacity_bytes?;
+        let used_bytes = self.list_files().ok()?.iter().map(|(_, length)| length).sum();
+        Some(capacity_bytes.saturating_sub(used_bytes))
     }
 
     fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {

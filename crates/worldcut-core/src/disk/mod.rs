@@ -16,6 +16,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Returns the name and length of every file, sorted by name.
     fn list_files(&self) -> io::Result<Vec<(String, u64)>>;
 
+    /// Returns how many more bytes the file system can take, if that is limited and known.
+    fn measure_free_bytes(&self) -> Option<u64> {
+        None
+    }
+
     /// Appends `slices` in order, creating the file if needed. After an error, any prefix of them
     /// may have been written.
     fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()>;

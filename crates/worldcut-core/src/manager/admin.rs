@@ -269,12 +269,7 @@ impl<'a> Evaluator<'a> {
             Err(Obstacle::Waiting(_)) => return Ok(NOT_STARTED),
             Err(Obstacle::Blocked(reason)) => return Err(format!("cannot restore now: {reason}")),
         };
-        // The replaced world stays retained, so that a mistaken restore can be undone.
-        let replaced = self.find_snapshot(catalog.newest.id)?;
-        if !replaced.is_retained {
-            changes
-                .push(Change::Keep(KeptSnapshot { info: replaced.clone(), hold: Hold::Automatic }));
-        }
+        changes.push(retention::retain_replaced(self.find_snapshot(catalog.newest.id)?, id));
         let stage = OrderStage::Cutting { first_epoch: catalog.highest_epoch + 1 };
         let order =
             SnapshotOrder { stage, hold: Some(Hold::Automatic), name: None, is_full: false };

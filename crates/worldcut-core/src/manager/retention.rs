@@ -9,8 +9,10 @@ use std::time::Duration;
 use super::catalog::{Catalog, Change, Hold, KeptSnapshot};
 use super::health::Health;
 use super::leader::View;
-use crate::ids::Epoch;
+use crate::ids::{Epoch, NodeId};
 use crate::protocol::admin::SnapshotInfo;
+use crate::protocol::control::StoreStatus;
+use crate::settings::RetentionSettings;
 
 const DAY_S: u64 = 24 * 60 * 60;
 const DAILY_COUNT: usize = 30;
@@ -47,10 +49,45 @@ pub fn find_just_superseded(view: View<'_>, id: Epoch) -> Option<&SnapshotInfo> 
 /// Retains the snapshot that is about to complete, if a period has passed since the last one.
 pub fn retain_if_due(view: View, info: &SnapshotInfo) -> Option<Change> {
     let last = view.catalog.kept.values().rfind(|kept| kept.hold == Hold::Automatic);
-    let period_s = view.settings.retention.period_s;
+    let mut period_s = view.settings.retention.period_s;
+    let mut stores = view.health.stores.iter();
+    if stores.any(|(store, it)| it.status.is_low_on_space() && is_in_service(view, *store)) {
+        // The space of a removed snapshot can take this long to become free.
+        period_s = period_s.max(LEASE_DURATION.as_secs());
+    }
     let is_due = last
         .is_none_or(|last| last.info.unix_time_ms.abs_diff(info.unix_time_ms) / 1000 >= period_s);
     is_due.then(|| Change::Keep(KeptSnapshot { info: info.clone(), hold: Hold::Automatic }))
+}
+
+/// Retains the world that the restore of snapshot `restored_id` replaces, so that the restore can be
+/// undone. No other snapshot has its last durable actions, so only an operator removes it.
+pub fn retain_replaced(replaced: &SnapshotInfo, restored_id: Epoch) -> Change {
+    let mut info = replaced.clone();
+    info.name.get_or_insert_with(|| format!("before-restore-of-{restored_id}"));
+    Change::Keep(KeptSnapshot { info, hold: Hold::Manual })
+}
+
+/// Returns why `store` needs periodic snapshots to be removed, if it does.
+pub fn describe_excess(
+    store: NodeId,
+    status: &StoreStatus,
+    settings: &RetentionSettings,
+) -> Option<String> {
+    let disk_bytes = status.disk_bytes;
+    if let Some(free_bytes) = status.free_bytes.filter(|_| status.is_low_on_space()) {
+        return Some(format!(
+            "{store} is low on disk space: it holds {disk_bytes} bytes, and {free_bytes} are free"
+        ));
+    }
+    (disk_bytes > settings.max_store_bytes)
+        .then(|| format!("{store} holds {disk_bytes} bytes, above retention.max_store_bytes"))
+}
+
+/// Returns whether `store` is up and in a replica group. No removal would change the last status of
+/// one that is down, and one that has been replaced is about to drop all its data.
+fn is_in_service(view: View, store: NodeId) -> bool {
+    view.health.is_up(store) && view.placement.groups.iter().any(|it| it.stores.contains(&store))
 }
 
 /// Stops retaining a snapshot. It stays readable while a tool has it pinned.
@@ -99,15 +136,19 @@ impl Retention {
         };
         let automatic: Vec<_> = with_hold(Hold::Automatic).collect();
         let mut expired = list_expired(&automatic, view.settings.retention.period_s);
-        let max_bytes = view.settings.retention.max_store_bytes;
-        let is_over_budget =
-            view.health.stores.values().any(|store| store.status.disk_bytes > max_bytes);
-        if is_over_budget && automatic.len() > 1 && clock >= self.next_reclaim_time {
+        let excess = view.health.stores.iter().find_map(|(store, record)| {
+            describe_excess(*store, &record.status, &view.settings.retention)
+                .filter(|_| is_in_service(view, *store))
+        });
+        if let Some(excess) = excess
+            && automatic.len() > 1
+            && clock >= self.next_reclaim_time
+        {
             // One more than are retained during the delay, or the stores would never shrink.
             let count = 1 + RECLAIM_DELAY.as_secs() / view.settings.retention.period_s.max(1);
             let oldest = &automatic[..(count as usize).min(automatic.len() - 1)];
             let ids = super::join_names(oldest.iter().map(|info| info.id));
-            tracing::warn!("a store exceeds retention.max_store_bytes: removing snapshots {ids}");
+            tracing::warn!("{excess}: removing snapshots {ids}");
             self.next_reclaim_time = clock + RECLAIM_DELAY;
             expired.retain(|info| !oldest.contains(info));
             expired.extend(oldest);

@@ -7,7 +7,7 @@ use super::catalog::Catalog;
 use super::consensus::Replica;
 use super::leader::{Observations, View};
 use super::recovery::{Obstacle, Recovery};
-use super::{join_names, splitter};
+use super::{join_names, retention, splitter};
 use crate::ids::{NodeId, Role};
 use crate::node::Time;
 use crate::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
@@ -171,12 +171,8 @@ fn list_node_warnings(
         if store.corrupt_block_count > 0 {
             warnings.push(format!("{node} has found {} corrupt blocks", store.corrupt_block_count));
         }
-        if store.disk_bytes > observed.config.settings.retention.max_store_bytes {
-            warnings.push(format!(
-                "{node} holds {} bytes, above retention.max_store_bytes",
-                store.disk_bytes
-            ));
-        }
+        let settings = &observed.config.settings.retention;
+        warnings.extend(retention::describe_excess(*node, store, settings));
     }
     warnings
 }

@@ -215,6 +215,8 @@ pub struct StoreStatus {
     /// complete one, for every shard. While a group has a retiring store, that is `newest_known`.
     pub whole_groups: Vec<u32>,
     pub disk_bytes: u64,
+    /// The free space of the store's file system, as of its last write or removal.
+    pub free_bytes: Option<u64>,
     /// The bytes written since the process started, compaction and repair included.
     pub written_bytes: u64,
     /// The bytes of blocks fetched from other stores since the process started.

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use super::frame::Entry;
+use super::space::Space;
 use crate::archive::Block;
 use crate::disk::Disk;
 
@@ -66,11 +67,13 @@ pub(super) struct File {
     live_bytes: AtomicU64,
     /// Shared by every file of the store.
     written_bytes: Arc<AtomicU64>,
+    space: Arc<Space>,
 }
 
 impl File {
     pub fn append(&self, slices: &[&[u8]]) -> io::Result<()> {
         let byte_count = slices.iter().map(|slice| slice.len() as u64).sum();
+        self.space.check_append(&*self.disk, self.kind, byte_count)?;
         self.disk.append(&self.name, slices)?;
         self.length.fetch_add(byte_count, Relaxed);
         self.written_bytes.fetch_add(byte_count, Relaxed);
@@ -107,6 +110,7 @@ impl File {
             result = result.and_then(|()| self.disk.sync_directory());
             result = result.and_then(|()| self.disk.remove_file(&self.get_marker_name()));
         }
+        self.space.measure_free_bytes(&*self.disk);
         match result {
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 tracing::warn!(file = self.name, %error, "cannot remove an archive file");
@@ -171,11 +175,18 @@ pub(super) struct FileTable {
     files: BTreeMap<u64, Arc<File>>,
     last_number: u64,
     written_bytes: Arc<AtomicU64>,
+    pub space: Arc<Space>,
 }
 
 impl FileTable {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, files: BTreeMap::new(), last_number: 0, written_bytes: Arc::default() }
+        Self {
+            disk,
+            files: BTreeMap::new(),
+            last_number: 0,
+            written_bytes: Arc::default(),
+            space: Arc::default(),
+        }
     }
 
     pub fn add_file(&mut self, number: u64, name: String, kind: FileKind) -> Arc<File> {
@@ -193,6 +204,7 @@ impl FileTable {
             block_bytes: AtomicU64::default(),
             live_bytes: AtomicU64::default(),
             written_bytes: self.written_bytes.clone(),
+            space: self.space.clone(),
         });
         self.last_number = self.last_number.max(number);
         self.files.insert(number, file.clone());

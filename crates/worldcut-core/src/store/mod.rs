@@ -21,6 +21,7 @@ mod reader;
 mod recovery;
 mod repair;
 mod scrub;
+mod space;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -386,6 +387,7 @@ impl Store {
         self.is_repair_due = true;
         self.streams.expire_streams(now);
         if let Some(view) = &mut self.view {
+            view.is_low_on_space = self.files.space.is_low();
             view.advance_time(
                 now,
                 Duration::from_millis(self.config.settings.store.merge_delay_ms),
@@ -396,6 +398,7 @@ impl Store {
         self.check_log(now);
         self.pin_file.poll(effects);
         let unused_files = self.files.take_unused_files();
+        self.files.space.set_archive_bytes(self.files.get_disk_bytes());
         if !unused_files.is_empty() {
             effects.spawn(JobClass::Background, move || {
                 unused_files.iter().for_each(|file| file.remove());
@@ -486,6 +489,7 @@ impl Store {
             pins: (!has_generation).then(|| self.pin_file.pins.clone()),
             whole_groups: self.list_whole_groups(),
             disk_bytes: self.files.get_disk_bytes() + self.pin_file.byte_count,
+            free_bytes: self.files.space.get_free_bytes(),
             written_bytes: self.files.get_written_bytes(),
             repaired_bytes: self.repairer.fetched_bytes,
             corrupt_block_count: self.scrubber.corrupt_block_count,

@@ -25,6 +25,7 @@ pub(super) struct View {
     pub assigned_shards: Vec<ShardId>,
     /// When `complete` last increased.
     pub last_completion: Time,
+    pub is_low_on_space: bool,
     id: NodeId,
     /// Each `complete` received since the generation or the groups changed, oldest first.
     history: VecDeque<(Time, Epoch)>,
@@ -55,6 +56,7 @@ impl View {
             complete,
             assigned_shards,
             last_completion: now,
+            is_low_on_space: false,
             id,
             history,
             recent: complete,
@@ -158,12 +160,18 @@ impl View {
             let is_active = now < last_insertion + PARTIAL_LAYER_TIMEOUT;
             !is_abandoned && (is_active || self.is_after(key.id.to, self.complete))
         });
-        let Some(head) = self.find_head(graph) else { return };
+        // A store that is behind keeps everything, unless that is what keeps it from catching up.
+        let stale_head =
+            || graph.list_reachable(self.complete).next().filter(|_| self.is_low_on_space);
+        let Some(head) = self.find_head(graph).or_else(stale_head) else { return };
         let last_missing_pin = self.list_missing_pins(graph).last().unwrap_or(0);
         let open_epochs = graph.list_reachable(Epoch::MAX).take_while(|e| self.is_after(*e, head));
         let paths = graph.find_kept_paths();
         let mut is_needed = vec![false; graph.list_layers().len()];
-        for root in self.placement.pinned.iter().copied().chain([head]).chain(open_epochs) {
+        // A stale head may be in an abandoned generation, and then does not supersede the base.
+        let base = Some(self.placement.base).filter(|_| head < self.placement.first_epoch);
+        let pins = self.placement.pinned.iter().copied();
+        for root in pins.chain([head]).chain(base).chain(open_epochs) {
             for step in paths.trace_back(root) {
                 if std::mem::replace(&mut is_needed[step.index], true) {
                     break;

@@ -112,6 +112,13 @@ impl Disk for FileDisk {
         Ok(files)
     }
 
+    fn measure_free_bytes(&self) -> Option<u64> {
+        // A file system without a size limit, such as ramfs, reports no blocks at all.
+        let space =
+            rustix::fs::fstatvfs(&self.directory).ok().filter(|space| space.f_blocks > 0)?;
+        Some(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
     fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
         if self.hooks.read_faults(|faults| faults.fill_disk) {
             return Err(rustix::io::Errno::NOSPC.into());

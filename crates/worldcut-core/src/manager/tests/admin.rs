@@ -282,3 +282,42 @@ fn the_disk_budget_removes_snapshots_faster_than_a_short_period_adds_them() {
     };
     assert!((15..=22).contains(&snapshots.len()), "{}", snapshots.len());
 }
+
+#[test]
+fn low_disk_space_limits_periodic_snapshots_only_while_the_store_is_up() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.settings.retention.period_s = 1;
+    let mut cluster = cluster.create_world();
+    cluster.run_for(10 * SECOND);
+    cluster.edit_store_status(to_store(0), |status| {
+        (status.disk_bytes, status.free_bytes) = (7 << 30, Some(3 << 30));
+    });
+    cluster.run_for(10 * SECOND);
+    assert_eq!(list_retained(&mut cluster).len(), 1);
+    assert!(cluster.get_status().warnings[0].contains("store-0 is low on disk space"));
+    cluster.kill_node(to_store(0));
+    cluster.run_for(45 * SECOND);
+    assert!(list_retained(&mut cluster).len() > 35);
+}
+
+#[test]
+fn no_policy_removes_the_world_that_a_restore_replaced() {
+    // With a period of 0, the replaced snapshot is also a periodic one.
+    for (period_s, disk_bytes) in [(86_400, 0), (300, u64::MAX), (0, u64::MAX)] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        cluster.settings.retention.period_s = period_s;
+        let mut cluster = cluster.create_world();
+        let id = expect_snapshot(cluster.run_request(build_create_request(false, "old"))).id;
+        cluster.edit_store_status(to_store(0), move |status| status.disk_bytes = disk_bytes);
+        cluster.run_for(SECOND);
+        cluster.edit_server_status(to_server(0), |status| {
+            status.parts.retain(|_| status.generation > 1);
+        });
+        cluster.run_for(SECOND);
+        let replaced_id = cluster.newest.complete;
+        expect_snapshot(cluster.run_request(AdminRequest::RestoreSnapshot { id }));
+        cluster.run_for(65 * SECOND);
+        let expected = [(id, "old".into()), (replaced_id, format!("before-restore-of-{id}"))];
+        assert_eq!(list_named(&mut cluster), expected, "period_s={period_s}");
+    }
+}

@@ -4,6 +4,7 @@ use super::cluster::{Cluster, SHARDS};
 use super::{SECOND, build_cluster};
 use crate::archive::{FetchEvent, LayerId};
 use crate::disk::Disk;
+use crate::store::space::SHARED_RESERVE_BYTES;
 
 /// Returns the bytes that a restore of the newest snapshot reads from store 0.
 fn measure_restore_bytes(cluster: &mut Cluster) -> usize {
@@ -137,4 +138,29 @@ fn the_pins_survive_a_power_loss_and_an_older_placement() {
     cluster.disks[0].lose_power();
     cluster.start_store(0);
     assert_eq!(cluster.get_status(0).pins, Some(expected));
+}
+
+#[test]
+fn a_store_that_pins_have_filled_leaves_a_reserve_and_recovers_when_they_are_released() {
+    let mut cluster = build_cluster(1, 10);
+    cluster.disks[0].set_capacity(SHARED_RESERVE_BYTES + (256 << 10));
+    let mut has_warned = false;
+    for _ in 0..1_000 {
+        let status = cluster.get_status(0);
+        if status.disk_error.is_some() {
+            break;
+        }
+        has_warned |= status.is_low_on_space();
+        cluster.pin_snapshot();
+        cluster.complete_snapshots(3);
+    }
+    assert!(has_warned && cluster.get_status(0).disk_error.is_some());
+    cluster.complete_snapshots(100);
+    // The store's own list of pins is among the small files for which the reserve exists.
+    assert!(cluster.disks[0].measure_free_bytes() > Some(SHARED_RESERVE_BYTES - 4096));
+
+    cluster.change_placement(|placement| placement.pinned.clear());
+    cluster.assert_replicas_converge();
+    let status = cluster.get_status(0);
+    assert!(status.disk_error.is_none() && !status.is_low_on_space(), "{status:?}");
 }

@@ -1,0 +1,87 @@
+//! Keeps a store from filling its file system.
+//!
+//! Freeing space takes space: the managers must commit the release of a snapshot, and compaction
+//! must copy what is still live. So as free space shrinks, its users stop in this order:
+//!
+//! 1. Retention removes periodic snapshots ([`StoreStatus::is_low_on_space`]).
+//! 2. The store refuses new layers, and reports a disk error.
+//! 3. Compaction stops, which leaves [`SHARED_RESERVE_BYTES`].
+
+use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::file::FileKind;
+use crate::disk::Disk;
+use crate::protocol::control::StoreStatus;
+
+/// For a manager's log and the cluster directory's small files, which may share the file system.
+pub(super) const SHARED_RESERVE_BYTES: u64 = 4 << 20;
+/// Compaction alone may use free space of the archive's size divided by this, up to the maximum.
+const COMPACTION_RESERVE_DIVISOR: u64 = 8;
+const MAX_COMPACTION_RESERVE_BYTES: u64 = 2 << 30;
+const UNLIMITED: u64 = u64::MAX;
+
+impl StoreStatus {
+    /// Returns whether the archive fills over two thirds of the space that it could have.
+    pub fn is_low_on_space(&self) -> bool {
+        self.free_bytes.is_some_and(|free_bytes| is_low(free_bytes, self.disk_bytes))
+    }
+}
+
+fn is_low(free_bytes: u64, archive_bytes: u64) -> bool {
+    free_bytes < SHARED_RESERVE_BYTES + archive_bytes / 2
+}
+
+/// Shared by a store's files. Measuring may block, so the jobs that write and remove files do it.
+pub(super) struct Space {
+    free_bytes: AtomicU64,
+    archive_bytes: AtomicU64,
+}
+
+impl Default for Space {
+    fn default() -> Self {
+        Self { free_bytes: UNLIMITED.into(), archive_bytes: 0.into() }
+    }
+}
+
+impl Space {
+    /// Returns the result of the last measurement.
+    pub fn get_free_bytes(&self) -> Option<u64> {
+        Some(self.free_bytes.load(Relaxed)).filter(|free_bytes| *free_bytes != UNLIMITED)
+    }
+
+    pub fn measure_free_bytes(&self, disk: &dyn Disk) -> u64 {
+        let free_bytes = disk.measure_free_bytes().unwrap_or(UNLIMITED);
+        self.free_bytes.store(free_bytes, Relaxed);
+        free_bytes
+    }
+
+    pub fn set_archive_bytes(&self, archive_bytes: u64) {
+        self.archive_bytes.store(archive_bytes, Relaxed);
+    }
+
+    /// See [`StoreStatus::is_low_on_space`].
+    pub fn is_low(&self) -> bool {
+        is_low(self.free_bytes.load(Relaxed), self.archive_bytes.load(Relaxed))
+    }
+
+    /// Fails if appending `byte_count` bytes to a file of `kind` would use reserved space.
+    pub fn check_append(&self, disk: &dyn Disk, kind: FileKind, byte_count: u64) -> io::Result<()> {
+        let compaction_bytes = self.archive_bytes.load(Relaxed) / COMPACTION_RESERVE_DIVISOR;
+        // The maximum, unlike a sum, gives an empty frame that probes the disk the same result.
+        let needed_bytes = SHARED_RESERVE_BYTES
+            + match kind {
+                FileKind::Pack => byte_count,
+                _ => byte_count.max(compaction_bytes.min(MAX_COMPACTION_RESERVE_BYTES)),
+            };
+        let free_bytes = self.measure_free_bytes(disk);
+        if free_bytes < needed_bytes {
+            let message = format!(
+                "No space left on device: {free_bytes} bytes are free, and a write needs {needed_bytes}"
+            );
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        Ok(())
+    }
+}
