@@ -35,10 +35,12 @@ pub enum Defect {
     CountBrokenChain,
     /// A restarted manager votes before it has caught up.
     SkipRestartRule,
+    /// A restarted manager joins without the leader's reply, and without a higher term.
+    SkipTermFence,
 }
 
 impl Defect {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::SkipColorCheck,
         Self::SkipInFlightLog,
         Self::SkipLateMessages,
@@ -54,6 +56,7 @@ impl Defect {
         Self::SkipFsync,
         Self::CountBrokenChain,
         Self::SkipRestartRule,
+        Self::SkipTermFence,
     ];
 }
 

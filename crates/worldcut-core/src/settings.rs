@@ -1,6 +1,7 @@
 //! Tunable settings, as named by `--set section.key=value`.
 
 use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -32,6 +33,9 @@ pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 /// How long a heartbeat that is due may wait for its node to wake for another reason. It is one
 /// tick, so a running server's heartbeats cost neither a wake-up nor, behind a relay, a packet.
 pub const HEARTBEAT_SLACK: Duration = TICK_PERIOD;
+
+/// The supported numbers of voting managers.
+pub const VOTER_COUNTS: RangeInclusive<usize> = 3..=5;
 
 /// Every setting of a cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

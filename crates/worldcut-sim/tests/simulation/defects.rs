@@ -3,8 +3,8 @@
 use worldcut_core::defect::Defect;
 use worldcut_sim::{Check, Plan, run_plan};
 
-use crate::rules;
 use crate::support::*;
+use crate::{managers, rules};
 
 /// Every defect that random seeds find needs far fewer than this.
 const MAX_SEED_COUNT: u64 = 1_000;
@@ -45,6 +45,9 @@ fn get_detection(defect: Defect) -> (Check, Detector) {
         Defect::SkipFsync => (Check::Replication, Seeds),
         Defect::CountBrokenChain => {
             (Check::Replication, Scenario(rules::write_to_a_replica_with_a_gap))
+        }
+        Defect::SkipTermFence => {
+            (Check::Liveness, Scenario(managers::forget_an_acknowledgement_of_a_paused_leader))
         }
         Defect::SkipRestartRule => {
             (Check::Liveness, Scenario(rules::restart_a_manager_with_an_old_disk))

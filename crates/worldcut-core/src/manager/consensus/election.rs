@@ -1,28 +1,29 @@
 //! Counts a vote only if its voter still remembers it once a majority has voted.
 //!
-//! With five voters the restart rule does not need the candidate's reply. A voter that loses its
+//! From four voters up, the restart rule does not need the candidate's reply. A voter that loses its
 //! disk could then forget a vote that only the candidate knows of, and help to elect another leader
 //! in the same term. Once a majority has the term, every later restart learns it from one of them.
 
 use raft::StateRole;
 use raft::prelude::{Message as RaftMessage, MessageType};
 
+use super::restart::compute_restart_quorum;
 use super::{PeerMessage, Replica, send_to_peer, to_node_id, to_raft_id};
 use crate::ids::NodeId;
 use crate::manager::Event;
 use crate::node::Effects;
 
-/// With this many voters or fewer, a restarted one needs a reply from every other.
-const MAX_UNANIMOUS_VOTER_COUNT: usize = 4;
-
 impl Replica {
     /// Returns whether `message` is a vote for this candidate that needs a confirmation.
     pub(super) fn is_unconfirmed_vote(&self, message: &RaftMessage) -> bool {
-        message.get_msg_type() == MessageType::MsgRequestVoteResponse
-            && !message.reject
+        if message.get_msg_type() != MessageType::MsgRequestVoteResponse {
+            return false;
+        }
+        let voter_count = self.list_voters().len();
+        !message.reject
             && message.term == self.get_term()
             && self.node.raft.state == StateRole::Candidate
-            && self.list_voters().len() > MAX_UNANIMOUS_VOTER_COUNT
+            && compute_restart_quorum(voter_count) < voter_count
     }
 
     /// Holds `vote`, and asks for confirmations if the held votes and its own are a majority.

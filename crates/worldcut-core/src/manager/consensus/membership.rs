@@ -1,4 +1,9 @@
 //! Keeps Raft's membership equal to the topology's managers, with live ones as the voters.
+//!
+//! A change is *settled* once a later proposal has been committed. Until then a candidate that has
+//! not applied the change can still win among the old voters, so the restart rule must hear those
+//! too. Every replica takes a checkpoint at that proposal, which drops the old voters from its log.
+//! A new member needs that checkpoint as well: it accepts only one that lists it.
 
 use std::collections::BTreeSet;
 
@@ -8,6 +13,7 @@ use super::{Replica, to_node_id, to_raft_id};
 use crate::ids::NodeId;
 use crate::manager::health::Health;
 use crate::node::Time;
+use crate::settings::VOTER_COUNTS;
 
 /// The most committed entries that a standby may lack when it is promoted.
 const MAX_STANDBY_LAG: u64 = 16;
@@ -20,8 +26,8 @@ impl Replica {
 
     /// Proposes the next step towards a membership of `managers`, if the leader can propose.
     ///
-    /// A voter is demoted before its successor is promoted. Two live voters survive the restart of
-    /// either one; three live voters and a dead one do not.
+    /// A dead voter uses up the one absence that the restart rule tolerates. So it is demoted before
+    /// its successor is promoted, and also without a successor while more than three voters remain.
     pub fn update_membership(
         &mut self,
         now: Time,
@@ -32,28 +38,41 @@ impl Replica {
         if !self.can_propose() || self.node.raft.has_pending_conf() {
             return;
         }
+        if self.is_membership_unsettled {
+            return self.propose_changes(&[]);
+        }
         let (voters, members) = (self.list_voters(), self.list_members());
         let mut standbys = members.iter().copied().filter(|member| !voters.contains(member));
         let is_ready =
             |standby: &NodeId| managers.contains(standby) && self.is_current(now, *standby);
         let successor = standbys.clone().find(is_ready);
-        let departing = voters.iter().copied().find(|voter| {
+        let is_departing = |voter: &NodeId| {
             !managers.contains(voter)
                 || self.get_silence(now, *voter).min(health.clock) > health.timeout
-        });
-        let surplus = departing.or(voters.last().copied()).filter(|_| voters.len() > voter_count);
+        };
+        let can_demote = voters.len() + usize::from(successor.is_some()) > *VOTER_COUNTS.start();
+        let mut demotable =
+            voters.iter().copied().filter(|voter| self.has_quorum_without(now, *voter));
+        let surplus = demotable.clone().next_back().filter(|_| voters.len() > voter_count);
+        let departing = demotable.find(is_departing).filter(|_| can_demote);
         if let Some(added) = managers.difference(&members).next() {
             self.propose_membership(ConfChangeType::AddLearnerNode, *added);
-        } else if let Some(successor) = successor.filter(|_| voters.len() < voter_count) {
-            self.propose_membership(ConfChangeType::AddNode, successor);
-        } else if let Some(departing) = departing.filter(|_| successor.is_some()).or(surplus) {
+        } else if let Some(departing) = departing.or(surplus) {
             match to_raft_id(departing) == self.node.raft.id {
                 true => self.resign(now),
                 false => self.propose_membership(ConfChangeType::AddLearnerNode, departing),
             }
+        } else if let Some(successor) = successor.filter(|_| voters.len() < voter_count) {
+            self.propose_membership(ConfChangeType::AddNode, successor);
         } else if let Some(removed) = standbys.find(|standby| !managers.contains(standby)) {
             self.propose_membership(ConfChangeType::RemoveNode, removed);
         }
+    }
+
+    fn has_quorum_without(&self, now: Time, voter: NodeId) -> bool {
+        let mut others = self.list_voters();
+        others.retain(|other| *other != voter);
+        self.has_majority_contact(now, &others)
     }
 
     fn is_current(&self, now: Time, standby: NodeId) -> bool {

@@ -37,10 +37,12 @@ const DISK_RETRY_DELAY: Duration = Duration::from_millis(500);
 #[derive(Serialize, Deserialize)]
 enum PeerMessage {
     Raft(Box<Protobuf<raft::prelude::Message>>),
-    /// From a restarted manager, whose most complete log ends at `position`.
+    /// From a restarted manager, whose most complete log ends at `position`. The receiver makes
+    /// `fence_term` or a higher term durable.
     Probe {
         nonce: u64,
         position: LogPosition,
+        fence_term: Option<u64>,
     },
     /// `log` is present if it is more complete than the probe's.
     ProbeReply {
@@ -89,8 +91,8 @@ pub struct Consensus {
     disk: Arc<dyn Disk>,
     rng: Pcg64Mcg,
     phase: Phase,
-    /// A stopped replica's write is still running, so no other may start.
-    has_abandoned_write: bool,
+    /// The write of a fence or of a stopped replica is still running, so no other may start.
+    is_writing: bool,
     /// Why the last replica stopped, until another one has written its log.
     stop_cause: Option<String>,
 }
@@ -118,7 +120,7 @@ impl Consensus {
             disk,
             rng,
             phase: Phase::Restarted(Box::new(restart)),
-            has_abandoned_write: false,
+            is_writing: false,
             stop_cause: None,
         })
     }
@@ -159,7 +161,7 @@ impl Consensus {
         match (codec::decode(bytes), &mut self.phase) {
             (Ok(PeerMessage::Raft(message)), Phase::Running(replica)) => {
                 match replica.has_lost_entries(&message.0) {
-                    true => self.stop_replica(now, "its log lacks acknowledged entries".into()),
+                    true => self.leave_quorum(now, "its log lacks acknowledged entries".into()),
                     false => replica.handle_message(now, message.0, effects),
                 }
             }
@@ -169,8 +171,13 @@ impl Consensus {
             (Ok(PeerMessage::VoteConfirmed { term }), Phase::Running(replica)) => {
                 replica.count_vote(from, term);
             }
-            (Ok(PeerMessage::Probe { nonce, position }), _) => {
-                let (state, image) = self.get_peer_state();
+            (Ok(PeerMessage::Probe { nonce, position, fence_term }), phase) => {
+                match (phase, fence_term) {
+                    (Phase::Restarted(restart), Some(term)) => restart.accept_fence(term),
+                    (Phase::Running(replica), Some(term)) => replica.accept_fence(term),
+                    (_, None) => {}
+                }
+                let (state, image) = self.get_peer_state(now);
                 let log = (image.get_position() > position).then(|| Box::new(image.clone()));
                 send_to_peer(from, &PeerMessage::ProbeReply { nonce, state, log }, effects);
             }
@@ -182,16 +189,10 @@ impl Consensus {
         }
     }
 
-    fn get_peer_state(&self) -> (PeerState, &Image) {
+    fn get_peer_state(&self, now: Time) -> (PeerState, &Image) {
         match &self.phase {
-            Phase::Restarted(restart) => {
-                let term = restart.image.hard_state.0.term;
-                (PeerState { term, is_restarted: true, is_leader: false }, &restart.image)
-            }
-            Phase::Running(replica) => {
-                let (term, is_leader) = (replica.get_term(), replica.is_leader());
-                (PeerState { term, is_restarted: false, is_leader }, replica.node.store())
-            }
+            Phase::Restarted(restart) => (restart.get_state(), &restart.image),
+            Phase::Running(replica) => (replica.get_state(now), replica.node.store()),
         }
     }
 
@@ -201,36 +202,41 @@ impl Consensus {
         result: io::Result<()>,
         effects: &mut Effects<Event>,
     ) {
-        if let Phase::Running(replica) = &mut self.phase {
-            match result {
-                Ok(()) => {
-                    self.stop_cause = None;
-                    replica.finish_write(effects);
-                }
-                Err(error) => self.stop_replica(now, format!("cannot write its log: {error}")),
+        match (&mut self.phase, result) {
+            (Phase::Running(replica), Ok(())) => {
+                self.stop_cause = None;
+                replica.finish_write(effects);
             }
+            (Phase::Restarted(restart), Ok(())) => restart.finish_write(),
+            (_, Err(error)) => self.leave_quorum(now, format!("cannot write its log: {error}")),
         }
-        self.has_abandoned_write = false;
+        self.is_writing = false;
     }
 
-    fn stop_replica(&mut self, now: Time, cause: String) {
-        let Phase::Running(replica) = &self.phase else { return };
+    /// Stops the replica, if it runs, and delays the next write.
+    fn leave_quorum(&mut self, now: Time, cause: String) {
         if self.stop_cause.as_ref() != Some(&cause) {
             tracing::error!("{} leaves the quorum: {cause}", self.config.id);
         }
         self.stop_cause = Some(cause);
-        self.has_abandoned_write = replica.is_writing();
-        let (image, retry_time) = (replica.node.store().clone(), now + DISK_RETRY_DELAY);
-        let restart = Restart::new(self.config.id, self.rng.random(), image, retry_time, None);
-        self.phase = Phase::Restarted(Box::new(restart));
+        let retry_time = now + DISK_RETRY_DELAY;
+        match &mut self.phase {
+            Phase::Restarted(restart) => restart.earliest_join_time = retry_time,
+            Phase::Running(replica) => {
+                self.is_writing = replica.is_writing();
+                let (nonce, image) = (self.rng.random(), replica.node.store().clone());
+                let restart = Restart::new(self.config.id, nonce, image, retry_time, None);
+                self.phase = Phase::Restarted(Box::new(restart));
+            }
+        }
     }
 
     /// Returns the time of the next call.
     pub fn poll(&mut self, now: Time, effects: &mut Effects<Event>) -> Time {
         if self.get_replica().is_some_and(|replica| replica.is_write_overdue()) {
-            self.stop_replica(now, "a write to its log has timed out".into());
+            self.leave_quorum(now, "a write to its log has timed out".into());
         }
-        self.join_if_allowed(now);
+        self.advance_restart(now, effects);
         match &mut self.phase {
             Phase::Restarted(restart) => {
                 restart.send_probes(now, self.config.topology.list_nodes(Role::Manager), effects);
@@ -244,14 +250,23 @@ impl Consensus {
         }
     }
 
-    fn join_if_allowed(&mut self, now: Time) {
-        let Phase::Restarted(restart) = &self.phase else { return };
-        if self.has_abandoned_write || now < restart.earliest_join_time {
+    /// Joins Raft if the restart rule allows it, and otherwise writes any fence that is due.
+    fn advance_restart(&mut self, now: Time, effects: &mut Effects<Event>) {
+        let Phase::Restarted(restart) = &mut self.phase else { return };
+        if self.is_writing || now < restart.earliest_join_time {
             return;
         }
         let image = match restart.find_obstacle(self.may_create_world) {
             _ if self.config.defects.contains(Defect::SkipRestartRule) => restart.image.clone(),
-            Some(_) => return,
+            Some(_)
+                if self.config.defects.contains(Defect::SkipTermFence) && restart.needs_fence() =>
+            {
+                restart.build_image()
+            }
+            Some(_) => {
+                self.is_writing = restart.write_fence(&self.disk, effects);
+                return;
+            }
             None => restart.build_image(),
         };
         tracing::debug!("joining Raft at log position {:?}", image.get_position());

@@ -12,6 +12,7 @@ use rand_pcg::Pcg64Mcg;
 
 use super::backoff::ElectionBackoff;
 use super::image::{self, Append, Image, Protobuf};
+use super::restart::{PeerRole, PeerState};
 use super::{PeerMessage, apply_entry, send_to_peer, to_node_id, to_raft_id};
 use crate::codec;
 use crate::disk::{Disk, encode_record};
@@ -35,6 +36,8 @@ struct Batch {
     /// Whether `bytes` replace the file instead of extending it.
     is_replacement: bool,
     ready_number: u64,
+    /// The term that the file holds after this write.
+    term: u64,
     messages: Vec<RaftMessage>,
 }
 
@@ -57,11 +60,14 @@ pub struct Replica {
     pending: Batch,
     writing: Option<Batch>,
     write_tick_count: u32,
-    has_written: bool,
+    /// 0 until the first write has finished.
+    synced_term: u64,
     appended_bytes: usize,
     max_log_bytes: usize,
     /// Replaces the log's prefix once that prefix is on the local disk.
     next_checkpoint: Option<Snapshot>,
+    /// No proposal has been applied since the last membership change. See [`super::membership`].
+    pub(super) is_membership_unsettled: bool,
     heard_times: BTreeMap<u64, Time>,
     /// See [`super::election`].
     pub(super) held_votes: BTreeMap<NodeId, RaftMessage>,
@@ -105,10 +111,11 @@ impl Replica {
             pending: Batch::default(),
             writing: None,
             write_tick_count: 0,
-            has_written: false,
+            synced_term: 0,
             appended_bytes: 0,
             max_log_bytes: node_config.settings.manager.max_log_bytes,
             next_checkpoint: None,
+            is_membership_unsettled: false,
             heard_times: BTreeMap::new(),
             held_votes: BTreeMap::new(),
             confirmed: (0, 0),
@@ -128,6 +135,24 @@ impl Replica {
 
     pub fn is_leader(&self) -> bool {
         self.node.raft.state == StateRole::Leader
+    }
+
+    pub(super) fn get_state(&self, now: Time) -> PeerState {
+        let role = match self.get_leader() {
+            _ if self.is_leader() => PeerRole::Leader,
+            Some(leader) if self.is_in_contact(now, leader) => PeerRole::Follower,
+            _ => PeerRole::Leaderless,
+        };
+        PeerState { term: self.get_term(), synced_term: self.synced_term, role }
+    }
+
+    /// Rejects the leaders and candidates of every term below `term` from now on.
+    pub(super) fn accept_fence(&mut self, term: u64) {
+        if term > self.get_term() {
+            // The skipped terms are not failed elections.
+            self.led_term += term - self.get_term();
+            self.node.raft.become_follower(term, INVALID_ID);
+        }
     }
 
     /// Returns whether this replica leads, and has applied every entry of earlier terms.
@@ -170,7 +195,10 @@ impl Replica {
     }
 
     pub fn has_quorum_contact(&self, now: Time) -> bool {
-        let voters = self.list_voters();
+        self.has_majority_contact(now, &self.list_voters())
+    }
+
+    pub(super) fn has_majority_contact(&self, now: Time, voters: &[NodeId]) -> bool {
         voters.iter().filter(|voter| self.is_in_contact(now, **voter)).count() > voters.len() / 2
     }
 
@@ -329,6 +357,7 @@ impl Replica {
             self.catalog = image.decode_catalog();
             self.applied_index = image.get_checkpoint_index();
             self.next_checkpoint = None;
+            self.is_membership_unsettled = false;
             *self.node.mut_store() = image;
             self.rewrite_file();
         }
@@ -338,7 +367,7 @@ impl Replica {
         }
         // A heartbeat response promises no entry, so a slow disk need not look like a dead peer.
         let is_urgent = |message: &RaftMessage| {
-            self.has_written && message.get_msg_type() == MessageType::MsgHeartbeatResponse
+            self.synced_term > 0 && message.get_msg_type() == MessageType::MsgHeartbeatResponse
         };
         let (urgent, held): (Vec<_>, _) =
             ready.take_persisted_messages().into_iter().partition(is_urgent);
@@ -358,14 +387,14 @@ impl Replica {
             self.appended_bytes += entry.data.len();
             if let Some(change) = image::parse_membership_change(&entry) {
                 self.apply_membership_change(&change);
+            } else if !entry.data.is_empty() && mem::take(&mut self.is_membership_unsettled) {
+                self.take_checkpoint();
             }
         }
         let log = &self.node.raft.raft_log;
         self.node.advance_apply_to(log.committed.min(log.persisted));
     }
 
-    /// Takes a checkpoint too: a new member accepts only one that lists it, and the restart rule
-    /// waits for the voters of the checkpoint.
     fn apply_membership_change(&mut self, change: &ConfChange) {
         self.node.apply_conf_change(change).expect("the leader proposes valid changes");
         // A voter can be elected before it knows that its demotion is committed. The library would
@@ -373,7 +402,7 @@ impl Replica {
         if self.is_leader() && !self.node.raft.promotable() {
             self.node.raft.become_follower(self.get_term(), INVALID_ID);
         }
-        self.take_checkpoint();
+        self.is_membership_unsettled = true;
     }
 
     fn take_checkpoint(&mut self) {
@@ -387,7 +416,8 @@ impl Replica {
 
     fn compact_log(&mut self) {
         let checkpoint_bytes = self.node.store().checkpoint.0.data.len();
-        if self.appended_bytes > checkpoint_bytes.max(self.max_log_bytes) {
+        let is_due = self.appended_bytes > checkpoint_bytes.max(self.max_log_bytes);
+        if is_due && !self.is_membership_unsettled {
             self.take_checkpoint();
         }
         let durable_index = self.node.raft.raft_log.applied;
@@ -418,12 +448,12 @@ impl Replica {
         let (disk, bytes) = (self.disk.clone(), mem::take(&mut batch.bytes));
         let write = if batch.is_replacement { image::replace_file } else { image::append_to_file };
         effects.spawn(JobClass::Urgent, move || Event(write(&*disk, &bytes)));
-        self.writing = Some(batch);
+        self.writing = Some(Batch { term: self.node.store().hard_state.0.term, ..batch });
     }
 
     pub fn finish_write(&mut self, effects: &mut Effects<Event>) {
         let batch = self.writing.take().expect("one write is outstanding");
-        self.has_written = true;
+        self.synced_term = batch.term;
         self.write_tick_count = 0;
         self.finish_batch(batch, effects);
     }

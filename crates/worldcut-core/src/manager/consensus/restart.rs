@@ -1,24 +1,33 @@
 //! The restart rule. A manager cannot tell that its disk is old, so after any start it stays out
 //! of Raft until it has copied whatever it may have promised before.
 //!
-//! It probes its peers, and may join when it has fresh replies from either
+//! It probes its peers. A *restart quorum* is `n - majority + 2` of the `n` voters, so it shares two
+//! voters with any majority, and one of those has a current disk. The manager counts itself, and
+//! may join when it has fresh replies from
 //!
-//! - every other voter; or
-//! - a majority of the voters, none of them restarted, and the leader of their highest term.
+//! - every voter; or
+//! - the leader of the highest term reported, and a restart quorum or a running majority; or
+//! - a restart quorum that has synced a *fence*: a term above all that such a quorum reported.
 //!
 //! It then takes the most complete log and the highest term, and does not vote in that term.
+//!
+//! The fence replaces the leader's reply. A partitioned leader may hold an acknowledgement that a
+//! stale disk has forgotten, and could commit that entry with one more. After the fence too few
+//! voters accept its term.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use raft::prelude::ConfState;
 use serde::{Deserialize, Serialize};
 
-use super::image::{INITIAL_POSITION, Image, LogPosition, build_checkpoint};
+use super::image::{INITIAL_POSITION, Image, LogPosition, build_checkpoint, replace_file};
 use super::{PeerMessage, send_to_peer, to_raft_id};
+use crate::disk::Disk;
 use crate::ids::NodeId;
 use crate::manager::{Event, join_names};
-use crate::node::{Effects, Time};
+use crate::node::{Effects, JobClass, Time};
 
 const PROBE_PERIOD: Duration = Duration::from_millis(100);
 
@@ -28,22 +37,48 @@ const REPLY_LIFETIME: Duration = Duration::from_secs(2);
 /// Added to the term and index by `manager recover`, to pass any that the lost managers reached.
 const FORCED_POSITION_STEP: LogPosition = (1 << 20, 1 << 32);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PeerRole {
+    /// Restarted with an empty disk.
+    Wiped,
+    Restarted,
+    /// Running, but not in contact with a leader.
+    Leaderless,
+    Follower,
+    Leader,
+}
+
 /// A manager's answer to a probe.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PeerState {
     pub term: u64,
-    pub is_restarted: bool,
-    pub is_leader: bool,
+    /// The highest term that it has made durable since it last restarted or joined.
+    pub synced_term: u64,
+    pub role: PeerRole,
+}
+
+/// Returns the size of a restart quorum: 3 of 3 voters, 3 of 4, or 4 of 5.
+pub fn compute_restart_quorum(voter_count: usize) -> usize {
+    let majority = voter_count / 2 + 1;
+    voter_count.min(voter_count + 2 - majority)
 }
 
 pub struct Restart {
     id: NodeId,
+    role: PeerRole,
     /// Identifies the replies that were sent after this restart.
     nonce: u64,
     /// The most complete log so far, with the highest term so far.
     pub image: Image,
     replies: BTreeMap<NodeId, PeerState>,
     reply_times: BTreeMap<NodeId, Time>,
+    /// The fence that this manager waits for. It is valid for the voters of `image`.
+    fence_term: Option<u64>,
+    /// The highest fence that this manager or a peer waits for.
+    term_to_sync: u64,
+    synced_term: u64,
+    /// The term that the outstanding write makes durable.
+    writing_term: Option<u64>,
     pub earliest_join_time: Time,
     pub next_probe_time: Time,
     /// See [`crate::manager::ManagerOptions::forced_voters`].
@@ -58,16 +93,27 @@ impl Restart {
         earliest_join_time: Time,
         survivors: Option<BTreeSet<NodeId>>,
     ) -> Self {
+        let is_empty = image.get_position() == INITIAL_POSITION;
         Self {
             id,
+            role: if is_empty { PeerRole::Wiped } else { PeerRole::Restarted },
             nonce,
             image,
             replies: BTreeMap::new(),
             reply_times: BTreeMap::new(),
+            fence_term: None,
+            term_to_sync: 0,
+            synced_term: 0,
+            writing_term: None,
             earliest_join_time,
             next_probe_time: earliest_join_time,
             survivors,
         }
+    }
+
+    pub fn get_state(&self) -> PeerState {
+        let (term, synced_term) = (self.image.hard_state.0.term, self.synced_term);
+        PeerState { term, synced_term, role: self.role }
     }
 
     pub fn send_probes(
@@ -83,7 +129,10 @@ impl Restart {
         self.replies.retain(|peer, _| now < self.reply_times[peer] + REPLY_LIFETIME);
         let voters = self.image.list_voter_sets().into_iter().flatten();
         let peers: BTreeSet<_> = managers.chain(voters).filter(|peer| *peer != self.id).collect();
-        let probe = PeerMessage::Probe { nonce: self.nonce, position: self.image.get_position() };
+        // A manager that cannot write the fence itself must not interrupt the others' election.
+        let fence_term = self.fence_term.filter(|term| *term <= self.synced_term);
+        let position = self.image.get_position();
+        let probe = PeerMessage::Probe { nonce: self.nonce, position, fence_term };
         for peer in peers {
             send_to_peer(peer, &probe, effects);
         }
@@ -102,6 +151,9 @@ impl Restart {
         }
         let term = self.image.hard_state.0.term.max(state.term);
         if let Some(log) = log.filter(|log| log.get_position() > self.image.get_position()) {
+            if log.list_voter_sets() != self.image.list_voter_sets() {
+                self.fence_term = None;
+            }
             self.image = log;
         }
         self.image.hard_state.0.term = term;
@@ -109,14 +161,54 @@ impl Restart {
         self.reply_times.insert(from, now);
     }
 
+    /// Returns whether a fence is all that this manager lacks. While a peer follows a leader it waits
+    /// for that leader's reply instead. An empty log cannot use a fence: its voters are a guess.
+    pub fn needs_fence(&self) -> bool {
+        self.survivors.is_none()
+            && self.image.get_position() > INITIAL_POSITION
+            && self.get_newest_role() < Some(PeerRole::Follower)
+            && self.has_restart_quorum(|_| true)
+            && !self.list_missing_voters().is_empty()
+    }
+
+    pub fn accept_fence(&mut self, term: u64) {
+        self.term_to_sync = self.term_to_sync.max(term);
+    }
+
+    /// Chooses a fence if one is needed, and starts to write the highest one. Returns whether a write
+    /// has started.
+    pub fn write_fence(&mut self, disk: &Arc<dyn Disk>, effects: &mut Effects<Event>) -> bool {
+        if self.fence_term.is_none() && self.needs_fence() {
+            let term = self.image.hard_state.0.term + 1;
+            let missing = join_names(self.list_missing_voters());
+            tracing::info!("raising the term to {term}, to join without {missing}");
+            self.fence_term = Some(term);
+            self.accept_fence(term);
+        }
+        if self.synced_term >= self.term_to_sync {
+            return false;
+        }
+        let (mut image, disk) = (self.image.clone(), disk.clone());
+        image.hard_state.0.term = image.hard_state.0.term.max(self.term_to_sync);
+        self.writing_term = Some(image.hard_state.0.term);
+        effects.spawn(JobClass::Urgent, move || Event(replace_file(&*disk, &image.encode_file())));
+        true
+    }
+
+    /// Records the success of the write that [`Self::write_fence`] started, if there is one.
+    pub fn finish_write(&mut self) {
+        if let Some(term) = self.writing_term.take() {
+            self.synced_term = term;
+            self.next_probe_time = Time::ZERO;
+            self.image.hard_state.0.term = self.image.hard_state.0.term.max(term);
+        }
+    }
+
     /// Returns why this manager may not join yet, or `None` if it may.
     pub fn find_obstacle(&self, may_create_world: bool) -> Option<String> {
         let missing = match &self.survivors {
             Some(survivors) => self.list_missing_survivors(survivors),
-            None => {
-                let sets = self.image.list_voter_sets();
-                sets.iter().flat_map(|voters| self.list_missing_voters(voters)).collect()
-            }
+            None => self.list_missing_voters(),
         };
         if !missing.is_empty() {
             return Some(format!(
@@ -133,18 +225,51 @@ impl Restart {
         })
     }
 
-    fn list_missing_voters(&self, voters: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-        let peers = || voters.iter().copied().filter(|voter| *voter != self.id);
-        let replies = peers().filter_map(|voter| self.replies.get(&voter));
-        let active_count = replies.filter(|state| !state.is_restarted).count();
-        // An acknowledgement from before the restart may yet commit an entry that only the leader
-        // holds, so a majority without the leader is not enough.
-        let newest = self.replies.values().max_by_key(|state| (state.term, state.is_leader));
-        let has_leader = newest.is_some_and(|state| state.is_leader);
-        if has_leader && active_count > voters.len() / 2 {
+    /// Returns the voters that have not replied, or none if the other replies suffice.
+    fn list_missing_voters(&self) -> BTreeSet<NodeId> {
+        let sets = self.image.list_voter_sets();
+        let has_running_majority = |voters: &BTreeSet<NodeId>| {
+            self.count_voters(voters, |state| state.role > PeerRole::Restarted) > voters.len() / 2
+        };
+        let has_leaders_log = self.get_newest_role() == Some(PeerRole::Leader)
+            && (self.has_restart_quorum(|_| true) || sets.iter().all(has_running_majority));
+        let is_synced = |term| self.has_restart_quorum(|state| state.synced_term >= term);
+        if has_leaders_log || self.fence_term.is_some_and(is_synced) {
             return BTreeSet::new();
         }
-        peers().filter(|voter| !self.replies.contains_key(voter)).collect()
+        sets.into_iter().flatten().filter(|voter| self.find_state(*voter).is_none()).collect()
+    }
+
+    /// Returns the highest role among the replies that have the highest term.
+    fn get_newest_role(&self) -> Option<PeerRole> {
+        self.replies.values().map(|state| (state.term, state.role)).max().map(|(_, role)| role)
+    }
+
+    /// Returns whether `predicate` holds for a restart quorum of every set that may be in force.
+    /// The quorum tolerates one stale disk, so only one empty disk counts.
+    fn has_restart_quorum(&self, predicate: impl Fn(&PeerState) -> bool) -> bool {
+        self.image.list_voter_sets().iter().all(|voters| {
+            let is_wiped = |state: &PeerState| predicate(state) && state.role == PeerRole::Wiped;
+            let excess_count = self.count_voters(voters, is_wiped).saturating_sub(1);
+            let count = self.count_voters(voters, &predicate) - excess_count;
+            count >= compute_restart_quorum(voters.len())
+        })
+    }
+
+    fn count_voters(
+        &self,
+        voters: &BTreeSet<NodeId>,
+        predicate: impl Fn(&PeerState) -> bool,
+    ) -> usize {
+        voters.iter().filter_map(|voter| self.find_state(*voter)).filter(predicate).count()
+    }
+
+    fn find_state(&self, manager: NodeId) -> Option<PeerState> {
+        if manager == self.id {
+            Some(self.get_state())
+        } else {
+            self.replies.get(&manager).copied()
+        }
     }
 
     /// The first survivor collects the others' logs; they wait until it leads.
@@ -153,7 +278,9 @@ impl Restart {
         if self.is_forcing_quorum() {
             return peers.filter(|peer| !self.replies.contains_key(peer)).collect();
         }
-        let is_leader = |peer: &NodeId| self.replies.get(peer).is_some_and(|state| state.is_leader);
+        let is_leader = |peer: &NodeId| {
+            self.replies.get(peer).is_some_and(|state| state.role == PeerRole::Leader)
+        };
         let has_leader = survivors.iter().any(is_leader);
         peers.take(1).filter(|_| !has_leader).collect()
     }
@@ -191,37 +318,91 @@ impl Restart {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk::MemoryDisk;
     use crate::ids::Role;
 
     const NONCE: u64 = 7;
-    const FOLLOWER: PeerState = PeerState { term: 4, is_restarted: false, is_leader: false };
-    const LEADER: PeerState = PeerState { is_leader: true, ..FOLLOWER };
-    const RESTARTED: PeerState = PeerState { is_restarted: true, ..FOLLOWER };
+    const FOLLOWER: PeerState = PeerState { term: 4, synced_term: 4, role: PeerRole::Follower };
+    const LEADER: PeerState = PeerState { role: PeerRole::Leader, ..FOLLOWER };
+    const RESTARTED: PeerState = PeerState { role: PeerRole::Restarted, ..FOLLOWER };
+    const WIPED: PeerState = PeerState { role: PeerRole::Wiped, ..FOLLOWER };
 
     /// Restarts the first of five voters, and gives it the replies of the next ones.
     fn restart_with_replies(nonce: u64, replies: &[PeerState]) -> Restart {
-        let managers = || (0..5).map(|index| NodeId::new(Role::Manager, index));
+        let members = ConfState::from((1..=5, []));
+        let image = Image::from_checkpoint(build_checkpoint(&Default::default(), (2, 9), members));
         let id = NodeId::new(Role::Manager, 0);
-        let mut restart = Restart::new(id, NONCE, Image::new(managers(), 5), Time::ZERO, None);
-        for (peer, state) in managers().skip(1).zip(replies) {
+        let mut restart = Restart::new(id, NONCE, image, Time::ZERO, None);
+        deliver_replies(&mut restart, nonce, replies);
+        restart
+    }
+
+    fn deliver_replies(restart: &mut Restart, nonce: u64, replies: &[PeerState]) {
+        for (index, state) in (1..).zip(replies) {
+            let peer = NodeId::new(Role::Manager, index);
             restart.handle_reply(Time::ZERO, peer, nonce, *state, None);
         }
+    }
+
+    /// Returns a manager that has synced the fence of term 5, which no peer has yet.
+    fn restart_with_fence() -> Restart {
+        let mut restart = restart_with_replies(NONCE, &[RESTARTED; 3]);
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new(0));
+        assert!(restart.write_fence(&disk, &mut Effects::default()));
+        restart.finish_write();
         restart
     }
 
     #[test]
-    fn joining_needs_every_peer_or_a_running_majority_with_its_newest_leader() {
+    fn joining_without_a_fence_needs_every_peer_or_a_quorum_with_its_newest_leader() {
         for (replies, may_join) in [
             (&[LEADER, FOLLOWER, FOLLOWER][..], true),
+            (&[LEADER, FOLLOWER, RESTARTED], true),
             (&[RESTARTED; 4], true),
             (&[LEADER, FOLLOWER], false),
-            (&[LEADER, FOLLOWER, RESTARTED], false),
             (&[FOLLOWER; 3], false),
+            (&[RESTARTED; 3], false),
             (&[LEADER, FOLLOWER, PeerState { term: 5, ..FOLLOWER }], false),
         ] {
             let obstacle = restart_with_replies(NONCE, replies).find_obstacle(true);
             assert_eq!(obstacle.is_none(), may_join, "{replies:?}");
         }
+    }
+
+    #[test]
+    fn a_fence_needs_a_restart_quorum_that_follows_no_leader() {
+        for (replies, expected) in [
+            (&[RESTARTED; 3][..], true),
+            (&[RESTARTED, RESTARTED, WIPED], true),
+            (&[RESTARTED, WIPED, WIPED], false),
+            (&[RESTARTED; 2], false),
+            (&[RESTARTED; 4], false),
+            (&[RESTARTED, RESTARTED, FOLLOWER], false),
+        ] {
+            assert_eq!(restart_with_replies(NONCE, replies).needs_fence(), expected, "{replies:?}");
+        }
+    }
+
+    #[test]
+    fn a_fence_counts_once_a_restart_quorum_has_synced_it() {
+        let mut restart = restart_with_fence();
+        let unsynced = PeerState { term: 5, ..RESTARTED };
+        let synced = PeerState { synced_term: 5, ..unsynced };
+        deliver_replies(&mut restart, NONCE, &[synced, synced, unsynced]);
+        assert!(restart.find_obstacle(false).is_some());
+        deliver_replies(&mut restart, NONCE, &[synced; 3]);
+        assert_eq!(restart.find_obstacle(false), None);
+    }
+
+    #[test]
+    fn a_log_with_other_voters_invalidates_the_fence() {
+        let mut restart = restart_with_fence();
+        let members = ConfState::from(([1, 2, 3, 4, 6], []));
+        let log = Image::from_checkpoint(build_checkpoint(&Default::default(), (4, 20), members));
+        let synced = PeerState { term: 5, synced_term: 5, ..RESTARTED };
+        restart.handle_reply(Time::ZERO, NodeId::new(Role::Manager, 1), NONCE, synced, Some(log));
+        deliver_replies(&mut restart, NONCE, &[synced; 3]);
+        assert!(restart.needs_fence());
     }
 
     #[test]
