@@ -65,7 +65,8 @@ struct Event {
     value: JsonText,
 }
 
-/// Removes a zone's events up to `acknowledged`, and returns the oldest of the rest.
+/// Removes a zone's events up to `acknowledged`, if its outbox has that event, and returns the
+/// oldest of the rest.
 #[derive(Serialize, Deserialize, Message)]
 #[worldcut(tag = MAX_TAG + 111, reply = Events, crate = super)]
 struct ReadEvents {
@@ -157,8 +158,12 @@ fn read_events(context: &mut Context, request: ReadEvents) -> Outcome<ReadEvents
         let message = format!("`acknowledged` is {id}, not an event of shard {}", request.shard);
         return Err(Error::new(Error::INVALID_ACTION, message));
     }
+    // After a restore, the id can be from another history, in which the consumer read none of the
+    // lower ids that this outbox has.
+    let is_in_outbox = |id: &UniqueId| context.read_row(RowKey::new(tag::EVENT, id.0)).is_some();
+    let last_id = request.acknowledged.filter(is_in_outbox);
     let ids = context.list_released_events().map(|event| event.id);
-    let acknowledged: Vec<_> = ids.take_while(|id| Some(*id) <= request.acknowledged).collect();
+    let acknowledged: Vec<_> = ids.take_while(|id| Some(*id) <= last_id).collect();
     for id in acknowledged {
         context.remove_row(RowKey::new(tag::EVENT, id.0));
     }

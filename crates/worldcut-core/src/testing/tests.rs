@@ -240,6 +240,17 @@ fn an_event_is_released_only_after_its_snapshot_and_repeated_until_acknowledged(
 }
 
 #[test]
+fn acknowledging_an_event_of_another_history_removes_none() {
+    let (mut world, player) = create_outbox_world();
+    world.run_action(player, json!({"kind": "announce", "text": "unread"})).unwrap();
+    world.take_snapshot();
+    let undone_id = world.run_handler(player, |cx| cx.publish_event("undone")).unwrap();
+    world.roll_back();
+    let events = read_events(&mut world, &json!(undone_id));
+    assert_eq!(Vec::from_iter(events.iter().map(|event| &event["value"]["text"])), ["unread"]);
+}
+
+#[test]
 fn the_outbox_refuses_players_foreign_ids_large_events_and_overflow() {
     let (mut world, player) = create_outbox_world();
     let read = json!({"kind": "read_events", "shard": 1, "acknowledged": "16384"});
