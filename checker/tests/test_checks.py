@@ -220,6 +220,19 @@ def recover_managers(run: Run, generation: int) -> None:
     run.insert_events("settled", command, build_status(generation, 10))
 
 
+def miss_restores(run: Run, snapshot_ids: list[int], restored: int) -> None:
+    """B is offline from before the first restore until after those of `snapshot_ids`."""
+    run.remove_events("restored B")
+    events: list[Json] = []
+    for generation, snapshot_id in enumerate(snapshot_ids, 4):
+        output = {"id": 10 * generation, "generation": generation}
+        command = run_command(f"snapshot restore {snapshot_id}", output)
+        events += [{"event": "command_start", "arguments": command["arguments"]}, command]
+        run.exports[output["id"]] = run.exports[snapshot_id]
+    sync = receive_sync(2, 3 + len(snapshot_ids), 1, restored=restored)
+    run.insert_events("settled", *events, sync)
+
+
 def publish_events(run: Run, *deliveries: list[Json], acknowledged: str | None = None) -> None:
     """A publishes the numbers 1 and 2 in epochs 8 and 9. B reads each of `deliveries`."""
     events = []
@@ -293,6 +306,10 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("A in snapshot 7 has 68 gold", include_later_action),
     ("A in snapshot 7 has these excess counts", move_item),
     # Sessions
+    ("gives a wrong outcome", lambda run: run.edit_frame("restored B", restored=8)),
+    ("gives a wrong outcome", lambda run: run.edit_frame("restored B", restored=3)),
+    ("gives a wrong outcome", lambda run: miss_restores(run, [8], restored=7)),
+    ("gives a wrong outcome", lambda run: miss_restores(run, [8, 10], restored=10)),
     ("precedes `sync`", lambda run: run.remove_events("sync A")),
     ("names another actor", lambda run: run.edit_frame("sync A", actor="B")),
     ("a frame has the wrong shape", lambda run: run.edit_frame("sync A", actor=7)),
@@ -387,6 +404,15 @@ VARIATIONS: list[Callable[[Run], object]] = [
 def test_a_correct_history_has_no_violation(vary: Callable[[Run], object], tmp_path: Path) -> None:
     run = build_run()
     vary(run)
+    assert run.list_violations(tmp_path) == []
+
+
+@pytest.mark.parametrize(("snapshot_ids", "restored"), [([8], 8), ([10], 7), ([8, 10], 7)])
+def test_a_restore_can_be_undone_and_redone(
+    snapshot_ids: list[int], restored: int, tmp_path: Path
+) -> None:
+    run = build_run()
+    miss_restores(run, snapshot_ids, restored)
     assert run.list_violations(tmp_path) == []
 
 

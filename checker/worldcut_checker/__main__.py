@@ -12,7 +12,7 @@ from random import Random
 from .acceptance import run_acceptance
 from .checks import check_history
 from .cluster import Cluster
-from .faults import FAULTS, GAME_FAULTS, HOST_FAULTS, SATURATION_FAULTS
+from .faults import FAULTS, GAME_FAULTS, HOST_FAULTS, OVERLAP_FAULTS, SATURATION_FAULTS
 from .history import History
 from .hosts import HostCluster, enter_namespaces
 from .runs import run_attached, run_faults
@@ -22,6 +22,7 @@ from .upgrade import run_upgrade
 MAX_PRINTED_VIOLATIONS = 20
 FAULT_TABLES = {
     "faults": FAULTS,
+    "overlaps": OVERLAP_FAULTS,
     "hosts": HOST_FAULTS,
     "game": GAME_FAULTS,
     "saturation": SATURATION_FAULTS,
@@ -39,6 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="worldcut_checker", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     faults = commands.add_parser("faults", help="inject faults into a new local cluster")
+    overlaps = commands.add_parser("overlaps", help="the same, with commands during several faults")
     hosts = commands.add_parser("hosts", help="the same, with a network namespace for each machine")
     game = commands.add_parser("game", help="the same, for the handlers of the checker-game binary")
     saturation = commands.add_parser("saturation", help="the same, with every node on one core")
@@ -62,11 +64,11 @@ def parse_arguments() -> argparse.Namespace:
     attach.add_argument("--duration-s", type=float, default=60)
     offline = commands.add_parser("offline", help="check a recorded history again")
     offline.add_argument("output", type=Path)
-    for command in (faults, hosts, game, saturation, upgrade, acceptance, attach):
+    for command in (faults, overlaps, hosts, game, saturation, upgrade, acceptance, attach):
         command.add_argument("--binary", type=Path, required=True, help="the worldcut executable")
         command.add_argument("--output", type=Path, help="a new directory for the history")
         command.add_argument("--seed", type=int, default=1)
-    for command in (faults, hosts, game, saturation, upgrade, acceptance, attach, offline):
+    for command in commands.choices.values():
         command.add_argument(
             "--max-tick-gap-ms", type=float, default=100, help="the limit of P4; inf to ignore it"
         )

@@ -96,9 +96,11 @@ class Nemesis:
         send_signal(self.cluster, nodes, signal.SIGSTOP)
         self._paused += nodes
 
-    def resume_nodes(self) -> None:
-        paused, self._paused = self._paused, []
-        send_signal(self.cluster, paused, signal.SIGCONT)
+    def resume_nodes(self, nodes: list[Json] | None = None) -> None:
+        """Resumes `nodes`, by default all that are paused."""
+        nodes = nodes or self._paused
+        self._paused = [node for node in self._paused if node not in nodes]
+        send_signal(self.cluster, nodes, signal.SIGCONT)
 
     def set_hooks(self, nodes: list[Json], faults: Json) -> None:
         """Replaces the fault hooks of running `nodes`; see docs/transport.md."""

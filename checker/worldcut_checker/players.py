@@ -69,17 +69,25 @@ class Players:
         for session in self.sessions:
             session.set_token(await self._cluster.issue_token(session.actor, *TOKEN_OPTIONS))
 
+    def set_offline_count(self, count: int) -> None:
+        """Keeps `count` random players disconnected, and lets the others connect."""
+        offline = self._random.sample(self.sessions, count)
+        for session in self.sessions:
+            session.is_offline = session in offline
+
     def take_idle_character(self) -> str:
         """Returns a character that is no player's actor, and that no earlier call has returned."""
         return self._idle_characters.pop()
 
     async def wait_for_progress(self) -> None:
-        """Waits until every player has a durable action that it sent after this call."""
+        """Waits until every online player has a durable action that it sent after this call."""
         start_time = self._cluster.history.get_time()
 
         async def has_progress() -> bool:
-            times = [session.durable_send_time for session in self.sessions]
-            return len(times) == PLAYER_COUNT and min(times) > start_time
+            times = [
+                session.durable_send_time for session in self.sessions if not session.is_offline
+            ]
+            return len(self.sessions) == PLAYER_COUNT and min(times) > start_time
 
         await wait_until("every player has a new durable action", has_progress)
 
@@ -92,7 +100,7 @@ class Players:
         """Holds the players still, with every action durable or lost."""
 
         async def is_settled() -> bool:
-            return all(session.is_settled() for session in self.sessions)
+            return all(session.is_settled() or session.is_offline for session in self.sessions)
 
         self._is_paused = True
         await wait_until("every action is durable or lost", is_settled)

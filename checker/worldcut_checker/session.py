@@ -30,6 +30,7 @@ class Session:
     ) -> None:
         self.actor = actor
         self.is_acknowledging = True
+        self.is_offline = False
         self.error_codes: set[str] = set()
         # When the newest action that is now durable was sent.
         self.durable_send_time = 0.0
@@ -102,6 +103,8 @@ class Session:
         stale: list[tuple[Connection, bool]] = []
         try:
             for attempt in itertools.count(self._random.randrange(16)):
+                while self.is_offline:
+                    await asyncio.sleep(0.05)
                 urls = self._cluster.gateway_urls
                 url, other_url = urls[attempt % len(urls)], self._random.choice(urls)
                 with contextlib.suppress(*CONNECTION_ERRORS):
@@ -127,7 +130,7 @@ class Session:
         )
         try:
             await connection.send_frame(hello)
-            while not self._is_reconnect_due:
+            while not (self._is_reconnect_due or self.is_offline):
                 frame = await self._receive_significant_frame(connection)
                 if frame["type"] == "sync":
                     self._handle_sync(connection, frame)

@@ -3,14 +3,13 @@
 from functools import partial
 from pathlib import Path
 
-from .background import freeze_world, set_load
+from .background import set_load
+from .backups import check_backup, create_frozen_snapshot
 from .checks.timeline import EARLIER_RELEASE_PREFIX
 from .cluster import Cluster, build_overrides
-from .exports import list_different_objects
 from .faults import FAULTS
-from .history import History, Json
 from .nemesis import Fault, Nemesis
-from .runs import own_cluster, run_faults
+from .runs import run_faults
 
 # The documented settings that the workload file leaves out, each of which must stay accepted.
 RELEASED_SETTINGS = {
@@ -47,30 +46,6 @@ LATER_FAULTS = [
 ]
 
 
-async def push_backup(nemesis: Nemesis, location: Path) -> tuple[int, list[Json]]:
-    """Returns the id and the records of a backed-up snapshot in which nothing changes."""
-    cluster = nemesis.cluster
-    async with freeze_world(cluster, nemesis.players):
-        snapshot_id = await cluster.create_snapshot("--name", "backed-up")
-        await cluster.run_command("backup", "push", location)
-        return snapshot_id, await cluster.export_snapshot(snapshot_id)
-
-
-async def check_backup(
-    cluster: Cluster, location: Path, snapshot_id: int, expected: list[Json]
-) -> None:
-    await cluster.run_command("backup", "verify", location, "--snapshot", snapshot_id)
-    # The copy has its own history, because its generations and snapshots are unrelated.
-    history = History(cluster.history.directory / f"backup-{snapshot_id}")
-    copy = Cluster(cluster.binary, history.directory / "cluster", history)
-    async with own_cluster(copy):
-        await copy.run_command("backup", "restore", location, "--snapshot", snapshot_id)
-        await copy.start_missing_nodes()
-        ids = list_different_objects(expected, await copy.export_new_snapshot())
-    history.close()
-    cluster.history.record_observation("P2", f"objects unlike backup {snapshot_id}", ids, [[]])
-
-
 async def run_upgrade(cluster: Cluster, seed: int, earlier_binary: Path) -> None:
     """Seeds 1 and 2 modulo 4 stop the earlier release with `down`, and the others kill it."""
     binary, cluster.binary = cluster.binary, earlier_binary
@@ -79,7 +54,8 @@ async def run_upgrade(cluster: Cluster, seed: int, earlier_binary: Path) -> None
     backups = []
 
     async def back_up(nemesis: Nemesis) -> None:
-        backups.append(await push_backup(nemesis, location))
+        backups.append(await create_frozen_snapshot(nemesis))
+        await cluster.run_command("backup", "push", location)
 
     async def replace_binary(nemesis: Nemesis, is_clean: bool) -> None:
         retained = await list_retained_snapshots(cluster)

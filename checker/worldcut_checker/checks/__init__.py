@@ -6,6 +6,7 @@ from pathlib import Path
 
 from ..history import Json, get_export_path, read_json_lines
 from . import timeline
+from .branches import BranchTree, build_branch_tree
 from .economy import HoldingsModel, check_failures, check_results
 from .outbox import check_outbox
 from .report import Report
@@ -30,10 +31,11 @@ def check_history(directory: Path, max_tick_gap_ms: float) -> tuple[Report, list
     report = Report()
     check_observations(events, report)
     timeline.check_commands(events, report)
-    actions = replay_sessions(events, report)
+    tree = build_branch_tree(events)
+    actions = replay_sessions(events, tree, report)
     check_results(actions, report)
-    check_outbox(actions, report)
-    check_exports(directory, events, actions, report)
+    check_outbox(actions, tree, report)
+    check_exports(directory, events, actions, tree, report)
     check_digests(events, report)
     costs = []
     if any(event["event"] == "baseline" for event in events):
@@ -55,17 +57,8 @@ def check_observations(events: list[Json], report: Report) -> None:
 
 
 def check_exports(
-    directory: Path, events: list[Json], actions: list[Action], report: Report
+    directory: Path, events: list[Json], actions: list[Action], tree: BranchTree, report: Report
 ) -> None:
-    # From each of these snapshot ids on, the world descends from the origin that it maps to.
-    origin_ids: dict[int, int] = {}
-    for event in events:
-        if event["event"] == "baseline":
-            origin_ids[event["snapshot"]] = event["snapshot"]
-        elif event["event"] == "restore":
-            origin_ids[event["first_id"]] = event["snapshot"]
-        elif timeline.is_command(event, ["snapshot", "restore"]) and event.get("output"):
-            origin_ids[event["output"]["id"]] = int(event["arguments"][2])
     marked_requests = [event for event in events if event["event"] == "marked_requests"]
     senders = {e[end]: e["sender"] for e in marked_requests for end in ("sender", "target")}
     models: dict[int, HoldingsModel] = {}
@@ -74,14 +67,14 @@ def check_exports(
         records = read_json_lines(get_export_path(directory, snapshot_id))
         characters = audit_snapshot(snapshot_id, records, report)
         return_marked_gold(records, senders, characters)
-        if origin_ids:
+        for index, branch in enumerate(tree.branches):
+            if branch.origin_id == snapshot_id:
+                descendants = [action for action in actions if action.branch == index]
+                check_failures(descendants, set(characters), report)
+                models[index] = HoldingsModel(characters, descendants)
+        if (index := tree.find_by_snapshot(snapshot_id)) >= 0:
             check_payload_sizes(snapshot_id, records, payload_sizes, report)
-        if snapshot_id in origin_ids.values():
-            descendants = [action for action in actions if action.origin == snapshot_id]
-            check_failures(descendants, set(characters), report)
-            models[snapshot_id] = HoldingsModel(characters, descendants)
-        if first_ids := [first_id for first_id in origin_ids if first_id <= snapshot_id]:
-            models[origin_ids[max(first_ids)]].check_snapshot(snapshot_id, characters, report)
+            models[index].check_snapshot(snapshot_id, characters, report)
 
 
 def return_marked_gold(

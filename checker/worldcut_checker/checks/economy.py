@@ -112,7 +112,7 @@ def check_results(actions: list[Action], report: Report) -> None:
             is_in_range = 0 <= value["amount"] <= request["max_amount"]
             report.require(is_in_range, "P5", f"{subject} is out of range")
         elif request["kind"] in ("trade_accept", "trade_cancel"):
-            key = (action.origin, request["offer"])
+            key = (action.branch, request["offer"])
             report.require(key not in closed, "P5", f"{subject} closes its offer a second time")
             closed.add(key)
             if request["offer"] not in unsettled_ids:

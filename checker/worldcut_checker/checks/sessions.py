@@ -1,10 +1,12 @@
 """Replays the frames of each session, checks the protocol, and derives each action's outcome."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Literal
 
 from ..history import Json
+from .branches import BranchTree
 from .report import Report
 from .shapes import VALUES, check_frame_shape, has_shape
 
@@ -18,8 +20,8 @@ class Action:
     seq: int
     request: Json
     send_time: float
-    # The baseline, or the restored snapshot, that the action's world descends from.
-    origin: int
+    # The index of the branch in which it was sent.
+    branch: int
     # The highest epoch that had been seen when the action was sent; see `SeenEpochs`.
     seen_epoch: int
     outcome: Outcome = "open"
@@ -61,7 +63,7 @@ class SeenEpochs:
 @dataclass
 class SessionReplay:
     actor: str
-    origin: int
+    tree: BranchTree
     report: Report
     all_actions: list[Action]
     seen_epochs: SeenEpochs
@@ -79,7 +81,8 @@ class SessionReplay:
             self.report.counts["old-generation actions" if is_old else "repeated seqs"] += 1
             return
         seen_epoch = self.seen_epochs.get_epoch(self.connection)
-        action = Action(self.actor, frame["seq"], frame["action"], time, self.origin, seen_epoch)
+        branch = self.tree.find_by_generation(self.generation)
+        action = Action(self.actor, frame["seq"], frame["action"], time, branch, seen_epoch)
         self.actions[action.seq] = action
         self.all_actions.append(action)
         self.next_seq += 1
@@ -110,11 +113,12 @@ class SessionReplay:
         require(generation >= self.generation, "P6", f"{subject} follows a newer generation")
         if self.has_sync and generation > self.generation:
             self.report.counts["connections kept through a rollback"] += 1
+        self._check_revocations(frame, subject)
         if "restored" in frame:
             for action in self.actions.values():
                 if action.outcome == "open":
                     action.outcome, action.outcome_time = "unknown", time
-            self.origin, self.actions, self.next_seq = frame["restored"], {}, 1
+            self.actions, self.next_seq = {}, 1
         require(next_seq <= self.next_seq, "P5", f"{subject} counts an action that was not sent")
         for seq in range(next_seq, self.next_seq):
             self._mark_lost(self.actions.pop(seq), generation, time)
@@ -123,6 +127,20 @@ class SessionReplay:
                 action.result = None
         self.has_sync, self.generation, self.next_seq = True, generation, next_seq
         self.answered_seqs.clear()
+
+    def _check_revocations(self, sync: Json, subject: str) -> None:
+        """`restored` must revoke exactly the durable actions that the world no longer has."""
+        branch = self.tree.find_by_generation(sync["generation"])
+        if branch == self.tree.find_by_generation(self.generation) and "restored" not in sync:
+            return
+        wrong = [
+            str(action)
+            for action in self.actions.values()
+            if action.outcome == "durable" and action.result
+            if (action.result["epoch"] <= sync.get("restored", math.inf))
+            != self.tree.contains_epoch(branch, action.result["epoch"])
+        ]
+        self.report.require(not wrong, "P5", f"{subject} gives a wrong outcome to {wrong[:1]}")
 
     def _mark_lost(self, action: Action, generation: int, time: float) -> None:
         require = self.report.require
@@ -171,21 +189,18 @@ class SessionReplay:
             action.outcome, action.outcome_time = "durable", time
 
 
-def replay_sessions(events: list[Json], report: Report) -> list[Action]:
+def replay_sessions(events: list[Json], tree: BranchTree, report: Report) -> list[Action]:
     """Returns every action of the players, in the order of sending."""
     actions: list[Action] = []
     sessions: dict[str, SessionReplay] = {}
     owners: dict[int, SessionReplay] = {}
     seen_epochs = SeenEpochs()
-    baseline_id = 0
     for event in events:
         kind, time = event["event"], event["time"]
-        if kind == "baseline":
-            baseline_id = event["snapshot"]
-        elif kind == "open":
+        if kind == "open":
             seen_epochs.add_connection(event["connection"], event["url"])
         elif kind == "attach":
-            session = SessionReplay(event["actor"], baseline_id, report, actions, seen_epochs)
+            session = SessionReplay(event["actor"], tree, report, actions, seen_epochs)
             session = sessions.setdefault(event["session"], session)
             session.connection, session.has_sync = event["connection"], False
             owners[session.connection] = session

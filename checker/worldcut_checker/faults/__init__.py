@@ -7,8 +7,10 @@ from . import (
     network,
     operations,
     outbox,
+    overlaps,
     overload,
     processes,
+    recoveries,
     repairs,
     restores,
     storage,
@@ -20,6 +22,7 @@ FAULTS = {
     for module in (processes, damage, storage, network, operations, repairs, zones, overload)
     for name, fault in module.FAULTS.items()
 }
+OVERLAP_FAULTS = overlaps.FAULTS | recoveries.FAULTS
 HOST_FAULTS = hosts.FAULTS | restores.FAULTS
 GAME_FAULTS = handlers.FAULTS | outbox.FAULTS
 SATURATION_FAULTS = overload.SATURATION_FAULTS

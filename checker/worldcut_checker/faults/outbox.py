@@ -1,7 +1,9 @@
 """Players of `checker/game` publish events, and a service reads them, during another fault."""
 
 import asyncio
+import contextlib
 import itertools
+from collections.abc import AsyncIterator, Coroutine
 from functools import partial
 
 from ..cluster import wait_until
@@ -9,7 +11,7 @@ from ..history import Json
 from ..nemesis import Fault, Nemesis
 from ..players import MAX_UNSETTLED_ACTIONS, TOKEN_OPTIONS
 from ..session import Session
-from . import damage, network, operations, processes, storage, zones
+from . import damage, network, operations, overlaps, processes, storage, zones
 
 # The object of zone 1. Operator actions use that of zone 0.
 SERVICE_ACTOR = "1"
@@ -54,31 +56,66 @@ async def publish_events(nemesis: Nemesis) -> None:
             await session.submit_action({"kind": "publish", "number": next(_event_numbers)})
 
 
-async def run_with_outbox(nemesis: Nemesis, fault: Fault) -> None:
-    """Ends with every outbox empty, so that `checks.outbox` can require every durable event."""
+@contextlib.asynccontextmanager
+async def open_reader(nemesis: Nemesis) -> AsyncIterator[OutboxReader]:
     token = await nemesis.cluster.issue_token(SERVICE_ACTOR, "--service", "1", *TOKEN_OPTIONS)
     reader = OutboxReader(nemesis, token)
+    async with run_in_background(reader.session.run()):
+        yield reader
+
+
+@contextlib.asynccontextmanager
+async def run_in_background(coroutine: Coroutine[None, None, None]) -> AsyncIterator[None]:
+    async with asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(coroutine)
+        yield
+        task.cancel()
+
+
+async def drain_outboxes(nemesis: Nemesis, reader: OutboxReader) -> None:
+    """Empties every outbox, so that `checks.outbox` can require every durable event."""
 
     async def is_drained() -> bool:
         return len(reader.empty_shards) == reader.shard_count
 
-    async with asyncio.TaskGroup() as tasks:
-        connecting = tasks.create_task(reader.session.run())
-        polling = tasks.create_task(reader.poll_shards())
-        publishing = tasks.create_task(publish_events(nemesis))
-        await nemesis.players.wait_for_progress()
-        await fault(nemesis)
-        await nemesis.repair_nodes()
-        await nemesis.players.wait_for_progress()
-        publishing.cancel()
+    async with run_in_background(reader.poll_shards()):
         await nemesis.players.settle_actions()
         # Every server has then heard of the snapshot with the last event.
         await nemesis.players.wait_for_progress()
         reader.empty_shards.clear()
         await wait_until("every outbox is empty", is_drained)
-        polling.cancel()
-        await reader.session.wait_until_settled()
-        connecting.cancel()
+    await reader.session.wait_until_settled()
+
+
+async def run_with_outbox(nemesis: Nemesis, fault: Fault) -> None:
+    async with open_reader(nemesis) as reader:
+        async with (
+            run_in_background(reader.poll_shards()),
+            run_in_background(publish_events(nemesis)),
+        ):
+            await nemesis.players.wait_for_progress()
+            await fault(nemesis)
+            await nemesis.repair_nodes()
+            await nemesis.players.wait_for_progress()
+        await drain_outboxes(nemesis, reader)
+
+
+async def undo_restore(nemesis: Nemesis) -> None:
+    """The reader's cursors come from a branch that never had the undelivered events."""
+
+    async def publish_briefly() -> None:
+        async with run_in_background(publish_events(nemesis)):
+            await nemesis.players.wait_for_progress()
+
+    async with open_reader(nemesis) as reader:
+        earlier_id = await operations.create_restore_target(nemesis)
+        await publish_briefly()
+        later_id = await operations.create_restore_target(nemesis)
+        await overlaps.restore_snapshot(nemesis, earlier_id)
+        await publish_briefly()
+        await drain_outboxes(nemesis, reader)
+        await overlaps.restore_snapshot(nemesis, later_id)
+        await drain_outboxes(nemesis, reader)
 
 
 FAULTS: dict[str, Fault] = {
@@ -93,3 +130,4 @@ FAULTS: dict[str, Fault] = {
     ]
     for name in names
 }
+FAULTS["outbox_undo_restore"] = undo_restore
