@@ -7,6 +7,7 @@ mod membership;
 mod repair;
 mod snapshots;
 mod support;
+mod upgrade;
 mod zones;
 
 #[test]
