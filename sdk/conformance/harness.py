@@ -8,6 +8,9 @@ its standard input as an action, numbered from 0. It prints one JSON object a li
     {"event": "result", "id": 0, "result": {"value": ..., "error": null}}
     {"event": "outcome", "id": 0, "status": "durable", "result": {...}}
     {"event": "closed", "code": "replaced"}
+
+The C# driver also takes `frame_period_ms`, with which it runs a game engine's synchronization
+context, and prints `{"event": "rejected", "id": 0}` for a line that is not JSON.
 """
 
 import json
@@ -140,7 +143,10 @@ class Driver:
         self._process.wait()
 
     def submit_action(self, **action: object) -> int:
-        print(json.dumps(action), file=self._process.stdin, flush=True)
+        return self.submit_line(json.dumps(action))
+
+    def submit_line(self, line: str) -> int:
+        print(line, file=self._process.stdin, flush=True)
         self._action_count += 1
         return self._action_count - 1
 

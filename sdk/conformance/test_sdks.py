@@ -1,6 +1,7 @@
 """What every SDK must do, checked against a real cluster."""
 
 import json
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -10,6 +11,7 @@ from typing import Any
 import pytest
 import trustme
 from websockets.sync.client import connect
+from websockets.sync.server import ServerConnection, serve
 
 from harness import DRIVER_COMMANDS, TIMEOUT_S, Cluster, Driver, wait_until
 
@@ -33,10 +35,10 @@ class Player:
         self._cleanup.callback(driver.kill_process)
         return driver
 
-    def start_on_first_gateway(self) -> Driver:
+    def start_on_first_gateway(self, **overrides: Any) -> Driver:
         """Returns a driver that is connected to gateway-0, and also knows gateway-1."""
         self._cluster.kill_nodes("gateway-1")
-        driver = self.start_driver(gateways=self._cluster.gateways[:2])
+        driver = self.start_driver(gateways=self._cluster.gateways[:2], **overrides)
         driver.wait_for_event("sync")
         self._cluster.start_nodes()
         return driver
@@ -90,6 +92,58 @@ def test_any_json_can_be_submitted(player: Player) -> None:
     note: object = {"0": None, "a b": [[], {}, "", " ", None, -1.5e-9, True], text: text}
     action_id = driver.submit_action(kind="no_such_action", note=note)
     assert driver.wait_for_result(action_id)["error"] == "invalid_action"
+
+
+def echo_action(socket: ServerConnection) -> None:
+    """Acts as a gateway that returns the first action as an update, and as its result."""
+    socket.recv()
+    sync = {"type": "sync", "generation": 1, "next_seq": 1, "actor": "1", "resume": "1"}
+    socket.send(json.dumps(sync))
+    while (frame := json.loads(socket.recv()))["type"] == "ping":
+        socket.send('{"type":"pong"}')
+    result = {"type": "result", "seq": 1, "epoch": 1, "ok": True}
+    for header in [{"type": "update"}, result]:
+        reply = {**header, "value": frame["action"]}
+        socket.send(json.dumps(reply, ensure_ascii=False, separators=(",", ":")))
+
+
+@pytest.mark.parametrize("language", DRIVER_COMMANDS)
+def test_any_text_is_sent_and_received_unchanged(language: str) -> None:
+    code_points = [*range(0xD800), *range(0xE000, 0x10001), 0x1F600, 0x1FFFF, 0x10FFFF]
+    texts = ["".join(map(chr, code_points)), "", " ", "\r\n", "__type", "$type", "$ref"]
+    texts += ["2027-01-08T09:00:00.000+02:00", "/Date(0)/"]
+    numbers = [2**53 - 1, -1.5e-9, 0.1 + 0.2, 1e300]
+    action = {"kind": "say", "texts": {text: text for text in texts}, "numbers": numbers}
+    with serve(echo_action, "127.0.0.1", 0) as server, ExitStack() as cleanup:
+        threading.Thread(target=server.serve_forever).start()
+        url = f"ws://127.0.0.1:{server.socket.getsockname()[1]}"
+        driver = Driver(language, {"gateways": [url], "token": "", "resubmit_lost": True})
+        cleanup.callback(driver.kill_process)
+        assert driver.wait_for_result(driver.submit_action(**action))["value"] == action
+        assert driver.wait_for_event("update")["update"]["value"] == action
+
+
+@pytest.mark.parametrize("player", ["csharp"], indirect=True)
+def test_text_that_is_not_json_is_rejected_before_it_is_sent(player: Player) -> None:
+    driver = player.start_driver()
+    for line in ["", "{", "{} {}", "[1,,2]", '{"a":undefined}', '{"a":NaN}', "[new Date(0)]"]:
+        driver.wait_for_event("rejected", id=driver.submit_line(line))
+    assert driver.inspect_gold() >= 1_000
+
+
+@pytest.mark.parametrize("player", ["csharp"], indirect=True)
+def test_a_slow_frame_loop_limits_neither_throughput_nor_a_reconnect(
+    cluster: Cluster, player: Player
+) -> None:
+    driver = player.start_on_first_gateway(frame_period_ms=200)
+    gold = driver.inspect_gold()
+    with cluster.pause_snapshots():
+        action_ids = player.submit_payments(driver, 1_000)
+        cluster.kill_nodes("gateway-0")
+    assert list_statuses(driver, action_ids) == ["durable"] * 1_000
+    assert driver.inspect_gold() == gold - 1_000
+    driver.wait_for_event("sync")
+    driver.wait_for_event("update")
 
 
 def test_a_forged_token_stops_the_client(player: Player) -> None:

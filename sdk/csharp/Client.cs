@@ -10,8 +10,8 @@ namespace Worldcut
 {
     /// <summary>
     /// A session of one actor. It reconnects by itself until it is disposed or refused. Its methods
-    /// are thread-safe. Callbacks run on the synchronization context of ConnectAsync's caller,
-    /// which in Unity is the main thread; an exception in one stops the client.
+    /// are thread-safe. I/O runs on the thread pool. Callbacks run on the synchronization context of
+    /// ConnectAsync's caller, which in Unity is the main thread; an exception in one stops the client.
     /// </summary>
     public sealed class Client : IDisposable
     {
@@ -21,6 +21,7 @@ namespace Worldcut
         private readonly ClientOptions options;
         /// <summary>Also the lock for itself, stopReason, isPingDue and releasing hasOutput.</summary>
         private readonly Session session;
+        private readonly Callbacks callbacks;
         private readonly SemaphoreSlim hasOutput = new(0);
         private readonly CancellationTokenSource stopping = new();
         private readonly TaskCompletionSource<bool> started =
@@ -37,7 +38,8 @@ namespace Worldcut
         {
             this.options = options;
             session = new Session(options.ResubmitLost);
-            Closed = RunAsync();
+            callbacks = new Callbacks(options, error => Stop(new("closed", error.Message, error)));
+            Closed = Task.Run(RunAsync);
         }
 
         /// <summary>Starts a new session, and waits until a gateway has accepted it.</summary>
@@ -46,19 +48,19 @@ namespace Worldcut
             if (options.Gateways.Count == 0) throw new ArgumentException("Gateways is empty");
             var client = new Client(options);
             var settled = Task.WhenAny(client.started.Task, client.Closed);
-            await WaitForAsync(settled, options.ConnectTimeout);
+            await WaitForAsync(settled, options.ConnectTimeout).ConfigureAwait(false);
             if (client.started.Task.IsCompleted) return client;
             var message = $"no gateway accepted the session within {options.ConnectTimeout}";
             throw client.Stop(new ClientException("unreachable", message));
         }
 
         /// <summary>Queues an action. Actions start in the order of submission.</summary>
-        /// <exception cref="System.Xml.XmlException">actionJson is not valid JSON.</exception>
+        /// <exception cref="ArgumentException">actionJson is not valid JSON.</exception>
         /// <exception cref="ClientException">The client has stopped.</exception>
         /// <exception cref="InvalidOperationException">16,384 actions are unfinished.</exception>
         public ActionHandle Submit(string actionJson)
         {
-            var json = Json.Format(Json.Parse(actionJson));
+            var json = Json.NormalizeAction(actionJson);
             lock (session)
             {
                 if (stopReason != null) throw stopReason;
@@ -68,7 +70,11 @@ namespace Worldcut
         }
 
         /// <summary>Ends the session. Sent actions that are not durable finish as Unknown.</summary>
-        public void Dispose() => Stop(new ClientException("closed", "the client was disposed"));
+        public void Dispose()
+        {
+            callbacks.Dispose();
+            Stop(new ClientException("closed", "the client was disposed"));
+        }
 
         /// <summary>Returns the first reason that was given.</summary>
         private ClientException Stop(ClientException reason)
@@ -209,8 +215,8 @@ namespace Worldcut
         /// <summary>Returns the frame's type.</summary>
         private string? HandleFrame(string text)
         {
-            var frame = Json.Parse(text);
-            var type = (string?)frame.Element("type");
+            var frame = Json.ParseFrame(text);
+            var type = (string?)frame["type"];
             Sync? sync = null;
             lock (session)
             {
@@ -220,7 +226,6 @@ namespace Worldcut
                     case "sync":
                         sync = session.HandleSync(frame);
                         reconnectDelayMs = FirstReconnectDelayMs;
-                        started.TrySetResult(true);
                         SignalOutput();
                         break;
                     case "result":
@@ -231,13 +236,17 @@ namespace Worldcut
                         SignalOutput();
                         break;
                     case "error":
-                        var code = (string)frame.Element("code")!;
+                        var code = (string)frame["code"]!;
                         if (code == "session_expired") session.Restart();
-                        throw new ClientException(code, (string)frame.Element("message")!);
+                        throw new ClientException(code, (string)frame["message"]!);
                 }
             }
-            if (sync != null) options.OnSync?.Invoke(sync);
-            if (type == "update") options.OnUpdate?.Invoke(text);
+            if (sync != null)
+            {
+                callbacks.PostSync(sync);
+                started.TrySetResult(true);
+            }
+            if (type == "update") callbacks.PostUpdate(text);
             return type;
         }
     }

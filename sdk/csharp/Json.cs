@@ -1,41 +1,53 @@
 #nullable enable
+using System;
 using System.IO;
-using System.Linq;
-using System.Runtime.Serialization.Json;
-using System.Text;
-using System.Xml;
-using System.Xml.Linq;
+using Newtonsoft.Json;
+using Newtonsoft.Json.Linq;
 
 namespace Worldcut
 {
     /// <summary>
-    /// The one JSON parser of .NET Standard, which presents a document as XML elements.
-    /// Unity does not include System.Text.Json.
+    /// Json.NET without its serializer, so that neither the game's JsonConvert.DefaultSettings nor
+    /// IL2CPP's limits on reflection apply.
     /// </summary>
     internal static class Json
     {
-        public static XElement Parse(string text)
-        {
-            var bytes = Encoding.UTF8.GetBytes(text);
-            using var reader =
-                JsonReaderWriterFactory.CreateJsonReader(bytes, XmlDictionaryReaderQuotas.Max);
-            var root = XElement.Load(reader);
-            // A null loads as an empty string, which the writer rejects.
-            var nulls = root.DescendantsAndSelf().Where(e => (string?)e.Attribute("type") == "null");
-            foreach (var element in nulls.ToList()) element.RemoveNodes();
-            return root;
-        }
+        public static JObject ParseFrame(string text) => JObject.Load(CreateReader(text));
 
-        public static string Format(XElement value)
+        public static string Quote(string text) => JValue.CreateString(text).ToString(Formatting.None);
+
+        /// <summary>
+        /// Returns actionJson as strict JSON. Json.NET also reads JavaScript syntax, for which a
+        /// gateway would end the session.
+        /// </summary>
+        public static string NormalizeAction(string actionJson)
         {
-            using var stream = new MemoryStream();
-            using (var writer = JsonReaderWriterFactory.CreateJsonWriter(stream))
+            try
             {
-                new XElement("root", value.Attributes(), value.Nodes()).WriteTo(writer);
+                using var reader = CreateReader(actionJson);
+                var action = JToken.Load(reader);
+                if (reader.Read()) throw new JsonException("text follows the value");
+                CheckToken(action);
+                return action.ToString(Formatting.None);
             }
-            return Encoding.UTF8.GetString(stream.ToArray());
+            catch (JsonException error)
+            {
+                throw new ArgumentException($"not JSON: {error.Message}", nameof(actionJson), error);
+            }
         }
 
-        public static string Quote(string text) => Format(new XElement("root", text));
+        private static void CheckToken(JToken token)
+        {
+            if (token.Type is JTokenType.Undefined or JTokenType.Constructor or JTokenType.Comment
+                || token is JValue { Value: double.NaN or double.PositiveInfinity or double.NegativeInfinity })
+            {
+                throw new JsonException($"JSON cannot represent the value at '{token.Path}'");
+            }
+            foreach (var child in token.Children()) CheckToken(child);
+        }
+
+        /// <summary>By default Json.NET rewrites strings that look like dates, and stops at 64 levels.</summary>
+        private static JsonTextReader CreateReader(string text) =>
+            new(new StringReader(text)) { DateParseHandling = DateParseHandling.None, MaxDepth = null };
     }
 }

@@ -1,8 +1,8 @@
 #nullable enable
 using System;
 using System.Collections.Generic;
-using System.Linq;
-using System.Xml.Linq;
+using Newtonsoft.Json;
+using Newtonsoft.Json.Linq;
 
 namespace Worldcut
 {
@@ -61,43 +61,43 @@ namespace Worldcut
                 + $"\"ack_seq\":{ackSeq},\"action\":{action.Json}}}";
         }
 
-        public Sync HandleSync(XElement frame)
+        public Sync HandleSync(JObject frame)
         {
-            var restored = (long?)frame.Element("restored");
+            var restored = (long?)frame["restored"];
             if (restored != null) FinishSent(action => action.EarliestEpoch > restored);
-            var nextSeq = (long)frame.Element("next_seq")!;
+            var nextSeq = (long)frame["next_seq"]!;
             for (var seq = ackSeq + sent.Count; seq >= nextSeq; seq--)
             {
                 if (resubmitLost) unsent.AddFirst(sent[seq]);
                 else sent[seq].Finish(Status.Lost);
                 sent.Remove(seq);
             }
-            generation = (long)frame.Element("generation")!;
-            resume = (string?)frame.Element("resume");
-            var actor = (string)frame.Element("actor")!;
+            generation = (long)frame["generation"]!;
+            resume = (string?)frame["resume"];
+            var actor = (string)frame["actor"]!;
             return new Sync { Generation = generation.Value, Actor = actor, Restored = restored };
         }
 
-        public void HandleResult(XElement frame)
+        public void HandleResult(JObject frame)
         {
-            var (value, error) = (frame.Element("value"), frame.Element("error"));
+            var (value, error) = (frame["value"], frame["error"]);
             var result = new ActionResult
             {
-                Epoch = (long)frame.Element("epoch")!,
-                IsOk = (bool)frame.Element("ok")!,
-                ValueJson = value == null ? null : Json.Format(value),
-                ErrorCode = (string?)error?.Element("code"),
-                ErrorMessage = (string?)error?.Element("message"),
+                Epoch = (long)frame["epoch"]!,
+                IsOk = (bool)frame["ok"]!,
+                ValueJson = value?.ToString(Formatting.None),
+                ErrorCode = (string?)error?["code"],
+                ErrorMessage = (string?)error?["message"],
             };
             earliestEpoch = Math.Max(earliestEpoch, result.Epoch);
-            var seq = (long)frame.Element("seq")!;
+            var seq = (long)frame["seq"]!;
             if (sent.TryGetValue(seq, out var action)) action.SetResult(result);
         }
 
-        public void HandleDurable(XElement frame)
+        public void HandleDurable(JObject frame)
         {
-            earliestEpoch = Math.Max(earliestEpoch, (long)frame.Element("snapshot")! + 1);
-            foreach (var seq in frame.Element("seqs")!.Elements().Select(item => (long)item))
+            earliestEpoch = Math.Max(earliestEpoch, (long)frame["snapshot"]! + 1);
+            foreach (var seq in frame["seqs"]!.Values<long>())
             {
                 if (sent.TryGetValue(seq, out var action)) action.Finish(Status.Durable);
             }

@@ -5,31 +5,60 @@ using System;
 using System.Linq;
 using System.Text.Json;
 using System.Text.Json.Nodes;
+using System.Threading;
 using System.Threading.Tasks;
 using Worldcut;
 
 var config = JsonNode.Parse(args[0])!;
+var framePeriodMs = (int?)config["frame_period_ms"];
 var options = new ClientOptions
 {
     Gateways = config["gateways"]!.AsArray().Select(url => new Uri((string)url!)).ToList(),
     Token = (string)config["token"]!,
     ResubmitLost = (bool)config["resubmit_lost"]!,
-    OnSync = sync =>
-        Report(new { @event = "sync", generation = sync.Generation, restored = sync.Restored }),
-    OnUpdate = text => Report(new { @event = "update", update = JsonNode.Parse(text) }),
+    OnSync = sync => ReportCallback(
+        new { @event = "sync", generation = sync.Generation, restored = sync.Restored }),
+    OnUpdate = text => ReportCallback(new { @event = "update", update = JsonNode.Parse(text) }),
 };
-try
+if (framePeriodMs == null) await RunClientAsync();
+else FrameContext.RunFrames(RunClientAsync, framePeriodMs.Value);
+
+async Task RunClientAsync()
 {
-    using var client = await Client.ConnectAsync(options);
-    _ = client.Closed.ContinueWith(task => ReportClosure(task.Result));
-    for (var id = 0; Console.ReadLine() is string line; id++)
+    try
     {
-        _ = FollowActionAsync(id, client.Submit(line));
+        using var client = await Client.ConnectAsync(options);
+        _ = client.Closed.ContinueWith(task => ReportClosure(task.Result));
+        await Task.Run(() => SubmitLines(client));
+    }
+    catch (ClientException error)
+    {
+        ReportClosure(error);
     }
 }
-catch (ClientException error)
+
+static void SubmitLines(Client client)
 {
-    ReportClosure(error);
+    for (var id = 0; Console.ReadLine() is string line; id++)
+    {
+        try
+        {
+            _ = FollowActionAsync(id, client.Submit(line));
+        }
+        catch (ArgumentException)
+        {
+            Report(new { @event = "rejected", id });
+        }
+    }
+}
+
+void ReportCallback(object line)
+{
+    if (framePeriodMs != null && SynchronizationContext.Current is not FrameContext)
+    {
+        throw new InvalidOperationException("a callback ran outside the FrameContext");
+    }
+    Report(line);
 }
 
 static void Report(object line) => Console.WriteLine(JsonSerializer.Serialize(line));
