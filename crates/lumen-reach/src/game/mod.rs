@@ -1,7 +1,7 @@
 //! The reference game, written on the engine's public API only.
 //!
 //! Tags of stored types: 1-39 in [`actions`], 40-49 in `objects`, 50-59 in `economy`, 60-69 in
-//! `trade`, and 70-89 in `simulation`.
+//! `trade`, 70-89 in `simulation`, and 90-99 in `presence`.
 
 pub mod actions;
 mod economy;
@@ -9,6 +9,7 @@ mod error;
 mod movement;
 mod objects;
 mod payload;
+mod presence;
 mod simulation;
 #[cfg(test)]
 mod tests;
@@ -46,6 +47,7 @@ pub fn register(game: &mut Game) {
     economy::register(game);
     trade::register(game);
     movement::register(game);
+    presence::register(game);
     simulation::register(game, &blueprint);
     // No system depends on which zone the objects of its shard are in.
     game.allow_zone_splits();

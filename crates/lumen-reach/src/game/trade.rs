@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 use worldcut::Pocket::{Attached, Main};
 use worldcut::{Asset, Component, Context, Game, Message, ObjectId, Outcome, Result};
-use worldcut::{Pocket, Sender, TimerId, UniqueId};
+use worldcut::{Pocket, Sender, Stored, TimerId, UniqueId};
 
 use super::actions::{Exchange, Goods, OFFER_LIFETIME_S, OfferReceipt, OfferReceived};
 use super::actions::{TradeAccept, TradeCancel, TradeOffer};
@@ -49,6 +49,24 @@ struct Settle(UniqueId);
 #[worldcut(tag = 65, reply = Goods)]
 struct Expire(UniqueId);
 
+/// Lists the open offers that `from` has made to the actor.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 66, reply = OfferList)]
+struct TradeList {
+    from: ObjectId,
+}
+
+/// Asks for its target's open offers to its sender.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 67, reply = OfferList)]
+struct ListOffers;
+
+#[derive(Serialize, Deserialize, Stored)]
+#[worldcut(tag = 68)]
+struct OfferList {
+    offers: Vec<OfferReceived>,
+}
+
 pub fn register(game: &mut Game) {
     game.add_component::<Offer>();
     game.add_component::<OpenOfferCount>();
@@ -66,6 +84,12 @@ pub fn register(game: &mut Game) {
         refund_offer(context, offer)
     });
     game.add_handler(CHARACTER, |context, Expire(offer)| refund_offer(context, offer));
+
+    add_character_action(game, "trade_list", |context, TradeList { from }| {
+        check_target(context, "from", from)?;
+        context.call(from, ListOffers, &[])
+    });
+    game.add_handler(CHARACTER, list_offers);
 }
 
 /// Returns what the character's open offers hold.
@@ -77,6 +101,18 @@ pub fn sum_escrow(context: &Context) -> Result<Goods> {
         after = Some(id);
     }
     Ok(sum)
+}
+
+fn list_offers(context: &mut Context, ListOffers: ListOffers) -> Outcome<ListOffers> {
+    let (mut offers, mut after) = (Vec::new(), None);
+    while let Some((offer, Offer { terms, .. })) = context.get_next(after)? {
+        let TradeOffer { to, give, take } = terms;
+        if context.get_sender() == Sender::Object(to) {
+            offers.push(OfferReceived { from: context.get_id(), offer, give, take });
+        }
+        after = Some(offer);
+    }
+    context.reply(OfferList { offers })
 }
 
 fn start_offer(context: &mut Context, terms: TradeOffer) -> Outcome<TradeOffer> {

@@ -1,8 +1,6 @@
 //! Serves the playable page, and does for it what a studio's login service would.
 
-use std::net::Ipv4Addr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
 use axum::extract::{Path, State};
@@ -10,7 +8,6 @@ use axum::http::{StatusCode, header};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::{Value, json};
-use tokio::net::TcpListener;
 use worldcut::admin::AdminClient;
 use worldcut::cli::{Options, print_json, print_line};
 use worldcut::cluster::{Cluster, Signal};
@@ -18,15 +15,18 @@ use worldcut::{ObjectId, ZONE_SIZE};
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::session::Principal;
 
+use super::page_state::PageState;
 use crate::workload::{Layout, Workload};
 
 /// The path, media type and contents of the page's files. `page/sdk` is the compiled TypeScript
 /// SDK: `npm run embed` in `sdk/typescript` writes it, so that cargo needs no Node.js.
-const PAGE_FILES: [(&str, &str, &str); 7] = [
+const PAGE_FILES: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/play.css", "text/css", include_str!("page/play.css")),
     ("/play.js", "text/javascript", include_str!("page/play.js")),
     ("/history.js", "text/javascript", include_str!("page/history.js")),
+    ("/login.js", "text/javascript", include_str!("page/login.js")),
+    ("/offers.js", "text/javascript", include_str!("page/offers.js")),
     ("/scene.js", "text/javascript", include_str!("page/scene.js")),
     ("/sdk/client.js", "text/javascript", include_str!("page/sdk/client.js")),
     ("/sdk/session.js", "text/javascript", include_str!("page/sdk/session.js")),
@@ -41,7 +41,7 @@ struct Service {
     admin: AdminClient,
     /// The characters that no bot plays. Logins take them in turn.
     characters: Vec<ObjectId>,
-    login_count: AtomicUsize,
+    page_state: Mutex<PageState>,
 }
 
 type ServiceState = State<Arc<Service>>;
@@ -54,14 +54,19 @@ type ApiResult<T> = Result<T, (StatusCode, String)>;
 pub async fn serve_page(cluster: &Cluster, options: &Options) -> Result<()> {
     let workload = Workload::parse(cluster.get_config().get_parameters())?;
     let layout = Layout::new(&workload, cluster.get_topology().map);
+    let mut page_state = PageState::load(cluster.get_directory())?;
+    let listener = page_state.bind_listener().await?;
+    page_state.save(cluster.get_directory())?;
+    let prefix = format!("/{}/", page_state.key);
     let service = Service {
         cluster: cluster.clone(),
         admin: cluster.connect_admin().await?,
         characters: layout.list_players().skip(workload.get_max_player_count() as usize).collect(),
-        login_count: AtomicUsize::new(0),
+        page_state: Mutex::new(page_state),
     };
     let mut router = Router::new()
         .route("/api/login", post(log_in))
+        .route("/api/login/{actor}", post(log_in))
         .route("/api/world", get(get_world))
         .route("/api/servers/{index}/kill", post(kill_server));
     for (path, media_type, contents) in PAGE_FILES {
@@ -71,10 +76,8 @@ pub async fn serve_page(cluster: &Cluster, options: &Options) -> Result<()> {
         ];
         router = router.route(path, get((headers, contents)));
     }
-    let prefix = format!("/{:032x}/", rand::random::<u128>());
     let router = Router::new().nest(&prefix, router.with_state(Arc::new(service)));
 
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
     let url = format!("http://{}{prefix}", listener.local_addr()?);
     match options.is_json {
         true => print_json(&json!({"play": url}))?,
@@ -87,11 +90,25 @@ fn convert_error(error: anyhow::Error) -> (StatusCode, String) {
     (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}"))
 }
 
-async fn log_in(State(service): ServiceState) -> ApiResult<Json<Value>> {
-    let Service { cluster, characters, login_count, .. } = &*service;
-    let index = login_count.fetch_add(1, Ordering::Relaxed).checked_rem(characters.len());
-    let index = index.context("bots play every character; lower `load.players`");
-    let actor = characters[index.map_err(convert_error)?];
+fn take_character(service: &Service) -> Result<ObjectId> {
+    let mut page_state = service.page_state.lock().unwrap();
+    let index = page_state.login_count.checked_rem(service.characters.len());
+    let index = index.context("bots play every character; lower `load.players`")?;
+    page_state.login_count += 1;
+    page_state.save(service.cluster.get_directory())?;
+    Ok(service.characters[index])
+}
+
+/// Logs in as `previous_actor` unless a bot plays it, and otherwise as the next character.
+async fn log_in(
+    State(service): ServiceState,
+    previous_actor: Option<Path<u64>>,
+) -> ApiResult<Json<Value>> {
+    let Service { cluster, characters, .. } = &*service;
+    let actor = match previous_actor.map(|Path(id)| ObjectId(id)) {
+        Some(actor) if characters.contains(&actor) => actor,
+        _ => take_character(&service).map_err(convert_error)?,
+    };
     let token = cluster.issue_token(actor, Principal::Player).map_err(convert_error)?;
     Ok(Json(json!({"actor": actor, "token": token, "gateways": cluster.list_gateway_urls()})))
 }

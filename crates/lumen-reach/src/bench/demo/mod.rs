@@ -1,6 +1,7 @@
 //! `demo`: a small world in which bots play, and people through a page, until it is interrupted.
 
 mod http;
+mod page_state;
 
 use std::time::SystemTime;
 

@@ -3,7 +3,10 @@
 const MAX_STEP_COUNT = 40;
 const MAX_ROW_COUNT = 100;
 
-function createElement(tag, properties) {
+/** For each offer whose end is not saved, the function that takes each `inspect`. */
+const offerTrackers = new Set();
+
+export function createElement(tag, properties) {
   return Object.assign(document.createElement(tag), properties);
 }
 
@@ -34,15 +37,52 @@ export function recordStep(handle) {
   trackAction(handle, (state) => (cell.dataset.state = cell.title = state));
 }
 
-export function recordAction(handle, summary) {
+/** Returns the row's `show(state, detail)`. */
+function addRow(summary) {
   const list = document.getElementById("log");
   const row = createElement("li");
   row.append(createElement("span", { className: "summary", textContent: summary }));
   const detail = row.appendChild(createElement("span", { className: "detail" }));
   list.prepend(row);
   list.children[MAX_ROW_COUNT]?.remove();
-  trackAction(handle, (state, text) => {
+  return (state, text) => {
     row.dataset.state = state;
     detail.textContent = text;
+  };
+}
+
+export function recordAction(handle, summary) {
+  trackAction(handle, addRow(summary));
+}
+
+/**
+ * Follows the offer of `item` to its end. The action only moves the item into escrow, so the
+ * player's inventory tells whether the offer is open, has expired, or was accepted.
+ */
+export async function recordOffer(handle, summary, item) {
+  const show = addRow(summary);
+  let isEndPending = false;
+  const trackOffer = async ({ items, escrow }, inspection) => {
+    if (isEndPending) return;
+    if (escrow.items.includes(item)) return show("open", "waiting for the other character");
+    const [state, detail] = items.includes(item)
+      ? ["expired", "not accepted; the item is back"]
+      : ["saved", "accepted"];
+    show("provisional", detail);
+    isEndPending = true;
+    const { status } = await inspection.outcome;
+    isEndPending = false;
+    if (status === "durable" && offerTrackers.delete(trackOffer)) show(state, detail);
+  };
+  trackAction(handle, (state, detail) => {
+    if (state === "saved") return;
+    offerTrackers.delete(trackOffer);
+    show(state, detail);
   });
+  if ((await handle.result)?.ok) offerTrackers.add(trackOffer);
+}
+
+/** Takes the value of an `inspect` action, and its handle. */
+export function recordInventory(inventory, inspection) {
+  for (const trackOffer of offerTrackers) trackOffer(inventory, inspection);
 }

@@ -1,6 +1,8 @@
 /** Logs in, and turns input into the reference game's actions. */
 
-import { recordAction, recordStep } from "./history.js";
+import { recordAction, recordInventory, recordOffer, recordStep } from "./history.js";
+import { callApi, logIn } from "./login.js";
+import { addSender, refreshOffers } from "./offers.js";
 import { Scene } from "./scene.js";
 import { Client } from "./sdk/client.js";
 
@@ -8,6 +10,7 @@ const STEP_PERIOD_MS = 100;
 const STEP_LENGTH = 2.5;
 /** More steps than this without a result would only queue up while the world recovers. */
 const MAX_PENDING_STEP_COUNT = 4;
+const MAX_QUEUED_TAP_COUNT = 20;
 const POLL_PERIOD_MS = 400;
 const NOTICE_DURATION_MS = 6_000;
 const DIRECTIONS = {
@@ -21,17 +24,16 @@ const getElement = (id) => document.getElementById(id);
 const setText = (id, text) => (getElement(id).textContent = text);
 
 const pressedKeys = new Set();
-let client, scene, generation, noticeTimer, selectedId, targetId;
+/** The key presses that have not caused a step yet. A tap can end between two steps. */
+const tappedKeys = [];
+let client, scene, generation, noticeTimer, playerZone, selectedId, targetId;
 /** What remains of the walk to the last click. */
 let remainingOffset = { x: 0, y: 0 };
 let pendingStepCount = 0;
 let items = [];
-
-async function callApi(method, path) {
-  const response = await fetch(`api/${path}`, { method });
-  if (!response.ok) throw new Error(await response.text());
-  return response;
-}
+let isDemoStopped = false;
+/** The player's position when its zone was last requested. */
+let locatedPosition;
 
 function showNotice(text, isPermanent = false) {
   Object.assign(getElement("notice"), { textContent: text, hidden: false });
@@ -52,29 +54,70 @@ async function refreshWorld() {
   setText("snapshot", scene.world.snapshot.toLocaleString());
 }
 
+/** Also reports when `demo` stops and returns. The SDK reconnects by itself. */
+async function pollWorld() {
+  try {
+    await refreshWorld();
+    if (isDemoStopped) showNotice("Reconnected. The world resumed from its last snapshot.");
+    isDemoStopped = false;
+  } catch (error) {
+    // `fetch` reports a network failure as a TypeError.
+    if (!(error instanceof TypeError)) throw error;
+    isDemoStopped = true;
+    showNotice("The demo has stopped. Run it again, and this page resumes your character.", true);
+  }
+}
+
 /** Other players pay and steal without notice, so the inventory is polled. */
 async function refreshInventory() {
-  const result = await client.submit({ kind: "inspect" }).result;
+  const inspection = client.submit({ kind: "inspect" });
+  const result = await inspection.result;
   if (!result?.ok) return;
+  recordInventory(result.value, inspection);
   items = result.value.items;
   setText("gold", result.value.gold.toLocaleString());
   setText("items", items.length);
 }
 
+/** Just past a border the position does not determine the zone, so the server is asked. */
+async function refreshZone({ x, y }) {
+  if (locatedPosition?.x === x && locatedPosition?.y === y) return;
+  locatedPosition = { x, y };
+  const result = await client.submit({ kind: "locate" }).result;
+  if (result?.ok) playerZone = result.value.zone;
+}
+
+function showLocation() {
+  const server = scene.world.zones.find(({ shard }) => shard === playerZone)?.server;
+  if (server === undefined) return;
+  setText("location", `Character ${scene.playerId} is in zone ${playerZone}, on server-${server}`);
+  Object.assign(getElement("kill"), { textContent: `Kill server-${server}`, disabled: false });
+  getElement("kill").value = server;
+}
+
+function enterWorld() {
+  // In a new world, all four servers meet at the center of the map.
+  const chooseStart = (size) => size / 2 - 6 - Math.random() * 8;
+  const { x, y } = scene.world.size;
+  return client.submit({ kind: "enter", x: chooseStart(x), y: chooseStart(y) });
+}
+
 function handleSync(sync) {
-  if (sync.generation > generation) showNotice("The world rolled back to its last snapshot.");
+  if (sync.generation > generation && !isDemoStopped) {
+    showNotice("The world rolled back to its last snapshot.");
+  }
   generation = sync.generation;
   setText("generation", generation);
+  locatedPosition = undefined;
+  // The game may have moved the character away while it had no connection.
+  if (client) enterWorld();
 }
 
 function handleUpdate({ objects, event }) {
-  if (event?.name === "OfferReceived") showOffer(event.value);
+  if (event?.name === "OfferReceived") addSender(event.value.from);
   if (!objects) return;
   scene.setView(objects);
-  const { shard, server } = scene.findZone(objects[0]);
-  setText("location", `Character ${scene.playerId} is in zone ${shard}, on server-${server}`);
-  Object.assign(getElement("kill"), { textContent: `Kill server-${server}`, disabled: false });
-  getElement("kill").value = server;
+  refreshZone(objects[0]).then(showLocation);
 
   // The target is the selected character while it is in sight, and otherwise the nearest one.
   targetId = scene.characters.has(selectedId) ? selectedId : objects[1]?.id;
@@ -82,25 +125,16 @@ function handleUpdate({ objects, event }) {
   getElement("actions").disabled = !targetId;
 }
 
-function showOffer({ from, offer, give, take }) {
-  const formatGoods = ({ gold, items }) =>
-    [items.length && `${items.length} item`, gold && `${gold} gold`].filter(Boolean).join(" + ");
-  const terms = `${formatGoods(give)} from ${from} for ${formatGoods(take)}`;
-  const button = getElement("accept");
-  Object.assign(button, { textContent: `Accept ${terms}`, hidden: false });
-  button.onclick = () => {
-    button.hidden = true;
-    recordAction(client.submit({ kind: "trade_accept", from, offer }), `Take ${terms}`);
-  };
-}
-
 function takeStep() {
-  if (pressedKeys.size > 0) {
-    const sum = (axis) => [...pressedKeys].reduce((total, key) => total + DIRECTIONS[key][axis], 0);
-    remainingOffset = { x: sum(0) * STEP_LENGTH, y: sum(1) * STEP_LENGTH };
+  if (pendingStepCount >= MAX_PENDING_STEP_COUNT) return;
+  const keys = [...new Set([...pressedKeys, ...tappedKeys.splice(0, 1)])];
+  if (keys.length > 0) {
+    const sum = (axis) => keys.reduce((total, key) => total + DIRECTIONS[key][axis], 0);
+    const scale = STEP_LENGTH / (Math.hypot(sum(0), sum(1)) || 1);
+    remainingOffset = { x: sum(0) * scale, y: sum(1) * scale };
   }
   const distance = Math.hypot(remainingOffset.x, remainingOffset.y);
-  if (distance === 0 || pendingStepCount >= MAX_PENDING_STEP_COUNT) return;
+  if (distance === 0) return;
   const fraction = Math.min(1, STEP_LENGTH / distance);
   const [x, y] = [remainingOffset.x * fraction, remainingOffset.y * fraction];
   remainingOffset = { x: remainingOffset.x - x, y: remainingOffset.y - y };
@@ -116,7 +150,9 @@ function bindAction(id, build) {
     if (!getElement("amount").reportValidity()) return;
     selectedId = targetId;
     const [action, summary] = build(getElement("amount").valueAsNumber);
-    recordAction(client.submit(action), summary);
+    const handle = client.submit(action);
+    if (action.kind === "trade_offer") recordOffer(handle, summary, action.give.items[0]);
+    else recordAction(handle, summary);
   };
 }
 
@@ -142,13 +178,14 @@ function bindControls() {
     if (!scene.getPlayer()) return;
     const position = scene.getEventPosition(event);
     const character = scene.findCharacterAt(position);
-    if (character) selectedId = character.id;
-    else remainingOffset = scene.measureOffset(scene.getPlayer().actual, position);
+    if (!character) remainingOffset = scene.measureOffset(scene.getPlayer().actual, position);
+    else if (character.id !== scene.playerId) selectedId = targetId = character.id;
   };
   onkeydown = (event) => {
     if (!(event.key in DIRECTIONS) || event.target === getElement("amount")) return;
     event.preventDefault();
     pressedKeys.add(event.key);
+    if (!event.repeat && tappedKeys.length < MAX_QUEUED_TAP_COUNT) tappedKeys.push(event.key);
   };
   onkeyup = ({ key }) => pressedKeys.delete(key);
   onblur = () => pressedKeys.clear();
@@ -162,23 +199,18 @@ function drawFrames(previousMs) {
 }
 
 async function play() {
-  const { actor, token, gateways } = await (await callApi("POST", "login")).json();
+  const { actor, token, gateways } = await logIn();
   scene = new Scene(getElement("scene"), getElement("minimap"), undefined, actor);
   await refreshWorld();
   client = await Client.connect({ gateways, token, onSync: handleSync, onUpdate: handleUpdate });
-
-  // In a new world, all four servers meet at the center of the map.
-  const chooseStart = (size) => size / 2 - 6 - Math.random() * 8;
-  const { x, y } = scene.world.size;
-  recordAction(
-    client.submit({ kind: "move", x: chooseStart(x), y: chooseStart(y) }),
-    "Enter the world",
-  );
+  recordAction(enterWorld(), "Enter the world");
 
   bindControls();
   drawFrames(performance.now());
-  pollRepeatedly(refreshWorld);
+  pollRepeatedly(pollWorld);
   pollRepeatedly(refreshInventory);
+  const listOthers = () => [...scene.characters.keys()].filter((id) => id !== actor);
+  pollRepeatedly(() => refreshOffers(client, listOthers()));
   const stepTimer = setInterval(takeStep, STEP_PERIOD_MS);
   const reason = await client.closed;
   clearInterval(stepTimer);

@@ -63,11 +63,15 @@ export class Scene {
     };
   }
 
+  /** Returns the character that is drawn nearest to `position`, which may be the player. */
   findCharacterAt(position) {
-    return this.characters.values().find(({ id, drawn }) => {
-      const { x, y } = this.measureOffset(position, drawn);
-      return id !== this.playerId && Math.hypot(x, y) < SELECTION_RADIUS;
-    });
+    let [nearest, minDistance] = [undefined, SELECTION_RADIUS];
+    for (const character of this.characters.values()) {
+      const { x, y } = this.measureOffset(position, character.drawn);
+      const distance = Math.hypot(x, y);
+      if (distance < minDistance) [nearest, minDistance] = [character, distance];
+    }
+    return nearest;
   }
 
   draw(elapsedMs, targetId) {
