@@ -1,19 +1,23 @@
 //! Bad input and bad clients, against the gateway of a real cluster.
 
+use std::collections::BTreeSet;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 use worldcut::cluster::{Cluster, Config};
 use worldcut::token::TokenKey;
-use worldcut_core::ids::{ObjectId, ShardId};
+use worldcut_core::ids::{NodeId, ObjectId, Role, ShardId};
 use worldcut_core::protocol::session::Principal;
 
+const EXECUTABLE: &str = env!("CARGO_BIN_EXE_worldcut");
 const TIMEOUT: Duration = Duration::from_secs(60);
 const WORKLOAD: &str = r#"
 name = "gateway"
@@ -40,9 +44,13 @@ struct World {
 
 impl World {
     async fn start() -> Self {
+        Self::start_executable(Path::new(EXECUTABLE)).await
+    }
+
+    async fn start_executable(executable: &Path) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let cluster = Cluster::create(directory.path(), &Config::parse(WORKLOAD).unwrap()).unwrap();
-        let cluster = cluster.with_executable(env!("CARGO_BIN_EXE_worldcut"));
+        let cluster = cluster.with_executable(executable);
         cluster.tie_nodes_to_process().unwrap();
         cluster.start_all().unwrap();
         cluster.wait_until_running(&cluster.connect_admin().await.unwrap()).await.unwrap();
@@ -57,6 +65,22 @@ impl World {
     async fn open_socket(&self) -> Socket {
         let url = &self.cluster.list_gateway_urls()[0];
         Socket { stream: tokio_tungstenite::connect_async(url).await.unwrap().0, next_seq: 1 }
+    }
+
+    /// Connects to the public port of the first node with `role`.
+    async fn open_tcp_stream(&self, role: Role) -> TcpStream {
+        let port = self.cluster.get_topology().nodes[&NodeId::new(role, 0)].public_port.unwrap();
+        TcpStream::connect(("127.0.0.1", port)).await.unwrap()
+    }
+
+    /// Sends `request_line`, and returns the status code of the response.
+    async fn get_status_code(&self, role: Role, request_line: &str) -> String {
+        let mut stream = self.open_tcp_stream(role).await;
+        let request = format!("{request_line}\r\nHost: localhost\r\nConnection: close\r\n\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut response = String::new();
+        tokio::time::timeout(TIMEOUT, stream.read_to_string(&mut response)).await.unwrap().unwrap();
+        response.split(' ').nth(1).expect("the node sends a response").to_owned()
     }
 
     async fn log_in(&self, actor: ObjectId) -> Socket {
@@ -268,4 +292,88 @@ async fn a_client_that_stops_reading_is_dropped_while_others_are_served() {
 
     assert!(bystander.inspect_gold().await >= 1_000);
     assert_eq!(world.log_in(get_character(0)).await.inspect_gold().await, gold);
+}
+
+#[tokio::test]
+async fn a_reconnect_delivers_more_results_than_a_socket_may_queue() {
+    let world = World::start().await;
+    let mut socket = world.log_in(get_character(0)).await;
+    let mut byte_count = 0;
+    while byte_count < 28 << 20 {
+        let kind = if socket.next_seq < 2_000 { "loot" } else { "inspect" };
+        for _ in 0..50 {
+            socket.submit_action(json!({"kind": kind})).await;
+        }
+        for _ in 0..50 {
+            byte_count += socket.receive_frame("result").await.to_string().len();
+        }
+    }
+    drop(socket);
+
+    let mut socket = world.log_in(get_character(0)).await;
+    let mut pending_seqs = BTreeSet::from_iter(1..socket.next_seq);
+    while !pending_seqs.is_empty() {
+        for seq in socket.receive_frame("durable").await["seqs"].as_array().unwrap() {
+            assert!(pending_seqs.remove(&seq.as_u64().unwrap()));
+        }
+    }
+    assert!(socket.inspect_gold().await >= 1_000);
+}
+
+#[tokio::test]
+async fn every_http_request_gets_a_response() {
+    let world = World::start().await;
+    let mut socket = world.log_in(get_character(0)).await;
+    let oversized = format!("GET / HTTP/1.1\r\nCookie: {}", "x".repeat(1 << 20));
+    for (request_line, expected) in [
+        ("GET /healthz HTTP/1.1", "200"),
+        ("HEAD /healthz?probe HTTP/1.0", "200"),
+        ("GET / HTTP/1.0", "400"),
+        ("POST /favicon.ico HTTP/1.1\r\nContent-Length: 100", "400"),
+        ("not HTTP", "400"),
+        (&oversized, "431"),
+    ] {
+        let status_code = world.get_status_code(Role::Gateway, request_line).await;
+        assert_eq!(status_code, expected, "{request_line:.40}");
+    }
+    assert!(socket.inspect_gold().await >= 1_000);
+
+    let poll_readiness = async |expected: &str| {
+        while world.get_status_code(Role::Gateway, "GET /readyz HTTP/1.1").await != expected {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll_readiness("200")).await.unwrap();
+    let managers = Vec::from_iter(world.cluster.get_topology().list_nodes(Role::Manager));
+    world.cluster.kill_nodes(&managers).unwrap();
+    tokio::time::timeout(TIMEOUT, poll_readiness("503")).await.unwrap();
+}
+
+#[tokio::test]
+async fn idle_connections_use_up_no_descriptors_and_keep_nobody_out() {
+    const DESCRIPTOR_LIMIT: usize = 200;
+    let directory = tempfile::tempdir().unwrap();
+    let wrapper = directory.path().join("worldcut");
+    let script = format!("#!/bin/sh\nulimit -n {DESCRIPTOR_LIMIT}\nexec '{EXECUTABLE}' \"$@\"\n");
+    std::fs::write(&wrapper, script).unwrap();
+    std::fs::set_permissions(&wrapper, PermissionsExt::from_mode(0o700)).unwrap();
+    let world = World::start_executable(&wrapper).await;
+    let mut player = world.log_in(get_character(0)).await;
+
+    let mut idle_streams = Vec::new();
+    for role in [Role::Manager, Role::Gateway] {
+        for _ in 0..DESCRIPTOR_LIMIT {
+            idle_streams.push(world.open_tcp_stream(role).await);
+        }
+        assert_eq!(world.get_status_code(role, "GET /healthz HTTP/1.1").await, "200");
+    }
+    let without_hello = (0..DESCRIPTOR_LIMIT).map(|_| world.open_socket());
+    let _without_hello = futures_util::future::join_all(without_hello).await;
+    assert!(world.log_in(get_character(2)).await.inspect_gold().await >= 1_000);
+    assert!(player.inspect_gold().await >= 1_000);
+    for role in [Role::Manager, Role::Gateway] {
+        let log =
+            std::fs::read_to_string(world.cluster.get_log_path(NodeId::new(role, 0))).unwrap();
+        assert!(!log.contains("Too many open files"), "{log}");
+    }
 }

@@ -161,6 +161,7 @@ impl Clients {
             ClientEvent::Connect { player } => self.connect(player, cluster, checker),
             ClientEvent::Input(id) => self.deliver_input(id, cluster),
             ClientEvent::Ping(id) if self.is_current(id) => self.send_ping(id, cluster),
+            ClientEvent::Output(id, Output::Flush) => self.send_input(id, Input::Flushed, cluster),
             ClientEvent::Output(id, output) if self.is_current(id) => {
                 return self.handle_output(id, output, cluster, checker);
             }

@@ -25,6 +25,11 @@ use crate::protocol::session::{
 /// The most bytes of actions without a result, for one connection and for the whole gateway.
 const MAX_CONNECTION_ACTION_BYTES: usize = 4 << 20;
 const MAX_GATEWAY_ACTION_BYTES: usize = 256 << 20;
+/// After this many bytes of results, further ones wait until the socket has taken them. A
+/// `durable` or a `pong` therefore never queues behind much more than this.
+pub(super) const MAX_UNFLUSHED_RESULT_BYTES: usize = 128 << 10;
+/// An estimate of the size of a `result` frame without its value or error.
+const RESULT_OVERHEAD_BYTES: usize = 64;
 /// A slow action has no answer until it finishes. After this many timeouts a repeat therefore
 /// includes `Attach`, which a reachable server always answers.
 const PROBE_TIMEOUT_COUNT: u32 = 2;
@@ -75,6 +80,8 @@ struct Session {
     /// The unacknowledged durable results of the last window, until the next `sync`. Nearly every
     /// player has one, and querying them all would delay the first results after a rollback.
     durable_results: Vec<(u64, ActionResult)>,
+    /// The bytes of results sent since the last [`super::Input::Flushed`].
+    unflushed_byte_count: usize,
     timer: RetryTimer,
 }
 
@@ -150,6 +157,13 @@ impl Connection {
         self.session.as_mut().map_or(Ok(()), |session| session.handle_event(event, context))
     }
 
+    pub fn handle_flush(&mut self, context: &mut Context) {
+        if let Some(session) = &mut self.session {
+            session.unflushed_byte_count = 0;
+            session.send_results(context);
+        }
+    }
+
     pub fn handle_deadline(&mut self, context: &mut Context) -> Result<(), GatewayError> {
         self.session.as_mut().map_or(Ok(()), |session| session.repeat_requests(context))
     }
@@ -220,6 +234,7 @@ impl Session {
             is_attach_due: false,
             window: None,
             durable_results: Vec::new(),
+            unflushed_byte_count: 0,
             timer: RetryTimer::default(),
         })
     }
@@ -333,10 +348,8 @@ impl Session {
     fn handle_result(&mut self, seq: u64, result: ActionResult, context: &mut Context) {
         let Some(window) = &mut self.window else { return };
         let is_oldest = window.get_oldest_unanswered() == Some(seq);
-        let Some(replaced) = window.set_result(seq, result.clone()) else { return };
+        let Some(replaced) = window.set_result(seq, result) else { return };
         context.outbox.action_byte_count -= replaced.get_byte_count();
-        context.outbox.add_provisional(result.epoch, context.socket, seq);
-        context.send_frame(GatewayFrame::Result(ResultFrame { seq, result }));
         // Later results must not postpone the repeat of an earlier one that was lost.
         if is_oldest {
             self.timer.record_progress(context.now, context.answer_delay);
@@ -345,6 +358,27 @@ impl Session {
                 None => self.timer = RetryTimer::default(),
             }
         }
+        self.send_results(context);
+    }
+
+    fn send_results(&mut self, context: &mut Context) {
+        while self.unflushed_byte_count < MAX_UNFLUSHED_RESULT_BYTES
+            && let Some(frame) = self.window.as_mut().and_then(Window::pop_unsent_result)
+        {
+            self.unflushed_byte_count += estimate_frame_bytes(&frame.result);
+            context.outbox.add_provisional(frame.result.epoch, context.socket, frame.seq);
+            context.send_frame(GatewayFrame::Result(frame));
+            if self.unflushed_byte_count >= MAX_UNFLUSHED_RESULT_BYTES {
+                context.outbox.flush_socket(context.socket);
+            }
+        }
+    }
+}
+
+fn estimate_frame_bytes(result: &ActionResult) -> usize {
+    match &result.value {
+        Ok(value) => RESULT_OVERHEAD_BYTES + value.as_str().len(),
+        Err(error) => RESULT_OVERHEAD_BYTES + error.code.len() + error.message.len(),
     }
 }
 

@@ -10,6 +10,7 @@
 //!    actor to the connection. Its answer becomes `sync`.
 //! 3. **Actions.** Each is repeated until it has a result, and is durable once the leader
 //!    announces a complete snapshot of the same generation that reaches the result's epoch.
+//!    Results are sent no faster than the socket takes them; see [`Output::Flush`].
 
 mod connection;
 mod outbox;
@@ -64,6 +65,8 @@ pub enum Input {
     Hello(Identity, Hello),
     Action(Action),
     Ping,
+    /// The answer to [`Output::Flush`].
+    Flushed,
     Closed,
 }
 
@@ -74,6 +77,8 @@ pub enum Output {
     Accept,
     /// Send the frame. After [`GatewayFrame::Error`], close: the gateway has forgotten the socket.
     Frame(GatewayFrame),
+    /// Answer with [`Input::Flushed`] once the socket has taken every earlier frame.
+    Flush,
 }
 
 /// The state machine of a gateway. After each [`Node::poll`], the driver also takes
@@ -113,6 +118,11 @@ impl Gateway {
 
     pub fn get_connection_count(&self) -> u32 {
         self.connections.len() as u32
+    }
+
+    /// Returns whether the world is running and this gateway is in contact with its leader.
+    pub fn is_ready(&self) -> bool {
+        self.view.is_ready() && !self.view.is_leader_silent()
     }
 
     /// Takes the instructions for client sockets, in order.
@@ -312,6 +322,10 @@ impl Node for Gateway {
                 connection.handle_action(action, context)
             }),
             Input::Ping => _ = self.unanswered_pings.insert(socket),
+            Input::Flushed => self.update_connection(now, socket, |connection, context| {
+                connection.handle_flush(context);
+                Ok(())
+            }),
             Input::Closed => self.remove_connection(socket),
         }
     }

@@ -32,6 +32,10 @@ impl Outbox {
         self.outputs.push((socket, Output::Accept));
     }
 
+    pub fn flush_socket(&mut self, socket: SocketId) {
+        self.outputs.push((socket, Output::Flush));
+    }
+
     pub fn send_frame(&mut self, socket: SocketId, frame: GatewayFrame) {
         self.outputs.push((socket, Output::Frame(frame)));
     }

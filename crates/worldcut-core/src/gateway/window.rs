@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use worldcut_client::protocol::ActionResult;
+use worldcut_client::protocol::{ActionResult, ResultFrame};
 
 use crate::ids::Epoch;
 use crate::protocol::session::RequestKind;
@@ -16,13 +16,15 @@ pub(super) enum Slot {
     Started,
     /// The action arrived on this connection, and may not have reached the server.
     Submitted(Bytes),
+    /// The result waits until the client has read earlier ones.
+    Unsent(ActionResult),
     Provisional(ActionResult),
     Durable(ActionResult),
 }
 
 impl Slot {
     fn is_answered(&self) -> bool {
-        matches!(self, Self::Provisional(_) | Self::Durable(_))
+        matches!(self, Self::Unsent(_) | Self::Provisional(_) | Self::Durable(_))
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -43,6 +45,8 @@ pub(super) struct Window {
     in_flight_count: usize,
     /// The bytes of all submitted actions.
     byte_count: usize,
+    /// The `seq` of each [`Slot::Unsent`], in the order of arrival.
+    unsent_seqs: VecDeque<u64>,
 }
 
 impl Window {
@@ -55,6 +59,7 @@ impl Window {
             send_seq: ack_seq + 1,
             in_flight_count: 0,
             byte_count: 0,
+            unsent_seqs: VecDeque::new(),
         }
     }
 
@@ -118,7 +123,8 @@ impl Window {
     pub fn set_result(&mut self, seq: u64, result: ActionResult) -> Option<Slot> {
         let index = self.get_index(seq)?;
         let slot = self.slots.get_mut(index).filter(|slot| !slot.is_answered())?;
-        let replaced = std::mem::replace(slot, Slot::Provisional(result));
+        let replaced = std::mem::replace(slot, Slot::Unsent(result));
+        self.unsent_seqs.push_back(seq);
         self.byte_count -= replaced.get_byte_count();
         self.in_flight_count -= usize::from(seq < self.send_seq);
         while self.get_slot(self.unanswered_seq).is_some_and(Slot::is_answered) {
@@ -126,6 +132,17 @@ impl Window {
         }
         self.send_seq = self.send_seq.max(self.unanswered_seq);
         Some(replaced)
+    }
+
+    /// Returns the next result for the client, which is provisional from now on.
+    pub fn pop_unsent_result(&mut self) -> Option<ResultFrame> {
+        let seq = self.unsent_seqs.pop_front()?;
+        let slot = self.slots.get_mut(self.get_index(seq)?)?;
+        let Slot::Unsent(result) = std::mem::replace(slot, Slot::Started) else {
+            unreachable!("unsent_seqs has {seq}, whose slot is not unsent");
+        };
+        *slot = Slot::Provisional(result.clone());
+        Some(ResultFrame { seq, result })
     }
 
     pub fn set_durable(&mut self, seq: u64) {
@@ -142,8 +159,11 @@ impl Window {
         (self.send_seq, self.in_flight_count) = (self.unanswered_seq, 0);
     }
 
+    /// Requests wait while results do, so a slow reader slows its own actions.
     pub fn has_unsent_requests(&self) -> bool {
-        self.send_seq < self.get_next_seq() && self.in_flight_count < MAX_IN_FLIGHT_COUNT
+        self.unsent_seqs.is_empty()
+            && self.send_seq < self.get_next_seq()
+            && self.in_flight_count < MAX_IN_FLIGHT_COUNT
     }
 
     pub fn pop_request(&mut self) -> Option<RequestKind> {
@@ -157,7 +177,7 @@ impl Window {
                     let count = self.count_started(seq);
                     (RequestKind::Query { first_seq: seq, count: count as u32 }, count)
                 }
-                Slot::Provisional(_) | Slot::Durable(_) => {
+                Slot::Unsent(_) | Slot::Provisional(_) | Slot::Durable(_) => {
                     self.send_seq += 1;
                     continue;
                 }

@@ -1,30 +1,33 @@
 //! Serves a manager's HTTP routes so that the admin token never has to cross a network in clear.
 
-use std::io;
-use std::net::SocketAddr;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
 use axum::Router;
-use axum::extract::connect_info::Connected;
 use axum::extract::{ConnectInfo, Request};
 use axum::http::StatusCode;
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::serve::{IncomingStream, Listener};
 use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::server::TlsStream;
 use worldcut_core::settings::ManagerSettings;
 
 use super::http::ApiError;
 use crate::runtime::tls::load_acceptor;
+use crate::runtime::{ConnectionPermit, PublicListener};
 
+const MAX_CONNECTION_COUNT: usize = 1_024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_HANDSHAKE_COUNT: usize = 256;
+/// The time for a client to read a response, and to send the head of its next request.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// They need no token, and load balancers call them from other hosts.
 const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
@@ -32,21 +35,63 @@ const PUBLIC_PATHS: [&str; 2] = ["/healthz", "/readyz"];
 /// Returns the future that serves `router`, with TLS if `settings` name a certificate.
 pub(crate) fn build_server(
     listener: TcpListener,
-    router: Router,
+    mut router: Router,
     settings: &ManagerSettings,
-) -> Result<BoxFuture<'static, io::Result<()>>> {
-    Ok(match load_acceptor("manager", &settings.tls_certificate, &settings.tls_key)? {
-        Some(acceptor) => {
-            let listener = TlsListener { listener, acceptor, handshakes: JoinSet::new() };
-            axum::serve(listener, router).into_future().boxed()
-        }
-        None if settings.allow_plain_http => axum::serve(listener, router).into_future().boxed(),
-        None => {
-            let router = router.layer(middleware::from_fn(refuse_other_hosts));
-            let service = router.into_make_service_with_connect_info::<Peer>();
-            axum::serve(listener, service).into_future().boxed()
+) -> Result<impl Future<Output = Infallible> + use<>> {
+    let acceptor = load_acceptor("manager", &settings.tls_certificate, &settings.tls_key)?;
+    if acceptor.is_none() && !settings.allow_plain_http {
+        router = router.layer(middleware::from_fn(refuse_other_hosts));
+    }
+    let listener = PublicListener::new(listener, MAX_CONNECTION_COUNT);
+    Ok(async move {
+        loop {
+            let (socket, permit) = listener.accept_connection().await;
+            tokio::spawn(serve_socket(socket, permit, acceptor.clone(), router.clone()));
         }
     })
+}
+
+async fn serve_socket(
+    socket: TcpStream,
+    permit: ConnectionPermit,
+    acceptor: Option<TlsAcceptor>,
+    router: Router,
+) {
+    let peer = Peer::from_socket(&socket);
+    let Some(acceptor) = acceptor else {
+        return serve_requests(socket, peer, &permit, router).await;
+    };
+    let handshake = permit.run_while_idle(HANDSHAKE_TIMEOUT, acceptor.accept(socket));
+    if let Some(Ok(stream)) = handshake.await {
+        serve_requests(stream, peer, &permit, router).await;
+    }
+}
+
+/// Serves one connection, which is idle whenever no handler is running.
+async fn serve_requests(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    peer: Peer,
+    permit: &ConnectionPermit,
+    router: Router,
+) {
+    let (busy_sender, mut is_busy) = watch::channel(false);
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request| {
+        request.extensions_mut().insert(ConnectInfo(peer));
+        busy_sender.send_replace(true);
+        router.call(request).inspect(|_| _ = busy_sender.send_replace(false))
+    });
+    let wait_for_idle_limit = async {
+        while permit.run_while_idle(IDLE_TIMEOUT, is_busy.changed()).await.is_some() {
+            _ = is_busy.wait_for(|is_busy| !is_busy).await;
+        }
+    };
+    let connection = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
+    tokio::select! {
+        biased;
+        _ = connection => {}
+        () = wait_for_idle_limit => {}
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -54,11 +99,13 @@ struct Peer {
     is_on_this_host: bool,
 }
 
-impl Connected<IncomingStream<'_, TcpListener>> for Peer {
-    fn connect_info(stream: IncomingStream<'_, TcpListener>) -> Self {
-        let address = stream.remote_addr().ip();
-        let is_own_address = stream.io().local_addr().is_ok_and(|local| local.ip() == address);
-        Self { is_on_this_host: is_own_address || address.is_loopback() }
+impl Peer {
+    fn from_socket(socket: &TcpStream) -> Self {
+        let is_on_this_host = match (socket.peer_addr(), socket.local_addr()) {
+            (Ok(peer), Ok(local)) => peer.ip() == local.ip() || peer.ip().is_loopback(),
+            _ => false,
+        };
+        Self { is_on_this_host }
     }
 }
 
@@ -72,47 +119,13 @@ async fn refuse_other_hosts(peer: ConnectInfo<Peer>, request: Request, next: Nex
     ApiError::new(StatusCode::FORBIDDEN, error).into_response()
 }
 
-/// Runs handshakes concurrently, so that a stalled client delays no other.
-struct TlsListener {
-    listener: TcpListener,
-    acceptor: TlsAcceptor,
-    handshakes: JoinSet<Option<(TlsStream<TcpStream>, SocketAddr)>>,
-}
-
-impl Listener for TlsListener {
-    type Io = TlsStream<TcpStream>;
-    type Addr = SocketAddr;
-
-    async fn accept(&mut self) -> (Self::Io, Self::Addr) {
-        loop {
-            let has_room = self.handshakes.len() < MAX_HANDSHAKE_COUNT;
-            tokio::select! {
-                (socket, address) = Listener::accept(&mut self.listener), if has_room => {
-                    let handshake =
-                        tokio::time::timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket));
-                    self.handshakes.spawn(async move { Some((handshake.await.ok()?.ok()?, address)) });
-                }
-                Some(result) = self.handshakes.join_next() => {
-                    if let Ok(Some(connection)) = result {
-                        return connection;
-                    }
-                }
-            }
-        }
-    }
-
-    fn local_addr(&self) -> io::Result<Self::Addr> {
-        self.listener.local_addr()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
     use axum::Extension;
     use rustls::{ClientConfig, RootCertStore};
-    use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio_rustls::TlsConnector;
 
     use super::*;

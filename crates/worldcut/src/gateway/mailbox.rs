@@ -13,7 +13,8 @@ use worldcut_core::gateway::{Output, SocketId};
 
 /// A socket with this many unsent bytes is lagging, and its updates are dropped.
 const LAGGING_BYTES: usize = 256 << 10;
-/// A socket with this many unsent bytes is closed.
+/// A socket with this many unsent bytes is closed. First results are flow-controlled, so this
+/// applies to a client that keeps sending pings or repeated actions without reading.
 pub(super) const MAX_SOCKET_BYTES: usize = 16 << 20;
 /// While all sockets together have this many unsent bytes, lagging ones are closed.
 const MAX_TOTAL_BYTES: usize = 256 << 20;
@@ -51,6 +52,8 @@ struct State {
     is_accepted: bool,
     messages: VecDeque<Message>,
     byte_count: usize,
+    /// The number of `messages` that precede an unanswered [`Output::Flush`].
+    unflushed_count: Option<usize>,
     /// The last frame of the connection. Nothing is queued after it is set.
     error: Option<GatewayError>,
 }
@@ -69,6 +72,10 @@ impl Mailbox {
             || is_lagging && self.total_byte_count.get() >= MAX_TOTAL_BYTES;
         match output {
             Output::Accept => self.state.borrow_mut().is_accepted = true,
+            Output::Flush => {
+                let mut state = self.state.borrow_mut();
+                state.unflushed_count = Some(state.messages.len());
+            }
             Output::Frame(GatewayFrame::Error(error)) => self.set_error(error),
             Output::Frame(GatewayFrame::Update(_)) if is_lagging => return,
             Output::Frame(_) if is_full => {
@@ -97,6 +104,7 @@ impl Mailbox {
         let mut state = self.state.borrow_mut();
         let message = state.messages.pop_front()?;
         state.byte_count -= message.len();
+        state.unflushed_count = state.unflushed_count.map(|count| count.saturating_sub(1));
         self.total_byte_count.update(|total| total - message.len());
         Some(message)
     }
@@ -105,6 +113,15 @@ impl Mailbox {
     pub fn poll_accepted(&self, context: &mut Context) -> Poll<()> {
         self.waker.register(context.waker());
         if self.state.borrow().is_accepted { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    /// Is ready once for each [`Output::Flush`]. Poll it after [`Mailbox::pop_message`].
+    pub fn poll_flushed(&self, context: &mut Context) -> Poll<()> {
+        self.waker.register(context.waker());
+        match self.state.borrow_mut().unflushed_count.take_if(|count| *count == 0) {
+            Some(_) => Poll::Ready(()),
+            None => Poll::Pending,
+        }
     }
 
     /// Is ready once the connection must close. Until then, every delivery wakes the task.

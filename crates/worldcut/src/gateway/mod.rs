@@ -1,16 +1,16 @@
 //! Runs a gateway: its state machine, and one task for each client socket, all on one thread.
 
+mod handshake;
 mod mailbox;
 mod pacer;
 mod socket;
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
-use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio_rustls::TlsAcceptor;
 use worldcut_core::gateway::{Gateway, Input, SocketId};
@@ -21,12 +21,9 @@ use self::mailbox::Mailboxes;
 use self::pacer::Pacer;
 use crate::runtime::tls::load_acceptor;
 use crate::runtime::{
-    Credentials, Driver, FaultHooks, bind_public_listener, block_on_with_idle_hook,
+    Credentials, Driver, FaultHooks, PublicListener, bind_public_listener, block_on_with_idle_hook,
 };
 use crate::token::TokenKey;
-
-/// The pause after `accept` failed, for example for lack of descriptors.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What the socket tasks share.
 struct Shared {
@@ -36,6 +33,8 @@ struct Shared {
     tls: Option<TlsAcceptor>,
     inputs: mpsc::Sender<(SocketId, Input)>,
     mailboxes: Mailboxes,
+    /// See [`Gateway::is_ready`].
+    is_ready: Cell<bool>,
 }
 
 /// Runs a gateway on the calling thread until a tool stops it.
@@ -52,6 +51,7 @@ pub fn run_gateway(
         let settings = config.settings.gateway.clone();
         let tls = load_acceptor("gateway", &settings.tls_certificate, &settings.tls_key)?;
         let listener = bind_public_listener(config).await?;
+        let listener = PublicListener::new(listener, settings.max_connections as usize);
         let driver = Driver::bind(Gateway::new(config.clone()), config, credentials, hooks).await?;
         let shared = Rc::new(Shared {
             settings,
@@ -60,10 +60,12 @@ pub fn run_gateway(
             tls,
             inputs: driver.get_event_sender(),
             mailboxes: Mailboxes::default(),
+            is_ready: Cell::new(false),
         });
         spawn_local(accept_sockets(listener, Rc::clone(&shared)));
         let deliver_outputs = move |gateway: &mut Gateway| {
             pacer.set_connection_count(gateway.get_connection_count());
+            shared.is_ready.set(gateway.is_ready());
             for (socket, output) in gateway.drain_outputs() {
                 shared.mailboxes.deliver_output(socket, output);
             }
@@ -72,22 +74,10 @@ pub fn run_gateway(
     })
 }
 
-async fn accept_sockets(listener: TcpListener, shared: Rc<Shared>) {
-    let permits = Arc::new(Semaphore::new(shared.settings.max_connections as usize));
+async fn accept_sockets(listener: PublicListener, shared: Rc<Shared>) {
     for socket in (0..).map(SocketId) {
-        let permit = Arc::clone(&permits).acquire_owned().await;
-        match listener.accept().await {
-            Ok((stream, _)) => {
-                let shared = Rc::clone(&shared);
-                spawn_local(async move {
-                    socket::serve_socket(socket, stream, &shared).await;
-                    drop(permit);
-                });
-            }
-            Err(error) => {
-                tracing::error!("cannot accept a client: {error}");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
+        let (stream, permit) = listener.accept_connection().await;
+        let shared = Rc::clone(&shared);
+        spawn_local(async move { socket::serve_socket(socket, stream, &permit, &shared).await });
     }
 }

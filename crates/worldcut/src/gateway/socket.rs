@@ -1,4 +1,4 @@
-//! The task of one client socket: handshakes, frame limits, token verification and timeouts.
+//! The task of one client socket: frame limits, token verification and timeouts.
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -8,17 +8,17 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{SinkExt, StreamExt};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Message};
-use tokio_tungstenite::{WebSocketStream, accept_async_with_config};
 use worldcut_client::protocol::{ClientFrame, ErrorCode, GatewayError, GatewayFrame};
 use worldcut_core::gateway::{Input, SocketId};
 
 use super::Shared;
-use super::mailbox::{MAX_SOCKET_BYTES, Mailbox, encode_frame};
+use super::handshake::{WebSocket, accept_websocket, close_stream};
+use super::mailbox::{Mailbox, encode_frame};
+use crate::runtime::ConnectionPermit;
 
 /// The time for the ticket and the TLS and WebSocket handshakes together.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,16 +27,8 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const PING_PERIOD: Duration = Duration::from_secs(20);
 const MAX_UNANSWERED_PINGS: u32 = 2;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The library's default of 128 KiB would take 5 GB for 40,000 sockets.
-const READ_BUFFER_BYTES: usize = 2 << 10;
-const WRITE_BUFFER_BYTES: usize = 16 << 10;
 /// The frames that a socket may send before it waits for the rate limit.
 const BURST_FRAME_COUNT: usize = 256;
-
-trait Stream: AsyncRead + AsyncWrite + Unpin {}
-impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
-
-type WebSocket = WebSocketStream<Box<dyn Stream>>;
 
 /// Why a connection ends.
 enum Closure {
@@ -67,19 +59,25 @@ impl From<tungstenite::Error> for Closure {
 }
 
 /// Serves a socket until it closes.
-pub(super) async fn serve_socket(socket: SocketId, stream: TcpStream, shared: &Shared) {
+pub(super) async fn serve_socket(
+    socket: SocketId,
+    stream: TcpStream,
+    permit: &ConnectionPermit,
+    shared: &Shared,
+) {
     let mailbox = shared.mailboxes.add_mailbox(socket);
-    _ = shared.inputs.send((socket, Input::Opened)).await;
-    // The boxes keep the large futures of these two short steps out of every idle task.
-    let handshake = Box::pin(accept_websocket(stream, &mailbox, shared));
+    // The boxes keep the large futures of the short steps out of every idle task.
+    let handshake = accept_websocket(socket, stream, &mailbox, shared);
+    let handshake = Box::pin(permit.run_while_idle(HANDSHAKE_TIMEOUT, handshake));
     let mut ending = None;
-    if let Ok(Ok(websocket)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
+    if let Some(Ok(Some(websocket))) = handshake.await {
         let connection = Connection {
             socket,
             shared,
+            permit,
             mailbox: &mailbox,
             websocket: RefCell::new(websocket),
-            is_authenticated: Cell::new(false),
+            authentication: SetOnce::new(),
             silent_period_count: Cell::new(0),
         };
         if let Closure::Error(error) = connection.run().await {
@@ -93,41 +91,35 @@ pub(super) async fn serve_socket(socket: SocketId, stream: TcpStream, shared: &S
     }
 }
 
-async fn accept_websocket(tcp: TcpStream, mailbox: &Mailbox, shared: &Shared) -> Result<WebSocket> {
-    tcp.set_nodelay(true)?;
-    let stream: Box<dyn Stream> = match &shared.tls {
-        Some(acceptor) => Box::new(acceptor.accept(tcp).await?),
-        None => Box::new(tcp),
-    };
-    poll_fn(|context| mailbox.poll_accepted(context)).await;
-    let config = WebSocketConfig::default()
-        .read_buffer_size(READ_BUFFER_BYTES)
-        .write_buffer_size(WRITE_BUFFER_BYTES)
-        .max_write_buffer_size(MAX_SOCKET_BYTES)
-        .max_frame_size(Some(shared.settings.max_frame_bytes))
-        .max_message_size(Some(shared.settings.max_frame_bytes));
-    Ok(accept_async_with_config(stream, Some(config)).await?)
-}
-
 struct Connection<'a> {
     socket: SocketId,
     shared: &'a Shared,
+    permit: &'a ConnectionPermit,
     mailbox: &'a Mailbox,
     /// The reader and the writer each borrow it for one poll at a time.
     websocket: RefCell<WebSocket>,
-    is_authenticated: Cell<bool>,
+    /// Set by a `hello` with a valid token.
+    authentication: SetOnce<()>,
     /// The ping periods that have begun since the last frame from the client.
     silent_period_count: Cell<u32>,
 }
 
 impl Connection<'_> {
     async fn run(&self) -> Closure {
-        // The writer comes last, to send what the others queued in the same poll.
+        // Each branch acts in the same poll on what the earlier ones queued or wrote.
         tokio::select! {
             biased;
             Err(closure) = self.read_frames() => closure,
             closure = self.enforce_timeouts() => closure,
             closure = poll_fn(|context| self.poll_output(context)) => closure,
+            never = self.report_flushes() => match never {},
+        }
+    }
+
+    async fn report_flushes(&self) -> Infallible {
+        loop {
+            poll_fn(|context| self.mailbox.poll_flushed(context)).await;
+            _ = Box::pin(self.shared.inputs.send((self.socket, Input::Flushed))).await;
         }
     }
 
@@ -165,10 +157,10 @@ impl Connection<'_> {
                 let identity = identity.map_err(|error| {
                     Closure::from_code(ErrorCode::Unauthorized, format!("{error:#}"))
                 })?;
-                self.is_authenticated.set(true);
+                _ = self.authentication.set(());
                 Input::Hello(identity, hello)
             }
-            _ if !self.is_authenticated.get() => {
+            _ if !self.authentication.initialized() => {
                 let message = "the first frame must be `hello`";
                 return Err(Closure::from_code(ErrorCode::Unauthorized, message));
             }
@@ -178,8 +170,8 @@ impl Connection<'_> {
     }
 
     async fn enforce_timeouts(&self) -> Closure {
-        sleep(HELLO_TIMEOUT).await;
-        if !self.is_authenticated.get() {
+        let hello = Box::pin(self.permit.run_while_idle(HELLO_TIMEOUT, self.authentication.wait()));
+        if hello.await.is_none() {
             // Not an error frame: after a pause of this process, `hello` may merely be unread.
             return Closure::Disconnected;
         }
@@ -218,16 +210,12 @@ impl Connection<'_> {
         }
     }
 
-    /// Sends the queued frames and the error, and discards input until the client closes: closing
-    /// with unread input would reset the connection, and the client might never see the error.
+    /// Sends the queued frames, and then `error`.
     async fn close_with_error(self, error: GatewayError) -> Result<()> {
         poll_fn(|context| self.poll_send_messages(context)).await?;
         let mut websocket = self.websocket.into_inner();
         websocket.feed(encode_frame(&GatewayFrame::Error(error))).await?;
         websocket.close(None).await?;
-        let mut stream = websocket.into_inner();
-        stream.shutdown().await?;
-        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?;
-        Ok(())
+        close_stream(websocket.into_inner()).await
     }
 }

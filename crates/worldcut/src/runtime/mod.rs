@@ -7,6 +7,7 @@ mod fatal_report;
 mod faults;
 #[cfg(target_os = "linux")]
 mod priority;
+mod public_listener;
 mod thread_monitor;
 mod threads;
 pub(crate) mod tls;
@@ -25,6 +26,7 @@ pub use driver::{Driver, run_node};
 pub use faults::{FaultHooks, Faults, Partition, SlowNet};
 #[cfg(target_os = "linux")]
 pub(crate) use priority::run_server;
+pub(crate) use public_listener::{ConnectionPermit, PublicListener};
 pub use threads::block_on;
 pub(crate) use threads::block_on_with_idle_hook;
 pub use tool::ToolClient;
