@@ -147,6 +147,10 @@ define_section!(GatewaySettings {
     tls_certificate: Option<PathBuf> = None,
     /// The PEM private key of `tls_certificate`.
     tls_key: Option<PathBuf> = None,
+    /// Serves `ws://` to public addresses too. It is off because players' tokens would then cross
+    /// the internet in clear text. Turn it on only if that network is encrypted or trusted
+    /// (`journal/public-ports.md`).
+    allow_plain_ws: bool = false,
 });
 
 define_section!(TransportSettings {

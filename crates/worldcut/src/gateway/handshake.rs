@@ -45,7 +45,7 @@ pub(super) async fn accept_websocket(
     shared: &Shared,
 ) -> Result<Option<WebSocket>> {
     let is_peer_allowed = shared.tls.is_some()
-        || false
+        || shared.settings.allow_plain_ws
         || is_private_peer(tcp.peer_addr()?.ip(), tcp.local_addr()?.ip());
     let stream: Box<dyn Stream> = match &shared.tls {
         Some(acceptor) => Box::new(acceptor.accept(tcp).await?),
