@@ -38,6 +38,7 @@ pub mod tag {
     /// Key 0, the number of escrow pockets that the object has created.
     pub const ESCROW_COUNT: u32 = 12;
     /// Key 0, in a zone object: the [`crate::compatibility::Build`] that last ran the shard.
+    /// Key 1, the layouts of the stored types.
     pub const BUILD: u32 = 13;
     /// Key a zone, in every zone object: that zone's [`crate::split::Split`], if it was ever split.
     pub const SPLIT: u32 = 14;

@@ -30,6 +30,11 @@ struct OldRelay {
 #[worldcut(tag = 2)]
 struct OldHealth(u8);
 
+/// Every stored `OldHealth` decodes as this.
+#[derive(Serialize, Deserialize, Component)]
+#[worldcut(tag = 2)]
+struct SignedHealth(i8);
+
 #[derive(Serialize, Deserialize, Message)]
 #[worldcut(tag = 3)]
 struct Start;
@@ -110,6 +115,11 @@ fn register_broken(game: &mut Game) {
     game.add_default_handler(|context, _: RelayWithoutUpgrade| context.reply(()));
 }
 
+fn register_signed(game: &mut Game) {
+    game.add_component::<SignedHealth>();
+    game.add_default_handler(pass_gold);
+}
+
 struct Release {
     executable: PathBuf,
     directory: PathBuf,
@@ -182,8 +192,9 @@ fn check_upgraded_world(new: &Release) -> Result<()> {
 }
 
 fn check_patch(root: &Path) -> Result<()> {
-    let [old, new, broken] = ["old", "new", "broken"].map(|name| Release::install(root, name));
-    let (old, new, broken) = (old?, new?, broken?);
+    let [old, new, broken, signed] =
+        ["old", "new", "broken", "signed"].map(|name| Release::install(root, name));
+    let (old, new, broken, signed) = (old?, new?, broken?, signed?);
     old.run_json("up --detach --no-restart --set cluster.shards_per_server=1")?;
     let cluster = Cluster::open(&old.directory)?;
     let start = cluster.run_operator_action(json!({"kind": "start"}));
@@ -197,6 +208,9 @@ fn check_patch(root: &Path) -> Result<()> {
     ] {
         ensure!(findings.contains(expected), "{expected} is not in {findings}");
     }
+    let conflict = "changed without a new version: `self` was u8 and is now i8";
+    ensure!(signed.expect_error("snapshot check", "cannot read snapshot")?.contains(conflict));
+    signed.expect_error("machine restart machine-0", conflict)?;
     ensure!(old.run_json("snapshot check")?["same_types"] == true);
     ensure!(new.run_json("snapshot check")?["same_types"] == false);
     new.expect_error("machine restart machine-0", "changes stored types")?;
@@ -206,6 +220,7 @@ fn check_patch(root: &Path) -> Result<()> {
     old.run_json(&format!("backup push {backup}"))?;
     old.run_json("down")?;
 
+    signed.expect_error("up --detach", conflict)?;
     broken.expect_error("up --detach", "Without")?;
     new.run_json("up --detach")?;
     check_upgraded_world(&new)?;
@@ -234,6 +249,7 @@ fn main() -> ExitCode {
     match std::env::current_exe().unwrap().file_name().unwrap().to_str() {
         Some("old") => worldcut::run_cli(register_old),
         Some("new") => worldcut::run_cli(register_new),
+        Some("signed") => worldcut::run_cli(register_signed),
         Some("broken") => worldcut::run_cli(register_broken),
         _ => {
             let test = || run_test().map_err(|error| format!("{error:#}").into());

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::{Blob, Component, Context, Error, Message, Outcome, Result, Sender, Stored, Zone};
 use super::{MAX_TAG, MAX_VIEW_RADIUS};
 use crate::codec;
-use crate::compatibility::Build;
+use crate::compatibility::{Build, Layout, Layouts};
 use crate::quarantine::HandlerId;
 use crate::rows::Typed;
 
@@ -39,6 +39,8 @@ pub(crate) struct TypeEntry {
     /// Fails unless the value decodes or upgrades.
     pub check_value: fn(Typed) -> Result<()>,
     pub convert_to_json: fn(Typed) -> Result<Vec<u8>>,
+    /// `None` for a blob.
+    trace_layout: Option<fn() -> Layout>,
 }
 
 /// A game: its stored types, handlers and systems.
@@ -61,6 +63,8 @@ pub struct Game {
     pub(crate) genesis: Option<ZoneFunction>,
     /// `None` turns the check of stored values off, as in a simulation.
     build: Option<Build>,
+    /// The layouts of `types`, once `build` is set.
+    pub(crate) layouts: Layouts,
 }
 
 impl Game {
@@ -79,6 +83,7 @@ impl Game {
             has_allowed_splits: false,
             genesis: None,
             build: None,
+            layouts: Layouts::new(),
         };
         super::stored::register_primitives(&mut game);
         super::repair::register_repairs(&mut game);
@@ -97,10 +102,16 @@ impl Game {
     pub fn add_type<T: Stored>(&mut self) {
         self.check_tag::<T>();
         let check_value = |value: Typed| value.decode::<T>().map(drop);
-        self.claim_tag::<T>(T::TAG, T::VERSION, check_value, |value| {
-            serde_json::to_vec(&value.decode::<T>()?)
-                .map_err(|error| Error::new(Error::INTERNAL, error.to_string()))
-        });
+        self.claim_tag::<T>(
+            T::TAG,
+            T::VERSION,
+            Some(Layout::trace_type::<T>),
+            check_value,
+            |value| {
+                serde_json::to_vec(&value.decode::<T>()?)
+                    .map_err(|error| Error::new(Error::INTERNAL, error.to_string()))
+            },
+        );
     }
 
     pub fn add_component<C: Component>(&mut self) {
@@ -112,7 +123,7 @@ impl Game {
     pub fn add_blob<B: Blob>(&mut self) {
         const { assert!(B::TAG <= MAX_TAG, "the tag of a blob is above MAX_TAG") };
         let convert_to_json = |value: Typed| Ok(Json::from(value.bytes.0).to_string().into());
-        self.claim_tag::<B>(B::TAG, 0, |_| Ok(()), convert_to_json);
+        self.claim_tag::<B>(B::TAG, 0, None, |_| Ok(()), convert_to_json);
     }
 
     /// Registers an action that any client can send as `{"kind": name, ...}`. The other fields
@@ -251,12 +262,17 @@ impl Game {
     #[doc(hidden)]
     pub fn set_build(&mut self, executable_hash: u64) {
         let types = BTreeSet::from_iter(self.types.iter().map(|(tag, entry)| (tag, entry.version)));
+        self.layouts = Layouts::from_iter(
+            self.types
+                .iter()
+                .filter_map(|(tag, entry)| Some(((*tag, entry.version), entry.trace_layout?()))),
+        );
         self.build = Some(Build {
             program_hash: xxh3_64_with_seed(
                 self.parameters.to_string().as_bytes(),
                 executable_hash,
             ),
-            type_hash: xxh3_64(&codec::encode(&types)),
+            type_hash: xxh3_64(&codec::encode(&(types, &self.layouts))),
         });
     }
 
@@ -286,11 +302,12 @@ impl Game {
         &mut self,
         tag: u32,
         version: u16,
+        trace_layout: Option<fn() -> Layout>,
         check_value: fn(Typed) -> Result<()>,
         convert_to_json: fn(Typed) -> Result<Vec<u8>>,
     ) {
         let (id, name) = (TypeId::of::<T>(), type_name::<T>());
-        let entry = TypeEntry { id, name, version, check_value, convert_to_json };
+        let entry = TypeEntry { id, name, version, check_value, convert_to_json, trace_layout };
         let entry = self.types.entry(tag).or_insert(entry);
         assert!(entry.id == id, "{name} and {} both have tag {tag}", entry.name);
     }

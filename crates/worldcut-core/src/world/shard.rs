@@ -10,7 +10,7 @@ use crate::api::{Game, ZONE_KIND, Zone};
 use crate::archive::{Block, BlockError, Change, Operation, Summary, Tail};
 use crate::audit::Totals;
 use crate::codec::DecodeError;
-use crate::compatibility::BUILD_KEY;
+use crate::compatibility::{BUILD_KEY, record_layouts};
 use crate::ids::{ObjectId, ShardId};
 use crate::rows::{Holding, Meta, RowKey, visit_row_holdings};
 
@@ -94,6 +94,7 @@ impl Shard {
     pub fn record_build(&mut self, game: &Game) -> bool {
         let Some(row) = self.find_new_build(game) else { return false };
         self.table.write_row(ObjectId::from_zone(self.id), BUILD_KEY, Some(row));
+        record_layouts(self, game);
         true
     }
 

@@ -1,7 +1,10 @@
 //! Whether a build of a game can read a stored world.
 //!
-//! Each shard records the [`Build`] that last ran it. A server checks every stored value of a shard
-//! that another build ran, so recovery without a patch costs one comparison per shard.
+//! Each shard records the [`Build`] that last ran it. A server checks the types' layouts and every
+//! stored value of a shard that another build ran, so recovery without a patch costs one
+//! comparison per shard.
+
+mod layout;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,28 +13,45 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::layout::{Layout, Layouts};
 use crate::api::{CallRow, Game, Result, TimerRow};
 use crate::codec;
 use crate::ids::ObjectId;
 use crate::rows::{Body, Envelope, ItemRow, Meta, RowKey, Typed, tag};
+use crate::world::{Shard, Value};
 
 /// The zone object's row that holds its shard's [`Build`].
 pub const BUILD_KEY: RowKey = RowKey::new(tag::BUILD, 0);
+/// The zone object's row with the layout of every tag and version that its shard has run.
+const LAYOUTS_KEY: RowKey = RowKey::new(tag::BUILD, 1);
 
 /// Identifies the program that runs a game.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Build {
-    /// A hash of the executable and the game's parameters. Unlike `type_hash`, it also changes when
-    /// a type's fields change without a new version.
+    /// A hash of the executable and the game's parameters.
     pub program_hash: u64,
-    /// A hash of the tags and versions of the stored types.
+    /// A hash of the tags, versions and layouts of the stored types.
     pub type_hash: u64,
+}
+
+/// Adds the layouts of `game` to those of `shard`, which may still have values of other versions.
+pub(crate) fn record_layouts(shard: &mut Shard, game: &Game) {
+    let zone_object = ObjectId::from_zone(shard.id);
+    let stored = shard.table.get_row(zone_object, LAYOUTS_KEY);
+    let mut layouts = stored.map_or_else(Layouts::new, |row| {
+        codec::decode(row).expect("the compatibility check has decoded this row")
+    });
+    layouts.extend(game.layouts.clone());
+    let row = Value::encode(&layouts, &mut Vec::new());
+    shard.table.write_row(zone_object, LAYOUTS_KEY, Some(row));
 }
 
 /// Where a stored value is, which decides the handler that it needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Usage {
+    /// The type itself, whether or not a value of it is stored. It counts once for each shard.
+    Layout,
     Component,
     Item,
     Timer,
@@ -58,6 +78,12 @@ impl fmt::Display for Incompatibility {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { tag, version, usage, count, object, cause, .. } = self;
         let name = self.type_name.unwrap_or("an unknown type");
+        if *usage == Usage::Layout {
+            return write!(
+                formatter,
+                "{name} (tag {tag}, stored version {version}) changed without a new version: {cause}"
+            );
+        }
         write!(
             formatter,
             "{name} (tag {tag}, stored version {version}) as {usage:?}, count {count}, first on \
@@ -126,6 +152,10 @@ impl Checker<'_> {
                     kind = codec::decode::<Meta>(row)?.kind;
                     continue;
                 }
+                tag::BUILD if key == LAYOUTS_KEY => {
+                    self.check_layouts(object, &codec::decode(row)?);
+                    continue;
+                }
                 tag::PARKED => {
                     self.check_message(row)?;
                     continue;
@@ -144,6 +174,16 @@ impl Checker<'_> {
             self.check_value(object, Some(kind), usage, value);
         }
         Ok(())
+    }
+
+    fn check_layouts(&mut self, object: ObjectId, stored: &Layouts) {
+        for (&(tag, version), layout) in &self.game.layouts {
+            let stored = stored.get(&(tag, version));
+            let Some(cause) = stored.and_then(|old| layout.find_conflict(old)) else { continue };
+            let (usage, type_name) = (Usage::Layout, Some(self.game.types[&tag].name));
+            let found = Incompatibility { tag, version, usage, type_name, count: 1, object, cause };
+            self.report.add_incompatibility(found);
+        }
     }
 
     /// The kind of a message's target is in another shard, so any kind's handler suffices.
@@ -254,6 +294,35 @@ mod tests {
             [(Component, 2), (Item, 3), (Timer, 2), (Continuation, 2), (Request, 3), (Reply, 1)];
         assert_eq!(count_failures(|_| {}), expected);
         assert_eq!(count_failures(Game::add_type::<Unversioned>), expected);
+    }
+
+    #[test]
+    fn a_shard_remembers_the_layout_of_an_earlier_version() {
+        #[derive(Serialize, Deserialize, Message)]
+        #[worldcut(tag = 1, version = 1, crate = crate::api)]
+        struct Versioned(i8);
+
+        #[derive(Serialize, Deserialize, Message)]
+        #[worldcut(tag = 1, crate = crate::api)]
+        struct Signed(i8);
+
+        let mut shard = Shard::new(ShardId(0));
+        let mut install_build = |register: fn(&mut Game)| {
+            let mut game = Game::new(serde_json::Value::Null);
+            register(&mut game);
+            game.set_build(0);
+            let rows = shard.table.list_rows().map(|(object, key, row)| (object, key, &row[..]));
+            let report = CompatibilityReport::check_shard(&game, rows, &[]).unwrap();
+            report
+                .describe_failure()
+                .map_or(Ok(()), Err)
+                .inspect(|()| record_layouts(&mut shard, &game))
+        };
+        assert_eq!(install_build(Game::add_type::<Original>), Ok(()));
+        assert_eq!(install_build(Game::add_type::<Versioned>), Ok(()));
+        let failure = install_build(Game::add_type::<Signed>).unwrap_err();
+        assert!(failure.ends_with("`self` was u8 and is now i8"), "{failure}");
+        assert_eq!(install_build(Game::add_type::<Original>), Ok(()));
     }
 
     #[test]
