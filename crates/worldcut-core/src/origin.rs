@@ -9,16 +9,28 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::Block;
 use crate::ids::ShardId;
-use crate::placement::Restore;
+use crate::lineage::{HistoryId, Lineage, Restore};
 
 /// Where a cluster's history starts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
-    /// The snapshot, and a generation and an epoch above all that earlier clusters used. The epoch
-    /// is also added to the Raft term in connection ids, which the snapshot's rows contain.
+    /// The snapshot, and a generation and an epoch above all that earlier clusters used.
     pub restore: Restore,
-    /// Those of the earlier clusters, which a returning client may have missed too.
+    /// The histories of the earlier clusters. Format 1 has `earlier_restores` in their place.
+    #[serde(default)]
+    pub earlier_lineage: Option<Lineage>,
+    #[serde(default)]
     pub earlier_restores: Vec<Restore>,
+}
+
+impl Origin {
+    /// Returns the lineage with which the cluster starts, whose current history is `id`.
+    pub fn build_lineage(&self, id: HistoryId) -> Lineage {
+        let earlier = self.earlier_lineage.clone();
+        let mut lineage = earlier.unwrap_or_else(|| Lineage::from_restores(&self.earlier_restores));
+        lineage.add_restore(id, self.restore);
+        lineage
+    }
 }
 
 /// Passes the blocks of one shard of the origin's snapshot to a callback, in order. It may block.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId};
+use crate::lineage::{Lineage, WorldId};
 use crate::quarantine::HandlerId;
 use crate::topology::Topology;
 
@@ -19,8 +20,10 @@ pub struct Placement {
     pub base: Epoch,
     /// The first epoch of this generation. Its epochs are consecutive from here.
     pub first_epoch: Epoch,
-    /// Every `snapshot restore`, oldest first.
-    pub restores: Vec<Restore>,
+    /// `None` until a leader has committed one.
+    pub world: Option<WorldId>,
+    /// Its current history is the one of this generation.
+    pub lineage: Lineage,
     pub topology: Arc<Topology>,
     /// The live servers. A server that is not listed with its own incarnation discards its state.
     pub members: BTreeMap<NodeId, Member>,
@@ -34,26 +37,6 @@ pub struct Placement {
     pub pinned: BTreeSet<Epoch>,
     /// Handlers that have hung or aborted a server. A cold start clears them.
     pub quarantined: BTreeSet<HandlerId>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Restore {
-    pub snapshot: Epoch,
-    /// The generation that the restore started. Sessions from before it are void.
-    pub generation: Generation,
-    pub first_epoch: Epoch,
-}
-
-/// Returns the newest snapshot whose actions survive from the history of `generation`, or `None`
-/// if there has been no restore since then.
-pub fn find_surviving_snapshot(restores: &[Restore], generation: Generation) -> Option<Epoch> {
-    let mut missed = restores.iter().rev().take_while(|restore| restore.generation > generation);
-    let newest = missed.next()?.snapshot;
-    // A snapshot that was taken after an earlier restore descends from that restore's snapshot.
-    Some(missed.fold(newest, |snapshot, earlier| match snapshot >= earlier.first_epoch {
-        true => earlier.snapshot,
-        false => snapshot,
-    }))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,20 +113,5 @@ impl Placement {
 
     pub fn get_group(&self, shard: ShardId) -> &ReplicaGroup {
         &self.groups[self.shards[shard.to_index()].group as usize]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_client_that_missed_two_restores_learns_what_survived_both() {
-        let first = Restore { snapshot: 50, generation: 2, first_epoch: 150 };
-        let second = |snapshot| Restore { snapshot, generation: 3, first_epoch: 300 };
-        assert_eq!(find_surviving_snapshot(&[first, second(200)], 1), Some(50));
-        assert_eq!(find_surviving_snapshot(&[first, second(120)], 1), Some(120));
-        assert_eq!(find_surviving_snapshot(&[first, second(200)], 2), Some(200));
-        assert_eq!(find_surviving_snapshot(&[first, second(200)], 3), None);
     }
 }

@@ -244,8 +244,8 @@ impl<'a> Context<'a> {
     }
 
     fn pack_id(&self, counter: u64) -> Result<u64> {
-        let restore = self.executor.restores.last();
-        let counter = counter + restore.map_or(0, |restore| get_first_counter(restore.first_epoch));
+        let first_epoch = self.executor.lineage.get_current().first_epoch;
+        let counter = counter + get_first_counter(first_epoch - 1);
         pack_unique_id(self.shard.id, self.executor.generation, counter).ok_or_else(|| {
             let message = format!("shard {} has no ids left until a restart", self.shard.id);
             Error::new(Error::LIMIT_EXCEEDED, message)

@@ -2,7 +2,6 @@
 
 use std::io;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Disk;
@@ -24,28 +23,27 @@ impl RecordFile {
         bytes
     }
 
-    /// Returns the file's value and the bytes after it, or `None` if it is missing or damaged.
-    /// Another format version is an error.
-    pub fn read<T: DeserializeOwned>(&self, disk: &dyn Disk) -> io::Result<Option<(T, Vec<u8>)>> {
-        let Self { name, version: supported, .. } = *self;
+    /// Returns the file's format version and the records after it, or `None` if the file is missing
+    /// or damaged. A version above this build's is an error.
+    pub fn read(&self, disk: &dyn Disk) -> io::Result<Option<(u32, Vec<u8>)>> {
+        let Self { name, version: newest, .. } = *self;
         let Some((_, length)) = disk.list_files()?.into_iter().find(|file| file.0 == name) else {
             return Ok(None);
         };
         let bytes = disk.read_at(name, 0, length as usize)?;
         let rest = &mut bytes.as_slice();
-        let value = match decode_record::<u32>(rest)? {
-            None => None,
-            Some(version) if version == supported => decode_record(rest)?,
-            Some(version) => {
+        match decode_record::<u32>(rest)? {
+            Some(version) if version > newest => {
                 let message =
-                    format!("{name} has format version {version}; this build reads {supported}");
-                return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+                    format!("{name} has format version {version}; this build reads up to {newest}");
+                Err(io::Error::new(io::ErrorKind::Unsupported, message))
             }
-        };
-        if value.is_none() {
-            tracing::warn!("{name} is damaged from its first record on");
+            Some(version) if split_record(rest).is_some() => Ok(Some((version, rest.to_vec()))),
+            _ => {
+                tracing::warn!("{name} is damaged from its first record on");
+                Ok(None)
+            }
         }
-        Ok(value.map(|value| (value, rest.to_vec())))
     }
 
     /// Atomically makes `bytes` the durable contents of the file.
@@ -73,14 +71,16 @@ fn compute_checksum(payload: &[u8]) -> u32 {
     crc32c::crc32c_append(crc32c::crc32c(&(payload.len() as u32).to_le_bytes()), payload)
 }
 
+/// Returns the payload of the first record and the bytes after it, if that record is intact.
+fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    (compute_checksum(payload) == u32::from_le_bytes(*checksum)).then_some((payload, rest))
+}
+
 /// Decodes a record and advances `bytes` past it. Returns `None` if it is torn or damaged.
 pub fn decode_record<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> io::Result<Option<T>> {
-    let split_record = |bytes: &'a [u8]| {
-        let (length, rest) = bytes.split_first_chunk()?;
-        let (checksum, rest) = rest.split_first_chunk()?;
-        let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        (compute_checksum(payload) == u32::from_le_bytes(*checksum)).then_some((payload, rest))
-    };
     let Some((payload, rest)) = split_record(bytes) else { return Ok(None) };
     *bytes = rest;
     codec::decode(payload).map(Some).map_err(io::Error::other)
@@ -92,14 +92,15 @@ mod tests {
     use crate::disk::MemoryDisk;
 
     #[test]
-    fn a_file_of_another_version_is_an_error_and_a_damaged_one_is_absent() {
+    fn a_file_of_a_newer_version_is_an_error_and_a_damaged_one_is_absent() {
         let disk = MemoryDisk::new(1);
         let file = RecordFile { name: "value", temporary_name: "value.new", version: 2 };
         file.replace(&disk, &file.encode(&7_u8)).unwrap();
-        assert_eq!(file.read(&disk).unwrap(), Some((7_u8, Vec::new())));
-        let error = RecordFile { version: 1, ..file }.read::<u8>(&disk).unwrap_err();
-        assert_eq!(error.to_string(), "value has format version 2; this build reads 1");
+        let (version, records) = file.read(&disk).unwrap().unwrap();
+        assert_eq!((version, decode_record(&mut &records[..]).unwrap()), (2, Some(7_u8)));
+        let error = RecordFile { version: 1, ..file }.read(&disk).unwrap_err();
+        assert_eq!(error.to_string(), "value has format version 2; this build reads up to 1");
         disk.corrupt_byte("value", 8);
-        assert_eq!(file.read::<u8>(&disk).unwrap(), None);
+        assert_eq!(file.read(&disk).unwrap(), None);
     }
 }

@@ -82,7 +82,8 @@ impl Fixture {
             generation,
             base,
             first_epoch,
-            restores: Vec::new(),
+            world: None,
+            lineage: Default::default(),
             topology: Arc::clone(&self.topology),
             members: Default::default(),
             shards: shards.map(|server| ShardPlacement { server, group: 0 }).collect(),
@@ -105,7 +106,7 @@ impl Fixture {
     }
 
     fn grant_ticket(&mut self, connection: ConnectionId, epoch: Epoch) {
-        let first = Ticket { connection, generation: 1, epoch };
+        let first = Ticket { term: connection.term, connection, generation: 1, epoch };
         self.deliver_message(Message::Tickets { request_id: self.ticket_request_id, first });
     }
 
@@ -120,7 +121,8 @@ impl Fixture {
     }
 
     fn answer_attach(&mut self, generation: Generation, next_seq: u64) {
-        let resume = Resume { created: CONNECTION, connection: CONNECTION, generation };
+        let resume =
+            Resume { created: CONNECTION, connection: CONNECTION, generation, history: None };
         let attached = EventKind::Attached { next_seq, ack_seq: 0, resume, restored: None };
         self.deliver_event(generation, 0, 0, attached);
     }
@@ -220,6 +222,7 @@ fn a_socket_does_not_share_a_ticket_request_that_precedes_it() {
 fn a_ticket_that_is_not_above_the_resumed_connection_is_replaced() {
     let mut fixture = Fixture::new();
     fixture.open_socket(Some(Resume {
+        history: None,
         created: CONNECTION,
         connection: CONNECTION,
         generation: 1,

@@ -105,7 +105,7 @@ impl ClusterView {
 
     /// A ticket of a deposed leader or an abandoned generation may name too low an epoch.
     pub fn is_current_ticket(&self, ticket: &Ticket) -> bool {
-        ticket.connection.term >= self.term && ticket.generation >= self.generation
+        ticket.term >= self.term && ticket.generation >= self.generation
     }
 
     pub fn get_generation(&self) -> Generation {

@@ -19,6 +19,7 @@ use super::retention::{self, Retention};
 use super::splitter::{self, Progress};
 use super::status::find_blockage;
 use crate::ids::{Epoch, NodeId, Role, ShardId};
+use crate::lineage::Cause;
 use crate::node::Effects;
 use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
@@ -280,7 +281,9 @@ impl<'a> Evaluator<'a> {
     /// The placement lists every restore for good, so this holds for any tool at any later time.
     fn restore_snapshot_once(&self, key: RequestKey, id: Epoch) -> StepResult {
         let View { catalog, placement, .. } = self.view;
-        match placement.restores.iter().find(|restore| restore.snapshot == id) {
+        let mut histories = placement.lineage.list_histories().iter();
+        match histories.find(|history| history.cause == Cause::Restore && history.base.epoch == id)
+        {
             None => self.restore_snapshot(key, id),
             Some(restore) if catalog.highest_epoch < restore.first_epoch => Ok(NOT_STARTED),
             Some(_) => Ok(Step::Reply(AdminReply::Done)),

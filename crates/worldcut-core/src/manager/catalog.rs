@@ -95,6 +95,10 @@ pub enum Change {
     },
     SetTargetTopology(Option<Arc<Topology>>),
     SetOperation(RequestKey, Operation),
+    /// Raises [`Catalog::id_count`].
+    SetIdCount(u64),
+    /// A store has proved that the history forked. See [`Catalog::is_forked`].
+    RecordFork,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -111,15 +115,19 @@ pub struct Catalog {
     pub fault: Option<Fault>,
     pub kept: BTreeMap<Epoch, KeptSnapshot>,
     /// Each shard's server, in the snapshots from the key up to the next key.
-    owners: BTreeMap<Epoch, Vec<NodeId>>,
+    pub(super) owners: BTreeMap<Epoch, Vec<NodeId>>,
     pub drained: BTreeSet<NodeId>,
     /// The topology that replaces the placement's once the nodes that it omits are empty.
     pub target_topology: Option<Arc<Topology>>,
-    operations: VecDeque<(RequestKey, Operation)>,
+    pub(super) operations: VecDeque<(RequestKey, Operation)>,
     pub last_rewrite_id: u64,
     /// `manager recover` has forced this catalog, which may lack the lost managers' last entries.
     /// The next placement starts a generation that accounts for them.
     pub is_recovered: bool,
+    /// The catalog `is_recovered` because of a fork, and waits for an operator to choose a branch.
+    pub is_forked: bool,
+    /// A bound on the id counter of every shard in every complete snapshot.
+    pub id_count: u64,
 }
 
 impl Catalog {
@@ -149,7 +157,7 @@ impl Catalog {
             Change::SetBase(info) => self.set_newest(info),
             Change::SetPlacement(placement) => {
                 self.placement = Some(Arc::from(placement));
-                self.is_recovered = false;
+                (self.is_recovered, self.is_forked) = (false, false);
             }
             Change::RecordRollback(info) => push_bounded(&mut self.rollbacks, info, MAX_ROLLBACKS),
             Change::SetFault(fault) => self.fault = fault,
@@ -162,6 +170,8 @@ impl Catalog {
             Change::SetDrained { server, is_drained: false } => drop(self.drained.remove(&server)),
             Change::SetTargetTopology(topology) => self.target_topology = topology,
             Change::SetOperation(key, operation) => self.set_operation(key, operation),
+            Change::SetIdCount(count) => self.id_count = self.id_count.max(count),
+            Change::RecordFork => (self.is_recovered, self.is_forked) = (true, true),
         }
     }
 

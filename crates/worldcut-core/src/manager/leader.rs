@@ -11,6 +11,7 @@ use super::consensus::Replica;
 use super::groups::GroupMaintenance;
 use super::handoff::Handoffs;
 use super::health::Health;
+use super::histories::Author;
 use super::queries::Queries;
 use super::recovery::{self, Recovery};
 use super::retention::{self, Retention};
@@ -41,6 +42,7 @@ pub struct View<'a> {
     pub health: &'a Health,
     pub settings: &'a Settings,
     pub unix_time_ms: u64,
+    pub author: Author,
 }
 
 impl View<'_> {
@@ -55,6 +57,7 @@ impl View<'_> {
 /// What the leader knows beside the catalog.
 pub struct Observations {
     pub config: NodeConfig,
+    pub author: Author,
     pub health: Health,
     /// `None` until the first generation starts.
     pub rounds: Option<Rounds>,
@@ -74,6 +77,7 @@ impl Observations {
             health: &self.health,
             settings: &self.config.settings,
             unix_time_ms: self.unix_time_ms,
+            author: self.author,
         })
     }
 
@@ -127,11 +131,19 @@ impl Leader {
             );
         }
         let unix_time_ms = options.unix_time_ms;
+        let author = Author { incarnation: config.incarnation, term: replica.get_term() };
         Self {
             term: replica.get_term(),
             options,
             start_time: now,
-            observed: Observations { config, health, rounds: None, unix_time_ms, staleness: None },
+            observed: Observations {
+                config,
+                author,
+                health,
+                rounds: None,
+                unix_time_ms,
+                staleness: None,
+            },
             applied_index: 0,
             requested_epoch: 0,
             is_placement_pending: false,
@@ -381,9 +393,7 @@ impl Leader {
             deadline = deadline.min(self.cut_if_due(now));
         }
         let rounds = self.observed.rounds.as_ref().filter(|_| is_authoritative);
-        let first_term =
-            self.options.origin.as_ref().map_or(0, |origin| origin.restore.first_epoch);
-        self.tickets.serve_requests(first_term + self.term, rounds, replica, effects);
+        self.tickets.serve_requests(self.observed.author, rounds, replica, effects);
         let directive = build_directive(self.term, rounds, &replica.catalog);
         let placement = rounds.map(|rounds| &rounds.placement);
         deadline.min(self.broadcaster.poll(now, directive, placement, &self.observed, effects))

@@ -9,6 +9,7 @@
 //! | `health`, `eviction` | Detect servers that are lost, or alive but unusable. |
 //! | `links`, `admission` | Probe the links of servers before they are removed or admitted. |
 //! | `recovery` | Starts generations and maintains their membership. |
+//! | `histories` | Begins a history at a cold start, a restore or a recovery. |
 //! | `quarantine` | Lists the handlers that must not run. |
 //! | `failover` | Chooses the servers that load a lost server's shards. |
 //! | `groups` | Chooses the stores that replicate each shard. |
@@ -26,9 +27,11 @@ mod consensus;
 mod eviction;
 mod exits;
 mod failover;
+mod format1;
 mod groups;
 mod handoff;
 mod health;
+mod histories;
 mod leader;
 mod links;
 mod pacing;

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::RngExt;
+
 use super::catalog::{Catalog, Change, Fault, Operation, edit_placement};
 use super::eviction::Evictions;
 use super::exits::ExitCheck;
@@ -15,9 +17,10 @@ use super::links::Link;
 use super::quarantine::Quarantine;
 use super::{ManagerOptions, groups, join_names, retention};
 use crate::ids::{Generation, NodeId, Role, ShardId};
-use crate::node::{Effects, NodeConfig};
+use crate::lineage::{Cause, HistoryId, Lineage};
+use crate::node::Effects;
 use crate::origin::Origin;
-use crate::placement::{Member, Placement, Restore};
+use crate::placement::{Member, Placement};
 use crate::protocol::admin::{ABANDONED_BY_ROLLBACK, RollbackInfo, SnapshotInfo};
 use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
 use crate::protocol::probe::{Probe, ProbePath};
@@ -117,7 +120,7 @@ impl Recovery {
                  directory, or run `manager recover`"
                     .into(),
             )),
-            None => plan_first_generation(&observed.config, health, options.origin.as_ref()),
+            None => plan_first_generation(observed, options.origin.as_ref()),
             Some(view) => {
                 self.obstacle = None;
                 if let Some(change) = self.quarantine.plan_change(view) {
@@ -161,8 +164,7 @@ impl Recovery {
         let roster = self.build_roster(view, true);
         let mut placement = build_next_generation(view, &roster, &Targets::new())?;
         placement.base = base.id;
-        let Placement { generation, first_epoch, .. } = placement;
-        placement.restores.push(Restore { snapshot: base.id, generation, first_epoch });
+        begin_next_history(view, &mut placement, Cause::Restore);
         let cause = format!("an operator restored snapshot {}", base.id);
         let mut changes =
             start_generation(view.catalog, view.unix_time_ms, placement, &roster, cause);
@@ -223,14 +225,16 @@ fn update_members(view: View, roster: &Roster) -> Option<Change> {
 }
 
 fn plan_first_generation(
-    NodeConfig { topology, settings, .. }: &NodeConfig,
-    health: &Health,
+    Observations { config, author, health, .. }: &Observations,
     origin: Option<&Origin>,
 ) -> Result<Vec<Change>, Obstacle> {
-    let mut placement = build_initial_placement(topology, settings);
-    if let Some(Origin { restore, earlier_restores }) = origin {
+    let topology = &config.topology;
+    let mut placement = build_initial_placement(topology, &config.settings);
+    let id = HistoryId(author.create_rng(placement.version).random());
+    placement.lineage = Lineage::new(id);
+    if let Some(origin @ Origin { restore, .. }) = origin {
         (placement.generation, placement.first_epoch) = (restore.generation, restore.first_epoch);
-        placement.restores = earlier_restores.iter().chain([restore]).copied().collect();
+        placement.lineage = origin.build_lineage(id);
     }
     let mut missing =
         topology.list_nodes(Role::Server).filter(|server| !health.is_up(*server)).peekable();
@@ -257,7 +261,8 @@ fn build_initial_placement(topology: &Arc<Topology>, settings: &Settings) -> Pla
         generation: 1,
         base: 0,
         first_epoch: 1,
-        restores: Vec::new(),
+        world: None,
+        lineage: Lineage::default(),
         topology: topology.clone(),
         members: BTreeMap::new(),
         shards,
@@ -292,8 +297,13 @@ fn plan_rollback(
     preloaded: &Targets,
     fault: Option<String>,
 ) -> Result<Vec<Change>, Obstacle> {
-    let placement = build_next_generation(view, roster, preloaded)?;
+    let mut placement = build_next_generation(view, roster, preloaded)?;
     let is_cold_start = roster.survivors.is_empty();
+    // A leader that began the history knows all of it. Otherwise its catalog may be from old disks.
+    let history = view.placement.lineage.get_current();
+    if is_cold_start && placement.base != 0 && history.first_term != view.author.term {
+        begin_next_history(view, &mut placement, Cause::ColdStart);
+    }
     let cause = match &fault {
         Some(fault) => fault.clone(),
         None if is_cold_start => "cold start: no server has survived".to_string(),
@@ -311,6 +321,12 @@ fn plan_rollback(
         changes.push(Change::SetFault(None));
     }
     Ok(changes)
+}
+
+fn begin_next_history(view: View, next: &mut Placement, cause: Cause) {
+    let end = (view.placement.generation, view.catalog.highest_epoch);
+    next.lineage.set_end(view.placement.lineage.get_current().id, Some(end));
+    view.author.begin_history(next, cause);
 }
 
 fn build_next_generation(
@@ -432,6 +448,7 @@ fn plan_forced_generation(
     next.first_epoch = epochs.fold(next.first_epoch, Ord::max) + SKIPPED_NUMBERS;
     next.version = versions.fold(next.version, Ord::max) + SKIPPED_NUMBERS;
     (next.base, next.handoff) = (base.id, None);
+    observed.author.begin_history(&mut next, Cause::Recovery);
     next.members = roster.list_members(health, next.version);
     assign_lost_shards(&mut next, &BTreeSet::new(), &Targets::new(), catalog);
     let cause = "an operator ran `manager recover`".to_string();

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use super::Event;
 use super::consensus::Replica;
+use super::histories::Author;
 use super::rounds::Rounds;
 use crate::ids::NodeId;
 use crate::node::Effects;
@@ -42,15 +43,17 @@ impl Tickets {
 
     pub fn serve_requests(
         &mut self,
-        term: u64,
+        author: Author,
         rounds: Option<&Rounds>,
         replica: &mut Replica,
         effects: &mut Effects<Event>,
     ) {
         let Some(rounds) = rounds.filter(|rounds| rounds.is_cut_known) else { return };
+        let term = author.get_connection_term(&rounds.placement.lineage);
         let is_confirmed = |request: &mut Request| replica.is_confirmed(request.confirmation);
         while let Some(request) = self.waiting.pop_front_if(is_confirmed) {
             let first = Ticket {
+                term: author.term,
                 connection: ConnectionId { term, counter: self.issued_count + 1 },
                 generation: rounds.placement.generation,
                 epoch: rounds.cut + 1,

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, Generation, ObjectId, ShardId};
+use crate::lineage::{Continuity, HistoryId, Lineage};
 
 /// The most actions of one session that may be unacknowledged by the client.
 pub const MAX_UNACKNOWLEDGED_ACTIONS: u64 = 16_384;
@@ -26,6 +27,8 @@ pub struct ConnectionId {
 /// What a gateway obtains from the leader before it serves a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
+    /// The Raft term of the leader that issued it.
+    pub term: u64,
     pub connection: ConnectionId,
     pub generation: Generation,
     /// The current epoch: the lowest color for the connection's actions.
@@ -47,9 +50,19 @@ pub enum Principal {
 pub struct Resume {
     /// The connection that created the session.
     pub created: ConnectionId,
-    /// The connection and generation of the `sync` that carried this value.
+    /// The connection, generation and history of the `sync` that carried this value.
     pub connection: ConnectionId,
     pub generation: Generation,
+    /// A value that a world of format 1 issued has none.
+    pub history: Option<HistoryId>,
+}
+
+impl Resume {
+    /// Returns what has become of the actions that the client performed under this value.
+    pub fn check_continuity(self, lineage: &Lineage) -> Continuity {
+        let history = self.history.unwrap_or_else(|| lineage.locate_generation(self.generation).id);
+        lineage.check_continuity(history, self.generation)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -62,7 +62,7 @@ impl Server {
         executor.complete = placement.base;
         executor.generation = placement.generation;
         executor.epoch = placement.first_epoch;
-        executor.restores.clone_from(&placement.restores);
+        executor.lineage.clone_from(&placement.lineage);
         executor.owners_version = 0;
         executor.tick = 0;
         executor.pressure = Pressure::Normal;

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use super::{Event, StoreEvent};
-use crate::disk::{Disk, RecordFile};
+use crate::disk::{Disk, RecordFile, decode_record};
 use crate::node::{Effects, JobClass};
 use crate::placement::{Pins, Placement};
 
@@ -22,10 +22,13 @@ pub(super) struct PinFile {
 
 impl PinFile {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let pins = match FILE.read::<Pins>(&*disk) {
+        let pins = match FILE.read(&*disk) {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
             // The next placement replaces a file that cannot be read.
-            result => result.ok().flatten().map(|(pins, _)| pins),
+            result => result
+                .ok()
+                .flatten()
+                .and_then(|(_, it)| decode_record::<Pins>(&mut &it[..]).ok()?),
         };
         let byte_count = pins.as_ref().map_or(0, |pins| FILE.encode(pins).len() as u64);
         // A file that an earlier process renamed may not be durable yet.

@@ -13,7 +13,7 @@ use super::{BorderSet, PREFETCH_COUNT};
 use crate::api::{Error, Result};
 use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
-use crate::placement::Restore;
+use crate::lineage::Lineage;
 use crate::protocol::session::SessionEvent;
 use crate::protocol::traffic::Pressure;
 use crate::quarantine::{HandlerId, Probe};
@@ -40,7 +40,7 @@ pub(crate) struct Executor {
     /// The newest complete snapshot.
     pub complete: Epoch,
     pub tick: Tick,
-    pub restores: Vec<Restore>,
+    pub lineage: Lineage,
     pub quarantined: BTreeSet<HandlerId>,
     pub probe: Arc<Probe>,
     pub pressure: Pressure,
@@ -79,7 +79,7 @@ impl Executor {
             epoch: 0,
             complete: 0,
             tick: 0,
-            restores: Vec::new(),
+            lineage: Lineage::default(),
             quarantined: BTreeSet::new(),
             probe: Arc::default(),
             pressure: Pressure::Normal,

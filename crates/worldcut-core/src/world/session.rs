@@ -10,7 +10,7 @@ use crate::api::{Context, Error, MAX_RESULT_BYTES, Origin, Result, Sender, Zone,
 use crate::codec::{self, Slice};
 use crate::defect::Defect;
 use crate::ids::{Epoch, Generation, NodeId, ShardId};
-use crate::placement::find_surviving_snapshot;
+use crate::lineage::Continuity;
 use crate::protocol::session::{ConnectionId, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, Principal};
 use crate::protocol::session::{Refusal, RequestKind, Resume, SessionEvent, SessionRequest};
 use crate::rows::{Cargo, RowKey, Typed, tag};
@@ -170,10 +170,14 @@ impl Context<'_> {
         hello: Hello,
     ) -> Result<EventKind> {
         let generation = self.executor.generation;
-        let restores = &self.executor.restores;
-        let restored =
-            hello.resume.and_then(|resume| find_surviving_snapshot(restores, resume.generation));
-        let first_generation = restores.last().map_or(0, |restore| restore.generation);
+        let lineage = &self.executor.lineage;
+        let history = Some(lineage.get_current().id);
+        let restored = match hello.resume.map(|resume| resume.check_continuity(lineage)) {
+            None | Some(Continuity::Intact) => None,
+            Some(Continuity::Restored(snapshot)) => Some(snapshot),
+            Some(Continuity::Unknown) => return Ok(EventKind::Refused(Refusal::SessionExpired)),
+        };
+        let first_generation = lineage.find_last_restore().map_or(0, |it| it.first_generation);
         // What the client knew before a restore no longer applies.
         let (resume, ack_seq) =
             if restored.is_some() { (None, 0) } else { (hello.resume, hello.ack_seq) };
@@ -234,7 +238,12 @@ impl Context<'_> {
         Ok(EventKind::Attached {
             next_seq: session.next_seq,
             ack_seq: session.ack_seq,
-            resume: Resume { created: session.created, connection: caller.connection, generation },
+            resume: Resume {
+                created: session.created,
+                connection: caller.connection,
+                generation,
+                history,
+            },
             restored,
         })
     }

@@ -74,7 +74,7 @@ impl Catalog {
     /// Returns whether `placement` starts a generation.
     pub(super) fn add_placement(&mut self, placement: &Arc<Placement>) -> Result<bool, Violation> {
         let Placement { generation, base, first_epoch, .. } = **placement;
-        let restore = placement.restores.last();
+        let restore = placement.lineage.find_last_restore();
         let is_new_generation = generation > self.get_generation();
         self.placements.insert(placement.version, Arc::clone(placement));
         if !is_new_generation {
@@ -82,8 +82,8 @@ impl Catalog {
         }
         let newest = self.snapshots.values().next_back();
         let expected_base = match (restore, newest) {
-            (Some(restore), Some(newest)) if restore.generation > newest.generation => {
-                restore.snapshot
+            (Some(restore), Some(newest)) if restore.first_generation > newest.generation => {
+                restore.base.epoch
             }
             _ => self.get_newest_epoch(),
         };

@@ -76,7 +76,8 @@ impl Causes {
 
     pub(super) fn record_generation(&mut self, placement: &Placement) -> Result<(), Violation> {
         let generation = placement.generation;
-        if placement.restores.last().is_some_and(|restore| restore.generation == generation) {
+        if placement.lineage.find_last_restore().is_some_and(|it| it.first_generation == generation)
+        {
             let has_request = self.unused_restore_count > 0;
             ensure!(has_request, RollbackCause, "generation {generation} repeats a restore");
             self.unused_restore_count -= 1;

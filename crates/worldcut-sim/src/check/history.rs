@@ -165,7 +165,9 @@ impl History {
             Outcome::Lost => self.actions[index].is_void = true,
             Outcome::Revoked => self.revoked.push(index),
             Outcome::Unknown => ensure!(
-                catalog.get_placement().is_some_and(|placement| !placement.restores.is_empty()),
+                catalog
+                    .get_placement()
+                    .is_some_and(|placement| placement.lineage.find_last_restore().is_some()),
                 ClientProtocol,
                 "the outcome of action {index} is unknown, although nothing was restored"
             ),

@@ -4,7 +4,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use worldcut_core::archive::LayerId;
 use worldcut_core::ids::{Epoch, ShardId};
-use worldcut_core::placement::Restore;
+use worldcut_core::lineage::{Lineage, Restore};
 use worldcut_core::protocol::admin::SnapshotInfo;
 use worldcut_core::topology::WorldMap;
 
@@ -23,7 +23,9 @@ pub struct Manifest {
     pub map: WorldMap,
     /// The cluster's `worldcut.toml`.
     pub config: String,
-    /// Every restore up to the time of the push.
+    /// Every history up to the time of the push. Format 1 has `restores` in its place.
+    #[serde(default)]
+    pub(super) lineage: Option<Lineage>,
     pub(super) restores: Vec<Restore>,
     /// Indexed by shard.
     pub(super) chains: Vec<Chain>,

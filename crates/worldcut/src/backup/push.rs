@@ -52,7 +52,8 @@ impl Backup {
                 snapshot,
                 map: cluster.get_topology().map,
                 config: cluster.get_config().to_toml(),
-                restores: reader.placement.restores.clone(),
+                restores: Vec::new(),
+                lineage: Some(reader.placement.lineage.clone()),
                 chains: chains.clone(),
             };
             self.create_json(SNAPSHOTS_PREFIX, last_id, &manifest).await?;

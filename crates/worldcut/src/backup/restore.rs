@@ -9,8 +9,8 @@ use object_store::ObjectStoreExt;
 use worldcut_core::archive::{Block, LayerId, ShardImage};
 use worldcut_core::codec;
 use worldcut_core::ids::{Epoch, Generation, MAX_GENERATION, ShardId};
+use worldcut_core::lineage::Restore;
 use worldcut_core::origin::Origin;
-use worldcut_core::placement::Restore;
 
 use super::manifest::get_layer_path;
 use super::{Backup, MAX_CONCURRENT_REQUESTS, Manifest, ORIGINS_PREFIX};
@@ -90,7 +90,8 @@ impl Backup {
         );
         let first_epoch = epoch + rand::random_range(SKIPPED_EPOCHS);
         let restore = Restore { snapshot, generation, first_epoch };
-        let origin = Origin { restore, earlier_restores: newest.restores };
+        let origin =
+            Origin { restore, earlier_lineage: newest.lineage, earlier_restores: newest.restores };
         self.create_json(ORIGINS_PREFIX, generation.into(), &origin).await?;
         Ok(origin)
     }

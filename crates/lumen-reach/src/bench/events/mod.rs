@@ -263,9 +263,9 @@ impl<'a> EventRunner<'a> {
         self.plan.admin.restore_snapshot(snapshot.epoch).await?;
         let placement = self.plan.admin.get_status().await?.placement;
         let restore = placement
-            .and_then(|it| it.restores.last().copied())
+            .and_then(|it| it.lineage.find_last_restore().copied())
             .context("the status has no restore")?;
-        self.summary.borrow_mut().snapshots.restores.insert(restore.generation, snapshot);
+        self.summary.borrow_mut().snapshots.restores.insert(restore.first_generation, snapshot);
         Ok(())
     }
 

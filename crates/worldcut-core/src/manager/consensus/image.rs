@@ -19,10 +19,11 @@ use crate::codec;
 use crate::disk::{Disk, RecordFile, decode_record};
 use crate::ids::NodeId;
 use crate::manager::catalog::Catalog;
+use crate::manager::format1;
 
 /// The version covers [`Catalog`], its changes, and every type that they contain.
 const FILE: RecordFile =
-    RecordFile { name: "catalog.log", temporary_name: "catalog.new", version: 1 };
+    RecordFile { name: "catalog.log", temporary_name: "catalog.new", version: 2 };
 
 /// The term and index of a log's last entry. The greater position is the more complete log.
 pub type LogPosition = (u64, u64);
@@ -153,15 +154,29 @@ impl Image {
 
     /// Reads the log file up to its first damaged record.
     pub fn read_file(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        let Some((mut image, appends)) = FILE.read::<Self>(disk)? else { return Ok(None) };
-        let rest = &mut appends.as_slice();
+        let Some((version, records)) = FILE.read(disk)? else { return Ok(None) };
+        let rest = &mut records.as_slice();
+        let Some(mut image) = decode_record::<Self>(rest)? else { return Ok(None) };
         while let Some(append) = decode_record(rest)? {
             image.apply_append(append);
         }
         if !rest.is_empty() {
             tracing::warn!("ignoring {} torn or damaged bytes that end {}", rest.len(), FILE.name);
         }
+        if version == 1 {
+            image.convert_format_1().map_err(io::Error::other)?;
+        }
         Ok(Some(image))
+    }
+
+    fn convert_format_1(&mut self) -> Result<(), codec::DecodeError> {
+        self.checkpoint.0.data = format1::convert_catalog(&self.checkpoint.0.data)?.into();
+        for Protobuf(entry) in &mut self.entries {
+            if entry.get_entry_type() == EntryType::EntryNormal && !entry.data.is_empty() {
+                entry.data = format1::convert_changes(&entry.data)?.into();
+            }
+        }
+        Ok(())
     }
 }
 

@@ -145,7 +145,7 @@ fn a_restore_outlasts_a_crash_and_keeps_later_snapshots() {
     assert!(expect_snapshot(cluster.finish_request(5, request)).id > later);
     let placement = cluster.get_placement();
     assert_eq!(
-        (placement.generation, placement.base, placement.restores[0].generation),
+        (placement.generation, placement.base, placement.lineage.get_current().first_generation),
         (3, old, 2)
     );
     assert_eq!(list_named(&mut cluster), [(old, "old".into()), (later, "later".into())]);

@@ -393,8 +393,10 @@ impl Cluster {
         let previous =
             self.placements.values().next_back().filter(|last| last.version < placement.version);
         if let Some(previous) = previous {
-            let is_restore =
-                placement.restores.last().is_some_and(|restore| restore.snapshot == placement.base);
+            let is_restore = placement
+                .lineage
+                .find_last_restore()
+                .is_some_and(|restore| restore.base.epoch == placement.base);
             if placement.generation > previous.generation && !is_restore {
                 assert!(placement.base >= self.newest.complete, "a complete snapshot is lost");
             }

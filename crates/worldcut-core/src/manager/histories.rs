@@ -1,0 +1,48 @@
+//! Begins histories. See [`crate::lineage`].
+
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::codec;
+use crate::ids::Incarnation;
+use crate::lineage::{Cause, History, HistoryId, Lineage};
+use crate::placement::Placement;
+
+/// The leader that begins a history. No other leader, in any copy of the world, equals it.
+#[derive(Clone, Copy)]
+pub struct Author {
+    pub incarnation: Incarnation,
+    pub term: u64,
+}
+
+impl Author {
+    /// Returns a generator that is seeded differently for each leader and `placement_version`.
+    pub fn create_rng(self, placement_version: u64) -> Pcg64Mcg {
+        let seed = xxh3_64(&codec::encode(&(self.incarnation, self.term, placement_version)));
+        Pcg64Mcg::seed_from_u64(seed)
+    }
+
+    /// Makes `placement`, which starts a generation, the first of a new history.
+    pub fn begin_history(self, placement: &mut Placement, cause: Cause) {
+        let rng = &mut self.create_rng(placement.version);
+        placement.first_epoch = cause.draw_first_epoch(placement.first_epoch, rng);
+        placement.lineage.add_history(History {
+            id: HistoryId(rng.random()),
+            cause,
+            base: placement.lineage.locate(placement.base),
+            first_generation: placement.generation,
+            first_epoch: placement.first_epoch,
+            first_term: self.term,
+            end: None,
+        });
+    }
+
+    /// Returns the term of this leader's connection ids. Raft terms start again when the catalog is
+    /// lost, but a history skips more epochs than its ancestors had terms, so this exceeds the term
+    /// of every saved connection.
+    pub fn get_connection_term(self, lineage: &Lineage) -> u64 {
+        let history = lineage.get_current();
+        history.first_epoch + self.term.saturating_sub(history.first_term)
+    }
+}
