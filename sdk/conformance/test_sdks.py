@@ -101,7 +101,7 @@ def echo_action(socket: ServerConnection) -> None:
     socket.send(json.dumps(sync))
     while (frame := json.loads(socket.recv()))["type"] == "ping":
         socket.send('{"type":"pong"}')
-    result = {"type": "result", "seq": 1, "epoch": 1, "ok": True}
+    result: dict[str, Any] = {"type": "result", "seq": 1, "epoch": 1, "ok": True}
     for header in [{"type": "update"}, result]:
         reply = {**header, "value": frame["action"]}
         socket.send(json.dumps(reply, ensure_ascii=False, separators=(",", ":")))
