@@ -14,7 +14,7 @@ use super::output::{format_table, print_result, start_progress};
 use super::{Cli, Options, block_on, nodes};
 use crate::admin::AdminClient;
 use crate::cluster::supervisor::{CHECK_PERIOD, RELEASE_SIGNAL, Supervisor};
-use crate::cluster::{Cluster, Config, Readiness, format_machine};
+use crate::cluster::{Cluster, Config, Readiness, config_file, format_machine};
 
 /// Which nodes `up` runs, and how.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,13 +26,15 @@ pub struct UpOptions {
 
 pub(super) fn run_init(cli: &Cli, options: &Options, arguments: InitArguments) -> Result<()> {
     let hosts = Vec::from_iter(arguments.hosts.iter().map(|host| host.trim().to_owned()));
-    let mut config = load_config(cli, &arguments.workload)?;
+    let workload = load_workload(cli, options, &arguments.workload)?;
+    let mut config = workload.clone();
+    config.apply_overrides(&arguments.workload.overrides)?;
     let (expected_count, host_count) = (config.get_shape().machines as usize, hosts.len());
     if expected_count != host_count {
         eprintln!("note: --hosts changes cluster.machines from {expected_count} to {host_count}");
         config.apply_overrides(&[format!("cluster.machines={host_count}")])?;
     }
-    cli.build_game(&config)?;
+    prepare_creation(cli, options, &workload, &config)?;
     let cluster = Cluster::create_on_hosts(&options.directory, &config, &hosts)?;
 
     let machines = || (0..).map(format_machine).zip(hosts.iter().cloned());
@@ -51,8 +53,10 @@ pub(super) fn run_up(cli: &Cli, options: &Options, arguments: UpArguments) -> Re
     let cluster = if Cluster::exists(&options.directory) || arguments.machine.is_some() {
         open_existing(cli, options, &arguments.workload)?
     } else {
-        let config = load_config(cli, &arguments.workload)?;
-        cli.build_game(&config)?;
+        let workload = load_workload(cli, options, &arguments.workload)?;
+        let mut config = workload.clone();
+        config.apply_overrides(&arguments.workload.overrides)?;
+        prepare_creation(cli, options, &workload, &config)?;
         Cluster::create(&options.directory, &config)?
     };
     let machine = arguments.machine.map(|name| find_machine(&cluster, &name)).transpose()?;
@@ -68,22 +72,47 @@ pub(super) fn run_up(cli: &Cli, options: &Options, arguments: UpArguments) -> Re
     }
 }
 
-fn load_config(cli: &Cli, arguments: &WorkloadArguments) -> Result<Config> {
-    let mut config = match &arguments.workload {
-        Some(path) => Config::load(path)?,
-        None => Config::parse(cli.default_workload)?,
-    };
-    config.apply_overrides(&arguments.overrides)?;
-    Ok(config)
+/// Returns `--workload`, or else the directory's handwritten file, or else the game's default.
+fn load_workload(cli: &Cli, options: &Options, arguments: &WorkloadArguments) -> Result<Config> {
+    match &arguments.workload {
+        Some(path) => Config::load(path),
+        None => config_file::find_config(&options.directory)?
+            .map_or_else(|| Config::parse(cli.default_workload), Ok),
+    }
+}
+
+/// Checks `config`, which is `workload` with its overrides. If `workload` is the directory's own
+/// file, that file gets the overrides.
+fn prepare_creation(
+    cli: &Cli,
+    options: &Options,
+    workload: &Config,
+    config: &Config,
+) -> Result<()> {
+    config.check_misplaced_settings()?;
+    cli.build_game(config)?;
+    let directory = &options.directory;
+    if !Cluster::exists(directory)
+        && config_file::find_config(directory)?.as_ref() == Some(workload)
+    {
+        config_file::write_config(directory, config)?;
+    }
+    Ok(())
 }
 
 fn open_existing(cli: &Cli, options: &Options, arguments: &WorkloadArguments) -> Result<Cluster> {
     let mut cluster = Cluster::open(&options.directory)?;
+    cluster.check_shape()?;
     let mut config = cluster.get_config().clone();
     config.apply_overrides(&arguments.overrides)?;
     cli.build_game(&config)?;
-    if arguments.workload.is_some() && load_config(cli, arguments)? != config {
-        eprintln!("note: --workload is ignored, because the directory already has a world");
+    config.check_misplaced_settings()?;
+    if let Some(path) = &arguments.workload {
+        let mut ignored = Config::load(path)?;
+        ignored.apply_overrides(&arguments.overrides)?;
+        if ignored != config {
+            eprintln!("note: --workload is ignored, because the directory already has a world");
+        }
     }
     if config.to_toml() != cluster.get_config().to_toml() {
         cluster.save_config(config)?;

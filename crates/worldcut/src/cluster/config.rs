@@ -3,12 +3,14 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 use worldcut_core::ids::MAX_SHARD_COUNT;
 use worldcut_core::settings::{HEARTBEAT_PERIOD, Settings};
 use worldcut_core::topology::WorldMap;
+
+use super::config_keys::normalize_keys;
 
 const MAX_MACHINE_COUNT: u32 = 4096;
 
@@ -18,7 +20,7 @@ const MAX_SMALL_HOST_COUNT: usize = 16;
 const LARGE_CLUSTER_INTERVAL_MS: u64 = 40;
 
 /// The `[cluster]` section: the size of a new cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Shape {
     pub machines: u32,
@@ -47,6 +49,21 @@ impl Shape {
 
     pub fn get_shards_per_server(&self) -> u32 {
         self.shards_per_server.unwrap_or(WorldMap::get_default_shards_per_server(self.servers))
+    }
+
+    /// Returns the same shape without omitted keys.
+    pub(super) fn with_defaults(self) -> Self {
+        let machines_per_rack = self.machines_per_rack.or(Some(1));
+        Self { machines_per_rack, shards_per_server: Some(self.get_shards_per_server()), ..self }
+    }
+
+    /// Sets the keys that define the map. An omitted one stays omitted if its default is right.
+    pub(crate) fn with_map(mut self, map: WorldMap) -> Self {
+        self.servers = map.get_initial_server_count();
+        if self.get_map() != map {
+            self.shards_per_server = Some(map.get_shards_per_server());
+        }
+        self
     }
 
     fn check_ranges(&self) -> Result<()> {
@@ -96,6 +113,7 @@ impl Config {
             cluster: Shape,
         }
 
+        let table = normalize_keys(table)?;
         let shape = deserialize_table::<ShapeSection>(table.clone())?.cluster;
         shape.check_ranges()?;
         let settings: Settings = deserialize_table(split_settings(&table).0)?;
@@ -124,6 +142,12 @@ impl Config {
         Ok(())
     }
 
+    /// Replaces the `[cluster]` section.
+    pub(crate) fn with_shape(mut self, shape: Shape) -> Result<Self> {
+        self.table.insert("cluster".into(), Value::try_from(shape)?);
+        Self::from_table(self.table)
+    }
+
     /// Adapts the omitted settings to a cluster on `host_count` hosts.
     pub(super) fn adapt_defaults(mut self, host_count: usize) -> Self {
         let interval = self.table.get("snapshot").and_then(|section| section.get("interval_ms"));
@@ -143,7 +167,11 @@ impl Config {
 
     /// Returns the game's parameters: every key outside the sections of [`Settings`].
     pub fn get_parameters(&self) -> serde_json::Value {
-        serde_json::json!(split_settings(&self.table).1)
+        serde_json::json!(self.get_parameter_table())
+    }
+
+    pub(super) fn get_parameter_table(&self) -> Table {
+        split_settings(&self.table).1
     }
 
     pub fn to_toml(&self) -> String {

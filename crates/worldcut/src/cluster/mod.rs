@@ -3,6 +3,7 @@
 //! | Path | Contents |
 //! |---|---|
 //! | `worldcut.toml` | The workload file with its overrides. |
+//! | `shape.json` | Its `[cluster]` section at creation. |
 //! | `topology.json` | Machines, nodes and ports. It is written last, so it marks a whole directory. |
 //! | `credentials/` | TLS credentials, the token key and the admin token, for the owner only. |
 //! | `world-created` | Present once a snapshot has completed: empty disks now mean lost data. |
@@ -12,6 +13,8 @@
 //! | `run/` | Lock files, and markers of the nodes that an operator has stopped. |
 
 mod config;
+pub(crate) mod config_file;
+mod config_keys;
 mod lifecycle;
 mod lock;
 mod membership;
@@ -51,7 +54,6 @@ use crate::runtime::tls::load_client_config;
 use crate::runtime::{AUTHORITY_FILE, Credentials};
 use crate::token::TokenKey;
 
-const CONFIG_FILE: &str = "worldcut.toml";
 const TOPOLOGY_FILE: &str = "topology.json";
 const WORLD_MARKER_FILE: &str = "world-created";
 const FAULT_HOOKS_MARKER_FILE: &str = "run/fault-hooks";
@@ -91,6 +93,7 @@ impl Cluster {
         config: &Config,
         hosts: &[String],
     ) -> Result<Self> {
+        config.check_misplaced_settings()?;
         let server_count = config.get_shape().servers;
         Self::create_with_files(directory.as_ref(), config, hosts, server_count, |_| Ok(()))
     }
@@ -112,9 +115,9 @@ impl Cluster {
             ensure!(!path.exists(), "cannot create a cluster, because {} exists", path.display());
         }
         let topology = build_topology(&directory, config, server_count, hosts)?;
+        config_file::create_config(&directory, config)?;
         generate_credentials(&directory.join(CREDENTIALS_DIRECTORY))?;
         write_files(&directory)?;
-        write_durably(&directory.join(CONFIG_FILE), &config.to_toml())?;
         write_durably(&directory.join(TOPOLOGY_FILE), &topology_file::encode_topology(&topology)?)?;
         Self::open(directory)
     }
@@ -131,8 +134,8 @@ impl Cluster {
             create_directory(&directory.join(name))?;
         }
         let credentials_directory = directory.join(CREDENTIALS_DIRECTORY);
-        let config = Config::load(directory.join(CONFIG_FILE))?;
         let topology = load_topology(&directory)?;
+        let config = config_file::load_config(&directory, topology.map)?;
         Ok(Self {
             executable: std::env::current_exe()?,
             config: Arc::new(config.adapt_defaults(topology.count_hosts())),
@@ -163,7 +166,8 @@ impl Cluster {
             config.get_shape() == self.config.get_shape(),
             "[cluster] cannot change in an existing cluster; use `server add` or `machine add`"
         );
-        write_durably(&self.directory.join(CONFIG_FILE), &config.to_toml())?;
+        config.check_misplaced_settings()?;
+        config_file::write_config(&self.directory, &config)?;
         self.config = Arc::new(config.adapt_defaults(self.get_topology().count_hosts()));
         Ok(())
     }

@@ -61,6 +61,7 @@ impl Cluster {
     }
 
     pub(super) fn start_nodes_with(&self, nodes: &[NodeId], arguments: &[String]) -> Result<()> {
+        self.config.check_misplaced_settings()?;
         self.reap_children();
         let mut started = Vec::new();
         // Servers that find no relay connect to each other directly, so gateways start first.

@@ -1,0 +1,165 @@
+//! The configuration in a cluster directory, which operators edit by hand.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use toml::{Table, Value};
+use toml_edit::{DocumentMut, TableLike};
+use worldcut_core::topology::WorldMap;
+
+use super::{Cluster, Config, Shape, read_file, write_durably};
+
+const CONFIG_FILE: &str = "worldcut.toml";
+/// `[cluster]` as it was at creation. A directory of an earlier release gets it at its next `up`.
+const SHAPE_FILE: &str = "shape.json";
+
+/// Returns `None` if `directory` has no configuration file.
+pub(crate) fn find_config(directory: &Path) -> Result<Option<Config>> {
+    let path = directory.join(CONFIG_FILE);
+    path.exists().then(|| Config::load(path)).transpose()
+}
+
+/// Writes the configuration of a new cluster, unless that would replace a different one.
+pub(super) fn create_config(directory: &Path, config: &Config) -> Result<()> {
+    ensure!(
+        find_config(directory)?.is_none_or(|existing| existing.to_toml() == config.to_toml()),
+        "{} exists, and differs from the new cluster's configuration; remove it, or run `up` \
+         without --workload to use it",
+        directory.join(CONFIG_FILE).display()
+    );
+    write_config(directory, config)?;
+    write_shape(directory, config.get_shape())
+}
+
+/// Ignores an edit of `[cluster]`, so that it neither keeps a crashed node from restarting nor
+/// reaches the game or a backup. [`Cluster::check_shape`] refuses it.
+pub(super) fn load_config(directory: &Path, map: WorldMap) -> Result<Config> {
+    let config = Config::load(directory.join(CONFIG_FILE))?;
+    let path = directory.join(SHAPE_FILE);
+    let shape = match config.get_shape() {
+        _ if path.try_exists()? => serde_json::from_str(&read_file(&path)?)
+            .with_context(|| format!("invalid {}", path.display()))?,
+        shape => shape.with_map(map),
+    };
+    match compare_shapes(config.get_shape(), shape) {
+        Ok(()) => Ok(config),
+        Err(error) => {
+            eprintln!("warning: {error}");
+            config.with_shape(shape)
+        }
+    }
+}
+
+/// Keeps the comments and formatting of the keys that do not change.
+pub(crate) fn write_config(directory: &Path, config: &Config) -> Result<()> {
+    let (path, new_text) = (directory.join(CONFIG_FILE), config.to_toml());
+    let old_text = match find_config(directory)? {
+        None => return write_durably(&path, &new_text),
+        Some(existing) if existing.to_toml() == new_text => return Ok(()),
+        Some(_) => read_file(&path)?,
+    };
+    let mut document: DocumentMut = old_text.parse()?;
+    let (mut old, new): (Table, Table) = (old_text.parse()?, new_text.parse()?);
+    // A new section gets a header, and not the inline form.
+    for (name, _) in new.iter().filter(|(_, value)| value.is_table()) {
+        document.entry(name).or_insert(toml_edit::table());
+        old.entry(name).or_insert(Table::new().into());
+    }
+    update_table(document.as_table_mut(), &old, &new)?;
+    write_durably(&path, &document.to_string())
+}
+
+/// Changes `target`, whose values are `old`, to `new`.
+fn update_table(target: &mut dyn TableLike, old: &Table, new: &Table) -> Result<()> {
+    old.keys().filter(|key| !new.contains_key(*key)).for_each(|key| _ = target.remove(key));
+    for (key, value) in new.iter().filter(|(key, value)| old.get(*key) != Some(value)) {
+        let item = target.entry(key).or_insert(toml_edit::Item::None);
+        match (item.as_table_like_mut(), old.get(key), value) {
+            (Some(table), Some(Value::Table(old)), Value::Table(new)) => {
+                update_table(table, old, new)?;
+            }
+            _ => *item = value.to_string().parse()?,
+        }
+    }
+    Ok(())
+}
+
+fn write_shape(directory: &Path, shape: Shape) -> Result<()> {
+    write_durably(&directory.join(SHAPE_FILE), &serde_json::to_string_pretty(&shape)?)
+}
+
+fn compare_shapes(actual: Shape, expected: Shape) -> Result<()> {
+    let (actual, expected) =
+        (Table::try_from(actual.with_defaults())?, Table::try_from(expected.with_defaults())?);
+    for (key, value) in &expected {
+        ensure!(
+            actual[key] == *value,
+            "cluster.{key} in {CONFIG_FILE} is {}, but the cluster was created with {value}, and \
+             [cluster] cannot change; undo the edit, and use `server add` or `machine add`",
+            actual[key]
+        );
+    }
+    Ok(())
+}
+
+impl Cluster {
+    /// Fails if `[cluster]` was edited.
+    pub(crate) fn check_shape(&self) -> Result<()> {
+        let shape = self.config.get_shape();
+        compare_shapes(Config::load(self.directory.join(CONFIG_FILE))?.get_shape(), shape)?;
+        if !self.directory.join(SHAPE_FILE).exists() {
+            // A full disk must not keep nodes from starting.
+            write_shape(&self.directory, shape).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    const TEXT: &str = "# Staging\n[cluster]\nmachines = 1 # one host\nservers = 2\n";
+
+    #[test]
+    fn a_handwritten_file_keeps_its_keys_and_comments() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join(CONFIG_FILE);
+        fs::write(&path, TEXT)?;
+        let mut changed = Config::parse(TEXT)?;
+        changed.apply_overrides(&["snapshot.interval_ms=90", "seed=2"])?;
+        assert!(Cluster::create(&directory, &changed).is_err());
+        let mut cluster = Cluster::create(&directory, &Config::parse(TEXT)?)?;
+        assert_eq!(read_file(&path)?, TEXT);
+        cluster.save_config(changed.clone())?;
+        assert_eq!(read_file(&path)?, format!("seed = 2\n{TEXT}\n[snapshot]\ninterval_ms = 90\n"));
+        Ok(())
+    }
+
+    #[test]
+    fn an_edit_of_the_cluster_section_is_refused_and_has_no_effect() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let config = Config::parse(TEXT)?;
+        Cluster::create(&directory, &config)?;
+        let check_edit = |old: &str, new: &str| {
+            fs::write(directory.path().join(CONFIG_FILE), TEXT.replace(old, new))?;
+            let cluster = Cluster::open(&directory)?;
+            assert_eq!(
+                cluster.config.get_shape().with_defaults(),
+                config.get_shape().with_defaults()
+            );
+            cluster.check_shape()
+        };
+        let error = check_edit("machines = 1", "machines = 3").unwrap_err();
+        assert!(error.to_string().contains("cluster.machines in worldcut.toml is 3"), "{error}");
+        check_edit("servers", "shards_per_server = 16\nservers")?;
+        // As in a directory of an earlier release.
+        fs::remove_file(directory.path().join(SHAPE_FILE))?;
+        assert!(check_edit("servers = 2", "servers = 4").is_err());
+        check_edit("Staging", "Production")?;
+        assert!(check_edit("machines = 1", "machines = 3").is_err());
+        Ok(())
+    }
+}
