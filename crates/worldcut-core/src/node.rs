@@ -46,8 +46,9 @@ pub trait Node {
     /// Reports that the host of `peer` refused a connection, so its process is not running.
     fn handle_refusal(&mut self, _now: Time, _peer: NodeId) {}
 
-    /// Reports whether the node's relay is falling behind with its messages, or no relay answers.
-    fn set_relay_congested(&mut self, _is_congested: bool) {}
+    /// Reports how long the node's messages now wait in the transport's queues. That excludes the
+    /// network's own latency and any deliberate linger.
+    fn set_transport_delay(&mut self, _delay: Duration) {}
 
     /// Does a bounded amount of work, and returns the time of the next call. A time that is not
     /// after `now` asks for another call as soon as the driver has exchanged messages.

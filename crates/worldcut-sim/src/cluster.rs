@@ -77,6 +77,9 @@ struct Process {
     paused_events: Vec<HostEvent>,
     /// How often the game's system has run in this process.
     system_run_count: Arc<AtomicU64>,
+    work_clock: game::WorkClock,
+    /// When the handlers of the last poll end. No poll starts earlier.
+    busy_until: Time,
 }
 
 struct Host {
@@ -285,8 +288,13 @@ impl Cluster {
         let now = self.get_time();
         let host = self.hosts.get_mut(&node).expect("the node is in the topology");
         let Some(process) = &mut host.process else { return };
+        if now < process.busy_until {
+            return process.schedule_poll(&mut self.queue, node, process.busy_until);
+        }
+        let work_start = process.work_clock.get_time();
         let (clock, mut jobs) = (process.read_clock(now), Vec::new());
         let deadline = process.program.poll(clock, &mut outputs.sends, &mut jobs);
+        process.busy_until = now + (process.work_clock.get_time() - work_start);
         let delay = deadline.saturating_sub(clock).max(POLL_DURATION);
         process.schedule_poll(&mut self.queue, node, now.saturating_add(delay));
         outputs.has_ticked |= process.system_run_count.swap(0, Ordering::Relaxed) > 0;
@@ -361,7 +369,7 @@ impl Cluster {
             defects: self.plan.defects,
         };
         let disk = Arc::new(InterruptibleDisk::new(Arc::clone(self.get_disk(node))));
-        let system_run_count = Arc::default();
+        let (system_run_count, work_clock) = (Arc::default(), game::WorkClock::default());
         let program = match node.role {
             Role::Manager => {
                 let options = ManagerOptions {
@@ -373,8 +381,11 @@ impl Cluster {
                 build_program(Manager::open(config, disk.clone(), options)?)
             }
             Role::Server => {
-                let game = game::build_game(&self.plan, Arc::clone(&system_run_count));
-                build_program(Server::new(config, Arc::new(game)))
+                let game =
+                    game::build_game(&self.plan, Arc::clone(&system_run_count), work_clock.clone());
+                let (mut server, clock) = (Server::new(config, Arc::new(game)), work_clock.clone());
+                server.set_clock(Arc::new(move || clock.get_time()));
+                build_program(server)
             }
             Role::Store => build_program(Store::open(config, disk.clone())?),
             Role::Gateway => build_program(Gateway::new(config)),
@@ -391,6 +402,8 @@ impl Cluster {
             resume_time: Time::ZERO,
             paused_events: Vec::new(),
             system_run_count,
+            work_clock,
+            busy_until: Time::ZERO,
         })
     }
 }

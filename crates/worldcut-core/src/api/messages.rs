@@ -8,7 +8,7 @@ use super::{ATTACHED_POCKET, Asset, Context, Error, MAIN_POCKET, Message, Pocket
 use super::{Result, Sender, Stored, check_size};
 use crate::codec::Slice;
 use crate::ids::{ObjectId, ShardId, Tick};
-use crate::protocol::traffic::Pressure;
+use crate::protocol::traffic::{Flow, Pressure};
 use crate::rows::{Body, Cargo, Envelope, RowKey, Typed, tag};
 
 /// The most bytes in a request or a reply, the data of attached items included.
@@ -118,7 +118,7 @@ impl Context<'_> {
         let shard = self.guess_destination(to)?;
         // A credit ends its chain, and may be a refund that nothing would send again.
         if self.executor.staging.is_new_work {
-            self.check_capacity(shard)?;
+            self.check_flow_capacity(shard, &[Flow::Object(to)])?;
         }
         let withdrawal = self.withdraw_assets(from.to_number()?, assets)?;
         self.stage_credit(to, withdrawal.to_cargo());
@@ -164,7 +164,9 @@ impl Context<'_> {
         call_id: Option<u64>,
     ) -> Result<()> {
         let shard = self.guess_destination(to)?;
-        self.check_capacity(shard)?;
+        // The reply to a call waits in the caller's own flow.
+        let flows = [Flow::Object(to), Flow::Type(shard, M::TAG), Flow::Object(self.id)];
+        self.check_flow_capacity(shard, &flows[..2 + usize::from(call_id.is_some())])?;
         let mut buffer = std::mem::take(&mut self.executor.request_buffer);
         let message = self.game.encode_value(request, &mut buffer);
         let result = self.withdraw_assets(MAIN_POCKET, attach).and_then(|withdrawal| {
@@ -191,19 +193,27 @@ impl Context<'_> {
     /// Refuses new work while this server or that of `destination` is under pressure: first a
     /// tick's, and then actions. Work that is under way has a reserve, so that it finishes.
     pub(crate) fn check_capacity(&self, destination: ShardId) -> Result<()> {
+        self.check_flow_capacity(destination, &[])
+    }
+
+    /// Like [`Self::check_capacity`], for a message that may also wait in one of `flows`.
+    fn check_flow_capacity(&self, destination: ShardId, flows: &[Flow]) -> Result<()> {
         let executor = &*self.executor;
         let limit = match (executor.staging.is_new_work, executor.send_allowance) {
             (false, _) => Pressure::Full,
             (true, None) => Pressure::High,
             (true, Some(0)) => {
-                return Err(Error::new(Error::OVERLOADED, "the server's ticks are late"));
+                return Err(Error::new(Error::OVERLOADED, "the zone has used this tick's sends"));
             }
             (true, Some(_)) => Pressure::Elevated,
         };
         let remote = executor.congested.get(&executor.owners[destination.to_index()]);
-        match executor.pressure.max(remote.copied().unwrap_or_default()) < limit {
-            true => Ok(()),
-            false => Err(Error::new(Error::OVERLOADED, "a server's queues are full")),
+        if executor.pressure.max(remote.copied().unwrap_or_default()) >= limit {
+            Err(Error::new(Error::OVERLOADED, "a server's queues are full"))
+        } else if flows.iter().any(|flow| executor.congested_flows.get(flow) >= Some(&limit)) {
+            Err(Error::new(Error::OVERLOADED, "the object or the message type has a backlog"))
+        } else {
+            Ok(())
         }
     }
 

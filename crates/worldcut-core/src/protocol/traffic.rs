@@ -1,9 +1,11 @@
 //! Messages between servers.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Epoch, Generation};
+use crate::ids::{Epoch, Generation, ObjectId, ShardId};
 use crate::small_bytes::SmallBytes;
 
 /// Encoded envelopes, each with a length prefix. In a large cluster most batches have one or two,
@@ -23,7 +25,15 @@ pub struct Traffic {
     pub payload: Payload,
 }
 
-/// How full a server's queues are. Handlers obey their own server's and their destination's.
+/// Work that shares one queue, and one share of a server's time, while it is expensive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Flow {
+    Object(ObjectId),
+    /// The work in one shard for one of the game's types, by its tag.
+    Type(ShardId, u32),
+}
+
+/// How full or slow a queue is. Handlers obey their own server's and their destination's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Pressure {
     #[default]
@@ -37,6 +47,15 @@ pub enum Pressure {
 }
 
 impl Pressure {
+    /// A delay never means [`Self::Full`], so work that is under way finishes.
+    pub(crate) fn from_delay(delay: Duration) -> Self {
+        match delay.as_millis() {
+            ..=150 => Self::Normal,
+            151..=600 => Self::Elevated,
+            601.. => Self::High,
+        }
+    }
+
     pub(crate) fn from_usage(usage: usize, limit: usize) -> Self {
         match (usage > limit, usage / 3 > limit) {
             (false, _) => Self::Normal,
@@ -61,4 +80,6 @@ pub enum Payload {
         color: Epoch,
         bytes: Bytes,
     },
+    /// An acknowledgement that also lists the flows whose messages wait long at the sender.
+    FlowPressures(Vec<(Flow, Pressure)>),
 }

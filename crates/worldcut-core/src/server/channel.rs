@@ -16,7 +16,7 @@ use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::Message;
-use crate::protocol::traffic::{Batch, Payload, Pressure, Traffic};
+use crate::protocol::traffic::{Batch, Flow, Payload, Pressure, Traffic};
 
 /// Timers count scans, not time, so that a server that was paused blames no peer.
 const SCAN_PERIOD: Duration = Duration::from_millis(50);
@@ -26,8 +26,8 @@ const RETRANSMISSION_SCANS: u64 = 7;
 const CONGESTION_SCANS: u64 = 3;
 /// A congested peer is more likely behind than missing a batch, and each copy slows it further.
 const CONGESTION_BACKOFF: u64 = 2;
-/// The same for this server's relay, which would have to carry a copy of every batch.
-const RELAY_BACKOFF: u64 = 4;
+/// The same for this server's transport, which would have to carry a copy of every batch.
+const TRANSPORT_BACKOFF: u64 = 4;
 
 type Sends = Vec<(NodeId, Message)>;
 
@@ -70,9 +70,12 @@ pub(super) struct Channels {
     pub pressure: Pressure,
     /// The pressure that peers have reported, and the scan of each report.
     congested: BTreeMap<NodeId, (Pressure, u64)>,
+    /// The same for single flows: this server's, which every scan reports, and those of its peers.
+    pub flow_pressures: Vec<(Flow, Pressure)>,
+    congested_flows: BTreeMap<Flow, (Pressure, u64)>,
     /// See [`crate::protocol::control::Directive::min_interval_ms`].
     pub min_interval: Duration,
-    pub is_relay_congested: bool,
+    pub is_transport_congested: bool,
     scan: u64,
     next_scan: Time,
 }
@@ -105,6 +108,12 @@ impl Channels {
     /// Lists the peers that have lately reported pressure.
     pub fn list_congested(&self) -> impl Iterator<Item = (NodeId, Pressure)> {
         self.congested.iter().map(|(peer, (pressure, _))| (*peer, *pressure))
+    }
+
+    /// Lists the flows that peers have lately reported, and this server's own.
+    pub fn list_congested_flows(&self) -> impl Iterator<Item = (Flow, Pressure)> {
+        let reported = self.congested_flows.iter().map(|(flow, (pressure, _))| (*flow, *pressure));
+        reported.chain(self.flow_pressures.iter().copied())
     }
 
     pub fn send_batch(&mut self, to: NodeId, color: Epoch, messages: Batch, sends: &mut Sends) {
@@ -144,6 +153,10 @@ impl Channels {
             Pressure::Normal => self.congested.remove(&from),
             pressure => self.congested.insert(from, (pressure, self.scan)),
         };
+        if let Payload::FlowPressures(pressures) = &traffic.payload {
+            let reports = pressures.iter().map(|(flow, pressure)| (*flow, (*pressure, self.scan)));
+            self.congested_flows.extend(reports);
+        }
         if traffic.acknowledged > channel.acknowledged_below {
             (channel.acknowledged_below, channel.acknowledged_scan) =
                 (traffic.acknowledged, self.scan);
@@ -177,6 +190,7 @@ impl Channels {
             self.next_scan = (self.next_scan + period).max(now + period / 2);
             self.scan += 1;
             self.congested.retain(|_, (_, scan)| self.scan <= *scan + CONGESTION_SCANS);
+            self.congested_flows.retain(|_, (_, scan)| self.scan <= *scan + CONGESTION_SCANS);
             self.retransmit_batches(sealed, sends);
             self.send_acknowledgements(sealed, sends);
         }
@@ -193,8 +207,8 @@ impl Channels {
         for index in 0..self.sent.len() {
             let batch = &self.sent[index];
             let is_congested = self.congested.contains_key(&NodeId::new(Role::Server, batch.peer));
-            let backoff = match (self.is_relay_congested, is_congested) {
-                (true, _) => RELAY_BACKOFF,
+            let backoff = match (self.is_transport_congested, is_congested) {
+                (true, _) => TRANSPORT_BACKOFF,
                 (false, true) => CONGESTION_BACKOFF,
                 (false, false) => 1,
             };
@@ -215,7 +229,10 @@ impl Channels {
             }
             let is_due =
                 channel.owed_color != 0 && self.scan >= channel.owed_scan + ACKNOWLEDGEMENT_SCANS;
-            if is_due || self.pressure != Pressure::Normal && channel.id != 0 {
+            if !self.flow_pressures.is_empty() && channel.id != 0 {
+                let payload = Payload::FlowPressures(self.flow_pressures.clone());
+                self.send_payload(index as u32, payload, sends);
+            } else if is_due || self.pressure != Pressure::Normal && channel.id != 0 {
                 self.send_payload(index as u32, Payload::Acknowledgement, sends);
             }
         }

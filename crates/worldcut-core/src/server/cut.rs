@@ -122,7 +122,7 @@ impl Server {
         if !self.is_loaded() {
             self.run.fault = Some(format!("epoch {epoch} was cut before all shards were loaded"));
         }
-        let in_flight = self.run.inbox.get_messages().to_vec();
+        let in_flight = self.run.inbox.copy_messages();
         let mut part = OpenPart { epoch, shards: Vec::new(), in_flight };
         for owned in self.shards.values_mut() {
             if self.executor.owns_shard(owned.shard.id) {

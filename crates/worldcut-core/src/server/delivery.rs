@@ -2,23 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use smallvec::SmallVec;
-
 use super::inbox::filter_batch;
 use super::{Effects, Server};
-use crate::api::Zone;
 use crate::codec;
 use crate::defect::Defect;
-use crate::ids::{Epoch, NodeId, ObjectId, ShardId};
+use crate::ids::{Epoch, NodeId};
 use crate::protocol::Message;
 use crate::protocol::session::SessionEvents;
 use crate::protocol::traffic::{Payload, Traffic};
-use crate::world::{BorderSet, PREFETCH_COUNT, prefetch_objects};
-use crate::world::{peek_destination, push_message, split_message};
-
-/// One step applies at most this many messages, or stops once it has passed this many bytes.
-const STEP_MESSAGE_COUNT: u32 = 512;
-const STEP_MESSAGE_BYTES: usize = 1 << 20;
+use crate::world::BorderSet;
 
 impl Server {
     pub(super) fn handle_traffic(&mut self, from: NodeId, traffic: Traffic, effects: &mut Effects) {
@@ -34,7 +26,7 @@ impl Server {
                     codec::decode::<Vec<_>>(&bytes).expect("only the engine writes replicas");
                 self.accept_border_sets(sets);
             }
-            Some(Payload::Acknowledgement) | None => {}
+            Some(Payload::Acknowledgement | Payload::FlowPressures(_)) | None => {}
         }
     }
 
@@ -53,42 +45,6 @@ impl Server {
             }
         }
         self.run.inbox.push_batch(batch);
-    }
-
-    /// Applies one step's worth of messages from the inbox, and returns their number.
-    pub(super) fn apply_messages(&mut self) -> u32 {
-        let queued = self.run.inbox.get_messages();
-        let (mut rest, mut held, mut message_count) = (queued, Vec::new(), 0);
-        while !rest.is_empty()
-            && message_count < STEP_MESSAGE_COUNT
-            && queued.len() - rest.len() < STEP_MESSAGE_BYTES
-        {
-            let group: SmallVec<[_; PREFETCH_COUNT]> =
-                std::iter::from_fn(|| split_message(&mut rest))
-                    .take(PREFETCH_COUNT)
-                    .map(|message| (peek_destination(message), message))
-                    .collect();
-            self.prefetch_destinations(group.iter().map(|(destination, _)| *destination));
-            for ((shard, _), message) in group {
-                message_count += 1;
-                let Some(owned) = self.shards.get_mut(&shard) else {
-                    push_message(&mut held, message);
-                    continue;
-                };
-                owned.usage.handler_count += 1;
-                let (game, executor) = (&*self.game, &mut self.executor);
-                Zone { game, shard: &mut owned.shard, executor }.apply_message(message);
-            }
-        }
-        self.run.inbox.remove_messages(message_count as usize, queued.len() - rest.len(), &held);
-        message_count
-    }
-
-    fn prefetch_destinations(&self, destinations: impl Iterator<Item = (ShardId, ObjectId)>) {
-        let tables: SmallVec<[_; PREFETCH_COUNT]> = destinations
-            .filter_map(|(shard, id)| Some((&self.shards.get(&shard)?.shard.table, id)))
-            .collect();
-        prefetch_objects(tables.iter().filter_map(|(table, id)| table.get_object(*id)));
     }
 
     /// Sends what handlers have produced.

@@ -1,56 +1,81 @@
 //! Messages that have arrived and have not been applied.
+//!
+//! Cheap messages are applied in the order of arrival. Those for an expensive object or of an
+//! expensive type move to a queue for that [`Flow`], which is safe because messages have no order.
 
-use crate::ids::ShardId;
-use crate::world::{list_messages, peek_shard, push_message};
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::Server;
+use super::fair_queue::{FairQueue, MIN_TRACKED_COST};
+use super::step::Step;
+use crate::codec;
+use crate::ids::{ObjectId, ShardId};
+use crate::node::Time;
+use crate::protocol::traffic::Flow;
+use crate::rows::{Body, Envelope};
+use crate::settings::TICK_PERIOD;
+use crate::world::{PREFETCH_COUNT, prefetch_objects};
+use crate::world::{list_messages, peek_destination, peek_shard, push_message, split_message};
 
 /// What a message counts for in the limit, beside its bytes. It keeps a backlog of small messages
 /// to about a tick of work, and with it the in-flight log that every snapshot must write.
 const MESSAGE_COST: usize = 512;
 
-/// One contiguous batch, so that a message costs no allocation and the next ones are in view.
+pub(super) struct DeferredMessage {
+    bytes: Box<[u8]>,
+    /// [`Inbox::time`] when it was deferred.
+    time: Time,
+}
+
 #[derive(Default)]
 pub(super) struct Inbox {
-    bytes: Vec<u8>,
-    /// The messages before this offset have been applied.
+    /// One contiguous batch, so that a message costs no allocation and the next ones are in view.
+    arrivals: Vec<u8>,
+    /// The arrivals before this offset have been applied or deferred.
     start: usize,
-    message_count: usize,
+    arrival_count: usize,
     /// Messages for shards that are still being loaded.
     held: Vec<u8>,
+    pub deferred: FairQueue<Flow, DeferredMessage>,
+    deferred_cost: usize,
+    /// A time that advances by at most a tick period between two polls, so that neither a pause of
+    /// the process nor one slow handler counts as a backlog.
+    time: Time,
+    last_poll: Time,
+    /// One arrival after another is timed: the messages up to it, its `time`, and the last delay.
+    timed_count: Option<usize>,
+    timed_since: Time,
+    previous_delay: Duration,
 }
 
 impl Inbox {
     pub fn is_empty(&self) -> bool {
-        self.start == self.bytes.len()
+        !self.has_arrivals() && self.deferred.is_empty()
     }
 
-    pub fn get_message_count(&self) -> usize {
-        self.message_count
+    pub fn has_arrivals(&self) -> bool {
+        self.arrival_count > 0
     }
 
     /// Returns the size of the backlog, for comparison with `server.max_queue_bytes`.
     pub fn get_cost(&self) -> usize {
-        self.get_messages().len() + self.held.len() + self.message_count * MESSAGE_COST
+        let byte_count = self.arrivals.len() - self.start + self.held.len();
+        byte_count + self.arrival_count * MESSAGE_COST + self.deferred_cost
     }
 
-    /// Returns the queued messages as a batch, oldest first.
-    pub fn get_messages(&self) -> &[u8] {
-        &self.bytes[self.start..]
+    /// Returns the arrivals and the deferred messages as a batch.
+    pub fn copy_messages(&self) -> Vec<u8> {
+        let mut batch = self.arrivals[self.start..].to_vec();
+        let deferred = self.deferred.list_backlogs().flat_map(|(_, messages)| messages);
+        deferred.for_each(|message| push_message(&mut batch, &message.bytes));
+        batch
     }
 
     pub fn push_batch(&mut self, batch: &[u8]) {
-        self.message_count += list_messages(batch).count();
-        self.bytes.extend_from_slice(batch);
-    }
-
-    /// Removes the oldest `count` messages, of `byte_count` bytes, and keeps the batch `held` until
-    /// [`Inbox::release_held`].
-    pub fn remove_messages(&mut self, count: usize, byte_count: usize, held: &[u8]) {
-        self.message_count -= count;
-        self.start += byte_count;
-        self.held.extend_from_slice(held);
-        if self.start >= self.bytes.len() / 2 {
-            self.bytes.drain(..std::mem::take(&mut self.start));
-        }
+        self.arrival_count += list_messages(batch).count();
+        self.arrivals.extend_from_slice(batch);
     }
 
     pub fn release_held(&mut self) {
@@ -60,9 +85,135 @@ impl Inbox {
 
     /// Drops the messages for shards that `is_kept` rejects.
     pub fn retain_shards(&mut self, is_kept: impl Fn(ShardId) -> bool) {
-        let kept = filter_batch(self.get_messages(), is_kept);
+        let kept = filter_batch(&self.copy_messages(), is_kept);
         *self = Self { held: std::mem::take(&mut self.held), ..Self::default() };
         self.push_batch(&kept);
+    }
+
+    /// Returns how long arrivals wait.
+    pub fn get_delay(&self) -> Duration {
+        self.previous_delay.max(self.time - self.timed_since)
+    }
+
+    /// Lists how long the oldest deferred message of each flow has waited.
+    pub fn list_flow_delays(&self) -> impl Iterator<Item = (Flow, Duration)> {
+        self.deferred.list_backlogs().map(|(flow, messages)| (flow, self.time - messages[0].time))
+    }
+
+    /// Call this once in each poll, after its handlers.
+    pub fn update_delay(&mut self, now: Time) {
+        self.time += (now - std::mem::replace(&mut self.last_poll, now)).min(TICK_PERIOD);
+        if self.timed_count.is_none_or(|count| count == 0) {
+            let delay = self.time - std::mem::replace(&mut self.timed_since, self.time);
+            let is_backlogged = self.timed_count.is_some() && self.has_arrivals();
+            self.previous_delay = if is_backlogged { delay } else { Duration::ZERO };
+            self.timed_count = self.has_arrivals().then_some(self.arrival_count);
+        }
+    }
+
+    /// Returns the flow to which `message` belongs, if that is expensive. An object's own flow comes
+    /// first, so that it delays no other object's messages of the same type.
+    fn find_expensive_flow(&self, object: ObjectId, message: &[u8]) -> Option<Flow> {
+        if !self.deferred.may_have_expensive_flows() {
+            None
+        } else if self.deferred.is_expensive(Flow::Object(object)) {
+            Some(Flow::Object(object))
+        } else {
+            find_type_flow(message).filter(|flow| self.deferred.is_expensive(*flow))
+        }
+    }
+
+    fn defer_message(&mut self, flow: Flow, message: &[u8]) {
+        self.deferred_cost += message.len() + MESSAGE_COST;
+        self.deferred.push_item(flow, DeferredMessage { bytes: message.into(), time: self.time });
+    }
+
+    /// Removes the oldest `count` arrivals, of `byte_count` bytes.
+    fn remove_arrivals(&mut self, count: usize, byte_count: usize) {
+        self.arrival_count -= count;
+        self.timed_count = self.timed_count.map(|timed_count| timed_count.saturating_sub(count));
+        self.start += byte_count;
+        if self.start >= self.arrivals.len() / 2 {
+            self.arrivals.drain(..std::mem::take(&mut self.start));
+        }
+    }
+}
+
+impl Server {
+    /// Applies or defers the oldest arrivals, as many as are prefetched together.
+    pub(super) fn apply_arrivals(&mut self, step: &mut Step) {
+        // Handlers send to the executor's mail, so nothing arrives while the buffer is taken.
+        let arrivals = std::mem::take(&mut self.run.inbox.arrivals);
+        let queued = &arrivals[self.run.inbox.start..];
+        let destinations: SmallVec<[_; PREFETCH_COUNT]> =
+            list_messages(queued).take(PREFETCH_COUNT).map(peek_destination).collect();
+        self.prefetch_destinations(&destinations);
+        let (mut rest, mut count) = (queued, 0);
+        while step.has_time()
+            && let Some(&(shard, object)) = destinations.get(count)
+            && let Some(message) = split_message(&mut rest)
+        {
+            count += 1;
+            if let Some(flow) = self.run.inbox.find_expensive_flow(object, message) {
+                self.run.inbox.defer_message(flow, message);
+                step.measure_cost();
+                continue;
+            }
+            let cost = self.apply_message(shard, message, step);
+            if cost >= MIN_TRACKED_COST {
+                for flow in find_type_flow(message).into_iter().chain([Flow::Object(object)]) {
+                    self.run.inbox.deferred.charge_flow(flow, cost);
+                }
+            }
+        }
+        let byte_count = queued.len() - rest.len();
+        self.run.inbox.arrivals = arrivals;
+        self.run.inbox.remove_arrivals(count, byte_count);
+    }
+
+    pub(super) fn apply_deferred_message(&mut self, flow: Flow, step: &mut Step) {
+        let inbox = &mut self.run.inbox;
+        let Some(message) = inbox.deferred.pop_item(flow) else { return };
+        let (shard, object) = peek_destination(&message.bytes);
+        let object_flow = Some(Flow::Object(object)).filter(|object_flow| *object_flow != flow);
+        if let Some(object_flow) = object_flow.filter(|flow| inbox.deferred.is_expensive(*flow)) {
+            inbox.deferred.push_item(object_flow, message);
+            step.measure_cost();
+            return;
+        }
+        inbox.deferred_cost -= message.bytes.len() + MESSAGE_COST;
+        let cost = self.apply_message(shard, &message.bytes, step);
+        for flow in object_flow.filter(|_| cost >= MIN_TRACKED_COST).into_iter().chain([flow]) {
+            self.run.inbox.deferred.charge_flow(flow, cost);
+        }
+    }
+
+    /// Applies `message`, or holds it until `shard` is loaded, and returns the cost.
+    fn apply_message(&mut self, shard: ShardId, message: &[u8], step: &mut Step) -> Duration {
+        if self.shards.contains_key(&shard) {
+            return self.run_metered(shard, step, |zone| zone.apply_message(message));
+        }
+        push_message(&mut self.run.inbox.held, message);
+        step.measure_cost()
+    }
+
+    fn prefetch_destinations(&self, destinations: &[(ShardId, ObjectId)]) {
+        let tables: SmallVec<[_; PREFETCH_COUNT]> = destinations
+            .iter()
+            .filter_map(|(shard, id)| Some((&self.shards.get(shard)?.shard.table, *id)))
+            .collect();
+        prefetch_objects(tables.iter().filter_map(|(table, id)| table.get_object(*id)));
+    }
+}
+
+/// Returns `None` for a message that carries no value of the game's.
+fn find_type_flow(message: &[u8]) -> Option<Flow> {
+    let envelope: Envelope = codec::decode(message).expect("only the engine writes envelopes");
+    match envelope.body {
+        Body::Request { message: value, .. } | Body::Reply { outcome: Ok(value), .. } => {
+            Some(Flow::Type(envelope.shard, value.tag))
+        }
+        _ => None,
     }
 }
 
@@ -72,4 +223,28 @@ pub(super) fn filter_batch(batch: &[u8], is_kept: impl Fn(ShardId) -> bool) -> V
     let messages = list_messages(batch).filter(|message| is_kept(peek_shard(message)));
     messages.for_each(|message| push_message(&mut kept, message));
     kept
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the delay after polls that each apply 500 messages of a constant backlog.
+    fn measure_delay_ms(poll_period_ms: u64, poll_count: u64, backlog_count: usize) -> u128 {
+        let mut inbox = Inbox::default();
+        for index in 1..=poll_count {
+            inbox.arrival_count = backlog_count + 500;
+            inbox.remove_arrivals(500, 0);
+            inbox.update_delay(Time::from_millis(poll_period_ms * index));
+        }
+        inbox.get_delay().as_millis()
+    }
+
+    #[test]
+    fn the_delay_is_that_of_a_backlog_and_not_its_length_or_a_pause() {
+        assert_eq!(measure_delay_ms(1, 1_000, 50_000), 100);
+        assert_eq!(measure_delay_ms(1_000, 3, 5_000), 100);
+        assert_eq!(measure_delay_ms(30, 100, 0), 0);
+        assert!((30..100).all(|poll_count| measure_delay_ms(30, poll_count, 5_000) == 300));
+    }
 }

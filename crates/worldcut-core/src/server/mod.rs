@@ -3,20 +3,24 @@
 //! It keeps nothing on disk. One thread runs the state machine in short steps; everything whose
 //! cost grows with the world (encoding, loading, freeing) is a job.
 
+mod admission;
+mod agenda;
 mod channel;
 mod counter;
 mod cut;
 mod delivery;
+mod fair_queue;
 mod inbox;
 mod loading;
 mod meter;
-mod overload;
 mod pace;
 mod part;
 mod recovery;
 mod requests;
 mod rewrite;
+mod scheduler;
 mod status;
+mod step;
 mod ticks;
 mod upload;
 
@@ -24,6 +28,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::admission::Admission;
+use self::agenda::Agenda;
 use self::channel::Channels;
 use self::cut::{Cuts, OwnedShard};
 use self::inbox::Inbox;
@@ -31,7 +37,9 @@ use self::loading::Loader;
 use self::meter::Meter;
 use self::requests::RequestQueue;
 use self::rewrite::Rewrite;
+use self::scheduler::Scheduler;
 use self::status::Reporter;
+pub use self::step::Clock;
 use self::ticks::{MAX_LATE_TICKS, Ticker};
 use self::upload::Uploader;
 use crate::api::{Game, Zone};
@@ -74,7 +82,8 @@ pub struct Server {
     run: Run,
     meter: Meter,
     reporter: Reporter,
-    is_relay_congested: bool,
+    clock: Clock,
+    transport_delay: Duration,
     fatal_handler: Option<HandlerId>,
     origin_reader: Option<OriginReader>,
     /// The last id given to a run, a loader, a fetch or a rewrite.
@@ -92,6 +101,9 @@ struct Run {
     channels: Channels,
     inbox: Inbox,
     requests: RequestQueue,
+    agenda: Agenda,
+    scheduler: Scheduler,
+    admission: Admission,
     cuts: Cuts,
     uploader: Uploader,
     rewrite: Rewrite,
@@ -117,11 +129,17 @@ impl Server {
             run: Run::default(),
             meter: Meter::default(),
             reporter: Reporter::default(),
-            is_relay_congested: false,
+            clock: Arc::new(|| Duration::ZERO),
+            transport_delay: Duration::ZERO,
             fatal_handler: None,
             origin_reader: None,
             last_id: incarnation >> 1,
         }
+    }
+
+    /// Sets the clock that times handlers. Without one, they all count as equally cheap.
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.clock = clock;
     }
 
     /// Returns the probe through which a watchdog sees the running handler.
@@ -206,7 +224,6 @@ impl Node for Server {
     type Event = Event;
 
     fn handle_message(&mut self, now: Time, from: NodeId, message: Message, effects: &mut Effects) {
-        self.meter.stop_interval(now);
         match message {
             Message::Directive(directive) => self.handle_directive(now, from, directive, effects),
             Message::Placement(placement) => self.handle_placement(placement, effects),
@@ -214,9 +231,7 @@ impl Node for Server {
             Message::Preload(preload) => self.handle_preload(now, preload, effects),
             Message::SplitOrder(order) => self.handle_split_order(&order),
             Message::Traffic(traffic) => self.handle_traffic(from, traffic, effects),
-            Message::SessionRequests(requests) => {
-                self.handle_requests(now, from, requests, effects)
-            }
+            Message::SessionRequests(requests) => self.handle_requests(from, requests, effects),
             Message::Written(written) if written.generation == self.executor.generation => {
                 self.run.uploader.handle_written(now, from, &written);
                 self.run.rewrite.handle_written(now, from, &written);
@@ -228,7 +243,6 @@ impl Node for Server {
     }
 
     fn handle_event(&mut self, now: Time, Event(result): Event, effects: &mut Effects) {
-        self.meter.stop_interval(now);
         match result {
             JobResult::Loaded(loaded) => self.handle_loaded(now, loaded, effects),
             JobResult::PartEncoded { run_id, part } if run_id == self.run.id => {
@@ -243,28 +257,20 @@ impl Node for Server {
         self.loaders.values_mut().for_each(|loader| loader.handle_refusal(now, peer));
     }
 
-    fn set_relay_congested(&mut self, is_congested: bool) {
-        self.is_relay_congested = is_congested;
+    fn set_transport_delay(&mut self, delay: Duration) {
+        self.transport_delay = delay;
     }
 
     fn poll(&mut self, now: Time, effects: &mut Effects) -> Time {
-        self.meter.stop_interval(now);
-        self.meter.stop_requests(now);
-        if self.serve_requests(now) || self.continue_tick(now) {
-            return now;
-        }
-        self.run.requests.start_step();
         let mut deadline = Time::MAX;
         if let Some(placement) = self.get_placement() {
             self.expire_preload(now, &placement, effects);
             deadline = self.poll_loaders(now, &placement, effects);
-            deadline = deadline.min(self.run_world(now));
+            self.run_world(now);
             self.flush_outputs(effects);
-            if self.run.is_running && !(self.run.inbox.is_empty() && self.run.requests.is_empty()) {
-                deadline = now;
-            }
+            deadline = deadline.min(self.get_work_deadline(now));
             let sealed = self.run.cuts.sealed_everywhere;
-            self.run.channels.is_relay_congested = self.is_relay_congested;
+            self.run.channels.is_transport_congested = self.is_transport_congested();
             deadline = deadline.min(self.run.channels.poll(now, sealed, &mut effects.sends));
             self.start_encoding(effects);
             deadline = deadline.min(self.poll_uploads(now, &placement, effects));

@@ -67,6 +67,7 @@ impl Server {
         executor.tick = 0;
         executor.pressure = Pressure::Normal;
         executor.congested.clear();
+        executor.congested_flows.clear();
         self.update_owners();
 
         self.retain_loaders(effects, |_, loader| is_member && loader.origin == placement.base);

@@ -128,7 +128,7 @@ impl Server {
             parts: self.run.uploader.list_durable_parts(),
             finished_rewrite_id: self.run.rewrite.finished_id,
             heartbeat_delay_ms: self.reporter.mean_delay.as_millis() as u32,
-            is_relay_congested: self.is_relay_congested,
+            is_relay_congested: self.is_transport_congested(),
             unreachable,
             failed_stores: self.reporter.failed_stores.clone(),
             fault: self.run.fault.clone(),

@@ -1,19 +1,16 @@
-//! The tick loop. A tick is a sequence of short steps, and messages are applied between them.
+//! The tick loop. A tick is a sequence of short steps, and the queued work runs between them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Server;
-use super::meter::Activity;
-use super::overload::{InboxDelay, Throttle};
+use super::step::{STEP_TIME, Step};
 use crate::api::Zone;
 use crate::ids::ShardId;
 use crate::node::Time;
-use crate::protocol::traffic::Pressure;
+use crate::protocol::traffic::Flow;
 use crate::settings::TICK_PERIOD;
-use crate::world::TickProgress;
-
-/// Fewer messages than this are not worth the extra poll that would time them.
-const MIN_TIMED_MESSAGE_COUNT: u32 = 64;
+use crate::world::{TickProgress, TickTask};
 
 /// The number of evenly spaced times within a period at which servers tick.
 const PHASE_COUNT: u32 = 25;
@@ -21,27 +18,28 @@ const PHASE_COUNT: u32 = 25;
 /// The most ticks that a server runs without waiting, to keep its schedule.
 pub(super) const MAX_LATE_TICKS: u64 = 2;
 
-/// During a tick, the server turns to everything else once per this much of the tick's own work.
-/// A backlog of messages therefore cannot stretch a short tick, and a long tick delays no message.
-const TICK_SLICE: Duration = Duration::from_millis(1);
-
 /// A tick should start within this time of being due, and end this long before the next one is.
 const TICK_MARGIN: Duration = Duration::from_millis(10);
+
+/// A tick defers its remaining timers and tick handlers once those have taken this long.
+const HANDLER_BUDGET: Duration = Duration::from_millis(20);
+
+/// The longest tick gap that the scheduler plans for. Estimates can be low, and the promise is 100 ms.
+const MAX_PLANNED_GAP: Duration = Duration::from_millis(75);
 
 #[derive(Default)]
 pub(super) struct Ticker {
     /// The start of the last tick of this run, and when the next one is due.
     last_start: Option<Time>,
     due: Option<Time>,
+    last_end: Time,
     /// The shards that have yet to finish the current tick, last first.
     pending_shards: Vec<ShardId>,
-    progress: TickProgress,
-    /// The time of the current slice's first step.
-    slice_start: Option<Time>,
-    /// The messages that the current shard has sent in this tick.
-    sent_count: u32,
-    throttle: Throttle,
-    inbox_delay: InboxDelay,
+    progress: BTreeMap<ShardId, TickProgress>,
+    /// The time that the current tick's steps have taken, and the part of it outside systems.
+    work_time: Duration,
+    handler_time: Duration,
+    previous_work_time: Duration,
     /// The memory that journals held at the start of the tick.
     pub journal_bytes: usize,
 }
@@ -50,21 +48,35 @@ impl Ticker {
     pub fn is_in_tick(&self) -> bool {
         !self.pending_shards.is_empty()
     }
+
+    pub fn get_due_time(&self) -> Time {
+        self.due.unwrap_or_default()
+    }
+
+    /// Returns the cost of the slowest handler that may start at `now`, between two ticks.
+    pub fn get_gap_slack(&self, now: Time) -> Duration {
+        (self.last_start.unwrap_or(now) + MAX_PLANNED_GAP).saturating_sub(now).max(STEP_TIME)
+    }
+
+    /// The same during a tick. Other work gets at most as much time as the tick has had, and only
+    /// within [`MAX_PLANNED_GAP`]. A slow handler must also let the tick end within its period.
+    fn get_tick_slack(&self, now: Time) -> Option<Duration> {
+        let elapsed = now.saturating_sub(self.last_start?);
+        if elapsed > self.work_time * 2 {
+            None
+        } else if self.previous_work_time > 2 * TICK_PERIOD {
+            // No schedule keeps the gaps of such ticks short.
+            Some(Duration::MAX)
+        } else {
+            let remaining_work = self.previous_work_time.saturating_sub(self.work_time);
+            let expected = elapsed + remaining_work;
+            let slack = TICK_PERIOD.saturating_sub(expected).max(STEP_TIME);
+            (expected < MAX_PLANNED_GAP).then_some(slack)
+        }
+    }
 }
 
 impl Server {
-    /// Runs one step of the current tick, unless there is none or its slice has ended.
-    pub(super) fn continue_tick(&mut self, now: Time) -> bool {
-        let ticker = &mut self.run.ticker;
-        if !ticker.is_in_tick() || now >= *ticker.slice_start.get_or_insert(now) + TICK_SLICE {
-            ticker.slice_start = None;
-            return false;
-        }
-        let ticked_shard = self.run_tick_step();
-        self.meter.start_interval(now, Activity::Tick(ticked_shard));
-        true
-    }
-
     /// Returns the time by which the current tick should end, or else the next one start.
     pub fn get_tick_deadline(&self) -> Time {
         match self.run.ticker.due {
@@ -74,77 +86,90 @@ impl Server {
         }
     }
 
-    /// Starts a tick if one is due, applies some messages, and returns when there is more to do.
-    pub(super) fn run_world(&mut self, now: Time) -> Time {
-        if !self.run.is_running {
-            return Time::MAX;
-        }
-        self.update_pressure();
+    /// Runs a step of the tick that is under way or due. Returns the cost of the slowest queued
+    /// handler that may follow, or `None` if the tick's next step must.
+    pub(super) fn advance_tick(&mut self, step: &mut Step) -> Option<Duration> {
         // Servers start at one directive. Their ticks would stay in phase, and arrive as one burst.
         let phase =
             TICK_PERIOD * (self.config.id.index % PHASE_COUNT * 7 % PHASE_COUNT) / PHASE_COUNT;
-        let due = *self.run.ticker.due.get_or_insert(now + phase);
-        if now >= due && !self.run.ticker.is_in_tick() {
-            self.start_tick(now, due);
+        let (start, due) = (step.now, *self.run.ticker.due.get_or_insert(step.now + phase));
+        if !self.run.ticker.is_in_tick() {
+            if start < due {
+                return Some(self.run.ticker.get_gap_slack(start));
+            }
+            self.start_tick(start, due);
         }
-        let message_count = self.apply_messages();
-        let queued_count = self.run.inbox.get_message_count();
-        self.run.ticker.inbox_delay.record_step(now, message_count as usize, queued_count);
-        if message_count >= MIN_TIMED_MESSAGE_COUNT {
-            self.meter.start_interval(now, Activity::Messages(message_count));
-        } else if !self.run.ticker.is_in_tick() {
-            return self.run.ticker.due.unwrap_or(now);
+        while step.has_time()
+            && let Some(&shard) = self.run.ticker.pending_shards.last()
+        {
+            if self.continue_shard_tick(shard, step).is_none() {
+                self.run.ticker.pending_shards.pop();
+            }
         }
-        now
+        let ticker = &mut self.run.ticker;
+        ticker.work_time += step.now - start;
+        if ticker.is_in_tick() {
+            return ticker.get_tick_slack(step.now);
+        }
+        ticker.last_end = step.now;
+        // No later moment is further from the next tick.
+        Some(Duration::MAX)
     }
 
     fn start_tick(&mut self, now: Time, due: Time) {
-        self.run.rewrite.pace.record_tick(now - due);
-        let ticker = &mut self.run.ticker;
-        let work_time = std::mem::take(&mut self.meter.tick_work_time);
-        ticker.throttle.start_tick(now - due, work_time, self.is_relay_congested);
+        let run = &mut self.run;
+        run.rewrite.pace.record_tick(now - due);
+        let ticker = &mut run.ticker;
+        let ready_time = due.max(ticker.last_end).max(run.scheduler.slow_handler_end);
         self.meter.record_tick(now, ticker.last_start.replace(now).map(|start| now - start));
         // A late tick shortens the next gap, which keeps the rate; a long delay is not made up.
         ticker.due = Some((due + TICK_PERIOD).max(now.saturating_sub(TICK_PERIOD)));
         ticker.pending_shards.extend(self.shards.keys().rev());
+        ticker.progress.retain(|shard, _| self.shards.contains_key(shard));
+        ticker.previous_work_time = std::mem::take(&mut ticker.work_time);
+        ticker.handler_time = Duration::ZERO;
+        run.requests.queues.decay_costs();
+        run.inbox.deferred.decay_costs();
+        run.agenda.deferred.decay_costs();
         self.run.ticker.journal_bytes = self.sum_journal_bytes();
         self.executor.tick += 1;
+        self.update_admission(now.saturating_sub(ready_time));
     }
 
-    /// Returns the shard whose step it ran.
-    fn run_tick_step(&mut self) -> ShardId {
-        let ticker = &mut self.run.ticker;
-        let id = *ticker.pending_shards.last().expect("a tick is under way");
-        let owned = self.shards.get_mut(&id).filter(|_| self.executor.owns_shard(id));
-        let allowance = ticker.throttle.get_limit().saturating_sub(ticker.sent_count);
-        self.executor.send_allowance = Some(allowance);
-        let is_finished = owned.is_none_or(|owned| {
-            let (game, executor) = (&*self.game, &mut self.executor);
-            Zone { game, shard: &mut owned.shard, executor }.run_tick_step(&mut ticker.progress)
-        });
-        let remaining = self.executor.send_allowance.take().unwrap_or_default();
-        ticker.sent_count += allowance - remaining;
-        if is_finished {
-            ticker.throttle.record_shard(std::mem::take(&mut ticker.sent_count));
-            ticker.pending_shards.pop();
-            ticker.progress = TickProgress::default();
+    /// Runs or defers the next task of `shard`. Returns `None` if its tick has ended.
+    fn continue_shard_tick(&mut self, shard: ShardId, step: &mut Step) -> Option<()> {
+        let owned = self.shards.get_mut(&shard).filter(|_| self.executor.owns_shard(shard))?;
+        let (game, executor, run) = (&*self.game, &mut self.executor, &mut self.run);
+        let mut zone = Zone { game, shard: &mut owned.shard, executor };
+        let task = zone.take_tick_task(run.ticker.progress.entry(shard).or_default())?;
+        if run.agenda.defer_task(&zone, task, run.ticker.handler_time > HANDLER_BUDGET) {
+            owned.usage.busy_time += step.measure_cost();
+            return Some(());
         }
-        id
+        let task_type = zone.find_task_type(task);
+        let cost = self.run_tick_task(shard, task, step);
+        if let (Some(object), Some(task_type)) = (task.get_object(), task_type) {
+            self.run.ticker.handler_time += cost;
+            if cost > STEP_TIME {
+                self.run.agenda.deferred.charge_flow(Flow::Object(object), cost);
+                self.run.agenda.deferred.charge_flow(Flow::Type(shard, task_type), cost);
+            }
+        }
+        Some(())
     }
 
-    fn update_pressure(&mut self) {
-        let (settings, run) = (&self.config.settings.server, &mut self.run);
-        let inbox = Pressure::from_usage(run.inbox.get_cost(), settings.max_queue_bytes)
-            .max(run.ticker.inbox_delay.get_pressure());
-        let sent =
-            Pressure::from_usage(run.channels.get_unacknowledged_bytes(), settings.max_queue_bytes);
-        let journal = Pressure::from_usage(run.ticker.journal_bytes, settings.max_journal_bytes);
-        run.channels.pressure = inbox;
-        self.executor.congested = run.channels.list_congested().collect();
-        // A peer that fills up although no one addresses it gets forwarded messages, which only
-        // stopping all new work can stem.
-        let is_peer_full = self.executor.congested.values().any(|peer| *peer == Pressure::Full);
-        let peers = if is_peer_full { Pressure::High } else { Pressure::Normal };
-        self.executor.pressure = inbox.max(sent).max(journal).max(peers);
+    /// Runs `task` within the shard's allowance of sends, and returns its cost.
+    pub(super) fn run_tick_task(
+        &mut self,
+        shard: ShardId,
+        task: TickTask,
+        step: &mut Step,
+    ) -> Duration {
+        let allowance = self.run.admission.get_allowance(shard);
+        self.executor.send_allowance = Some(allowance);
+        let cost = self.run_metered(shard, step, |zone| zone.run_tick_task(task));
+        let remaining = self.executor.send_allowance.take().unwrap_or_default();
+        self.run.admission.record_sends(shard, allowance - remaining);
+        cost
     }
 }

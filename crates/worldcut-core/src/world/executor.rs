@@ -15,7 +15,7 @@ use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
 use crate::lineage::Lineage;
 use crate::protocol::session::SessionEvent;
-use crate::protocol::traffic::Pressure;
+use crate::protocol::traffic::{Flow, Pressure};
 use crate::quarantine::{HandlerId, Probe};
 use crate::topology::WorldMap;
 
@@ -46,7 +46,9 @@ pub(crate) struct Executor {
     pub pressure: Pressure,
     /// The servers that have lately reported an inbox above its limit.
     pub congested: BTreeMap<NodeId, Pressure>,
-    /// During a step of a tick, how many more messages it may send.
+    /// The same for single flows, on any server.
+    pub congested_flows: BTreeMap<Flow, Pressure>,
+    /// During a task of a tick, how many more messages it may send.
     pub send_allowance: Option<u32>,
     pub defects: Defects,
     pub random: Pcg64Mcg,
@@ -84,6 +86,7 @@ impl Executor {
             probe: Arc::default(),
             pressure: Pressure::Normal,
             congested: BTreeMap::new(),
+            congested_flows: BTreeMap::new(),
             send_allowance: None,
             defects,
             random: Pcg64Mcg::seed_from_u64(seed),

@@ -32,7 +32,7 @@ pub(crate) use shard::Shard;
 #[cfg(test)]
 pub(crate) use sorted_list::{MAX_LEAF_LENGTH, STEP_COUNT};
 pub(crate) use table::{Journal, JournalEntry};
-pub(crate) use ticking::TickProgress;
+pub(crate) use ticking::{TickProgress, TickTask};
 
 /// The bytes of a row, which the table, the journal and a background writer can all hold.
 /// Balances and most items fit inline.

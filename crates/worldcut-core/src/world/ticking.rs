@@ -1,80 +1,141 @@
-//! One shard's work in one tick, divided into short steps so that the network is served between.
+//! One shard's work in one tick, as a sequence of tasks between which the server can do other work.
 
+use std::ops::Bound::{Excluded, Unbounded};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Invocation;
 use crate::api::{Error, Origin, Sender, TimerRow, Zone};
 use crate::codec;
-use crate::ids::ObjectId;
+use crate::ids::{ObjectId, Tick};
 use crate::protocol::traffic::Pressure;
 use crate::quarantine::HandlerId;
 use crate::rows::{RowKey, tag};
 
-/// The most timers or tick handlers in one step.
-const STEP_HANDLER_COUNT: usize = 64;
+/// The most due timers that one tick lists. The next tick continues after them, so that those which
+/// stay due block no others.
+const MAX_LISTED_TIMER_COUNT: usize = 32_768;
+
+/// One call of game code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum TickTask {
+    /// The object, and the id of its timer.
+    Timer(ObjectId, u64),
+    TickHandler(ObjectId),
+    /// The index of the system.
+    System(usize),
+}
+
+impl TickTask {
+    pub fn get_object(self) -> Option<ObjectId> {
+        match self {
+            Self::Timer(object, _) | Self::TickHandler(object) => Some(object),
+            Self::System(_) => None,
+        }
+    }
+}
 
 /// How far a shard has come in the current tick.
 #[derive(Default)]
-pub(crate) enum TickProgress {
+pub(crate) struct TickProgress {
+    phase: Phase,
+    /// The remaining tasks of the phase, last first.
+    tasks: Vec<TickTask>,
+    /// The last timer that a tick listed, if more were due.
+    timer_cursor: Option<(Tick, ObjectId, u64)>,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Phase {
     #[default]
-    Starting,
-    /// The timers that were due at the start, last first.
-    Timers(Vec<(ObjectId, u64)>),
-    TickHandlers(Vec<ObjectId>),
-    /// The index of the next system.
-    Systems(usize),
+    Finished,
+    Timers,
+    TickHandlers,
+    Systems,
 }
 
 impl Zone<'_> {
-    /// Runs the next step of the current tick, and returns whether it was the last.
+    /// Runs the next task of the current tick, and returns true if there was none.
     pub(crate) fn run_tick_step(&mut self, progress: &mut TickProgress) -> bool {
-        let game = self.game;
-        if matches!(progress, TickProgress::Starting) {
-            self.migrate_misplaced_objects();
-        }
-        loop {
-            let indexes = &self.shard.table.indexes;
-            *progress = match progress {
-                TickProgress::Starting => {
-                    let due = indexes.timers.iter().take_while(|timer| timer.0 <= self.get_tick());
-                    let mut timers: Vec<_> = due.map(|(_, object, id)| (*object, *id)).collect();
-                    timers.reverse();
-                    TickProgress::Timers(timers)
-                }
-                TickProgress::Timers(timers) if timers.is_empty() => {
-                    TickProgress::TickHandlers(indexes.ticking.iter().rev().copied().collect())
-                }
-                TickProgress::Timers(timers) => {
-                    take_step(timers).for_each(|(object, id)| self.fire_timer(object, id));
-                    return false;
-                }
-                TickProgress::TickHandlers(objects) if objects.is_empty() => {
-                    TickProgress::Systems(0)
-                }
-                TickProgress::TickHandlers(objects) => {
-                    for object in take_step(objects) {
-                        if self.shard.table.indexes.ticking.contains(&object) {
-                            // A tick handler has no caller to report an error to.
-                            _ = self.run_handler(object, |context| game.run_tick_handler(context));
+        self.take_tick_task(progress).map(|task| self.run_tick_task(task)).is_none()
+    }
+
+    /// Returns the next task of the current tick. The call after `None` starts another tick.
+    pub(crate) fn take_tick_task(&mut self, progress: &mut TickProgress) -> Option<TickTask> {
+        let TickProgress { phase, tasks, timer_cursor } = progress;
+        while tasks.is_empty() {
+            match phase {
+                Phase::Finished => {
+                    *phase = Phase::Timers;
+                    self.migrate_misplaced_objects();
+                    let start = timer_cursor.take().map_or(Unbounded, Excluded);
+                    let timers = self.shard.table.indexes.timers.range((start, Unbounded));
+                    for timer in timers.take_while(|timer| timer.0 <= self.get_tick()) {
+                        tasks.push(TickTask::Timer(timer.1, timer.2));
+                        if tasks.len() == MAX_LISTED_TIMER_COUNT {
+                            *timer_cursor = Some(*timer);
+                            break;
                         }
                     }
-                    return false;
                 }
-                TickProgress::Systems(index) => {
-                    let tag = HandlerId::FIRST_SYSTEM_TAG + *index as u32;
-                    let handler = HandlerId { object: self.get_zone_object(), tag };
-                    if let Some(system) = game.systems.get(*index)
-                        && (!game.needs_whole_zones(system) || self.shard.is_whole_zone())
-                        && self.executor.enter_handler(handler).is_ok()
-                    {
-                        // The panic hook has logged it, and each handler so far was atomic.
-                        _ = catch_unwind(AssertUnwindSafe(|| (system.run)(self)));
-                        self.executor.probe.leave_handler();
-                    }
-                    *index += 1;
-                    return *index >= game.systems.len();
+                Phase::Timers => {
+                    *phase = Phase::TickHandlers;
+                    let objects = self.shard.table.indexes.ticking.iter().copied();
+                    tasks.extend(objects.map(TickTask::TickHandler));
                 }
-            };
+                Phase::TickHandlers => {
+                    *phase = Phase::Systems;
+                    tasks.extend((0..self.game.systems.len()).map(TickTask::System));
+                }
+                Phase::Systems => {
+                    *phase = Phase::Finished;
+                    return None;
+                }
+            }
+            tasks.reverse();
+        }
+        tasks.pop()
+    }
+
+    /// Returns a number that tasks with the same game code share: the tag of a timer's message, or
+    /// a hash of a ticking object's kind. Returns `None` if the timer or the object is gone.
+    pub(crate) fn find_task_type(&self, task: TickTask) -> Option<u32> {
+        let table = &self.shard.table;
+        match task {
+            TickTask::Timer(object, id) => {
+                let row = table.get_row(object, RowKey::new(tag::TIMER, id))?;
+                Some(codec::decode::<TimerRow>(row).ok()?.message.tag)
+            }
+            TickTask::TickHandler(object) => {
+                Some(xxh3_64(table.get_object(object)?.get_meta()?.kind.as_bytes()) as u32)
+            }
+            TickTask::System(index) => Some(HandlerId::FIRST_SYSTEM_TAG + index as u32),
+        }
+    }
+
+    pub(crate) fn run_tick_task(&mut self, task: TickTask) {
+        let game = self.game;
+        match task {
+            TickTask::Timer(object, id) => self.fire_timer(object, id),
+            TickTask::TickHandler(object) => {
+                if self.shard.table.indexes.ticking.contains(&object) {
+                    // A tick handler has no caller to report an error to.
+                    _ = self.run_handler(object, |context| game.run_tick_handler(context));
+                }
+            }
+            TickTask::System(index) => {
+                let (system, tag) =
+                    (&game.systems[index], HandlerId::FIRST_SYSTEM_TAG + index as u32);
+                let handler = HandlerId { object: self.get_zone_object(), tag };
+                if (!game.needs_whole_zones(system) || self.shard.is_whole_zone())
+                    && self.executor.enter_handler(handler).is_ok()
+                {
+                    // The panic hook has logged it, and each handler so far was atomic.
+                    _ = catch_unwind(AssertUnwindSafe(|| (system.run)(self)));
+                    self.executor.probe.leave_handler();
+                }
+            }
         }
     }
 
@@ -107,9 +168,4 @@ impl Zone<'_> {
             self.shard.table.write_row(object, key, None);
         }
     }
-}
-
-/// Removes one step's worth of work from the end of `work`.
-fn take_step<T>(work: &mut Vec<T>) -> impl Iterator<Item = T> {
-    work.drain(work.len().saturating_sub(STEP_HANDLER_COUNT)..).rev()
 }

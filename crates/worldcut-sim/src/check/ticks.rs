@@ -1,6 +1,6 @@
 //! P4: a server keeps ticking whatever snapshots, stores and managers do.
 //!
-//! Handlers take no simulated time, so this finds a tick that waits for something, not a slow one.
+//! Only [`crate::game::Work`] takes simulated time. Without it, a gap means that a tick has waited.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -8,6 +8,7 @@ use worldcut_core::api::{Asset, Context, Currency, Error, Game, ItemId, ObjectId
 use worldcut_core::api::{MAX_VIEW_RADIUS, Pocket, Position, Result, ShardId, Step, Zone};
 use worldcut_derive::{Component, Message};
 
+use super::work::{WorkClock, register_work, run_work};
 use super::{Action, Behavior, Canvas, CanvasDigest, Change, Effect, Hop, NewId, Operation};
 use super::{CHEST_KIND, FINAL_STEP, INITIAL_GOLD, PLAYER_KIND};
 use super::{LastStage, Receipt, Stage, Visit, hash_canvas};
@@ -85,7 +86,11 @@ impl worldcut_core::api::Message for Chest {
 struct CloseChest;
 
 /// `system_run_count` is incremented whenever a shard of the server ticks.
-pub(crate) fn build_game(plan: &Arc<Plan>, system_run_count: Arc<AtomicU64>) -> Game {
+pub(crate) fn build_game(
+    plan: &Arc<Plan>,
+    system_run_count: Arc<AtomicU64>,
+    clock: WorkClock,
+) -> Game {
     let (mut game, plan) = (Game::new(serde_json::Value::Null), Arc::clone(plan));
     game.add_component::<Receipt>();
     game.add_component::<CanvasDigest>();
@@ -99,7 +104,8 @@ pub(crate) fn build_game(plan: &Arc<Plan>, system_run_count: Arc<AtomicU64>) -> 
     game.set_genesis(move |zone| create_players(zone, &plan));
     game.add_system(move |_| _ = system_run_count.fetch_add(1, Ordering::Relaxed));
     game.allow_zone_splits();
-    game.add_action("run", start_action);
+    register_work(&mut game, &clock);
+    game.add_action("run", move |cx, action| start_action(cx, action, &clock));
     game.add_handler(PLAYER_KIND, visit_player);
     game.add_continuation(settle_call);
     game.add_handler(CHEST_KIND, initialize_chest);
@@ -145,7 +151,11 @@ fn create_players(zone: &mut Zone, plan: &Plan) {
     }
 }
 
-fn start_action(cx: &mut Context, Action { index, operation }: Action) -> Outcome<Action> {
+fn start_action(
+    cx: &mut Context,
+    Action { index, operation }: Action,
+    clock: &WorkClock,
+) -> Outcome<Action> {
     let (stage, player) = (Stage { action: index, step: 0 }, cx.get_id());
     let first_item = cx.get_next_item(Pocket::Main, None);
     let mut effect = Effect::default();
@@ -194,6 +204,7 @@ fn start_action(cx: &mut Context, Action { index, operation }: Action) -> Outcom
             cx.destroy_assets(Pocket::Main, &parcel.list_assets(), REASON)?;
             (effect.is_issuance, effect.changes) = (true, parcel.list_changes(player, -1));
         }
+        Operation::Work(work) => run_work(cx, work, clock)?,
         Operation::Scribble { offset, length } => {
             let canvas_bytes = cx.get_blob::<Canvas>(0).map_or(0, <[u8]>::len);
             cx.patch_blob::<Canvas>(

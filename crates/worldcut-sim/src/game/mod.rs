@@ -5,6 +5,7 @@
 //! moved, so the results alone predict each player's final balance.
 
 mod handlers;
+mod work;
 
 use serde::{Deserialize, Serialize};
 use worldcut_client::Json;
@@ -12,6 +13,8 @@ use worldcut_core::api::{Blob, ItemId, ObjectId, ShardId};
 use worldcut_derive::{Component, Message, Stored};
 
 pub(crate) use handlers::build_game;
+pub use work::Work;
+pub(crate) use work::WorkClock;
 
 /// Numbers the actions of all players. Nothing is resubmitted, so each runs at most once.
 pub type ActionIndex = usize;
@@ -44,6 +47,8 @@ pub enum Operation {
     Scribble { offset: usize, length: usize },
     /// Mints, pays, creates an object and migrates, and then fails.
     Abort { to: ObjectId, shard: ShardId, is_panic: bool },
+    /// Takes simulated time, at once or in later handlers.
+    Work(Work),
 }
 
 /// One object on the route of a payment.

@@ -8,6 +8,7 @@ mod partitions;
 mod regressions;
 mod reports;
 mod rules;
+mod scheduling;
 mod seeds;
 mod splits;
 mod support;

@@ -22,6 +22,9 @@ const EVENT_QUEUE_CAPACITY: usize = 4096;
 /// How long a busy node is polled before its sockets are. A tick has dozens of short slices.
 const YIELD_PERIOD: Duration = Duration::from_micros(500);
 
+/// A relay reports only whether its queue delay is above this.
+const CONGESTED_RELAY_DELAY: Duration = Duration::from_millis(50);
+
 /// Runs `node` on the calling thread until a tool sends it [`Message::Stop`].
 pub fn run_node<N: Node + 'static>(
     node: N,
@@ -127,7 +130,7 @@ impl<N: Node> Driver<N> {
             }
             Delivery::Refusal(peer) => self.node.handle_refusal(time, peer),
         });
-        self.node.set_relay_congested(self.transport.is_congested());
+        self.node.set_transport_delay(CONGESTED_RELAY_DELAY * self.transport.is_congested().into());
         for _ in 0..self.events.len() {
             let Ok(event) = self.events.try_recv() else { break };
             self.node.handle_event(time, event, &mut self.effects);

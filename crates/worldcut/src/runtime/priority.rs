@@ -41,11 +41,13 @@ const CURRENT_THREAD: i32 = 0;
 /// Like [`super::run_node`], and boosts the calling thread whenever a tick is late, if the host is
 /// not crowded and the process has the permission. It also drives the [`HugePageSwitch`].
 pub(crate) fn run_server(
-    server: Server,
+    mut server: Server,
     config: &NodeConfig,
     credentials: &Credentials,
     hooks: &FaultHooks,
 ) -> Result<()> {
+    let origin = Instant::now();
+    server.set_clock(Arc::new(move || origin.elapsed()));
     block_on(async {
         let driver = Driver::bind(server, config, credentials, hooks).await?;
         let booster = Arc::new(Booster::new(driver.get_start()));

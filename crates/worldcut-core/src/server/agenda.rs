@@ -1,0 +1,71 @@
+//! The timers and tick handlers that a tick does not wait for: slow ones, and any beyond its budget.
+//!
+//! They run as the scheduler finds time. A deferred timer is still a row of its object, so nothing
+//! here is saved. An object has at most one deferred run of its tick handler.
+
+use std::collections::{HashMap, HashSet};
+
+use foldhash::fast::FixedState;
+
+use super::Server;
+use super::fair_queue::FairQueue;
+use super::step::{STEP_TIME, Step};
+use crate::api::Zone;
+use crate::ids::{ObjectId, ShardId};
+use crate::protocol::traffic::Flow;
+use crate::world::TickTask;
+
+#[derive(Default)]
+pub(super) struct Agenda {
+    pub deferred: FairQueue<Flow, (ShardId, TickTask)>,
+    tasks: HashSet<(ShardId, TickTask), FixedState>,
+    /// The flow and the number of each object's deferred tasks. One flow keeps them in order.
+    objects: HashMap<ObjectId, (Flow, usize), FixedState>,
+}
+
+impl Agenda {
+    /// Returns false if the tick should run `task` itself.
+    pub fn defer_task(&mut self, zone: &Zone, task: TickTask, is_over_budget: bool) -> bool {
+        let may_defer = is_over_budget || self.deferred.may_have_expensive_flows();
+        let Some(object) = task.get_object().filter(|_| may_defer) else { return false };
+        let shard = zone.get_shard();
+        if self.tasks.contains(&(shard, task)) {
+            return true;
+        }
+        let Some(task_type) = zone.find_task_type(task) else { return false };
+        let type_flow = Flow::Type(shard, task_type);
+        let is_slow = |flow| self.deferred.estimate_cost(flow) > STEP_TIME;
+        let flow = match self.objects.get(&object) {
+            Some((flow, _)) => *flow,
+            None if is_slow(Flow::Object(object)) => Flow::Object(object),
+            None if is_over_budget || is_slow(type_flow) => type_flow,
+            None => return false,
+        };
+        self.objects.entry(object).or_insert((flow, 0)).1 += 1;
+        self.tasks.insert((shard, task));
+        self.deferred.push_item(flow, (shard, task));
+        true
+    }
+
+    fn pop_task(&mut self, flow: Flow) -> Option<(ShardId, TickTask)> {
+        let (shard, task) = self.deferred.pop_item(flow)?;
+        self.tasks.remove(&(shard, task));
+        let object = task.get_object()?;
+        let (_, count) = self.objects.get_mut(&object)?;
+        *count -= 1;
+        if *count == 0 {
+            self.objects.remove(&object);
+        }
+        Some((shard, task))
+    }
+}
+
+impl Server {
+    pub(super) fn run_deferred_task(&mut self, flow: Flow, step: &mut Step) {
+        let cost = match self.run.agenda.pop_task(flow) {
+            Some((shard, task)) if self.runs_shard(shard) => self.run_tick_task(shard, task, step),
+            _ => step.measure_cost(),
+        };
+        self.run.agenda.deferred.charge_flow(flow, cost);
+    }
+}

@@ -1,0 +1,126 @@
+//! Divides the tick thread's time (`journal/scheduler.md`).
+//!
+//! One poll runs a step of the current tick, and a step of the queued work. The four [`Class`]es of
+//! that work share its time equally, and so do the flows within a class. A handler cannot be
+//! interrupted, so one that is expected to be slow starts only where the next tick can wait for it.
+
+use std::time::Duration;
+
+use super::Server;
+use super::step::{STEP_TIME, Step};
+use crate::node::Time;
+use crate::protocol::session::ConnectionId;
+use crate::protocol::traffic::Flow;
+
+/// Any deadline in the future makes the driver write to its sockets before the next poll.
+const FLUSH_DELAY: Duration = Duration::from_micros(1);
+
+#[derive(Clone, Copy)]
+enum Class {
+    Requests,
+    Inbox,
+    DeferredMessages,
+    DeferredTasks,
+}
+
+const CLASSES: [Class; 4] =
+    [Class::Requests, Class::Inbox, Class::DeferredMessages, Class::DeferredTasks];
+
+/// What a class would run next.
+enum Turn {
+    Request(ConnectionId),
+    Inbox,
+    DeferredMessage(Flow),
+    DeferredTask(Flow),
+}
+
+#[derive(Default)]
+pub(super) struct Scheduler {
+    /// The virtual time up to which each class has been served, and that of the last turn's start.
+    finish_times: [Duration; CLASSES.len()],
+    virtual_time: Duration,
+    /// The `max_cost` of a step that stopped before a slow handler. The next poll continues it.
+    suspended_step: Option<Duration>,
+    /// When the last handler that was expected to be slow ended.
+    pub slow_handler_end: Time,
+}
+
+impl Server {
+    /// Runs handlers for about two steps.
+    pub(super) fn run_world(&mut self, now: Time) {
+        if !self.run.is_running {
+            return;
+        }
+        self.update_pressure();
+        let mut step = Step::new(self.clock.clone(), now);
+        let suspended_step = self.run.scheduler.suspended_step.take();
+        if let Some(max_cost) = suspended_step.or_else(|| self.advance_tick(&mut step)) {
+            step.renew_budget();
+            while step.has_time()
+                && let Some((class, turn, estimate)) = self.choose_turn(max_cost)
+            {
+                // What this poll has produced must not wait for a slow handler.
+                if estimate > STEP_TIME && step.now > now && suspended_step.is_none() {
+                    self.run.scheduler.suspended_step = Some(max_cost);
+                    break;
+                }
+                self.run_turn(class, turn, estimate, &mut step);
+            }
+        }
+        self.run.inbox.update_delay(now);
+    }
+
+    /// Returns the time of the next poll that has handlers to run.
+    pub(super) fn get_work_deadline(&self, now: Time) -> Time {
+        let ticker = &self.run.ticker;
+        if !self.run.is_running {
+            Time::MAX
+        } else if self.run.scheduler.suspended_step.is_some() {
+            now + FLUSH_DELAY
+        } else if ticker.is_in_tick() || self.choose_turn(ticker.get_gap_slack(now)).is_some() {
+            now
+        } else {
+            ticker.get_due_time()
+        }
+    }
+
+    /// Returns the next turn whose estimated cost is at most `max_cost`, and that cost.
+    fn choose_turn(&self, max_cost: Duration) -> Option<(Class, Turn, Duration)> {
+        let run = &self.run;
+        let turns = CLASSES.into_iter().filter_map(|class| match class {
+            Class::Requests => {
+                let (connection, estimate) = run.requests.queues.find_next(max_cost)?;
+                Some((class, Turn::Request(connection), estimate))
+            }
+            Class::Inbox => {
+                run.inbox.has_arrivals().then_some((class, Turn::Inbox, Duration::ZERO))
+            }
+            Class::DeferredMessages => {
+                let (flow, estimate) = run.inbox.deferred.find_next(max_cost)?;
+                Some((class, Turn::DeferredMessage(flow), estimate))
+            }
+            Class::DeferredTasks => {
+                let (flow, estimate) = run.agenda.deferred.find_next(max_cost)?;
+                Some((class, Turn::DeferredTask(flow), estimate))
+            }
+        });
+        turns.min_by_key(|(class, ..)| run.scheduler.finish_times[*class as usize])
+    }
+
+    fn run_turn(&mut self, class: Class, turn: Turn, estimate: Duration, step: &mut Step) {
+        let start = step.now;
+        match turn {
+            Turn::Request(connection) => self.serve_request(connection, step),
+            Turn::Inbox => self.apply_arrivals(step),
+            Turn::DeferredMessage(flow) => self.apply_deferred_message(flow, step),
+            Turn::DeferredTask(flow) => self.run_deferred_task(flow, step),
+        }
+        let scheduler = &mut self.run.scheduler;
+        let finish_time = &mut scheduler.finish_times[class as usize];
+        scheduler.virtual_time = scheduler.virtual_time.max(*finish_time);
+        *finish_time = scheduler.virtual_time + (step.now - start);
+        if estimate > STEP_TIME {
+            scheduler.slow_handler_end = step.now;
+        }
+    }
+}
