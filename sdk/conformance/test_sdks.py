@@ -3,8 +3,9 @@
 import json
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -94,13 +95,26 @@ def test_any_json_can_be_submitted(player: Player) -> None:
     assert driver.wait_for_result(action_id)["error"] == "invalid_action"
 
 
-def echo_action(socket: ServerConnection) -> None:
+def start_mock_gateway(handler: Callable[[ServerConnection], None], cleanup: ExitStack) -> str:
+    server = cleanup.enter_context(serve(handler, "127.0.0.1", 0))
+    threading.Thread(target=server.serve_forever).start()
+    return f"ws://127.0.0.1:{server.socket.getsockname()[1]}"
+
+
+def connect_driver(language: str, url: str, cleanup: ExitStack) -> Driver:
+    driver = Driver(language, {"gateways": [url], "token": "", "resubmit_lost": True})
+    cleanup.callback(driver.kill_process)
+    return driver
+
+
+def echo_action(socket: ServerConnection, transfer_time_s: float = 0) -> None:
     """Acts as a gateway that returns the first action as an update, and as its result."""
     socket.recv()
     sync = {"type": "sync", "generation": 1, "next_seq": 1, "actor": "1", "resume": "1"}
     socket.send(json.dumps(sync))
     while (frame := json.loads(socket.recv()))["type"] == "ping":
         socket.send('{"type":"pong"}')
+    time.sleep(transfer_time_s)
     result: dict[str, Any] = {"type": "result", "seq": 1, "epoch": 1, "ok": True}
     for header in [{"type": "update"}, result]:
         reply = {**header, "value": frame["action"]}
@@ -114,13 +128,20 @@ def test_any_text_is_sent_and_received_unchanged(language: str) -> None:
     texts += ["2027-01-08T09:00:00.000+02:00", "/Date(0)/"]
     numbers = [2**53 - 1, -1.5e-9, 0.1 + 0.2, 1e300]
     action = {"kind": "say", "texts": {text: text for text in texts}, "numbers": numbers}
-    with serve(echo_action, "127.0.0.1", 0) as server, ExitStack() as cleanup:
-        threading.Thread(target=server.serve_forever).start()
-        url = f"ws://127.0.0.1:{server.socket.getsockname()[1]}"
-        driver = Driver(language, {"gateways": [url], "token": "", "resubmit_lost": True})
-        cleanup.callback(driver.kill_process)
+    with ExitStack() as cleanup:
+        driver = connect_driver(language, start_mock_gateway(echo_action, cleanup), cleanup)
         assert driver.wait_for_result(driver.submit_action(**action))["value"] == action
         assert driver.wait_for_event("update")["update"]["value"] == action
+
+
+def test_a_result_that_takes_longer_than_the_silence_timeout_arrives() -> None:
+    with ExitStack() as cleanup:
+        handler = partial(echo_action, transfer_time_s=1.25 * SILENCE_TIMEOUT_S)
+        url = start_mock_gateway(handler, cleanup)
+        drivers = [connect_driver(language, url, cleanup) for language in DRIVER_COMMANDS]
+        action_ids = [driver.submit_action(kind="say") for driver in drivers]
+        for driver, action_id in zip(drivers, action_ids, strict=True):
+            assert driver.wait_for_result(action_id)["value"] == {"kind": "say"}
 
 
 @pytest.mark.parametrize("player", ["csharp"], indirect=True)

@@ -17,6 +17,7 @@ namespace Worldcut
     {
         private const double FirstReconnectDelayMs = 20;
         private const double MaxReconnectDelayMs = 1_000;
+        private const int MaxSilenceFactor = 32;
 
         private readonly ClientOptions options;
         /// <summary>Also the lock for itself, stopReason, isPingDue and releasing hasOutput.</summary>
@@ -28,6 +29,8 @@ namespace Worldcut
             new(TaskCreationOptions.RunContinuationsAsynchronously);
         private readonly ArraySegment<byte> receiveBuffer = new(new byte[8 << 10]);
         private double reconnectDelayMs = FirstReconnectDelayMs;
+        /// <summary>Doubles after each silent connection, so that a large frame can cross a slow link.</summary>
+        private int silenceFactor = 1;
         private ClientException? stopReason;
         private bool isPingDue;
 
@@ -166,7 +169,7 @@ namespace Worldcut
         private async Task WaitForLivenessAsync(WebSocket socket, CancellationToken token)
         {
             var reader = ReadUntilLivenessAsync(socket, token);
-            var halfTimeout = TimeSpan.FromTicks(options.SilenceTimeout.Ticks / 2);
+            var halfTimeout = TimeSpan.FromTicks(options.SilenceTimeout.Ticks * silenceFactor / 2);
             if (!await WaitForAsync(reader, halfTimeout))
             {
                 lock (session)
@@ -175,7 +178,11 @@ namespace Worldcut
                     SignalOutput();
                 }
                 // The reader must end before the next connection's begins.
-                if (!await WaitForAsync(reader, halfTimeout)) socket.Abort();
+                if (!await WaitForAsync(reader, halfTimeout))
+                {
+                    silenceFactor = Math.Min(silenceFactor * 2, MaxSilenceFactor);
+                    socket.Abort();
+                }
             }
             await reader;
         }
@@ -186,6 +193,7 @@ namespace Worldcut
             while (true)
             {
                 var type = HandleFrame(await ReceiveTextAsync(socket, token));
+                if (type is "durable" or "pong") silenceFactor = 1;
                 if (type is "sync" or "durable" or "pong") return;
             }
         }

@@ -25,6 +25,7 @@ use crate::{
 const MAX_UNFINISHED_ACTIONS: usize = 16_384;
 const FIRST_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+const MAX_SILENCE_FACTOR: u32 = 32;
 const READ_BUFFER_BYTES: usize = 8 << 10;
 
 type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
@@ -71,6 +72,8 @@ pub(crate) struct Worker {
     events: broadcast::Sender<Event>,
     status: watch::Sender<Status>,
     reconnect_delay: Duration,
+    /// Doubles after each silent connection, so that a large frame can cross a slow link.
+    silence_factor: u32,
 }
 
 impl Worker {
@@ -95,6 +98,7 @@ impl Worker {
             events,
             status: watch::Sender::new(Status::Connecting { last_failure }),
             reconnect_delay: FIRST_RECONNECT_DELAY,
+            silence_factor: 1,
         }
     }
 
@@ -142,7 +146,7 @@ impl Worker {
         let (mut socket, _) = timeout(silence_timeout, connect).await??;
         self.session.set_token(self.token.borrow().clone());
         let mut control_frame = Some(self.session.start_connection());
-        let mut timer = pin!(sleep(silence_timeout / 2));
+        let mut timer = pin!(sleep(self.get_ping_delay()));
         let mut is_ping_unanswered = false;
         loop {
             self.send_frames(&mut socket, control_frame.take()).await?;
@@ -151,24 +155,33 @@ impl Worker {
                 biased;
                 message = socket.next() => {
                     let Some(frame) = decode_message(message.transpose()?)? else { continue };
+                    if matches!(frame, GatewayFrame::Durable(_) | GatewayFrame::Pong) {
+                        self.silence_factor = 1;
+                    }
                     if frame.proves_liveness() {
                         is_ping_unanswered = false;
-                        timer.as_mut().reset(Instant::now() + silence_timeout / 2);
+                        timer.as_mut().reset(Instant::now() + self.get_ping_delay());
                     }
                     self.handle_frame(frame)?;
                 }
                 () = &mut timer => {
                     if std::mem::replace(&mut is_ping_unanswered, true) {
+                        self.silence_factor = MAX_SILENCE_FACTOR.min(self.silence_factor * 2);
                         return Err(Interruption::Retry("the gateway is silent".into()));
                     }
                     control_frame = Some(ClientFrame::Ping);
-                    timer.as_mut().reset(Instant::now() + silence_timeout / 2);
+                    timer.as_mut().reset(Instant::now() + self.get_ping_delay());
                 }
                 submission = self.submissions.recv(), if has_capacity => {
                     self.add_submission(submission.ok_or(Interruption::Stop(ClientError::Stopped))?);
                 }
             }
         }
+    }
+
+    /// Returns the silence after which a ping is sent, and the time for its answer.
+    fn get_ping_delay(&self) -> Duration {
+        self.options.silence_timeout * self.silence_factor / 2
     }
 
     /// Writes everything that is ready, in as few packets as possible.

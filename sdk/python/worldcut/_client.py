@@ -16,6 +16,7 @@ from ._session import ActionHandle, Session, Sync
 
 FIRST_RECONNECT_DELAY_S = 0.02
 MAX_RECONNECT_DELAY_S = 1.0
+MAX_SILENCE_FACTOR = 32
 # After these, a reconnect would fail again or displace the actor's newer client.
 FATAL_CODES = frozenset({"unauthorized", "malformed", "replaced"})
 # A gateway that has lost the archive manager may still send results and updates.
@@ -68,6 +69,8 @@ class Client:
         self._on_update = on_update
         self._session = Session(resubmit_lost)
         self._reconnect_delay_s = FIRST_RECONNECT_DELAY_S
+        # Doubles after each silent connection, so that a large frame can cross a slow link.
+        self._silence_factor = 1
         self._has_output = asyncio.Event()
         self._is_ping_due = False
         self._has_started = asyncio.Event()
@@ -165,10 +168,14 @@ class Client:
         except TimeoutError:
             self._is_ping_due = True
             self._has_output.set()
-            await self._read_until_liveness(socket)
+            try:
+                await self._read_until_liveness(socket)
+            except TimeoutError:
+                self._silence_factor = min(self._silence_factor * 2, MAX_SILENCE_FACTOR)
+                raise
 
     async def _read_until_liveness(self, socket: ClientConnection) -> None:
-        async with asyncio.timeout(self._silence_timeout_s / 2):
+        async with asyncio.timeout(self._silence_timeout_s * self._silence_factor / 2):
             while True:
                 frame = json.loads(await socket.recv())
                 self._handle_frame(frame)
@@ -190,7 +197,10 @@ class Client:
                 self._session.handle_result(frame)
             case "durable":
                 self._session.handle_durable(frame)
+                self._silence_factor = 1
                 self._has_output.set()
+            case "pong":
+                self._silence_factor = 1
             case "update" if self._on_update:
                 call_soon(self._on_update, frame)
             case "error":

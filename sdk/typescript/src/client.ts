@@ -6,6 +6,7 @@ export type { ActionHandle, ActionResult, Outcome, Sync } from "./session.js";
 
 const FIRST_RECONNECT_DELAY_MS = 20;
 const MAX_RECONNECT_DELAY_MS = 1_000;
+const MAX_SILENCE_FACTOR = 32;
 /** After these, a reconnect would fail again or displace the actor's newer client. */
 const FATAL_CODES = ["unauthorized", "malformed", "replaced"];
 /** A gateway that has lost the archive manager may still send results and updates. */
@@ -42,7 +43,7 @@ type Frame =
   | ({ type: "sync" } & Sync)
   | ({ type: "result"; seq: number } & ActionResult)
   | { type: "durable"; snapshot: number; seqs: number[] }
-  | { type: "update" }
+  | { type: "update" | "pong" }
   | { type: "error"; code: string; message: string };
 
 /** A session of one actor. It reconnects by itself until it is closed or refused. */
@@ -60,6 +61,8 @@ export class Client {
   #socket: WebSocket | undefined;
   #gatewayIndex: number;
   #reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
+  /** Doubles after each silent connection, so that a large frame can cross a slow link. */
+  #silenceFactor = 1;
   /** The next reconnect, ping or silence timeout. */
   #timer: ReturnType<typeof setTimeout> | undefined;
 
@@ -119,15 +122,20 @@ export class Client {
     };
     socket.onmessage = (message: MessageEvent<string>) => {
       const frame = JSON.parse(message.data) as Frame;
+      if (frame.type === "durable" || frame.type === "pong") this.#silenceFactor = 1;
       if (LIVENESS_TYPES.includes(frame.type)) this.#restartSilenceTimer(socket);
       this.#handleFrame(frame);
     };
   }
 
   #restartSilenceTimer(socket: WebSocket): void {
-    this.#setTimer(this.#silenceTimeoutMs / 2, () => {
+    const halfTimeoutMs = (this.#silenceTimeoutMs * this.#silenceFactor) / 2;
+    this.#setTimer(halfTimeoutMs, () => {
       socket.send('{"type":"ping"}');
-      this.#setTimer(this.#silenceTimeoutMs / 2, () => this.#reconnect());
+      this.#setTimer(halfTimeoutMs, () => {
+        this.#silenceFactor = Math.min(this.#silenceFactor * 2, MAX_SILENCE_FACTOR);
+        this.#reconnect();
+      });
     });
   }
 

@@ -2,6 +2,7 @@
 import { Session } from "./session.js";
 const FIRST_RECONNECT_DELAY_MS = 20;
 const MAX_RECONNECT_DELAY_MS = 1_000;
+const MAX_SILENCE_FACTOR = 32;
 /** After these, a reconnect would fail again or displace the actor's newer client. */
 const FATAL_CODES = ["unauthorized", "malformed", "replaced"];
 /** A gateway that has lost the archive manager may still send results and updates. */
@@ -29,6 +30,8 @@ export class Client {
     #socket;
     #gatewayIndex;
     #reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
+    /** Doubles after each silent connection, so that a large frame can cross a slow link. */
+    #silenceFactor = 1;
     /** The next reconnect, ping or silence timeout. */
     #timer;
     /** Starts a new session, and resolves once a gateway has accepted it. */
@@ -86,15 +89,21 @@ export class Client {
         };
         socket.onmessage = (message) => {
             const frame = JSON.parse(message.data);
+            if (frame.type === "durable" || frame.type === "pong")
+                this.#silenceFactor = 1;
             if (LIVENESS_TYPES.includes(frame.type))
                 this.#restartSilenceTimer(socket);
             this.#handleFrame(frame);
         };
     }
     #restartSilenceTimer(socket) {
-        this.#setTimer(this.#silenceTimeoutMs / 2, () => {
+        const halfTimeoutMs = (this.#silenceTimeoutMs * this.#silenceFactor) / 2;
+        this.#setTimer(halfTimeoutMs, () => {
             socket.send('{"type":"ping"}');
-            this.#setTimer(this.#silenceTimeoutMs / 2, () => this.#reconnect());
+            this.#setTimer(halfTimeoutMs, () => {
+                this.#silenceFactor = Math.min(this.#silenceFactor * 2, MAX_SILENCE_FACTOR);
+                this.#reconnect();
+            });
         });
     }
     #handleFrame(frame) {
