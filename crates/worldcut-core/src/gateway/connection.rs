@@ -309,9 +309,11 @@ impl Session {
         let is_new_shard = std::mem::replace(&mut self.shard, event.shard) != event.shard;
         match event.kind {
             EventKind::Refused(refusal) => return Err(build_refusal_error(refusal, self.identity)),
-            EventKind::Moved | EventKind::Expected { .. } => {
+            EventKind::Moved => {
+                self.window.as_mut().map(Window::reset_limit);
                 self.timer.redirect(context.now, is_new_shard);
             }
+            EventKind::Expected { .. } => self.timer.redirect(context.now, is_new_shard),
             EventKind::Attached { .. } if self.window.is_some() => self.timer.reset_timeout_count(),
             EventKind::Attached { next_seq, ack_seq, resume, restored } => {
                 // After a restore, the client's acknowledgement is about a void session.

@@ -295,6 +295,22 @@ fn several_redirects_cause_one_repeat_at_the_new_shard() {
 }
 
 #[test]
+fn a_migration_repeats_few_pipelined_actions_and_results_widen_the_window_again() {
+    let mut fixture = Fixture::with_actions(3_000);
+    for seq in 1..=20 {
+        fixture.answer_action(1, seq, 5);
+        fixture.deliver_event(1, 5, 1, EventKind::Moved);
+        assert_eq!(fixture.take_requests().len(), window::MIN_IN_FLIGHT_LIMIT);
+    }
+    let mut seqs = 21..;
+    for count in [8, 16, 32, 64, 128, 256, 512] {
+        seqs.by_ref().take(count).for_each(|seq| fixture.answer_action(1, seq, 5));
+        assert_eq!(fixture.take_requests().len(), 2 * count);
+        fixture.deliver_input(Input::Flushed);
+    }
+}
+
+#[test]
 fn a_repeated_seq_only_repeats_its_result_and_a_gap_is_malformed() {
     let mut fixture = Fixture::with_actions(1);
     fixture.submit_action(1, 1, 0);

@@ -10,6 +10,8 @@ use crate::protocol::session::RequestKind;
 
 /// The most unanswered requests on their way to a server. It bounds the cost of a repeat.
 const MAX_IN_FLIGHT_COUNT: usize = 1_024;
+/// The limit on those requests right after the actor has moved.
+pub(super) const MIN_IN_FLIGHT_LIMIT: usize = 8;
 
 pub(super) enum Slot {
     /// The action started before the last `sync`, so the server has it.
@@ -43,6 +45,8 @@ pub(super) struct Window {
     send_seq: u64,
     /// The unanswered actions below `send_seq`.
     in_flight_count: usize,
+    /// Each result raises it by one, up to [`MAX_IN_FLIGHT_COUNT`].
+    in_flight_limit: usize,
     /// The bytes of all submitted actions.
     byte_count: usize,
     /// The `seq` of each [`Slot::Unsent`], in the order of arrival.
@@ -58,6 +62,7 @@ impl Window {
             unanswered_seq: ack_seq + 1,
             send_seq: ack_seq + 1,
             in_flight_count: 0,
+            in_flight_limit: MAX_IN_FLIGHT_COUNT,
             byte_count: 0,
             unsent_seqs: VecDeque::new(),
         }
@@ -127,6 +132,7 @@ impl Window {
         self.unsent_seqs.push_back(seq);
         self.byte_count -= replaced.get_byte_count();
         self.in_flight_count -= usize::from(seq < self.send_seq);
+        self.in_flight_limit = MAX_IN_FLIGHT_COUNT.min(self.in_flight_limit + 1);
         while self.get_slot(self.unanswered_seq).is_some_and(Slot::is_answered) {
             self.unanswered_seq += 1;
         }
@@ -154,6 +160,12 @@ impl Window {
         }
     }
 
+    /// Restarts from a small window, as TCP's slow start does. A migration rejects every request
+    /// behind the one that caused it, and the next action may cause another.
+    pub fn reset_limit(&mut self) {
+        self.in_flight_limit = MIN_IN_FLIGHT_LIMIT;
+    }
+
     /// Makes every unanswered action due for sending again.
     pub fn rewind(&mut self) {
         (self.send_seq, self.in_flight_count) = (self.unanswered_seq, 0);
@@ -163,7 +175,7 @@ impl Window {
     pub fn has_unsent_requests(&self) -> bool {
         self.unsent_seqs.is_empty()
             && self.send_seq < self.get_next_seq()
-            && self.in_flight_count < MAX_IN_FLIGHT_COUNT
+            && self.in_flight_count < self.in_flight_limit
     }
 
     pub fn pop_request(&mut self) -> Option<RequestKind> {
@@ -191,7 +203,7 @@ impl Window {
 
     /// Returns how many consecutive started actions from `first_seq` on fit in the window.
     fn count_started(&self, first_seq: u64) -> usize {
-        let seqs = (first_seq..).take(MAX_IN_FLIGHT_COUNT - self.in_flight_count);
+        let seqs = (first_seq..).take(self.in_flight_limit - self.in_flight_count);
         seqs.take_while(|seq| matches!(self.get_slot(*seq), Some(Slot::Started))).count()
     }
 }

@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 use super::*;
-use crate::api::{Asset, Error};
+use crate::api::{Asset, Error, Message};
 use crate::world::{MAX_LEAF_LENGTH, STEP_COUNT};
 
 const LOT_COUNT: u64 = 20_000;
@@ -155,5 +156,43 @@ fn ordered_reads_match_a_model_across_commits_failures_rollbacks_and_migrations(
             }
         }
         assert!(model.items.len() > MAX_LEAF_LENGTH, "seed {seed} must reach a large object");
+    }
+}
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 2, reply = String, crate = crate::api)]
+struct Cross {
+    index: u16,
+}
+
+#[test]
+fn pipelined_crossings_journal_few_rows_and_keep_every_result() {
+    const CROSSING_COUNT: u16 = 1_000;
+    // Some results are errors, and some are too long for a page.
+    let get_result = |index: u16| match index % 300 {
+        7 => Err(Error::new("refused", index.to_string())),
+        130 => Ok("x".repeat(2_000)),
+        _ => Ok(index.to_string()),
+    };
+    let mut world = TestWorld::new(|game| {
+        game.add_action("cross", move |cx, Cross { index }| {
+            cx.migrate_to(ShardId(1 - index % 2))?;
+            cx.reply(get_result(index)?)
+        });
+    });
+    let player = world.create_object(ShardId(0), "player", |_| Ok(()));
+    let submit_crossing = |index| {
+        let action = world.submit_action(player, json!({"kind": "cross", "index": index}));
+        world.deliver_all_messages();
+        let entry_count = world.shards[0].table.rotate_journal().entries.len();
+        assert!(entry_count < 250, "crossing {index} journals {entry_count} rows");
+        action
+    };
+    let actions = Vec::from_iter((0..CROSSING_COUNT).map(submit_crossing));
+    // The client forgets the provisional results, and queries them from the stored rows.
+    world.attach_all_clients();
+    for (index, action) in (0..).zip(actions) {
+        let expected = ActionState::Provisional(get_result(index).map(Json::from));
+        assert_eq!(world.get_action_state(action), expected);
     }
 }

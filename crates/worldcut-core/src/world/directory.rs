@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::session::pack_results;
 use super::{Invocation, Value};
 use crate::api::{Error, Zone};
 use crate::codec::{self, Slice};
@@ -77,7 +78,7 @@ impl Zone<'_> {
             ));
         }
         self.record_departure(id);
-        let rows = self.take_object_rows(id);
+        let rows = pack_results(self.take_object_rows(id));
         let meta: Meta = codec::decode(&rows[0].1).expect("only the engine writes meta rows");
         let migration_count = meta.migration_count;
         let new_meta = codec::encode(&Meta { migration_count: migration_count + 1, ..meta });

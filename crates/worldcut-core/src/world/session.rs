@@ -1,15 +1,18 @@
 //! Player sessions. They are rows of the player's object, so they are saved and migrate with it,
 //! and a snapshot itself says which actions had finished, had started, or are lost.
 
-use bytes::Bytes;
+mod action_rows;
+
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::action_rows::ActionRow;
+pub(super) use self::action_rows::pack_results;
 use super::{Executor, Invocation};
 use crate::api::{Context, Error, MAX_RESULT_BYTES, Origin, Result, Sender, Zone, check_size};
 use crate::codec::{self, Slice};
 use crate::defect::Defect;
-use crate::ids::{Epoch, Generation, NodeId, ShardId};
+use crate::ids::{Generation, NodeId, ShardId};
 use crate::lineage::Continuity;
 use crate::protocol::session::{ConnectionId, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, Principal};
 use crate::protocol::session::{Refusal, RequestKind, Resume, SessionEvent, SessionRequest};
@@ -68,17 +71,6 @@ struct SessionRow {
     confirmed: ConnectionId,
     next_seq: u64,
     ack_seq: u64,
-}
-
-#[derive(Serialize, Deserialize)]
-enum ActionRow<'a> {
-    Started,
-    Finished {
-        epoch: Epoch,
-        is_ok: bool,
-        #[serde(borrow)]
-        json: Slice<'a>,
-    },
 }
 
 fn get_action_key(session_number: u64, seq: u64) -> RowKey {
@@ -326,9 +318,7 @@ impl Context<'_> {
     }
 
     fn repeat_result(&mut self, caller: Caller, number: u64, seq: u64) -> Result<()> {
-        let row = self.decode_row(get_action_key(number, seq))?;
-        if let Some(ActionRow::Finished { epoch, is_ok, json }) = row {
-            let json = Bytes::copy_from_slice(json.0);
+        if let Some((epoch, is_ok, json)) = self.read_result(get_action_key(number, seq))? {
             self.answer_caller(caller, EventKind::Result { seq, epoch, is_ok, json });
         }
         Ok(())

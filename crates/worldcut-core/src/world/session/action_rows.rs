@@ -1,0 +1,93 @@
+//! The rows that keep an action's state, and its result until the client acknowledges it.
+//!
+//! They migrate with their object. A client that pipelines border crossings acknowledges none, so
+//! each crossing would move and journal one row for every earlier one. A migration therefore packs
+//! runs of results into compressed pages.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Context, Result};
+use crate::codec::{self, DecodeError, Slice};
+use crate::ids::Epoch;
+use crate::rows::{RowKey, tag};
+use crate::world::Value;
+
+/// The number of results in a page.
+const PAGE_LENGTH: usize = 64;
+/// Larger rows are not packed, which bounds the time that reading one result of a page takes.
+const MAX_PACKED_ROW_BYTES: usize = 1 << 10;
+
+/// The value of a [`tag::ACTION`] row. It is part of the archive format.
+#[derive(Serialize, Deserialize)]
+pub(super) enum ActionRow<'a> {
+    Started,
+    Finished {
+        epoch: Epoch,
+        is_ok: bool,
+        #[serde(borrow)]
+        json: Slice<'a>,
+    },
+    /// `row_count` finished rows with consecutive keys, concatenated and compressed. The page has
+    /// the last of those keys, so it is removed when that result is acknowledged.
+    Page {
+        row_count: u64,
+        #[serde(borrow)]
+        rows: Slice<'a>,
+    },
+}
+
+/// Replaces each run of [`PAGE_LENGTH`] small results in `rows`, which are sorted, by a page.
+pub(crate) fn pack_results(rows: Vec<(RowKey, Value)>) -> Vec<(RowKey, Value)> {
+    let mut packed: Vec<(RowKey, Value)> = Vec::with_capacity(rows.len());
+    let mut run_start = 0;
+    for (key, row) in rows {
+        let is_packable = key.tag == tag::ACTION
+            && row.len() <= MAX_PACKED_ROW_BYTES
+            && matches!(codec::decode(&row), Ok(ActionRow::Finished { .. }));
+        if !is_packable {
+            run_start = packed.len() + 1;
+        } else if packed[run_start..].last().is_some_and(|(last, _)| last.key + 1 != key.key) {
+            run_start = packed.len();
+        }
+        packed.push((key, row));
+        if packed.len() - run_start == PAGE_LENGTH {
+            let mut bytes = Vec::new();
+            packed.drain(run_start..).for_each(|(_, row)| bytes.extend_from_slice(&row));
+            let compressed = lz4_flex::block::compress_prepend_size(&bytes);
+            let page = ActionRow::Page { row_count: PAGE_LENGTH as u64, rows: Slice(&compressed) };
+            packed.push((key, Value::encode(&page, &mut bytes)));
+            run_start = packed.len();
+        }
+    }
+    packed
+}
+
+impl Context<'_> {
+    /// Returns the epoch, success and JSON of the result under `key`, if the action has one.
+    pub(super) fn read_result(&self, key: RowKey) -> Result<Option<(Epoch, bool, Bytes)>> {
+        let copy_result = |row: ActionRow| match row {
+            ActionRow::Finished { epoch, is_ok, json } => {
+                Some((epoch, is_ok, Bytes::copy_from_slice(json.0)))
+            }
+            _ => None,
+        };
+        let Some((row_key, row)) = self.read_next_row(tag::ACTION, key.key.checked_sub(1)) else {
+            return Ok(None);
+        };
+        let distance = row_key - key.key;
+        match codec::decode(row)? {
+            ActionRow::Page { row_count, rows } if distance < row_count => {
+                let bytes = lz4_flex::block::decompress_size_prepended(rows.0)
+                    .map_err(DecodeError::new::<ActionRow>)?;
+                let mut rest = &bytes[..];
+                for _ in distance + 1..row_count {
+                    codec::decode_next::<ActionRow>(&mut rest)?;
+                }
+                Ok(copy_result(codec::decode_next(&mut rest)?))
+            }
+            row if distance == 0 => Ok(copy_result(row)),
+            _ => Ok(None),
+        }
+    }
+}
