@@ -186,6 +186,6 @@ class Session:
 
     def _handle_durable(self, frame: Json) -> None:
         for seq in frame["seqs"]:
-            if self._ack_seq < seq < self._next_seq:
+            if self._ack_seq < seq < self._next_seq and seq in self._actions:
                 self._durable_seqs.add(seq)
                 self.durable_send_time = max(self.durable_send_time, self._actions[seq][1])

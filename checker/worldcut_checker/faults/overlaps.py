@@ -40,11 +40,15 @@ async def restore_snapshot(nemesis: Nemesis, snapshot_id: int) -> None:
 
 
 async def undo_restore(nemesis: Nemesis) -> None:
-    """Some players are offline from before the restore until after its undoing."""
-    target_ids = [await create_restore_target(nemesis) for _ in range(2)]
+    """Some players are offline from before the restore until after its undoing or its redoing."""
+    earlier_id, later_id = [await create_restore_target(nemesis) for _ in range(2)]
     nemesis.players.set_offline_count(OFFLINE_PLAYER_COUNT)
-    for target_id in target_ids:
-        await restore_snapshot(nemesis, target_id)
+    await restore_snapshot(nemesis, earlier_id)
+    redo_id = await create_restore_target(nemesis)
+    await restore_snapshot(nemesis, later_id)
+    nemesis.players.set_offline_count(OFFLINE_PLAYER_COUNT)
+    await nemesis.players.wait_for_progress()
+    await restore_snapshot(nemesis, redo_id)
     nemesis.players.set_offline_count(0)
 
 
