@@ -3,8 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::defect::Defects;
 use crate::ids::{Incarnation, NodeId};
+use crate::lineage::WorldId;
 use crate::protocol::Message;
 use crate::settings::Settings;
 use crate::topology::Topology;
@@ -22,6 +25,18 @@ pub struct NodeConfig {
     pub topology: Arc<Topology>,
     pub settings: Settings,
     pub defects: Defects,
+}
+
+/// A node whose handshake names another world. The driver passes no message to or from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error(
+    "{node} belongs to world {world}, so it takes no part in world {expected_world}; \
+     a node with the wrong data directory needs its own or an empty one"
+)]
+pub struct ForeignPeer {
+    pub node: NodeId,
+    pub world: WorldId,
+    pub expected_world: WorldId,
 }
 
 /// A deterministic state machine.
@@ -45,6 +60,12 @@ pub trait Node {
 
     /// Reports that the host of `peer` refused a connection, so its process is not running.
     fn handle_refusal(&mut self, _now: Time, _peer: NodeId) {}
+
+    /// Reports a refused handshake. It repeats several times a second while the node sends there.
+    fn handle_foreign_peer(&mut self, _now: Time, _peer: ForeignPeer) {}
+
+    /// Reports the world that the driver names in its handshakes, once there is one.
+    fn set_world(&mut self, _world: WorldId) {}
 
     /// Reports how long the node's messages now wait in the transport's queues. That excludes the
     /// network's own latency and any deliberate linger.
@@ -80,11 +101,13 @@ pub struct Effects<E> {
     pub jobs: Vec<Job<E>>,
     /// A new set of node addresses for the transport.
     pub topology: Option<Arc<Topology>>,
+    /// The world of a manager's catalog. Other nodes' drivers read it from their first placement.
+    pub world: Option<WorldId>,
 }
 
 impl<E> Default for Effects<E> {
     fn default() -> Self {
-        Self { sends: Vec::new(), jobs: Vec::new(), topology: None }
+        Self { sends: Vec::new(), jobs: Vec::new(), topology: None, world: None }
     }
 }
 

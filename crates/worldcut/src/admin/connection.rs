@@ -98,7 +98,7 @@ fn route_delivery(delivery: Delivery, mailboxes: &Mailboxes) {
         Delivery::Message { from, message: Message::Fetched(reply) } => {
             (reply.fetch_id, Incoming::Fetched(from, reply))
         }
-        Delivery::Message { .. } => return,
+        Delivery::Message { .. } | Delivery::ForeignPeer(_) => return,
         Delivery::Refusal(node) => {
             for mailbox in mailboxes.values() {
                 let _ = mailbox.try_send(Incoming::Refusal(node));

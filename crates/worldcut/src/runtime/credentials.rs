@@ -14,6 +14,8 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
+use super::identity::WorldIdentity;
+
 /// The name in the certificate. It proves membership; the handshake names the node.
 pub(super) const MEMBER_NAME: &str = "member.worldcut.invalid";
 
@@ -21,11 +23,13 @@ pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
 const CERTIFICATE_FILE: &str = "member.pem";
 const KEY_FILE: &str = "member.key";
 
-/// The mutual TLS 1.3 configuration of a cluster. All members share one certificate.
+/// What a process presents in a handshake: the mutual TLS 1.3 certificate that all members of a
+/// cluster share, and the id of its world. Copies of one cluster directory differ only in the id.
 #[derive(Clone)]
 pub struct Credentials {
     pub(super) client: Arc<ClientConfig>,
     pub(super) server: Arc<ServerConfig>,
+    pub(crate) identity: Arc<WorldIdentity>,
 }
 
 impl Credentials {
@@ -80,7 +84,7 @@ impl Credentials {
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(chain, key)?;
         server.send_tls13_tickets = 0;
-        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+        Ok(Self { client: Arc::new(client), server: Arc::new(server), identity: Arc::default() })
     }
 }
 

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -12,6 +13,7 @@ use worldcut_core::ids::Role;
 use worldcut_core::node::{Effects, Job, JobClass, Node, NodeConfig};
 use worldcut_core::protocol::Message;
 
+use super::identity::WorldIdentity;
 use super::threads::{abort_on_panic, block_on, spawn_background_job, spawn_urgent_job};
 use super::transport::{Delivery, Transport};
 use super::{Credentials, FaultHooks};
@@ -44,6 +46,7 @@ pub struct Driver<N: Node> {
     node: N,
     start: Instant,
     transport: Transport,
+    identity: Arc<WorldIdentity>,
     effects: Effects<N::Event>,
     event_sender: mpsc::Sender<N::Event>,
     events: mpsc::Receiver<N::Event>,
@@ -64,7 +67,8 @@ impl<N: Node> Driver<N> {
         }
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let (start, effects) = (Instant::now(), Effects::default());
-        Ok(Self { node, start, transport, effects, event_sender, events })
+        let identity = credentials.identity.clone();
+        Ok(Self { node, start, transport, identity, effects, event_sender, events })
     }
 
     /// Returns the instant from which the node's times count.
@@ -129,7 +133,11 @@ impl<N: Node> Driver<N> {
                 self.node.handle_message(time, from, message, &mut self.effects);
             }
             Delivery::Refusal(peer) => self.node.handle_refusal(time, peer),
+            Delivery::ForeignPeer(peer) => self.node.handle_foreign_peer(time, peer),
         });
+        if let Some(world) = self.identity.get_world() {
+            self.node.set_world(world);
+        }
         self.node.set_transport_delay(CONGESTED_RELAY_DELAY * self.transport.is_congested().into());
         for _ in 0..self.events.len() {
             let Ok(event) = self.events.try_recv() else { break };
@@ -160,6 +168,7 @@ impl<N: Node> Driver<N> {
                 spawn_job(move || _ = sender.blocking_send(work()));
             }
         }
+        self.identity.adopt_world(self.effects.world.take());
         if let Some(topology) = self.effects.topology.take() {
             self.transport.set_topology(topology);
         }

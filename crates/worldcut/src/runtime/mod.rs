@@ -5,6 +5,7 @@ mod disk;
 mod driver;
 mod fatal_report;
 mod faults;
+mod identity;
 #[cfg(target_os = "linux")]
 mod priority;
 mod public_listener;

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use worldcut_core::codec;
 use worldcut_core::ids::NodeId;
+use worldcut_core::lineage::WorldId;
 use worldcut_core::protocol::{Lane, PROTOCOL_VERSION};
 
 use super::link::{Endpoint, LinkId};
@@ -39,12 +40,13 @@ const LISTEN_BACKLOG: u32 = 16_384;
 /// rustls reads 4 KiB at a time, so the socket has a buffer of its own.
 pub type Stream = TlsStream<BufReader<TcpStream>>;
 
-/// The dialer's greeting. The listener's is its `NodeId`.
+/// The dialer's greeting. The listener's is its `NodeId` and its world.
 #[derive(Serialize, Deserialize)]
 pub struct Hello {
     pub from: Endpoint,
     pub to: Endpoint,
     pub lane: Lane,
+    world: Option<WorldId>,
 }
 
 pub async fn bind_listener(host: &str, port: u16) -> io::Result<TcpListener> {
@@ -59,7 +61,7 @@ pub async fn bind_listener(host: &str, port: u16) -> io::Result<TcpListener> {
 }
 
 /// Performs the dialer's half of the handshake. An error of kind `InvalidData` means that the
-/// peer is of another cluster or version.
+/// peer is of another cluster or version. For another world, the error wraps a `ForeignPeer`.
 pub async fn connect_link(
     socket: TcpStream,
     credentials: &Credentials,
@@ -71,8 +73,11 @@ pub async fn connect_link(
         let connector = TlsConnector::from(credentials.client.clone());
         let stream = connector.connect(name, configure_socket(socket)?).await;
         let mut stream = Stream::from(stream.map_err(explain_tls_error)?);
-        write_greeting(&mut stream, &Hello { from, to: link.peer, lane: link.lane }).await?;
-        check_node(link.peer.get_node(), read_greeting(&mut stream).await?)?;
+        let world = credentials.identity.get_world();
+        write_greeting(&mut stream, &Hello { from, to: link.peer, lane: link.lane, world }).await?;
+        let (peer, peer_world) = read_greeting(&mut stream).await?;
+        check_node(link.peer.get_node(), peer)?;
+        credentials.identity.check_greeting(peer, peer_world).map_err(io::Error::other)?;
         Ok(stream)
     };
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
@@ -88,9 +93,11 @@ pub async fn accept_link(
         let acceptor = TlsAcceptor::from(credentials.server.clone());
         let stream = acceptor.accept(configure_socket(socket)?).await;
         let mut stream = Stream::from(stream.map_err(explain_tls_error)?);
-        write_greeting(&mut stream, &node).await?;
+        write_greeting(&mut stream, &(node, credentials.identity.get_world())).await?;
         let hello: Hello = read_greeting(&mut stream).await?;
         check_node(hello.to.get_node(), node)?;
+        let peer = hello.from.get_node();
+        credentials.identity.check_greeting(peer, hello.world).map_err(io::Error::other)?;
         Ok((hello, stream))
     };
     timeout(HANDSHAKE_TIMEOUT, handshake).await?

@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use worldcut_core::codec;
 use worldcut_core::ids::NodeId;
+use worldcut_core::node::ForeignPeer;
 use worldcut_core::protocol::{Lane, Message};
 
 use super::connection::{Stream, adopt_stream, connect_link};
@@ -36,6 +37,9 @@ const REDIAL_DELAY: Duration = Duration::from_millis(50);
 
 /// The pause after a peer turned out to be of another cluster or version.
 const REJECTION_DELAY: Duration = Duration::from_secs(2);
+
+/// The same for a peer of another world. Managers act only on a recent report of one.
+const FOREIGN_PEER_DELAY: Duration = Duration::from_millis(250);
 
 /// The most immediate attempts after a connection closed. An exiting process may still accept
 /// one, since it closes its sockets one at a time.
@@ -99,6 +103,7 @@ pub enum Input {
     Messages(NodeId, Vec<Message>),
     /// The peer's host refused a connection.
     Refusal(Endpoint),
+    ForeignPeer(ForeignPeer),
     /// The listener accepted a connection. Pass it to [`Links::add_stream`].
     Accepted(LinkId, Box<Stream>),
     /// A link to a peer without an address closed. Pass it to [`Links::remove_link`].
@@ -239,8 +244,15 @@ impl Worker {
     async fn read_stream(self, reader: ReadHalf<Stream>) {
         let LinkId { peer, lane } = self.id;
         let mut reader = FrameReader::new(reader, self.id.get_buffer_bytes().1);
+        let identity = &self.host.credentials.identity;
+        let mut exclusion = pin!(identity.wait_until_foreign(peer.get_node()));
         loop {
-            let input = match reader.read_frames().await {
+            let result = tokio::select! {
+                biased;
+                () = &mut exclusion => return,
+                result = reader.read_frames() => result,
+            };
+            let input = match result {
                 Ok(_) if self.is_partitioned() => continue,
                 Ok(frames) if lane == Lane::Bulk => {
                     let decode = |body| decode_message(peer.get_node(), body);
@@ -294,6 +306,12 @@ impl Worker {
             }
         };
         self.outbox.take_batch(Vec::new());
+        if let Some(peer) = error.get_ref().and_then(|error| error.downcast_ref()) {
+            if !self.is_partitioned() {
+                _ = self.inputs.send(Input::ForeignPeer(*peer)).await;
+            }
+            return sleep(FOREIGN_PEER_DELAY).await;
+        }
         let delay = match error.kind() {
             io::ErrorKind::ConnectionRefused => {
                 if !self.is_partitioned() {

@@ -28,7 +28,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use worldcut_core::codec;
 use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::node::NodeConfig;
+use worldcut_core::node::{ForeignPeer, NodeConfig};
 use worldcut_core::protocol::{Lane, Message};
 use worldcut_core::settings::{HEARTBEAT_SLACK, Settings, TransportSettings};
 use worldcut_core::topology::Topology;
@@ -59,6 +59,8 @@ pub enum Delivery {
     },
     /// The node's host refused a connection, so its process is not running.
     Refusal(NodeId),
+    /// The node answered a connection with the id of another world.
+    ForeignPeer(ForeignPeer),
 }
 
 /// What the threads of one node share.
@@ -320,6 +322,11 @@ impl Transport {
         let mut inputs = std::mem::take(&mut self.inputs);
         let queued_count = self.input_receiver.len();
         inputs.extend((0..queued_count).map_while(|_| self.input_receiver.try_recv().ok()));
+        let identity = self.host.credentials.identity.clone();
+        let mut deliver = |delivery| match &delivery {
+            Delivery::Message { message, .. } if !identity.admit_message(message) => {}
+            _ => deliver(delivery),
+        };
         for input in inputs.drain(..) {
             self.handle_input(now, input, &mut deliver);
         }
@@ -361,6 +368,7 @@ impl Transport {
                     uplink.handle_refusal(relay, &mut self.links);
                 }
             }
+            Input::ForeignPeer(peer) => deliver(Delivery::ForeignPeer(peer)),
             Input::Accepted(link, stream) => self.links.add_stream(link, stream),
             Input::Closed(link) => self.links.remove_link(link),
         }

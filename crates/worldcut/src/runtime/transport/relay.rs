@@ -156,7 +156,7 @@ impl Relay {
             Input::Frames(peer, frames) => self.handle_frames(peer, &frames),
             Input::Accepted(link, stream) => self.links.add_stream(link, stream),
             Input::Closed(link) => self.links.remove_link(link),
-            Input::Refusal(_) | Input::Messages(..) => {}
+            Input::Refusal(_) | Input::ForeignPeer(_) | Input::Messages(..) => {}
         }
     }
 

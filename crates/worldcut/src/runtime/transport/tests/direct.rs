@@ -5,6 +5,7 @@ use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::lineage::WorldId;
 use worldcut_core::node::JobClass;
 use worldcut_core::protocol::storage::Written;
 use worldcut_core::protocol::{Lane, Message, PROTOCOL_VERSION};
@@ -99,6 +100,20 @@ fn a_partition_hides_messages_and_refusals_until_it_heals() {
     assert!(a.deliveries.recv_timeout(Duration::from_millis(200)).is_err());
     a.set_partition(&[]);
     a.assert_connected(&cluster.start_node(id));
+}
+
+#[test]
+fn a_link_closes_when_one_end_adopts_another_world_and_does_not_reopen() {
+    let (mut cluster, [a, b]) = start_pair();
+    cluster.credentials.identity.adopt_world(Some(WorldId(1)));
+    let id = b.id;
+    drop(b);
+    cluster.credentials.identity = Default::default();
+    let b = cluster.start_node(id);
+    a.assert_connected(&b);
+    cluster.credentials.identity.adopt_world(Some(WorldId(2)));
+    assert!(!a.try_reach(&b, false, Duration::from_millis(400)));
+    assert!(!b.try_reach(&a, false, Duration::from_millis(400)));
 }
 
 #[test]
