@@ -33,3 +33,32 @@ spec:
             - { name: scratch, emptyDir: {} }
             - { name: directory, secret: { secretName: worldcut-directory } }
             - { name: s3, secret: { secretName: worldcut-s3 } }
+---
+# Downloads the whole newest copy and recounts it. It needs no cluster.
+apiVersion: batch/v1
+kind: CronJob
+metadata:
+  name: worldcut-backup-verify
+spec:
+  schedule: "17 4 * * *"
+  concurrencyPolicy: Forbid
+  jobTemplate:
+    spec:
+      backoffLimit: 1
+      template:
+        spec:
+          restartPolicy: Never
+          securityContext: { runAsUser: 10000, runAsNonRoot: true, fsGroup: 10000 }
+          containers:
+            - name: verify
+              image: worldcut:0.1.0
+              env:
+                - { name: LOCATION, value: "s3://BUCKET/world" }
+              command:
+                - sh
+                - -ec
+                - worldcut backup verify "$LOCATION" --s3-credentials /s3/s3.toml
+              volumeMounts:
+                - { name: s3, mountPath: /s3, readOnly: true }
+          volumes:
+            - { name: s3, secret: { secretName: worldcut-s3 } }

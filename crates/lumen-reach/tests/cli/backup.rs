@@ -1,11 +1,83 @@
 //! `backup`: off-site copies, and new clusters that start from them.
 
+mod faults;
+mod golden;
+
 use std::collections::BTreeSet;
+use std::fmt;
 use std::path::{Path, PathBuf};
 
 use serde_json::Value;
+use tempfile::TempDir;
+use worldcut::cluster::Cluster;
+use worldcut_core::protocol::admin::ClusterStatus;
 
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
+
+const IDLE_OPTIONS: &str = "--set load.simulation_messages_per_s=0 --set load.migrations_per_min=0";
+
+/// A backup in a temporary directory. It displays as its location.
+struct TestBackup(TempDir);
+
+impl fmt::Display for TestBackup {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.path().display().fmt(formatter)
+    }
+}
+
+impl TestBackup {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn push_from(&self, cluster: &TestCluster) -> Value {
+        cluster.run_json(&format!("backup push {self}"))
+    }
+
+    fn prune_old_copies(&self) -> Value {
+        TestCluster::new().run_json(&format!("backup prune {self} --keep 1 --keep-daily 0"))
+    }
+
+    fn list_copies(&self) -> Vec<Value> {
+        serde_json::from_value(TestCluster::new().run_json(&format!("backup list {self}"))).unwrap()
+    }
+
+    fn verify_all_copies(&self) -> Vec<Value> {
+        let copies = self.list_copies();
+        for id in copies.iter().map(|copy| &copy["id"]) {
+            TestCluster::new().run_command(&format!("backup verify {self} --snapshot {id}"));
+        }
+        copies
+    }
+
+    fn restore_cluster(&self, id: &Value) -> TestCluster {
+        let cluster = TestCluster::new();
+        cluster.run_command(&format!("backup restore {self} --snapshot {id}"));
+        cluster.run_command("up --detach");
+        cluster
+    }
+
+    #[track_caller]
+    fn assert_newest_copy_equals(&self, idle_cluster: &TestCluster) {
+        let restored = self.restore_cluster(&self.list_copies().pop().unwrap()["id"]);
+        assert!(export_contents(&restored) == export_contents(idle_cluster));
+    }
+}
+
+/// Creates a snapshot, and exports it with its payloads.
+fn export_contents(cluster: &TestCluster) -> String {
+    cluster.run_command(&format!("snapshot export {}", cluster.run_json("snapshot create")["id"]))
+}
+
+fn get_leader_status(cluster: &TestCluster) -> ClusterStatus {
+    let cluster = Cluster::open(cluster.get_directory()).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async { cluster.connect_admin().await?.get_status().await }).unwrap()
+}
+
+fn wait_until_idle(cluster: &TestCluster) {
+    wait_until(|| get_leader_status(cluster).is_idle);
+}
 
 /// Pushes twice, deletes the cluster, and continues the world in clusters of other sizes.
 fn check_disaster_recovery(location: &str) {
@@ -113,14 +185,13 @@ fn a_world_is_rebuilt_from_s3() {
 fn list_layers(backup: &Path, id: &Value) -> Vec<PathBuf> {
     let list = |path: PathBuf| path.read_dir().unwrap().map(|entry| entry.unwrap().path());
     let layers = list(backup.join("layers")).flat_map(list).flat_map(list);
-    layers.filter(|path| path.to_str().unwrap().ends_with(&format!("-{id}"))).collect()
+    layers.filter(|path| path.to_str().unwrap().contains(&format!("-{id}."))).collect()
 }
 
 #[test]
 fn a_push_is_incremental_and_resumes_and_damage_is_found() {
-    let cluster = TestCluster::start(
-        "--set load.simulation_messages_per_s=0 --set load.migrations_per_min=0",
-    );
+    let cluster = TestCluster::start(IDLE_OPTIONS);
+    wait_until_idle(&cluster);
     let directory = tempfile::tempdir().unwrap();
     let (backup, location) = (directory.path(), directory.path().display());
     let push = || cluster.run_json(&format!("backup push {location}"))["uploaded_bytes"].as_u64();

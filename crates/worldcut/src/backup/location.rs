@@ -8,13 +8,13 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, StaticCredentialProvider};
+use object_store::{ClientOptions, RetryConfig, StaticCredentialProvider};
 use serde::{Deserialize, Serialize};
 
 use super::Backup;
 
-/// One request carries a whole shard.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// How long an S3 server may be silent. A request that is safe to repeat gets two attempts.
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The file that `--s3-credentials` names. Nothing is taken from the environment or the host.
 #[derive(Clone, Serialize, Deserialize)]
@@ -66,10 +66,14 @@ impl Location {
     }
 
     pub fn open_backup(&self) -> Result<Backup> {
+        self.open_with_timeout(READ_TIMEOUT)
+    }
+
+    fn open_with_timeout(&self, read_timeout: Duration) -> Result<Backup> {
         let (bucket, prefix, credentials) = match self.clone() {
             Self::Directory(path) => {
                 let store = LocalFileSystem::new_with_prefix(path)?.with_fsync(true);
-                return Ok(Backup { store: Arc::new(store) });
+                return Ok(Backup::new(store));
             }
             Self::S3 { bucket, prefix, credentials } => (bucket, prefix, credentials),
         };
@@ -85,23 +89,47 @@ impl Location {
             secret_key: secret_access_key,
             token: session_token,
         };
-        let options =
-            ClientOptions::new().with_allow_http(is_plain_http).with_timeout(REQUEST_TIMEOUT);
+        let options = ClientOptions::new()
+            .with_allow_http(is_plain_http)
+            .with_timeout_disabled()
+            .with_read_timeout(read_timeout);
+        let retry = RetryConfig { retry_timeout: 2 * read_timeout, ..RetryConfig::default() };
         // Without a provider, the builder would ask the host's instance metadata service.
         let store = AmazonS3Builder::new()
             .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
             .with_client_options(options)
+            .with_retry(retry)
             .with_endpoint(endpoint)
             .with_region(region)
             .with_bucket_name(bucket)
             .build()?;
-        Ok(Backup { store: Arc::new(PrefixStore::new(store, prefix)) })
+        Ok(Backup::new(PrefixStore::new(store, prefix)))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::backup::objects::catch_damage;
+
+    #[tokio::test]
+    async fn a_silent_server_fails_each_request_and_is_not_taken_for_damage() {
+        // The kernel accepts connections, as it does for a paused process.
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let credentials = S3Credentials {
+            endpoint: format!("http://{}", listener.local_addr().unwrap()),
+            region: "region".into(),
+            access_key_id: "id".into(),
+            secret_access_key: "secret".into(),
+            session_token: None,
+        };
+        let location = Location::parse("s3://bucket/world", Some(credentials)).unwrap();
+        let backup = location.open_with_timeout(Duration::from_millis(50)).unwrap();
+        let path = "layer".into();
+        assert!(backup.list_copies().await.is_err());
+        assert!(backup.write_object(&path, "contents".into()).await.is_err());
+        assert!(catch_damage(backup.read_object(&path, Ok).await).is_err());
+    }
 
     #[test]
     fn a_bucket_needs_every_credential_and_errors_omit_the_secret() {

@@ -1,126 +1,252 @@
-//! Copies retained snapshots from the stores to a backup.
+//! Chooses the snapshots that a backup lacks, and commits their copies.
+
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use object_store::ObjectStoreExt;
 use serde::Serialize;
-use worldcut_core::archive::LayerId;
-use worldcut_core::codec;
-use worldcut_core::ids::{Epoch, ShardId};
-use worldcut_core::origin::Origin;
+use worldcut_core::ids::Epoch;
+use worldcut_core::lineage::{Lineage, SnapshotRef};
+use worldcut_core::placement::Placement;
+use worldcut_core::protocol::admin::SnapshotInfo;
 
-use super::manifest::{Chain, FORMAT_VERSION, get_layer_path};
-use super::{Backup, Manifest, ORIGINS_PREFIX, SNAPSHOTS_PREFIX};
+use super::check::describe_damage;
+use super::manifest::{Chain, FORMAT_VERSION, compute_fingerprint};
+use super::{Backup, Manifest, SNAPSHOTS_PREFIX, get_json_path};
 use crate::admin::{AdminClient, SnapshotReader};
 use crate::cluster::Cluster;
+
+/// A location that is still damaged after this many repairs does not keep what is written to it.
+const MAX_REPAIR_COUNT: usize = 3;
+const FORK_ADVICE: &str = "if the cluster is stale or a clone, `backup restore` recovers that snapshot; \
+                           to keep the cluster, push to another location";
 
 #[derive(Debug, Default, Serialize)]
 pub struct PushReport {
     /// The snapshots that this push copied.
     pub snapshots: Vec<Epoch>,
     pub uploaded_bytes: u64,
+    /// The damage that it found, which the newest copy no longer has.
+    pub warnings: Vec<String>,
+}
+
+struct Push<'a> {
+    backup: &'a Backup,
+    cluster: &'a Cluster,
+    admin: &'a AdminClient,
+    cluster_id: String,
+    /// The newest complete snapshot when the push started.
+    end_id: Epoch,
+    /// No snapshot was going to follow `end_id`, so none would be retained in its stead.
+    is_idle: bool,
+    /// The ids of the manifests that the current pass has listed or written, in ascending order.
+    known_ids: Vec<Epoch>,
+    report: PushReport,
 }
 
 impl Backup {
-    /// Copies each retained snapshot that is newer than the backup's newest, oldest first.
+    /// Copies each retained snapshot that is newer than the backup's newest, oldest first, and an
+    /// idle world's last one. Returns once it has found the newest copy to be intact, and an
+    /// ancestor of the world.
     pub async fn push_snapshots(
         &self,
         cluster: &Cluster,
         admin: &AdminClient,
+        mut scrub_duration: Duration,
     ) -> Result<PushReport> {
-        let cluster_id = cluster.read_id()?;
-        let mut previous = self.find_newest_manifest().await?;
-        let mut last_id = previous.as_ref().map_or(0, |manifest| manifest.snapshot.id);
-        if previous.take_if(|manifest| manifest.cluster_id != cluster_id).is_some() {
-            ensure!(
-                self.is_successor(cluster.read_origin()?, last_id).await?,
-                "the backup's newest snapshot, {last_id}, is another cluster's; use another location"
-            );
-        }
-        let mut chains = previous.map_or_else(Vec::new, |manifest| manifest.chains);
-        let mut report = PushReport::default();
-        let end_id = admin.get_status().await?.newest_complete_snapshot;
-        // Snapshots expire during a long push, so each one is chosen from a new list.
-        while let Some(snapshot) = (admin.list_snapshots().await?.into_iter())
-            .find(|snapshot| snapshot.is_retained && snapshot.id > last_id && snapshot.id <= end_id)
-        {
-            last_id = snapshot.id;
-            let reader = admin.open_snapshot(Some(last_id)).await?;
-            chains = self.push_layers(&reader, &cluster_id, &chains, &mut report).await?;
-            let manifest = Manifest {
-                format_version: FORMAT_VERSION,
-                cluster_id: cluster_id.clone(),
-                snapshot,
-                map: cluster.get_topology().map,
-                config: cluster.get_config().to_toml(),
-                restores: Vec::new(),
-                lineage: Some(reader.placement.lineage.clone()),
-                chains: chains.clone(),
-            };
-            self.create_json(SNAPSHOTS_PREFIX, last_id, &manifest).await?;
-            report.snapshots.push(last_id);
-        }
-        Ok(report)
-    }
-
-    /// Returns whether a cluster with `origin` was restored from this backup after snapshot `id`.
-    async fn is_successor(&self, origin: Option<Origin>, id: Epoch) -> Result<bool> {
-        let Some(origin) = origin.filter(|origin| origin.restore.first_epoch > id) else {
-            return Ok(false);
+        let status = admin.get_status().await?;
+        let mut push = Push {
+            backup: self,
+            cluster,
+            admin,
+            cluster_id: cluster.read_id()?,
+            end_id: status.newest_complete_snapshot,
+            is_idle: status.is_idle,
+            known_ids: Vec::new(),
+            report: PushReport::default(),
         };
-        let generation = origin.restore.generation.into();
-        Ok(self.list_numbers(ORIGINS_PREFIX).await?.contains(&generation)
-            && self.read_json::<Origin>(ORIGINS_PREFIX, generation).await? == origin)
-    }
-
-    /// Extends or replaces each shard's chain, so that it ends at the snapshot of `reader`.
-    async fn push_layers(
-        &self,
-        reader: &SnapshotReader,
-        cluster_id: &str,
-        previous: &[Chain],
-        report: &mut PushReport,
-    ) -> Result<Vec<Chain>> {
-        let push_shard = |reader, shard: ShardId| {
-            let chain = previous.get(shard.to_index()).cloned().unwrap_or_default();
-            self.clone().push_layer(reader, cluster_id.to_owned(), shard, chain)
-        };
-        let mut chains = Vec::new();
-        let add_chain = |(chain, uploaded_bytes): (_, u64)| {
-            chains.push(chain);
-            report.uploaded_bytes += uploaded_bytes;
-            Ok(())
-        };
-        reader.map_shards(push_shard, add_chain).await?;
-        Ok(chains)
-    }
-
-    /// Returns the new chain, and the bytes uploaded: none if an interrupted push had the layer.
-    async fn push_layer(
-        self,
-        reader: SnapshotReader,
-        cluster_id: String,
-        shard: ShardId,
-        mut chain: Chain,
-    ) -> Result<(Chain, u64)> {
-        let (origins, to) = (chain.list_origins(), reader.get_snapshot().id);
-        for layer in origins.iter().map(|from| LayerId { shard, from: *from, to }) {
-            match self.store.head(&get_layer_path(&cluster_id, layer)).await {
-                Ok(existing) => {
-                    chain.push_layer(layer, existing.size);
-                    return Ok((chain, 0));
-                }
-                Err(object_store::Error::NotFound { .. }) => {}
-                Err(error) => return Err(error).context("cannot read the backup"),
+        loop {
+            if let Some(_newest) = push.run_pass(std::mem::take(&mut scrub_duration)).await? {
+                return Ok(push.report);
             }
         }
-        let blocks = reader.read_blocks(shard, origins).await?;
-        let layer = LayerId { to, ..blocks.first().context("a store sent no block")?.layer };
-        let (path, bytes) = (get_layer_path(&cluster_id, layer), codec::encode(&blocks));
-        drop(blocks);
-        let byte_count = bytes.len() as u64;
-        let result = self.store.put(&path, bytes.into()).await;
-        result.with_context(|| format!("cannot write {path} to the backup"))?;
-        chain.push_layer(layer, byte_count);
-        Ok((chain, byte_count))
     }
+}
+
+impl Push<'_> {
+    /// Checks the newest copy, and returns its snapshot if nothing is left to do. Otherwise copies
+    /// what is missing, until a concurrent push commits first.
+    async fn run_pass(&mut self, scrub_duration: Duration) -> Result<Option<SnapshotInfo>> {
+        self.known_ids = self.backup.list_numbers(SNAPSHOTS_PREFIX).await?;
+        let newest = self.backup.find_last_intact_manifest(&self.known_ids).await?;
+        let status = self.admin.get_status().await?;
+        let placement = status.placement.context("no snapshot is complete yet")?;
+        let (lineage, listed) = (&placement.lineage, self.admin.list_snapshots().await?);
+
+        // Snapshots from `next_id` on may be copied. That includes the newest copy's own snapshot,
+        // if the cluster still has it and the copy needs a repair.
+        let (mut next_id, mut parent) = (1, None);
+        if let Some(newest) = newest {
+            self.check_ownership(&newest, &placement).await?;
+            let id = newest.snapshot.id;
+            let original = listed.iter().find(|snapshot| snapshot.id == id);
+            let is_same = original.map(|original| is_copy_of(&newest, original, lineage));
+            // A chain of format 1 may join two histories, so none is trusted.
+            if newest.format_version == FORMAT_VERSION
+                && newest.cluster_id == self.cluster_id
+                && is_same != Some(false)
+            {
+                parent = Some(self.drop_damaged_chains(newest, scrub_duration).await?);
+            }
+            let is_repaired = is_same == Some(true) && !parent.as_ref().is_some_and(is_whole);
+            next_id = if is_repaired { id } else { id + 1 };
+        }
+
+        let highest_id = self.known_ids.last().copied().unwrap_or(0);
+        let min_id = highest_id.max(if self.is_idle { self.end_id } else { 0 });
+        let present = lineage.locate(status.newest_complete_snapshot);
+        let is_sufficient =
+            |it: SnapshotRef| it.epoch >= min_id && lineage.is_ancestor(it, present);
+        let ids = next_id..=self.end_id;
+        let last_retained = listed.iter().rfind(|it| it.is_retained && ids.contains(&it.id));
+        if last_retained.is_none()
+            && let Some(newest) = parent.as_ref().filter(|newest| is_whole(newest))
+            && is_sufficient(newest.locate_snapshot(lineage))
+        {
+            return Ok(Some(newest.snapshot.clone()));
+        }
+        // Without a sufficient retained snapshot, the last copy is of the newest complete one.
+        let last_id = last_retained.map(|it| it.id).filter(|id| is_sufficient(lineage.locate(*id)));
+        let last_reader = self.admin.open_snapshot(last_id).await?;
+        let last_id = last_reader.get_snapshot().id;
+        ensure!(
+            last_id >= next_id.max(highest_id),
+            "the backup has snapshot {highest_id}, which this cluster does not have (its newest is \
+             {last_id}); {FORK_ADVICE}"
+        );
+        // Snapshots expire during a long push, so each one is chosen from a new list.
+        while next_id <= last_id {
+            let mut listed = self.admin.list_snapshots().await?.into_iter();
+            let reader =
+                match listed.find(|it| it.is_retained && (next_id..last_id).contains(&it.id)) {
+                    Some(snapshot) => self.admin.open_snapshot(Some(snapshot.id)).await?,
+                    None => last_reader.clone(),
+                };
+            let manifest = self.copy_layers(reader, parent).await?;
+            if !self.commit_copy(&manifest).await? {
+                break;
+            }
+            (next_id, parent) = (manifest.snapshot.id + 1, Some(manifest));
+        }
+        Ok(None)
+    }
+
+    /// Fails unless the cluster continues the world of `newest`, or a branch that an operator chose
+    /// instead. Otherwise a clone or a stale image could displace the real world's copies.
+    async fn check_ownership(&self, newest: &Manifest, placement: &Placement) -> Result<()> {
+        let (id, lineage) = (newest.snapshot.id, &placement.lineage);
+        if let Some(origin) = self.cluster.read_origin()?.filter(|it| it.restore.first_epoch > id)
+            && self.backup.find_origin(origin.restore.generation.into()).await? == Some(origin)
+        {
+            return Ok(());
+        }
+        ensure!(
+            newest
+                .world
+                .map_or(newest.cluster_id == self.cluster_id, |it| Some(it) == placement.world),
+            "the backup's newest snapshot, {id}, is another cluster's; use another location"
+        );
+        ensure!(
+            lineage.contains(newest.locate_snapshot(lineage)),
+            "the backup's newest snapshot, {id}, is not in this cluster's history; {FORK_ADVICE}"
+        );
+        Ok(())
+    }
+
+    /// Empties each chain of `manifest` that a restore could not read.
+    async fn drop_damaged_chains(
+        &mut self,
+        manifest: Manifest,
+        scrub_duration: Duration,
+    ) -> Result<Manifest> {
+        let chains = self.backup.check_chains(&manifest, scrub_duration).await?;
+        if let Some(damage) = describe_damage(&manifest, &chains) {
+            let count = self.report.warnings.len();
+            ensure!(count < MAX_REPAIR_COUNT, "after {count} repairs, {damage}");
+            self.report.warnings.push(damage);
+        }
+        Ok(Manifest {
+            chains: chains.into_iter().map(Result::unwrap_or_default).collect(),
+            ..manifest
+        })
+    }
+
+    /// Uploads the snapshot of `reader`, on the chains of `parent` if that is its ancestor.
+    async fn copy_layers(
+        &mut self,
+        mut reader: SnapshotReader,
+        parent: Option<Manifest>,
+    ) -> Result<Manifest> {
+        let (snapshot, placement) = (reader.get_snapshot().clone(), reader.placement.clone());
+        let (lineage, map) = (&placement.lineage, self.cluster.get_topology().map);
+        let target = lineage.locate(snapshot.id);
+        let parent = parent.filter(|it| lineage.is_ancestor(it.locate_snapshot(lineage), target));
+        let (mut layer_ends, mut chains) =
+            parent.map(|parent| (parent.layer_ends, parent.chains)).unwrap_or_default();
+        chains.resize(map.get_shard_count(), Chain::default());
+        if layer_ends.last().is_some_and(|(id, _)| *id == snapshot.id) {
+            reader = reader.select_shards(|shard| chains[shard.to_index()].is_empty());
+        } else {
+            layer_ends.push((snapshot.id, compute_fingerprint(target, &snapshot)));
+        }
+        let mut manifest = Manifest {
+            format_version: FORMAT_VERSION,
+            cluster_id: self.cluster_id.clone(),
+            world: placement.world,
+            snapshot,
+            map,
+            config: self.cluster.get_config().to_toml(),
+            lineage: Some(lineage.clone()),
+            restores: Vec::new(),
+            layer_ends,
+            chains,
+        };
+        self.report.uploaded_bytes += self.backup.upload_layers(&reader, &mut manifest).await?;
+        manifest.trim_layer_ends();
+        Ok(manifest)
+    }
+
+    /// Writes `manifest`. Returns false if a concurrent push has committed first, because a prune
+    /// that has seen its copy may delete the layers of this one.
+    async fn commit_copy(&mut self, manifest: &Manifest) -> Result<bool> {
+        let id = manifest.snapshot.id;
+        let is_unknown = |id| self.known_ids.binary_search(id).is_err();
+        if self.backup.list_numbers(SNAPSHOTS_PREFIX).await?.iter().any(is_unknown) {
+            return Ok(false);
+        }
+        let path = get_json_path(SNAPSHOTS_PREFIX, id);
+        match self.known_ids.binary_search(&id) {
+            Ok(_) => drop(self.backup.write_object(&path, manifest.encode()).await?),
+            Err(_) if !self.backup.create_object(&path, manifest.encode()).await? => {
+                return Ok(false);
+            }
+            Err(index) => self.known_ids.insert(index, id),
+        }
+        // The process may have been paused between the listing and the write.
+        if self.backup.list_numbers(SNAPSHOTS_PREFIX).await?.last() > self.known_ids.last()
+            && self.backup.check_chains(manifest, Duration::ZERO).await?.iter().any(Result::is_err)
+        {
+            return self.backup.delete_objects(vec![path]).await.map(|()| false);
+        }
+        self.report.snapshots.push(id);
+        Ok(true)
+    }
+}
+
+fn is_whole(manifest: &Manifest) -> bool {
+    !manifest.chains.iter().any(Chain::is_empty)
+}
+
+fn is_copy_of(copy: &Manifest, original: &SnapshotInfo, lineage: &Lineage) -> bool {
+    compute_fingerprint(copy.locate_snapshot(lineage), &copy.snapshot)
+        == compute_fingerprint(lineage.locate(original.id), original)
 }

@@ -5,15 +5,15 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use worldcut_core::archive::{Block, LayerId, ShardImage};
 use worldcut_core::codec;
 use worldcut_core::ids::{Epoch, Generation, MAX_GENERATION, ShardId};
 use worldcut_core::lineage::Restore;
 use worldcut_core::origin::Origin;
 
-use super::manifest::get_layer_path;
-use super::{Backup, MAX_CONCURRENT_REQUESTS, Manifest, ORIGINS_PREFIX};
+use super::objects::{catch_damage, get_json_path};
+use super::{Backup, MAX_CONCURRENT_REQUESTS, Manifest, ORIGINS_PREFIX, SNAPSHOTS_PREFIX};
 use crate::admin::{Recount, Verification};
 
 /// The lost cluster went on after its last push, so a restore skips numbers that it may have used.
@@ -31,20 +31,23 @@ impl Backup {
         shard: ShardId,
         mut apply: impl FnMut(&[Block]) -> Result<()>,
     ) -> Result<()> {
-        let last_epoch = manifest.list_layers(shard).last().map(|layer| layer.to);
-        let id = manifest.snapshot.id;
-        ensure!(last_epoch == Some(id), "the manifest of snapshot {id} lacks shard {shard}");
         for layer in manifest.list_layers(shard) {
-            let path = get_layer_path(&manifest.cluster_id, layer);
-            let read_layer = async {
-                let bytes = self.store.get(&path).await?.bytes().await?;
-                let blocks: Vec<Block> = codec::decode(&bytes)?;
-                ensure!(is_whole_path(&blocks, layer), "its blocks do not form {layer:?}");
-                apply(&blocks)
-            };
-            read_layer.await.with_context(|| format!("cannot read {path} from the backup"))?;
+            let path = manifest.get_layer_path(layer);
+            let blocks = self.read_layer(layer, &path).await?;
+            apply(&blocks).with_context(|| format!("cannot load {path} from the backup"))?;
         }
         Ok(())
+    }
+
+    /// Downloads the blocks of `layer`, and verifies their checksums.
+    pub(super) async fn read_layer(&self, layer: LayerId, path: &Path) -> Result<Vec<Block>> {
+        let decode = |bytes: bytes::Bytes| {
+            let blocks: Vec<Block> = codec::decode(&bytes)?;
+            ensure!(is_whole_path(&blocks, layer), "its blocks do not form {layer:?}");
+            blocks.iter().try_for_each(Block::verify)?;
+            Ok(blocks)
+        };
+        self.read_object(path, decode).await
     }
 
     /// Downloads a snapshot, and recounts it as `snapshot verify` does.
@@ -76,12 +79,17 @@ impl Backup {
     /// Reserves generations and epochs for a cluster that starts from `snapshot`. They are above
     /// those of every copied snapshot, and of every cluster that was restored from this backup.
     pub async fn claim_origin(&self, snapshot: Epoch) -> Result<Origin> {
-        let newest = self.find_manifest(None).await?;
-        let (mut generation, mut epoch) = (newest.snapshot.generation, newest.snapshot.id);
-        if let Some(number) = self.list_numbers(ORIGINS_PREFIX).await?.pop() {
-            let claimed = self.read_json::<Origin>(ORIGINS_PREFIX, number).await?.restore;
-            (generation, epoch) =
-                (generation.max(claimed.generation), epoch.max(claimed.first_epoch));
+        let ids = self.list_numbers(SNAPSHOTS_PREFIX).await?;
+        let newest = self.find_last_intact_manifest(&ids).await?;
+        let newest = newest.context("the backup has no intact manifest")?;
+        // The name of a damaged object still gives a lower bound.
+        let (mut generation, mut epoch) = (newest.snapshot.generation, ids[ids.len() - 1]);
+        for number in self.list_numbers(ORIGINS_PREFIX).await?.into_iter().rev() {
+            generation = generation.max(number.try_into()?);
+            if let Some(claimed) = self.find_origin(number).await? {
+                epoch = epoch.max(claimed.restore.first_epoch);
+                break;
+            }
         }
         let generation = generation + rand::random_range(SKIPPED_GENERATIONS);
         ensure!(
@@ -92,14 +100,23 @@ impl Backup {
         let restore = Restore { snapshot, generation, first_epoch };
         let origin =
             Origin { restore, earlier_lineage: newest.lineage, earlier_restores: newest.restores };
-        self.create_json(ORIGINS_PREFIX, generation.into(), &origin).await?;
+        let path = get_json_path(ORIGINS_PREFIX, generation.into());
+        let is_created = self.create_object(&path, serde_json::to_vec(&origin)?.into()).await?;
+        ensure!(is_created, "a concurrent restore has claimed generation {generation}; try again");
         Ok(origin)
+    }
+
+    /// Returns the claim of `generation`, unless it is missing or damaged.
+    pub(super) async fn find_origin(&self, generation: u64) -> Result<Option<Origin>> {
+        let path = get_json_path(ORIGINS_PREFIX, generation);
+        let result = self.read_object(&path, |json| Ok(serde_json::from_slice(&json)?)).await;
+        Ok(catch_damage(result)?.ok())
     }
 }
 
 /// Returns whether `blocks` are whole layers that lead from `expected.from` to `expected.to`. Each
 /// block's checksum covers the fields that are compared here.
-fn is_whole_path(blocks: &[Block], expected: LayerId) -> bool {
+pub(super) fn is_whole_path(blocks: &[Block], expected: LayerId) -> bool {
     let end = blocks.iter().try_fold((expected.from, 0), |(epoch, index), block| {
         let Block { layer, is_last, .. } = *block;
         let is_next = (layer.shard, layer.from, block.index) == (expected.shard, epoch, index);

@@ -2,17 +2,19 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use indicatif::HumanBytes;
 use serde_json::json;
 use worldcut_core::ids::Epoch;
+use worldcut_core::protocol::admin::SnapshotInfo;
 
 use super::output::{format_table, format_time, print_result, start_progress};
 use super::{Cli, Options, snapshots};
 use crate::admin::SnapshotReport;
-use crate::backup::{Backup, Location, Manifest, S3Credentials};
+use crate::backup::{Backup, Location, S3Credentials};
 use crate::cluster::{Cluster, Config, LOOPBACK_HOST};
 
 #[derive(Args)]
@@ -24,10 +26,22 @@ pub(super) struct LocationArguments {
     s3_credentials: Option<PathBuf>,
 }
 
+#[derive(Args)]
+pub(super) struct ScrubArguments {
+    /// Read the newest copy's layers for at most this long, to find silent corruption
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    scrub_seconds: u64,
+}
+
 #[derive(Subcommand)]
 pub(super) enum BackupCommand {
-    /// Copy the retained snapshots that are newer than the backup's newest
-    Push(LocationArguments),
+    /// Copy the retained snapshots that are newer than the backup's newest, and repair that one
+    Push {
+        #[command(flatten)]
+        location: LocationArguments,
+        #[command(flatten)]
+        scrub: ScrubArguments,
+    },
     /// List the copied snapshots
     List(LocationArguments),
     /// Download a copied snapshot and recount it
@@ -48,6 +62,8 @@ pub(super) enum BackupCommand {
         /// Also keep the last snapshot of each of this many days
         #[arg(long, value_name = "COUNT", default_value_t = 30)]
         keep_daily: usize,
+        #[command(flatten)]
+        scrub: ScrubArguments,
     },
     /// Create a new cluster directory, whose first `up` loads a copied snapshot
     Restore(RestoreArguments),
@@ -71,6 +87,12 @@ pub(super) struct RestoreArguments {
     overrides: Vec<String>,
 }
 
+impl ScrubArguments {
+    fn get_duration(&self) -> Duration {
+        Duration::from_secs(self.scrub_seconds)
+    }
+}
+
 impl LocationArguments {
     fn parse_location(&self) -> Result<Location> {
         let credentials = self.s3_credentials.as_deref().map(S3Credentials::load).transpose()?;
@@ -88,20 +110,22 @@ pub(super) async fn run_command(
     command: BackupCommand,
 ) -> Result<()> {
     match command {
-        BackupCommand::Push(location) => {
+        BackupCommand::Push { location, scrub } => {
             let (backup, cluster) = (location.open_backup()?, Cluster::open(&options.directory)?);
             cluster.check_started()?;
             let admin = cluster.connect_admin().await?.with_progress(start_progress("copying"));
-            let report = backup.push_snapshots(&cluster, &admin).await?;
+            let report = backup.push_snapshots(&cluster, &admin, scrub.get_duration()).await?;
             drop(admin);
+            print_warnings(&report.warnings);
             let (count, size) = (report.snapshots.len(), HumanBytes(report.uploaded_bytes));
             print_result(options, &report, format!("Snapshots copied: {count} ({size})."))
         }
         BackupCommand::List(location) => {
-            let manifests = location.open_backup()?.list_manifests().await?;
+            let listing = location.open_backup()?.list_copies().await?;
+            print_warnings(listing.damaged.iter().map(|(_, error)| error));
             let header = ["ID", "TIME", "OBJECTS", "GOLD", "SIZE", "NAME"];
-            let table = format_table(header, manifests.iter().map(format_manifest));
-            let reports = manifests.into_iter().map(|copy| SnapshotReport::from(copy.snapshot));
+            let table = format_table(header, listing.copies.iter().map(format_copy));
+            let reports = listing.copies.into_iter().map(|(info, _)| SnapshotReport::from(info));
             print_result(options, Vec::from_iter(reports), table)
         }
         BackupCommand::Verify { location, snapshot } => {
@@ -111,8 +135,10 @@ pub(super) async fn run_command(
                 backup.verify_snapshot(&manifest, start_progress("verifying")).await?;
             snapshots::report_verification(options, &verification)
         }
-        BackupCommand::Prune { location, keep, keep_daily } => {
-            let report = location.open_backup()?.prune_snapshots(keep, keep_daily).await?;
+        BackupCommand::Prune { location, keep, keep_daily, scrub } => {
+            let backup = location.open_backup()?;
+            let report = backup.prune_snapshots(keep, keep_daily, scrub.get_duration()).await?;
+            print_warnings(&report.warnings);
             let (count, size) = (report.snapshots.len(), HumanBytes(report.deleted_bytes));
             print_result(options, &report, format!("Snapshots deleted: {count} ({size})."))
         }
@@ -158,14 +184,17 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
     print_result(options, value, text)
 }
 
-fn format_manifest(manifest: &Manifest) -> [String; 6] {
-    let snapshot = &manifest.snapshot;
+fn print_warnings<'a>(warnings: impl IntoIterator<Item = &'a String>) {
+    warnings.into_iter().for_each(|warning| eprintln!("warning: {warning}"));
+}
+
+fn format_copy((snapshot, byte_count): &(SnapshotInfo, u64)) -> [String; 6] {
     [
         snapshot.id.to_string(),
         format_time(snapshot.unix_time_ms),
         snapshot.object_count.to_string(),
         snapshot.gold_supply.to_string(),
-        HumanBytes(manifest.get_byte_count()).to_string(),
+        HumanBytes(*byte_count).to_string(),
         snapshot.name.clone().unwrap_or_default(),
     ]
 }

@@ -1,0 +1,145 @@
+//! Backups under damage, forked histories and concurrent commands.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+
+use super::{IDLE_OPTIONS, TestBackup, export_contents, list_layers, wait_until_idle};
+use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success};
+
+/// Flips a bit as a failing medium does, without a change to the file's metadata.
+fn corrupt_silently(path: &Path) {
+    let (mut bytes, time) = (fs::read(path).unwrap(), path.metadata().unwrap().modified().unwrap());
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+    File::options().write(true).open(path).unwrap().set_modified(time).unwrap();
+}
+
+fn pay_gold(cluster: &TestCluster, amount: u64) {
+    let [payer, payee] = cluster.find_characters();
+    cluster.connect_player(&payer).pay_durably(&payee, amount);
+}
+
+#[test]
+fn a_damaged_layer_stops_prune_until_a_push_has_replaced_its_chain() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    let base_id = backup.push_from(&cluster)["snapshots"][0].take();
+    let bases = list_layers(backup.0.path(), &base_id);
+    let faults: [fn(&Path); 3] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::write(path, "").unwrap(),
+        corrupt_silently,
+    ];
+    for (index, damage_file) in faults.into_iter().enumerate() {
+        cluster.run_command("snapshot create");
+        backup.push_from(&cluster);
+        damage_file(&bases[index]);
+        let copies = backup.list_copies();
+        cluster.expect_error(&format!("backup prune {backup} --keep 1"), "nothing is deleted");
+        assert_eq!(backup.list_copies(), copies);
+        // The others are repaired without a new snapshot.
+        if index == 0 {
+            cluster.run_command("snapshot create");
+        }
+        let warnings = backup.push_from(&cluster)["warnings"].to_string();
+        assert!(warnings.contains("has 1 unreadable shard"), "{warnings}");
+        backup.prune_old_copies();
+        assert_eq!(backup.verify_all_copies().len(), 1);
+    }
+    backup.assert_newest_copy_equals(&cluster);
+}
+
+#[test]
+fn a_damaged_manifest_affects_only_its_own_snapshot() {
+    let (cluster, backup) = (TestCluster::start(""), TestBackup::new());
+    let ids = ["--name kept", "", "", ""]
+        .map(|name| cluster.run_json(&format!("snapshot create {name}"))["id"].take());
+    backup.push_from(&cluster);
+    let [first, .., last] = ids.each_ref().map(|id| format!("{backup}/snapshots/{id}.json"));
+    let original = fs::read_to_string(&first).unwrap();
+    fs::write(&first, original.replace("seed = 5", "seed = 4")).unwrap();
+    fs::write(&last, "{").unwrap();
+
+    cluster.expect_error(&format!("backup verify {backup} --snapshot {}", ids[0]), "checksum");
+    TestCluster::new().expect_error(&format!("backup restore {backup}"), "--snapshot");
+    assert_eq!(backup.prune_old_copies()["warnings"].as_array().unwrap().len(), 2);
+    let listed: Vec<_> = backup.verify_all_copies().iter().map(|it| it["id"].clone()).collect();
+    assert_eq!(listed, ids[2..3]);
+    TestCluster::new().run_command(&format!("backup restore {backup} --snapshot {}", ids[2]));
+
+    assert_eq!(backup.push_from(&cluster)["snapshots"][0], ids[3]);
+    fs::write(&first, original).unwrap();
+    assert_eq!(backup.verify_all_copies().len(), 3);
+}
+
+#[test]
+fn a_cluster_that_returns_to_a_disk_image_is_refused() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    backup.push_from(&cluster);
+    cluster.run_command("down");
+    let image = TestCluster::new();
+    copy_directory(&cluster.get_directory(), &image.get_directory());
+    cluster.run_command("up --detach");
+    pay_gold(&cluster, 3);
+    let expected = export_contents(&cluster);
+    backup.push_from(&cluster);
+    drop(cluster);
+
+    image.run_command("up --detach");
+    image.run_command("snapshot create");
+    image.expect_error(&format!("backup push {backup}"), "not in this cluster's history");
+    drop(image);
+    let newest = backup.verify_all_copies().pop().unwrap();
+    assert_eq!(export_contents(&backup.restore_cluster(&newest["id"])), expected);
+}
+
+#[test]
+fn a_second_world_with_the_same_credentials_is_refused() {
+    let (cluster, twin, backup) = (TestCluster::new(), TestCluster::new(), TestBackup::new());
+    let hosts = ["127.0.0.1"; 4].join(",");
+    cluster.run_command(&format!("init --workload {WORKLOAD} --hosts {hosts}"));
+    copy_directory(&cluster.get_directory(), &twin.get_directory());
+    cluster.run_command("up --detach");
+    backup.push_from(&cluster);
+    drop(cluster);
+    twin.run_command("up --detach");
+    twin.expect_error(&format!("backup push {backup}"), "another location");
+}
+
+#[test]
+fn the_last_changes_of_an_idle_world_are_copied_once() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    pay_gold(&cluster, 3);
+    wait_until_idle(&cluster);
+    backup.push_from(&cluster);
+    assert_eq!(backup.push_from(&cluster)["snapshots"], Value::Array(Vec::new()));
+    backup.assert_newest_copy_equals(&cluster);
+}
+
+#[test]
+fn a_push_that_is_overtaken_by_a_push_and_a_prune_leaves_only_whole_copies() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    let ids = [(); 10].map(|()| cluster.run_json("snapshot create")["id"].take());
+    let mut command = cluster.build_command(&format!("backup push {backup}"));
+    let mut push = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let manifest = backup.0.path().join(format!("snapshots/{}.json", ids[0]));
+    while !manifest.exists() && push.try_wait().unwrap().is_none() {
+        std::thread::yield_now();
+    }
+    let mut send_signal = |signal: &str| {
+        if push.try_wait().unwrap().is_none() {
+            let script = format!("kill -{signal} {}", push.id());
+            expect_success(Command::new("sh").args(["-c", &script]).output().unwrap());
+        }
+    };
+    send_signal("STOP");
+    // After a restore, the newest copy shares no layer with the paused push.
+    cluster.run_command(&format!("snapshot restore {}", ids[0]));
+    backup.push_from(&cluster);
+    backup.prune_old_copies();
+    send_signal("CONT");
+    expect_success(push.wait_with_output().unwrap());
+    backup.verify_all_copies();
+}

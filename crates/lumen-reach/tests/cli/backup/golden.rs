@@ -1,0 +1,46 @@
+//! One backup of each format, from `scripts/write-golden-backup`. Never edit or remove one.
+
+use std::path::Path;
+
+use serde_json::Value;
+
+use super::{TestBackup, export_contents};
+use crate::support::{TestCluster, copy_directory};
+
+/// The snapshots are a base, a delta, and a change after a restore of the base.
+fn check_golden_backup(format_version: u32) {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join(format!("tests/cli/backup/golden/format-{format_version}"));
+    let backup = TestBackup::new();
+    copy_directory(&source.join("backup/."), backup.0.path());
+    let mut copies = backup.verify_all_copies();
+    copies.retain(|copy| copy["name"].is_string());
+    let names: Vec<_> = copies.iter().map(|copy| copy["name"].as_str().unwrap()).collect();
+    assert_eq!(names, ["base", "delta", "restored"]);
+
+    let restore_copy = |index: usize| -> TestCluster {
+        let cluster = backup.restore_cluster(&copies[index]["id"]);
+        let expected = std::fs::read_to_string(source.join(format!("{}.jsonl", names[index])));
+        assert_eq!(export_contents(&cluster), expected.unwrap());
+        cluster
+    };
+    drop(restore_copy(1));
+    let cluster = restore_copy(2);
+    let [payer, payee] = cluster.find_characters();
+    cluster.connect_player(&payer).pay_durably(&payee, 3);
+    let id = cluster.run_json("snapshot create")["id"].take();
+    assert!(backup.push_from(&cluster)["snapshots"].as_array().unwrap().contains(&id));
+    backup.prune_old_copies();
+    let names: Vec<_> = backup.verify_all_copies().iter().map(|it| it["name"].clone()).collect();
+    assert_eq!(names, ["base".into(), "delta".into(), "restored".into(), Value::Null]);
+}
+
+#[test]
+fn a_backup_of_format_1_restores_whole_and_takes_further_pushes() {
+    check_golden_backup(1);
+}
+
+#[test]
+fn a_backup_of_format_2_restores_whole_and_takes_further_pushes() {
+    check_golden_backup(2);
+}

@@ -1,0 +1,147 @@
+//! Requests to the bucket or directory.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{Error, MultipartUpload, ObjectMeta, ObjectStoreExt, PutMode, PutResult};
+use tokio::sync::SemaphorePermit;
+
+use super::Backup;
+
+/// A larger object is uploaded in parts of this size.
+const PART_BYTES: usize = 8 << 20;
+/// A response's timeout includes the upload of its request. This bound on the bytes of all
+/// concurrent requests lets that timeout be short even on a slow link.
+pub(super) const MAX_UPLOADING_BYTES: usize = 3 * PART_BYTES;
+const ABORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The context of an error that is due to one object's contents or absence. Any other error may be
+/// an outage, and says nothing about the object.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} in the backup is missing or damaged")]
+pub(super) struct Damage(pub Path);
+
+/// Separates damage, the inner error, from the errors that end a command.
+pub(super) fn catch_damage<T>(result: Result<T>) -> Result<Result<T, String>> {
+    match result {
+        Err(error) if error.is::<Damage>() => Ok(Err(format!("{error:#}"))),
+        result => result.map(Ok),
+    }
+}
+
+impl Backup {
+    /// Downloads an object. An error of `decode` is [`Damage`].
+    pub(super) async fn read_object<T>(
+        &self,
+        path: &Path,
+        decode: impl FnOnce(Bytes) -> Result<T>,
+    ) -> Result<T> {
+        match async { self.store.get(path).await?.bytes().await }.await {
+            Ok(bytes) => decode(bytes).with_context(|| Damage(path.clone())),
+            Err(
+                error @ (Error::NotFound { .. } | Error::Generic { store: "LocalFileSystem", .. }),
+            ) => Err(error).context(Damage(path.clone())),
+            Err(error) => Err(error).context(format!("cannot read {path} from the backup")),
+        }
+    }
+
+    /// Creates or atomically replaces an object, and returns its ETag.
+    pub(super) async fn write_object(&self, path: &Path, bytes: Bytes) -> Result<Option<String>> {
+        let write = async {
+            if bytes.len() <= PART_BYTES {
+                let _permit = self.reserve_upload(&bytes).await;
+                return self.store.put(path, bytes.into()).await;
+            }
+            let mut upload = self.store.put_multipart(path).await?;
+            let result = self.upload_parts(&mut *upload, bytes).await;
+            if result.is_err() {
+                let _ = tokio::time::timeout(ABORT_TIMEOUT, upload.abort()).await;
+            }
+            result
+        };
+        Ok(write.await.with_context(|| format!("cannot write {path} to the backup"))?.e_tag)
+    }
+
+    async fn upload_parts(
+        &self,
+        upload: &mut dyn MultipartUpload,
+        bytes: Bytes,
+    ) -> Result<PutResult, Error> {
+        for part in bytes.chunks(PART_BYTES) {
+            let _permit = self.reserve_upload(part).await;
+            upload.put_part(bytes.slice_ref(part).into()).await?;
+        }
+        upload.complete().await
+    }
+
+    async fn reserve_upload(&self, body: &[u8]) -> SemaphorePermit<'_> {
+        self.uploading_bytes.acquire_many(body.len() as u32).await.expect("it is never closed")
+    }
+
+    /// Returns false if the object exists, so two concurrent commands cannot both create it.
+    pub(super) async fn create_object(&self, path: &Path, bytes: Bytes) -> Result<bool> {
+        match self.store.put_opts(path, bytes.into(), PutMode::Create.into()).await {
+            Ok(_) => Ok(true),
+            Err(Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(error).context(format!("cannot create {path} in the backup")),
+        }
+    }
+
+    /// Ignores objects that a concurrent command has deleted.
+    pub(super) async fn delete_objects(&self, paths: Vec<Path>) -> Result<()> {
+        let mut results = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
+        while let Some(result) = results.next().await {
+            if !matches!(result, Err(Error::NotFound { .. })) {
+                result.context("cannot delete from the backup")?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn list_objects(&self, prefix: &Path) -> Result<Vec<ObjectMeta>> {
+        let objects = self.store.list(Some(prefix)).try_collect().await;
+        objects.with_context(|| format!("cannot list {prefix} in the backup"))
+    }
+
+    /// Returns the prefixes that are one level below `prefix`.
+    pub(super) async fn list_prefixes(&self, prefix: &Path) -> Result<Vec<Path>> {
+        let listing = self.store.list_with_delimiter(Some(prefix)).await;
+        Ok(listing.with_context(|| format!("cannot list {prefix} in the backup"))?.common_prefixes)
+    }
+
+    /// Returns the numbers in the names of the JSON objects under `prefix`, in ascending order.
+    pub(super) async fn list_numbers(&self, prefix: &str) -> Result<Vec<u64>> {
+        let parse_path = |path: &Path| {
+            let number = path.filename()?.strip_suffix(".json")?.parse().ok()?;
+            (*path == get_json_path(prefix, number)).then_some(number)
+        };
+        let objects = self.list_objects(&prefix.into()).await?;
+        let mut numbers: Vec<_> = objects.iter().filter_map(|m| parse_path(&m.location)).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+}
+
+pub(super) fn get_json_path(prefix: &str, number: u64) -> Path {
+    format!("{prefix}/{number}.json").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::backup::Location;
+
+    #[tokio::test]
+    async fn an_object_above_the_upload_limit_round_trips_with_its_listed_etag() {
+        let directory = tempfile::tempdir().unwrap();
+        let backup = Location::Directory(directory.path().into()).open_backup().unwrap();
+        let expected: Bytes = (0..=MAX_UPLOADING_BYTES).map(|index| (index % 251) as u8).collect();
+        let path = Path::from("layers/large");
+        let e_tag = backup.write_object(&path, expected.clone()).await.unwrap();
+        assert!(backup.read_object(&path, Ok).await.unwrap() == expected);
+        assert_eq!(backup.list_objects(&"layers".into()).await.unwrap()[0].e_tag, e_tag);
+    }
+}
