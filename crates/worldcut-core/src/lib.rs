@@ -12,6 +12,7 @@ pub mod defect;
 pub mod disk;
 pub mod gateway;
 pub mod ids;
+pub mod inventory;
 pub mod lineage;
 pub mod manager;
 pub mod names;

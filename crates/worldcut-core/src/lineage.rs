@@ -225,6 +225,12 @@ impl Lineage {
         self.0.sort_by_key(|history| history.first_epoch);
     }
 
+    /// Makes the history of snapshot `epoch` the current one, and forgets the later ones.
+    pub fn truncate_after(&mut self, epoch: Epoch) {
+        self.0.retain(|history| history.first_epoch <= epoch.max(1));
+        self.set_end(self.get_current().id, None);
+    }
+
     pub fn list_histories(&self) -> &[History] {
         &self.0
     }

@@ -275,6 +275,7 @@ mod tests {
             milliseconds_since_snapshot: 0,
             completed_count: 2,
             is_catalog_stale: false,
+            is_recovery_pending: false,
             is_idle: false,
             recent_snapshots: [7, 9].map(|id| SnapshotInfo { id, ..Default::default() }).into(),
             rollbacks: Vec::new(),

@@ -1,6 +1,7 @@
 //! Drives the `worldcut` binary as an operator does: real processes, sockets and disks.
 
 mod backup;
+mod histories;
 mod http;
 mod lifecycle;
 mod membership;

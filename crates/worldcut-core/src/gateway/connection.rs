@@ -125,7 +125,12 @@ impl Connection {
     /// An older ticket, as when the socket was opened ahead of time, is replaced once.
     fn check_ticket(&mut self, context: &mut Context) -> Result<(), GatewayError> {
         let (Some(id), Some(session)) = (self.id, &mut self.session) else { return Ok(()) };
-        if session.resume.is_none_or(|resume| resume.connection < id) {
+        // The connections of two sibling histories have no order. The server judges by ancestry.
+        let is_from_sibling = |resume: Resume| {
+            let histories = resume.history.zip(context.view.get_history());
+            self.ticket_count > 1 && histories.is_some_and(|(resumed, current)| resumed != current)
+        };
+        if session.resume.is_none_or(|resume| resume.connection < id || is_from_sibling(resume)) {
             session.is_attach_due = context.view.is_ready();
             return Ok(());
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::defect::{Defect, Defects};
 use crate::ids::{Epoch, Generation, NodeId, Role, ShardId};
+use crate::lineage::HistoryId;
 use crate::node::{Effects, NodeConfig};
 use crate::placement::Placement;
 use crate::protocol::Message;
@@ -106,6 +107,10 @@ impl ClusterView {
     /// A ticket of a deposed leader or an abandoned generation may name too low an epoch.
     pub fn is_current_ticket(&self, ticket: &Ticket) -> bool {
         ticket.term >= self.term && ticket.generation >= self.generation
+    }
+
+    pub fn get_history(&self) -> Option<HistoryId> {
+        self.placement.as_ref().map(|placement| placement.lineage.get_current().id)
     }
 
     pub fn get_generation(&self) -> Generation {

@@ -177,6 +177,8 @@ impl<'a> Evaluator<'a> {
                 self.set_topology(expected, topology)
             }
             AdminRequest::ReportHandler(report) => self.await_quarantine(report.handler),
+            // The catalog is authoritative again, so the recovery has finished.
+            AdminRequest::FinishRecovery(_) => Ok(Step::Reply(AdminReply::Done)),
             AdminRequest::GetStatus | AdminRequest::ListSnapshots => {
                 unreachable!("the leader answers reads on arrival")
             }

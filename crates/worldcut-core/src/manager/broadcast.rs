@@ -19,8 +19,8 @@ const NODES_PER_HEARTBEAT_PERIOD: usize = 800;
 /// The shortest time between two copies of a placement to one node.
 const PLACEMENT_RESEND_DELAY: Duration = Duration::from_millis(200);
 
-/// This many stores hear of each completion at once, so that `manager recover` finds the newest one
-/// even if no manager's log is left. The rest hear with the next heartbeat.
+/// This many stores hear of each completion at once, so that they expose a catalog that lacks it.
+/// The rest hear with the next heartbeat.
 const WITNESS_COUNT: usize = 3;
 
 /// Gateways come first, since players wait for their notices.

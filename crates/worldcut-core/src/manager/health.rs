@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::ids::{Epoch, Generation, Incarnation, NodeId, Role};
+use crate::ids::{Incarnation, NodeId, Role};
 use crate::node::Time;
 use crate::placement::{Member, Placement};
 use crate::protocol::control::{GatewayStatus, ServerLoad, ServerStatus, StoreStatus};
@@ -322,11 +322,6 @@ impl Health {
         let counts =
             |store: &&NodeId| self.is_writable(**store) && self.is_whole(**store, group_index);
         group.stores.iter().filter(counts).count() >= group.get_quorum()
-    }
-
-    /// Returns the newest generation and complete snapshot that any store knows of.
-    pub fn get_newest_known(&self) -> (Generation, Epoch) {
-        self.stores.values().map(|record| record.status.newest_known).max().unwrap_or_default()
     }
 
     /// Returns whether most of the nodes that this leader has heard are now silent. The fault is

@@ -18,13 +18,14 @@ use super::retention::{self, Retention};
 use super::rounds::Rounds;
 use super::splitter::{self, Splitter};
 use super::tickets::Tickets;
-use super::{Event, ManagerOptions, status};
+use super::{Event, ManagerOptions, reconstruction, status};
 use crate::ids::{Epoch, Generation, NodeId, Role};
+use crate::inventory::Relation;
 use crate::node::{Effects, NodeConfig, Time};
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest};
-use crate::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS, ServerStatus};
+use crate::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS, ServerStatus, StoreStatus};
 use crate::protocol::probe::Probe;
 use crate::quarantine::HandlerReport;
 use crate::settings::Settings;
@@ -65,6 +66,8 @@ pub struct Observations {
     /// Why the catalog cannot be the newest one, and when that showed. Either this leader has been
     /// deposed or the managers have lost entries; in both cases it decides nothing more.
     pub staleness: Option<(String, Duration)>,
+    /// A store has proved a fork, and the catalog has not recorded that yet.
+    pub has_found_fork: bool,
 }
 
 impl Observations {
@@ -87,7 +90,7 @@ impl Observations {
 
     /// Returns whether the leader may act on `catalog` as the newest one.
     pub fn is_authoritative(&self, catalog: &Catalog) -> bool {
-        self.staleness.is_none() && !catalog.is_recovered
+        self.staleness.is_none() && !self.has_found_fork && !catalog.is_recovered
     }
 }
 
@@ -143,6 +146,7 @@ impl Leader {
                 rounds: None,
                 unix_time_ms,
                 staleness: None,
+                has_found_fork: false,
             },
             applied_index: 0,
             requested_epoch: 0,
@@ -180,7 +184,7 @@ impl Leader {
             }
             (Role::Store, Message::StoreStatus(status)) if is_known => {
                 let version = status.placement_version;
-                self.check_staleness(from, version, status.newest_known, catalog);
+                self.check_store(from, &status, catalog);
                 self.observed.health.record_store(from, *status);
                 version
             }
@@ -239,6 +243,20 @@ impl Leader {
             && let Some(status) = health.get_member_status(&rounds.placement, server)
         {
             rounds.handle_status(now, server, status);
+        }
+    }
+
+    /// Compares the catalog with a store: by ancestry, and within one history by numbers.
+    fn check_store(&mut self, store: NodeId, status: &StoreStatus, catalog: &Catalog) {
+        let complete = status.newest_known.1;
+        let relation = status.inventory.as_ref().zip(catalog.placement.as_ref()).map(
+            |(inventory, placement)| inventory.catalog_copy.compare(complete, &placement.lineage),
+        );
+        if relation != Some(Relation::Diverged) {
+            self.check_staleness(store, status.placement_version, status.newest_known, catalog);
+        } else if !catalog.is_recovered && !self.observed.has_found_fork {
+            tracing::error!("{store} has snapshot {complete}, which this history does not know");
+            (self.observed.has_found_fork, self.next_review_time) = (true, Time::ZERO);
         }
     }
 
@@ -335,6 +353,16 @@ impl Leader {
             AdminRequest::ListSnapshots => {
                 Some(AdminReply::Snapshots(retention::list_snapshots(&replica.catalog)))
             }
+            AdminRequest::FinishRecovery(choice) if replica.catalog.is_recovered => {
+                let branches = reconstruction::collect_branches(observed, &replica.catalog);
+                let is_surveyed = observed.health.clock > observed.health.timeout;
+                match branches.find_chosen(choice.history) {
+                    Err(reason) if is_surveyed => return Some(AdminReply::Failed(reason)),
+                    Err(_) => {}
+                    Ok(_) => self.recovery.choice = Some(choice),
+                }
+                Some(AdminReply::Pending { finished_steps: 0, total_steps: 1 })
+            }
             request => self.admin.add_request(key, request, observed.health.clock),
         }
     }
@@ -348,6 +376,9 @@ impl Leader {
         self.applied_index = replica.applied_index;
         self.admin.has_news = true;
         let catalog = &replica.catalog;
+        if catalog.is_recovered {
+            (self.observed.has_found_fork, self.observed.staleness) = (false, None);
+        }
         self.requested_epoch = admin::get_requested_epoch(catalog);
         let Some(placement) = &catalog.placement else { return };
         match &mut self.observed.rounds {
@@ -467,6 +498,9 @@ impl Leader {
     }
 
     fn plan_recovery(&mut self, now: Time, catalog: &Catalog) -> Option<Vec<Change>> {
+        if self.observed.has_found_fork {
+            return Some(vec![Change::RecordFork]);
+        }
         if self.observed.staleness.is_some() {
             return None;
         }
@@ -520,6 +554,7 @@ fn build_directive(term: u64, rounds: Option<&Rounds>, catalog: &Catalog) -> Dir
     let if_announced = |epoch| if epoch >= placement.first_epoch { epoch } else { 0 };
     Directive {
         term,
+        history: placement.lineage.get_current().id,
         generation: placement.generation,
         placement_version: placement.version,
         is_running: rounds.is_running,

@@ -10,6 +10,7 @@
 //! | `links`, `admission` | Probe the links of servers before they are removed or admitted. |
 //! | `recovery` | Starts generations and maintains their membership. |
 //! | `histories` | Begins a history at a cold start, a restore or a recovery. |
+//! | `branches`, `reconstruction` | Continue from the stores when the catalog is lost or forked. |
 //! | `quarantine` | Lists the handlers that must not run. |
 //! | `failover` | Chooses the servers that load a lost server's shards. |
 //! | `groups` | Chooses the stores that replicate each shard. |
@@ -21,6 +22,7 @@
 mod admin;
 mod admission;
 mod balancer;
+mod branches;
 mod broadcast;
 mod catalog;
 mod consensus;
@@ -37,6 +39,7 @@ mod links;
 mod pacing;
 mod quarantine;
 mod queries;
+mod reconstruction;
 mod recovery;
 mod retention;
 mod rounds;
@@ -53,6 +56,7 @@ use std::sync::Arc;
 use self::consensus::Consensus;
 use self::leader::Leader;
 pub use self::queries::compute_max_query_delay;
+pub use self::reconstruction::check_recovery;
 use crate::disk::Disk;
 use crate::ids::{NodeId, Role};
 use crate::names::join_names;

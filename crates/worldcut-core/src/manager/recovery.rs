@@ -15,13 +15,13 @@ use super::health::Health;
 use super::leader::{Observations, View};
 use super::links::Link;
 use super::quarantine::Quarantine;
-use super::{ManagerOptions, groups, join_names, retention};
-use crate::ids::{Generation, NodeId, Role, ShardId};
+use super::{ManagerOptions, groups, join_names, reconstruction};
+use crate::ids::{NodeId, Role, ShardId};
 use crate::lineage::{Cause, HistoryId, Lineage};
 use crate::node::Effects;
 use crate::origin::Origin;
 use crate::placement::{Member, Placement};
-use crate::protocol::admin::{ABANDONED_BY_ROLLBACK, RollbackInfo, SnapshotInfo};
+use crate::protocol::admin::{ABANDONED_BY_ROLLBACK, RecoveryChoice, RollbackInfo, SnapshotInfo};
 use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
 use crate::protocol::probe::{Probe, ProbePath};
 use crate::settings::Settings;
@@ -34,11 +34,6 @@ const MAX_GATHER_DELAY: Duration = Duration::from_millis(500);
 
 /// A second fault within this time halts the world.
 const FAULT_RECURRENCE_MS: u64 = 10 * 60 * 1000;
-
-/// `manager recover` skips this many generations, and this many epochs and placement versions, in
-/// case the lost managers used some that no surviving node has seen.
-const SKIPPED_GENERATIONS: Generation = 16;
-const SKIPPED_NUMBERS: u64 = 1 << 20;
 
 /// Why a generation that is due cannot start.
 #[derive(Clone, Debug)]
@@ -61,10 +56,12 @@ pub struct Recovery {
     /// The last review put off a rollback, because more losses may be about to show.
     pub is_gathering: bool,
     pub obstacle: Option<Obstacle>,
+    /// What an operator has chosen for the pending recovery.
+    pub choice: Option<RecoveryChoice>,
 }
 
 /// The servers of the next generation.
-struct Roster {
+pub struct Roster {
     /// The members that keep their state.
     survivors: BTreeMap<NodeId, Member>,
     /// The live servers that would join empty.
@@ -78,7 +75,7 @@ impl Roster {
         self.survivors.contains_key(&server) || self.newcomers.contains(&server)
     }
 
-    fn list_members(&self, health: &Health, joined_version: u64) -> BTreeMap<NodeId, Member> {
+    pub fn list_members(&self, health: &Health, joined_version: u64) -> BTreeMap<NodeId, Member> {
         let newcomers = self.newcomers.iter().map(|server| {
             let incarnation = health.servers[server].status.incarnation;
             (*server, Member { incarnation, joined_version })
@@ -113,8 +110,11 @@ impl Recovery {
     ) -> Option<Vec<Change>> {
         let health = &observed.health;
         self.is_gathering = false;
+        self.choice.take_if(|_| !catalog.is_recovered);
         let plan = match observed.get_view(catalog) {
-            _ if catalog.is_recovered => plan_forced_generation(observed, catalog),
+            _ if catalog.is_recovered => {
+                reconstruction::plan_generation(observed, catalog, self.choice)
+            }
             _ if catalog.highest_epoch == 0 && !options.may_create_world => Err(Obstacle::Blocked(
                 "the catalog has no snapshot although the world exists; restore a manager's data \
                  directory, or run `manager recover`"
@@ -248,7 +248,7 @@ fn plan_first_generation(
 }
 
 /// Returns the placement of a new world, without members.
-fn build_initial_placement(topology: &Arc<Topology>, settings: &Settings) -> Placement {
+pub fn build_initial_placement(topology: &Arc<Topology>, settings: &Settings) -> Placement {
     let groups = groups::build_initial_groups(topology);
     let servers: Vec<_> = topology.list_nodes(Role::Server).collect();
     let shard_count = topology.map.get_shard_count();
@@ -273,7 +273,7 @@ fn build_initial_placement(topology: &Arc<Topology>, settings: &Settings) -> Pla
     }
 }
 
-fn list_live_servers(topology: &Topology, health: &Health) -> Roster {
+pub fn list_live_servers(topology: &Topology, health: &Health) -> Roster {
     let newcomers = topology.list_nodes(Role::Server).filter(|server| health.is_up(*server));
     Roster { survivors: BTreeMap::new(), newcomers: newcomers.collect(), lost: BTreeMap::new() }
 }
@@ -374,6 +374,12 @@ fn check_readiness(view: View, roster: &Roster) -> Result<(), Obstacle> {
     else {
         return Err(escalate("no server is up".into()));
     };
+    // Any store may know of a newer snapshot, which would become a fork once the world has resumed.
+    let stores = view.placement.topology.list_nodes(Role::Store);
+    let unheard = Vec::from_iter(stores.filter(|store| !health.stores.contains_key(store)));
+    if !unheard.is_empty() && health.clock <= health.timeout {
+        return Err(Obstacle::Waiting(format!("waiting for {}", join_names(unheard))));
+    }
     // Servers start at different times, and the first few may not have the memory for every shard.
     let owners = view.rounds.get_owners(view.catalog.newest.id + 1);
     let missing: Vec<_> = owners.iter().filter(|owner| !roster.contains(**owner)).collect();
@@ -384,7 +390,7 @@ fn check_readiness(view: View, roster: &Roster) -> Result<(), Obstacle> {
     }
 }
 
-fn start_generation(
+pub fn start_generation(
     catalog: &Catalog,
     unix_time_ms: u64,
     placement: Placement,
@@ -410,50 +416,4 @@ fn start_generation(
         Change::SetPlacement(Box::new(placement)),
     ]);
     changes
-}
-
-/// Starts the generation that follows `manager recover`. The lost managers may have committed more
-/// than the catalog has, so it continues from the newest snapshot that any store knows of.
-fn plan_forced_generation(
-    observed: &Observations,
-    catalog: &Catalog,
-) -> Result<Vec<Change>, Obstacle> {
-    let (health, topology) = (&observed.health, observed.get_topology());
-    let old = catalog.placement.as_deref().cloned();
-    let mut next =
-        old.unwrap_or_else(|| build_initial_placement(topology, &observed.config.settings));
-    let roster = list_live_servers(topology, health);
-    let is_storage_or_server = |node: &&NodeId| matches!(node.role, Role::Store | Role::Server);
-    let nodes = topology.nodes.keys().filter(is_storage_or_server);
-    let missing: Vec<_> = nodes.filter(|node| !health.is_up(**node)).collect();
-    if roster.newcomers.is_empty() || !missing.is_empty() && health.clock < 2 * health.timeout {
-        return Err(Obstacle::Waiting(format!("waiting for {}", join_names(missing))));
-    }
-    check_stores_heard(&next, health).map_err(Obstacle::Blocked)?;
-    let mut base = catalog.newest.clone();
-    let (known_generation, known_epoch) = health.get_newest_known();
-    if (known_generation, known_epoch) > (catalog.get_generation(), base.id) {
-        base = SnapshotInfo { id: known_epoch, generation: known_generation, ..Default::default() };
-        // The groups may have changed too, so no store discards anything until they are whole.
-        for group in &mut next.groups {
-            let stores = topology.list_nodes(Role::Store);
-            group.retiring = stores.filter(|store| !group.stores.contains(store)).collect();
-        }
-    }
-    let statuses = || health.servers.values().map(|record| &record.status);
-    let generations = statuses().map(|status| status.generation).chain([known_generation]);
-    let epochs = statuses().map(|status| status.epoch).chain([known_epoch, catalog.highest_epoch]);
-    let versions = health.stores.values().map(|record| record.status.placement_version);
-    next.generation = generations.fold(next.generation, Ord::max) + SKIPPED_GENERATIONS;
-    next.first_epoch = epochs.fold(next.first_epoch, Ord::max) + SKIPPED_NUMBERS;
-    next.version = versions.fold(next.version, Ord::max) + SKIPPED_NUMBERS;
-    (next.base, next.handoff) = (base.id, None);
-    observed.author.begin_history(&mut next, Cause::Recovery);
-    next.members = roster.list_members(health, next.version);
-    assign_lost_shards(&mut next, &BTreeSet::new(), &Targets::new(), catalog);
-    let cause = "an operator ran `manager recover`".to_string();
-    let mut changes = start_generation(catalog, observed.unix_time_ms, next, &roster, cause);
-    changes.push(Change::SetBase(base));
-    changes.extend(retention::adopt_stored_pins(catalog, health));
-    Ok(changes)
 }

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::catalog::{Catalog, Change, Hold, KeptSnapshot};
-use super::health::Health;
 use super::leader::View;
 use crate::ids::{Epoch, NodeId};
 use crate::protocol::admin::SnapshotInfo;
@@ -93,24 +92,6 @@ fn is_in_service(view: View, store: NodeId) -> bool {
 /// Stops retaining a snapshot. It stays readable while a tool has it pinned.
 pub fn stop_retaining(info: &SnapshotInfo) -> Change {
     Change::Keep(KeptSnapshot { info: info.clone(), hold: Hold::Reading })
-}
-
-/// After `manager recover`, keeps exactly the snapshots of the newest placement that a store has
-/// seen, if the catalog is behind it. Why each was kept is lost, so only an operator removes them.
-pub fn adopt_stored_pins(catalog: &Catalog, health: &Health) -> Vec<Change> {
-    let reported = health.stores.values().filter_map(|store| store.status.pins.as_ref());
-    let known = (catalog.get_generation(), catalog.get_placement_version());
-    let Some(pins) = reported.filter(|pins| pins.source > known).max_by_key(|pins| pins.source)
-    else {
-        return Vec::new();
-    };
-    let released = catalog.kept.keys().filter(|id| !pins.snapshots.contains(id));
-    let unknown = pins.snapshots.iter().filter(|id| !catalog.kept.contains_key(id));
-    let kept = unknown.map(|&id| {
-        let info = SnapshotInfo { id, name: Some(format!("recovered-{id}")), ..Default::default() };
-        Change::Keep(KeptSnapshot { info, hold: Hold::Manual })
-    });
-    released.map(|id| Change::Release(*id)).chain(kept).collect()
 }
 
 #[derive(Default)]

@@ -57,6 +57,7 @@ pub fn build_status(
         state: get_state(observed, recovery, catalog),
         is_catalog_stale: observed.staleness.is_some()
             && find_blockage(observed, recovery, catalog).is_some(),
+        is_recovery_pending: catalog.is_recovered,
         leader: observed.config.id,
         voters,
         placement: catalog.placement.clone(),

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::control::{GatewayStatus, ServerLoad, StoreStatus};
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
+use crate::lineage::HistoryId;
 use crate::placement::Placement;
 use crate::quarantine::HandlerReport;
 use crate::split::ZoneLoad;
@@ -55,6 +56,15 @@ pub enum AdminRequest {
     /// From a server's watchdog. Answered by `Done` once the handler is quarantined, or by `Failed`
     /// if it has only stalled this server.
     ReportHandler(HandlerReport),
+    /// Ends a recovery that waits for an operator. Answered by `Done` once a generation has started.
+    FinishRecovery(RecoveryChoice),
+}
+
+/// An operator's consent to a recovery that may lose durable actions.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RecoveryChoice {
+    /// The branch to continue. It may be omitted if the stores know only one.
+    pub history: Option<HistoryId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,6 +81,8 @@ pub enum AdminReply {
     Failed(String),
     Done,
     Status(Box<ClusterStatus>),
+    /// A store's answer to any request. It has the inventory.
+    Store(Box<StoreStatus>),
     Snapshot(SnapshotInfo),
     Snapshots(Vec<SnapshotInfo>),
     /// `owners` has each shard's server in that snapshot; `placement` locates the replicas now.
@@ -94,6 +106,8 @@ pub struct ClusterStatus {
     pub state: ClusterState,
     /// The cluster is blocked because every manager has lost entries, so `manager recover` applies.
     pub is_catalog_stale: bool,
+    /// The managers have a quorum, and the next generation starts from what the stores hold.
+    pub is_recovery_pending: bool,
     pub leader: NodeId,
     pub voters: Vec<NodeId>,
     /// `None` until the first generation starts.

@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use super::Lane;
 use crate::audit::Audit;
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
-use crate::placement::Pins;
+use crate::inventory::Inventory;
+use crate::lineage::HistoryId;
 use crate::quarantine::HandlerId;
 use crate::split::{CellLoad, Split};
 
@@ -30,6 +31,7 @@ pub const MAX_OPEN_SNAPSHOTS: u64 = 16;
 pub struct Directive {
     /// The sender's Raft term.
     pub term: u64,
+    pub history: HistoryId,
     pub generation: Generation,
     pub placement_version: u64,
     /// Every shard is loaded and a complete snapshot exists, so servers run handlers. Once true,
@@ -209,8 +211,8 @@ pub struct StoreStatus {
     /// The highest `(generation, complete)` that the store has seen, even before a restart.
     /// If the catalog is behind it, the managers have lost state and the cluster blocks.
     pub newest_known: (Generation, Epoch),
-    /// Present while the directive names no generation, as during `manager recover`.
-    pub pins: Option<Pins>,
+    /// Present unless the directive is of the store's history.
+    pub inventory: Option<Box<Inventory>>,
     /// The indices of the groups for which the store holds every pinned snapshot and a recent
     /// complete one, for every shard. While a group has a retiring store, that is `newest_known`.
     pub whole_groups: Vec<u32>,

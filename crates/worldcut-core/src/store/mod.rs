@@ -9,12 +9,12 @@
 
 mod appender;
 mod batching;
+mod catalog_copy;
 mod compaction;
 mod file;
 mod frame;
 mod index;
 mod merge;
-mod pins;
 mod policy;
 mod prefetch;
 mod reader;
@@ -38,11 +38,11 @@ use rand_pcg::Pcg64Mcg;
 
 use self::appender::{Appender, Commit, Waiter};
 use self::batching::Arrivals;
+use self::catalog_copy::CatalogFile;
 use self::compaction::{Compactor, Outcome};
 use self::file::{File, FileKind, FileTable, StoredBlock};
 use self::frame::{LayerKey, Record, Watermark};
 use self::index::Index;
-use self::pins::PinFile;
 pub use self::reader::ArchiveReader;
 use self::recovery::Recovery;
 use self::repair::Repairer;
@@ -54,10 +54,12 @@ use crate::archive::{Block, LayerId};
 use crate::defect::Defect;
 use crate::disk::Disk;
 use crate::ids::{Epoch, Generation, NodeId, Role};
+use crate::inventory::{Inventory, Relation};
 use crate::node::{Effects, JobClass, Node, NodeConfig, Time};
 use crate::placement::Placement;
 use crate::protocol::Message;
-use crate::protocol::control::{Directive, StoreStatus};
+use crate::protocol::admin::AdminReply;
+use crate::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS, StoreStatus};
 use crate::protocol::storage::{FetchRequest, Write, Written};
 
 /// How often garbage collection visits each shard in the lifetime of one log file. Each heartbeat
@@ -65,6 +67,8 @@ use crate::protocol::storage::{FetchRequest, Write, Written};
 const SWEEPS_PER_SEGMENT: u64 = 4;
 const EMPTY_FRAME_DELAY: Duration = Duration::from_millis(500);
 const STATUS_HEARTBEATS: u64 = 2;
+/// An inventory lists the open snapshots of a few generations.
+const INVENTORY_EPOCH_COUNT: usize = 4 * MAX_OPEN_SNAPSHOTS as usize;
 
 /// The result of one of a store's jobs.
 pub struct StoreEvent(Event);
@@ -75,7 +79,7 @@ enum Event {
     Compacted(Outcome),
     Scrubbed(ScrubStep),
     Rechecked(Vec<Arc<StoredBlock>>),
-    PinsWritten(io::Result<u64>),
+    CatalogWritten(io::Result<u64>),
     /// A job with no result.
     Finished,
 }
@@ -94,7 +98,9 @@ pub struct Store {
     repairer: Repairer,
     scrubber: Scrubber,
     throttle: Throttle,
-    pin_file: PinFile,
+    catalog: CatalogFile,
+    /// The leader's history lacks snapshots that this store has, so the store takes no part in it.
+    is_diverged: bool,
     /// See [`Recovery::unconfirmed`]. They lead every log frame until one succeeds.
     unconfirmed: Vec<Record>,
     /// See [`Recovery::displaced_blocks`]. They keep their files until then.
@@ -143,7 +149,8 @@ impl Store {
             repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
             scrubber: Scrubber::new(&config.settings.store, recovery.suspect_files),
             throttle: Throttle::new(&config.settings.store),
-            pin_file: PinFile::open(disk)?,
+            catalog: CatalogFile::open(disk)?,
+            is_diverged: false,
             unconfirmed: recovery.unconfirmed,
             displaced_blocks: recovery.displaced_blocks,
             leader: None,
@@ -320,8 +327,6 @@ impl Store {
         }
         self.is_status_due |= previous.is_none_or(|previous| previous.term < directive.term);
         self.leader = Some((from, directive));
-        self.generation = self.generation.max(directive.generation);
-        self.watermark = self.watermark.max(get_watermark(&directive));
         self.update_view(now);
     }
 
@@ -331,13 +336,21 @@ impl Store {
         new: Arc<Placement>,
         effects: &mut Effects<StoreEvent>,
     ) {
-        if self.placement.as_ref().is_none_or(|old| old.version < new.version) {
+        let relation = self.catalog.copy.compare(self.watermark.complete, &new.lineage);
+        if relation == Relation::Diverged && !std::mem::replace(&mut self.is_diverged, true) {
+            let (snapshot, history) = (self.watermark.complete, new.lineage.get_current().id);
+            tracing::error!("keeping snapshot {snapshot}, which history {history} does not know");
+        }
+        let is_newer = self.placement.as_ref().is_none_or(|old| old.version < new.version);
+        if relation == Relation::Covered && is_newer {
+            self.is_diverged = false;
             effects.topology = Some(new.topology.clone());
             if self.placement.as_ref().is_some_and(|old| old.generation < new.generation) {
                 self.yield_to_rollback(now);
             }
             self.generation = self.generation.max(new.generation);
-            self.pin_file.follow_placement(&new);
+            self.catalog.follow_placement(&new);
+            self.catalog.poll(effects);
             self.placement = Some(new);
             self.is_status_due = true;
             self.update_view(now);
@@ -352,11 +365,24 @@ impl Store {
         self.throttle.record_recovery(now);
     }
 
-    /// Adopts the newest directive if it names the placement that the store holds.
+    /// Returns the newest directive, if it is of the store's own history.
+    fn get_directive(&self) -> Option<Directive> {
+        let (_, directive) = self.leader?;
+        let is_own = self.catalog.get_history() == Some(directive.history);
+        (is_own && directive.generation > 0).then_some(directive)
+    }
+
+    /// Returns the watermark for a new frame.
+    fn get_frame_watermark(&self) -> Watermark {
+        if self.catalog.is_generation_synced() { self.watermark } else { self.synced_watermark.0 }
+    }
+
+    /// Adopts the newest directive. The view changes if it names the placement that the store holds.
     fn update_view(&mut self, now: Time) {
-        let (Some((_, directive)), Some(placement)) = (&self.leader, &self.placement) else {
-            return;
-        };
+        let Some(directive) = self.get_directive() else { return };
+        self.generation = self.generation.max(directive.generation);
+        self.watermark = self.watermark.max(get_watermark(&directive));
+        let Some(placement) = &self.placement else { return };
         if directive.placement_version != placement.version {
             return;
         }
@@ -396,7 +422,7 @@ impl Store {
         self.sweep_shards(now);
         self.start_background_work(now, effects);
         self.check_log(now);
-        self.pin_file.poll(effects);
+        self.catalog.poll(effects);
         let unused_files = self.files.take_unused_files();
         self.files.space.set_archive_bytes(self.files.get_disk_bytes());
         if !unused_files.is_empty() {
@@ -450,7 +476,8 @@ impl Store {
             return;
         }
         self.scrubber.poll(now, &self.files, effects);
-        if let Some(view) = self.view.as_ref().filter(|view| view.is_current(self.watermark)) {
+        let view = self.view.as_ref().filter(|view| view.is_current(self.watermark));
+        if let Some(view) = view.filter(|_| self.catalog.is_generation_synced()) {
             let variant = self.random.random_range(1..=u64::MAX);
             self.compactor.poll(now, &mut self.index, view, &mut self.files, variant, effects);
         }
@@ -479,16 +506,24 @@ impl Store {
         groups.into_iter().collect()
     }
 
+    fn build_inventory(&self) -> Box<Inventory> {
+        let complete = self.watermark.complete;
+        let epochs = self.index.graphs.iter().map(|(shard, graph)| {
+            let newest = graph.list_reachable(Epoch::MAX).take(INVENTORY_EPOCH_COUNT);
+            (*shard, newest.chain(graph.is_reachable(complete).then_some(complete)).collect())
+        });
+        Box::new(Inventory { catalog_copy: self.catalog.copy.clone(), epochs: epochs.collect() })
+    }
+
     /// Returns what the store reports to the leader.
     pub fn build_status(&self) -> StoreStatus {
-        let has_generation = self.leader.is_some_and(|(_, directive)| directive.generation > 0);
         StoreStatus {
             incarnation: self.config.incarnation,
             placement_version: self.placement.as_ref().map_or(0, |placement| placement.version),
             newest_known: (self.watermark.generation, self.watermark.complete),
-            pins: (!has_generation).then(|| self.pin_file.pins.clone()),
+            inventory: self.get_directive().is_none().then(|| self.build_inventory()),
             whole_groups: self.list_whole_groups(),
-            disk_bytes: self.files.get_disk_bytes() + self.pin_file.byte_count,
+            disk_bytes: self.files.get_disk_bytes() + self.catalog.byte_count,
             free_bytes: self.files.space.get_free_bytes(),
             written_bytes: self.files.get_written_bytes(),
             repaired_bytes: self.repairer.fetched_bytes,
@@ -509,6 +544,13 @@ impl Node for Store {
         effects: &mut Effects<StoreEvent>,
     ) {
         match message {
+            Message::Write(_) | Message::Fetch(_) if self.is_diverged => {}
+            Message::AdminRequest { request_id, .. } => {
+                let status =
+                    StoreStatus { inventory: Some(self.build_inventory()), ..self.build_status() };
+                let reply = AdminReply::Store(Box::new(status));
+                effects.send(from, Message::AdminReply { request_id, reply });
+            }
             Message::Write(write) => self.handle_write(now, from, write, effects),
             Message::Fetch(request) => self.handle_fetch(now, from, request, effects),
             Message::Probe(probe) => probe.forward(effects),
@@ -530,7 +572,7 @@ impl Node for Store {
             Event::Compacted(outcome) => self.handle_compaction(now, outcome, effects),
             Event::Scrubbed(step) => self.scrubber.handle_step(now, step, &mut self.index),
             Event::Rechecked(blocks) => self.scrubber.handle_recheck(now, &blocks, &mut self.index),
-            Event::PinsWritten(result) => self.pin_file.handle_write(result),
+            Event::CatalogWritten(result) => self.catalog.handle_write(result),
             Event::Finished => {}
         }
     }
@@ -543,7 +585,7 @@ impl Node for Store {
         if now >= self.next_heartbeat {
             self.run_heartbeat(now, effects);
         }
-        self.log.poll(now, self.watermark, &mut self.files, effects);
+        self.log.poll(now, self.get_frame_watermark(), &mut self.files, effects);
         self.streams.start_reads(effects);
         if std::mem::take(&mut self.is_repair_due)
             && let Some(view) = &self.view
@@ -552,7 +594,7 @@ impl Node for Store {
         }
         let mut deadline = self.repairer.poll(now, &mut self.bulk, &mut effects.sends);
         if self.unconfirmed.is_empty() {
-            self.bulk.poll(now, self.watermark, &mut self.files, effects);
+            self.bulk.poll(now, self.get_frame_watermark(), &mut self.files, effects);
             deadline = deadline.min(self.bulk.get_deadline());
         }
         if let Some((leader, _)) = self.leader

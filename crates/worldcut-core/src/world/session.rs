@@ -196,6 +196,12 @@ impl Context<'_> {
             {
                 return Ok(EventKind::Refused(Refusal::Replaced));
             }
+            // The client saw actions become durable that a cold start from old disks has lost.
+            Some((_, session))
+                if ack_seq >= session.next_seq && resume.is_some_and(|r| r.history != history) =>
+            {
+                return Ok(EventKind::Refused(Refusal::SessionExpired));
+            }
             Some(found) => *found,
             // An unknown session was either evicted, or undone with all its actions by a rollback.
             None if ack_seq > 0 || resume.is_some_and(|r| r.created <= connection.evicted) => {

@@ -7,6 +7,7 @@ use indicatif::HumanBytes;
 use serde_json::json;
 use worldcut_core::api::Game;
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::admin::RecoveryChoice;
 use worldcut_core::protocol::session::Principal;
 use worldcut_core::topology::MachineIndex;
 
@@ -65,8 +66,14 @@ pub(super) async fn run_admin_command(
         AdminCommand::Machine(command) => {
             run_machine_command(cluster, admin, options, command, build_game).await
         }
-        AdminCommand::Manager(ManagerCommand::Recover { survivors }) => {
-            recover_managers(cluster, admin, options, survivors).await
+        AdminCommand::Manager(ManagerCommand::Recover { survivors, accept_data_loss, history }) => {
+            let choice =
+                (accept_data_loss || history.is_some()).then_some(RecoveryChoice { history });
+            cluster.recover_managers(admin, &survivors, choice).await?;
+            cluster
+                .wait_until_running(&admin.with_progress(start_progress("loading shards")))
+                .await?;
+            print_summary(cluster, admin, options).await
         }
     }
 }
@@ -234,23 +241,6 @@ async fn run_machine_command(
     };
     let name = format_machine(machine);
     print_result(options, json!({"name": name}), format!("{verb} {name}."))
-}
-
-async fn recover_managers(
-    cluster: &Cluster,
-    admin: &AdminClient,
-    options: &Options,
-    mut survivors: Vec<NodeId>,
-) -> Result<()> {
-    if survivors.is_empty() {
-        for manager in cluster.get_topology().list_nodes(Role::Manager) {
-            survivors.extend(cluster.get_pid(manager)?.map(|_| manager));
-        }
-        ensure!(!survivors.is_empty(), "no local manager is running; name them with --survivors");
-    }
-    cluster.recover_managers(admin, &survivors).await?;
-    cluster.wait_until_running(&admin.with_progress(start_progress("loading shards"))).await?;
-    print_summary(cluster, admin, options).await
 }
 
 /// Prints the status without the table of nodes.

@@ -153,24 +153,6 @@ impl Cluster {
         Ok(())
     }
 
-    /// Restarts the local ones of `survivors` as the only voters, after the quorum is lost for good.
-    pub async fn recover_managers(&self, admin: &AdminClient, survivors: &[NodeId]) -> Result<()> {
-        let managers = self.list_role(Role::Manager);
-        if let Some(node) = survivors.iter().find(|node| !managers.contains(node)) {
-            bail!("{node} is not a manager of this cluster");
-        }
-        let local: Vec<_> = survivors.iter().copied().filter(|node| self.is_local(*node)).collect();
-        ensure!(!local.is_empty(), "no surviving manager runs from this directory");
-        if let Ok(status) = admin.with_timeout(QUORUM_PROBE_TIMEOUT).get_status().await
-            && !status.is_catalog_stale
-        {
-            bail!("the managers have a quorum, led by {}; nothing was changed", status.leader);
-        }
-        self.stop_nodes(&managers)?;
-        let names: Vec<_> = survivors.iter().map(NodeId::to_string).collect();
-        self.start_nodes_with(&local, &[format!("--forced-voters={}", names.join(","))])
-    }
-
     /// Migrates `object` to a shard of `server`, and returns a snapshot in which that is durable.
     pub async fn migrate_object(
         &self,

@@ -23,6 +23,7 @@ mod origin;
 mod ports;
 mod processes;
 mod quarantine;
+mod recovery;
 mod restart;
 mod splits;
 mod status;

@@ -34,6 +34,9 @@ use crate::protocol::Message;
 /// The time after a disk error before the manager tries to join again.
 const DISK_RETRY_DELAY: Duration = Duration::from_millis(500);
 
+/// Lets the wall clock outrun the terms that repeated recoveries skip.
+const RECOVERY_TERMS_PER_MS: u64 = 1 << 12;
+
 #[derive(Serialize, Deserialize)]
 enum PeerMessage {
     Raft(Box<Protobuf<raft::prelude::Message>>),
@@ -110,8 +113,13 @@ impl Consensus {
         }
         let image = Image::read_file(&*disk)?;
         let managers = config.topology.list_nodes(Role::Manager);
-        let image =
+        let mut image =
             image.unwrap_or_else(|| Image::new(managers, config.settings.manager.voter_count));
+        if survivors.as_ref().is_some_and(|survivors| survivors.first() == Some(&config.id)) {
+            // Running nodes ignore a term below one that they have seen, and an empty log has none.
+            let term = &mut image.hard_state.0.term;
+            *term = (*term).max(options.unix_time_ms * RECOVERY_TERMS_PER_MS);
+        }
         let mut rng = Pcg64Mcg::seed_from_u64(config.incarnation);
         let restart = Restart::new(config.id, rng.random(), image, Time::ZERO, survivors);
         Ok(Self {

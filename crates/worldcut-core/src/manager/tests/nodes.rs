@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crate::audit::Audit;
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, Role, ShardId};
+use crate::inventory::{CatalogCopy, Inventory};
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::control::{
@@ -96,7 +97,17 @@ impl FakeNode {
                     incarnation,
                     placement_version,
                     newest_known: self.newest_known,
-                    pins: self.placement.as_deref().map(Placement::get_pins),
+                    inventory: Some(Box::new(Inventory {
+                        catalog_copy: CatalogCopy {
+                            pins: self
+                                .placement
+                                .as_deref()
+                                .map(Placement::get_pins)
+                                .unwrap_or_default(),
+                            placement: self.placement.clone(),
+                        },
+                        epochs: BTreeMap::new(),
+                    })),
                     whole_groups: held.map(|(index, _)| index).collect(),
                     ..StoreStatus::default()
                 }))

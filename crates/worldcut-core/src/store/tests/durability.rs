@@ -183,7 +183,9 @@ fn a_new_replica_converges_under_load_and_the_retired_one_is_emptied() {
 
     cluster.change_placement(|placement| placement.groups[0].retiring.clear());
     cluster.assert_replicas_converge();
-    assert!(cluster.get_status(0).disk_bytes < 200);
+    let files = cluster.disks[0].list_files().unwrap();
+    let (_, catalog_bytes) = files.iter().find(|(name, _)| name == "pins").unwrap();
+    assert!(cluster.get_status(0).disk_bytes - catalog_bytes < 200);
     let status = cluster.get_status(3);
     assert!((1..status.written_bytes).contains(&status.repaired_bytes), "{status:?}");
 }

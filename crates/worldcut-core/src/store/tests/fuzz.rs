@@ -34,13 +34,14 @@ fn rewrite_first_frame(file: &mut Vec<u8>, version: u8, change: impl FnOnce(&mut
     file.splice(..end, crc32c::crc32c(&prefix).to_le_bytes().into_iter().chain(prefix));
 }
 
-/// Copies `disk`, with `change` applied to the file at `index` modulo the file count.
+/// Copies `disk`, with `change` applied to the file of frames at `index` modulo the file count.
 fn copy_disk(
     disk: &MemoryDisk,
     index: usize,
     change: impl FnOnce(&mut Vec<u8>),
 ) -> Arc<MemoryDisk> {
-    let (copy, files) = (disk.clone(), disk.list_files().unwrap());
+    let (copy, mut files) = (disk.clone(), disk.list_files().unwrap());
+    files.retain(|(name, _)| name != "pins");
     let (name, length) = &files[index % files.len()];
     let mut bytes = disk.read_at(name, 0, *length as usize).unwrap();
     change(&mut bytes);

@@ -137,7 +137,7 @@ fn the_pins_survive_a_power_loss_and_an_older_placement() {
     cluster.run_for(SECOND);
     cluster.disks[0].lose_power();
     cluster.start_store(0);
-    assert_eq!(cluster.get_status(0).pins, Some(expected));
+    assert_eq!(cluster.get_status(0).inventory.unwrap().catalog_copy.pins, expected);
 }
 
 #[test]

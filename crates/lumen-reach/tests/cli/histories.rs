@@ -1,0 +1,112 @@
+//! Recoveries and forks: no durable action is lost unless an operator has chosen that.
+
+use serde_json::Value;
+
+use crate::support::{TestCluster, copy_directory, wait_until};
+
+fn start_cluster() -> TestCluster {
+    TestCluster::start("--no-restart --set cluster.machines=3")
+}
+
+fn start_nodes(cluster: &TestCluster, is_target: impl Fn(&Value) -> bool) {
+    for node in cluster.list_nodes().iter().filter(|node| is_target(node)) {
+        cluster.run_command(&format!("node start {}", node["name"].as_str().unwrap()));
+    }
+}
+
+fn cut_power(cluster: &TestCluster, is_target: impl Fn(&Value) -> bool) {
+    cluster.kill_nodes(|node| is_target(node) && !node["pid"].is_null());
+    wait_until(|| cluster.list_nodes().iter().all(|it| !is_target(it) || it["pid"].is_null()));
+}
+
+fn is_on_last_machine(node: &Value) -> bool {
+    node["machine"] == "machine-2"
+}
+
+/// Returns a cluster in which only a machine that missed a payment runs, and the payee.
+fn start_outdated_machine() -> (TestCluster, Value) {
+    let cluster = start_cluster();
+    let [payer, payee] = cluster.find_characters();
+    wait_until(|| cluster.run_json("status")["warnings"].as_array().unwrap().is_empty());
+    cut_power(&cluster, is_on_last_machine);
+    cluster.connect_player(&payer).pay_durably(&payee, 4);
+    cut_power(&cluster, |_| true);
+    start_nodes(&cluster, is_on_last_machine);
+    (cluster, payee)
+}
+
+#[test]
+fn a_recovery_without_enough_stores_changes_nothing() {
+    let (cluster, payee) = start_outdated_machine();
+    cluster.expect_error("manager recover", "may be only on store-0, store-1");
+    cluster.run_command("up --detach --no-restart");
+    assert_eq!(cluster.get_gold_gain(&payee), 4);
+}
+
+#[test]
+fn an_operator_can_give_up_what_only_lost_disks_had() {
+    let (cluster, payee) = start_outdated_machine();
+    for store in ["store-0", "store-1"] {
+        std::fs::remove_dir_all(cluster.get_directory().join("data").join(store)).unwrap();
+        cluster.run_command(&format!("node start {store}"));
+    }
+    cluster.expect_error("manager recover", "--accept-data-loss");
+    cluster.run_command("manager recover --accept-data-loss");
+    assert_eq!(cluster.get_gold_gain(&payee), 0);
+}
+
+#[test]
+fn restores_connections_and_the_last_payment_outlive_every_catalog_twice() {
+    let cluster = start_cluster();
+    let [payer, payee] = cluster.find_characters();
+    let id = cluster.run_json("snapshot create")["id"].take();
+    let restore_command = format!("up --detach --no-restart --restore {id}");
+    cluster.run_command(&restore_command);
+    for _ in 0..2 {
+        cluster.connect_player(&payer).pay_durably(&payee, 2);
+        cut_power(&cluster, |node| node["role"] == "manager");
+        for index in 0..3 {
+            let directory = cluster.get_directory().join(format!("data/manager-{index}"));
+            std::fs::remove_dir_all(directory).unwrap();
+        }
+        cluster.run_command("manager recover --survivors manager-0,manager-1,manager-2");
+    }
+    cluster.run_command(&restore_command);
+    cluster.connect_player(&payer).pay_durably(&payee, 1);
+    assert_eq!(cluster.get_gold_gain(&payee), 5);
+}
+
+#[test]
+fn a_late_store_that_proves_a_fork_stops_the_world_until_its_branch_is_chosen() {
+    let cluster = start_cluster();
+    let [payer, payee] = cluster.find_characters();
+    let [data, images] = ["data", "images"].map(|name| cluster.get_directory().join(name));
+    cluster.run_command("down");
+    copy_directory(&data, &images);
+    cluster.run_command("up --detach --no-restart");
+    cluster.connect_player(&payer).pay_durably(&payee, 4);
+    cluster.run_command("down");
+    for node in ["manager-0", "manager-1", "manager-2", "store-0", "store-1"] {
+        std::fs::remove_dir_all(data.join(node)).unwrap();
+        std::fs::rename(images.join(node), data.join(node)).unwrap();
+    }
+    start_nodes(&cluster, |node| node["name"] != "store-2");
+    cluster.connect_player(&payer).pay_durably(&payee, 10);
+
+    cluster.run_command("node start store-2");
+    let mut late_history = None;
+    wait_until(|| {
+        let status = cluster.run_json("status");
+        let branches = status["reason"].as_str().unwrap_or_default().split("history ");
+        let late_branch = branches.into_iter().find(|branch| branch.contains("on store-2"));
+        late_history = late_branch.map(|branch| branch[..16].to_owned());
+        late_history.is_some() && status["reason"].to_string().contains("store-0, store-1")
+    });
+    cluster.run_command(&format!("manager recover --history {}", late_history.unwrap()));
+    assert_eq!(cluster.get_gold_gain(&payee), 4);
+    let snapshots = cluster.run_json("snapshot list");
+    let mut snapshots = snapshots.as_array().unwrap().iter();
+    let abandoned = snapshots.find(|it| it["name"].to_string().contains("abandoned")).unwrap();
+    cluster.run_command(&format!("snapshot restore --yes {}", abandoned["id"]));
+    assert_eq!(cluster.get_gold_gain(&payee), 10);
+}

@@ -1,0 +1,62 @@
+//! What a store knows of the catalog. It outlives the managers' logs, and exposes a stale one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Epoch, ShardId};
+use crate::lineage::Lineage;
+use crate::placement::{Pins, Placement};
+
+/// The part of a store's status that a leader of another history, or of none, needs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub catalog_copy: CatalogCopy,
+    /// The newest epochs to which the store has a whole path, for each shard.
+    pub epochs: BTreeMap<ShardId, Vec<Epoch>>,
+}
+
+/// The part of the catalog that a store keeps on its disk.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CatalogCopy {
+    pub pins: Pins,
+    /// `None` on an empty disk, and on one of format 1.
+    pub placement: Option<Arc<Placement>>,
+}
+
+impl CatalogCopy {
+    pub fn get_lineage(&self) -> Option<&Lineage> {
+        self.placement.as_ref().map(|placement| &placement.lineage)
+    }
+
+    /// Compares a store that has this copy, and knows that snapshot `complete` is, with `other`.
+    pub fn compare(&self, complete: Epoch, other: &Lineage) -> Relation {
+        Relation::between(self.get_lineage().unwrap_or(other), complete, other)
+    }
+}
+
+/// How one node's knowledge relates to another lineage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// The other lineage accounts for every snapshot that the node knows to be complete.
+    Covered,
+    /// The node knows that the other lineage's current history has ended.
+    Newer,
+    /// Each has a history or a snapshot that the other lacks.
+    Diverged,
+}
+
+impl Relation {
+    /// Compares a node that has `lineage`, and knows that snapshot `complete` is, with `other`.
+    pub fn between(lineage: &Lineage, complete: Epoch, other: &Lineage) -> Self {
+        let other_id = other.get_current().id;
+        if lineage.get_current().id != other_id && lineage.find_history(other_id).is_some() {
+            return Self::Newer;
+        }
+        // During a restore, `complete` is the restored snapshot and not the highest.
+        let ends = lineage.list_histories().iter().filter_map(|history| history.end);
+        let highest = ends.map(|(_, epoch)| epoch).fold(complete, Epoch::max);
+        if other.contains(lineage.locate(highest)) { Self::Covered } else { Self::Diverged }
+    }
+}

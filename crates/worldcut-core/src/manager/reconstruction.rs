@@ -1,0 +1,193 @@
+//! Starts the generation that follows `manager recover`, or an operator's choice between forks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::branches::{Branch, Branches};
+use super::catalog::{Catalog, Change, Hold, KeptSnapshot};
+use super::failover::{Targets, assign_lost_shards};
+use super::join_names;
+use super::leader::Observations;
+use super::recovery::{Obstacle, build_initial_placement, list_live_servers, start_generation};
+use crate::ids::{Epoch, Generation, NodeId, Role};
+use crate::lineage::Cause;
+use crate::placement::Placement;
+use crate::protocol::admin::{RecoveryChoice, SnapshotInfo};
+use crate::protocol::control::StoreStatus;
+use crate::settings::Settings;
+use crate::topology::Topology;
+
+/// A recovery skips this many generations and placement versions, in case the lost managers used
+/// some that no surviving node has seen.
+const SKIPPED_GENERATIONS: Generation = 16;
+const SKIPPED_VERSIONS: u64 = 1 << 20;
+
+/// Says whether the stores alone would let a recovery finish. A tool asks this first, because
+/// forcing a quorum overwrites the logs of managers that return later.
+///
+/// # Errors
+/// With what may be lost, or with the branches among which an operator must choose.
+pub fn check_recovery(
+    topology: &Arc<Topology>,
+    settings: &Settings,
+    statuses: &BTreeMap<NodeId, StoreStatus>,
+    choice: Option<RecoveryChoice>,
+) -> Result<(), String> {
+    let empty = Branch::new(build_empty_placement(topology, settings), (0, 0));
+    let branches = Branches::new(empty, statuses.iter().map(|(store, status)| (*store, status)));
+    select_branch(&branches, choice, false).map(drop)
+}
+
+fn build_empty_placement(topology: &Arc<Topology>, settings: &Settings) -> Placement {
+    Placement { generation: 0, version: 0, ..build_initial_placement(topology, settings) }
+}
+
+pub fn collect_branches<'a>(observed: &'a Observations, catalog: &Catalog) -> Branches<'a> {
+    let Observations { config, health, .. } = observed;
+    let placement = catalog.placement.as_deref().cloned();
+    let placement =
+        placement.unwrap_or_else(|| build_empty_placement(&config.topology, &config.settings));
+    let stores = health.stores.iter().filter(|(store, _)| health.is_up(**store));
+    Branches::new(
+        Branch::new(placement, (catalog.get_generation(), catalog.newest.id)),
+        stores.map(|(store, record)| (*store, &record.status)),
+    )
+}
+
+fn select_branch<'a>(
+    branches: &'a Branches,
+    choice: Option<RecoveryChoice>,
+    is_forked: bool,
+) -> Result<(&'a Branch, Cause), String> {
+    // The store that proved a fork may have stopped again.
+    let proven = if is_forked { Err(branches.describe_fork()) } else { branches.find_proven() };
+    match (proven, choice) {
+        (Ok(branch), None | Some(RecoveryChoice { history: None })) => {
+            Ok((branch, Cause::Recovery))
+        }
+        (Err(reason), None) => Err(reason),
+        (_, Some(choice)) => Ok((branches.find_chosen(choice.history)?, Cause::Fork)),
+    }
+}
+
+/// The lost managers may have committed more than the catalog has, so the world continues from the
+/// newest snapshot that the stores hold.
+pub fn plan_generation(
+    observed: &Observations,
+    catalog: &Catalog,
+    choice: Option<RecoveryChoice>,
+) -> Result<Vec<Change>, Obstacle> {
+    let (health, topology) = (&observed.health, observed.get_topology());
+    let has_reported = |node: NodeId| match node.role {
+        Role::Server => health.is_up(node),
+        Role::Store => health.is_up(node) && health.stores[&node].status.inventory.is_some(),
+        _ => true,
+    };
+    let missing = Vec::from_iter(topology.nodes.keys().filter(|node| !has_reported(**node)));
+    let waiting = Obstacle::Waiting(format!("waiting for {}", join_names(&missing)));
+    if !missing.is_empty() && health.clock < 2 * health.timeout {
+        return Err(waiting);
+    }
+    let branches = collect_branches(observed, catalog);
+    let (branch, cause) =
+        select_branch(&branches, choice, catalog.is_forked).map_err(Obstacle::Blocked)?;
+    let mut next = build_placement(observed, catalog, &branches, branch, cause);
+    let roster = list_live_servers(&next.topology, health);
+    next.members = roster.list_members(health, next.version);
+    if next.members.is_empty() {
+        return Err(waiting);
+    }
+    assign_lost_shards(&mut next, &BTreeSet::new(), &Targets::new(), catalog);
+    let description = match cause {
+        Cause::Fork => format!("an operator chose history {}", branch.get_id()),
+        _ => "an operator ran `manager recover`".into(),
+    };
+    let mut changes = start_generation(catalog, observed.unix_time_ms, next, &roster, description);
+    let (id, generation) = (branch.snapshot, branch.generation);
+    let base = catalog.find_snapshot(id).cloned();
+    changes.push(Change::SetBase(base.unwrap_or(SnapshotInfo {
+        id,
+        generation,
+        ..Default::default()
+    })));
+    changes.extend(adopt_snapshots(catalog, &branches, branch, cause));
+    Ok(changes)
+}
+
+/// Returns the placement that continues `branch`, without its members.
+fn build_placement(
+    observed: &Observations,
+    catalog: &Catalog,
+    branches: &Branches,
+    branch: &Branch,
+    cause: Cause,
+) -> Placement {
+    let health = &observed.health;
+    let mut next = Placement { base: branch.snapshot, handoff: None, ..branch.placement.clone() };
+    next.topology = update_addresses(&next.topology, observed.get_topology());
+    if branch.snapshot != catalog.newest.id || cause == Cause::Fork {
+        // The data may be on other stores, so none discards anything until the groups are whole.
+        for group in &mut next.groups {
+            let stores = next.topology.list_nodes(Role::Store);
+            group.retiring = stores.filter(|store| !group.stores.contains(store)).collect();
+        }
+    }
+    let servers = health.servers.values().map(|record| &record.status);
+    let servers = servers.map(|it| (it.generation, it.epoch, it.placement_version));
+    let stores = health.stores.values().map(|record| &record.status);
+    let stores = stores.map(|it| (it.newest_known.0, it.newest_known.1, it.placement_version));
+    let placements = branches.branches.iter().map(|branch| &branch.placement);
+    let placements = Vec::from_iter(placements.chain(catalog.placement.as_deref()));
+    let known = placements.iter().map(|it| (it.generation, it.first_epoch, it.version));
+    for (generation, epoch, version) in servers.chain(stores).chain(known) {
+        next.generation = next.generation.max(generation + SKIPPED_GENERATIONS);
+        next.first_epoch = next.first_epoch.max(epoch).max(catalog.highest_epoch);
+        next.version = next.version.max(version + SKIPPED_VERSIONS);
+    }
+    placements.iter().for_each(|placement| next.lineage.merge(&placement.lineage));
+    // An open end accepts whatever a store that returns later knows of that history.
+    branches.branches.iter().for_each(|branch| next.lineage.set_end(branch.get_id(), None));
+    if cause == Cause::Recovery {
+        next.lineage.set_end(branch.get_id(), Some((branch.generation, branch.snapshot)));
+    }
+    observed.author.begin_history(&mut next, cause);
+    next
+}
+
+/// Returns `saved` with the addresses at which its machines and nodes are in `current`.
+fn update_addresses(saved: &Topology, current: &Topology) -> Arc<Topology> {
+    let mut topology = saved.clone();
+    for (index, machine) in &mut topology.machines {
+        machine.clone_from(current.machines.get(index).unwrap_or(&saved.machines[index]));
+    }
+    for (node, address) in &mut topology.nodes {
+        let moved = current.nodes.get(node).filter(|it| it.machine == address.machine);
+        address.clone_from(moved.unwrap_or(&saved.nodes[node]));
+    }
+    Arc::new(topology)
+}
+
+/// Keeps the snapshots that `chosen` had pinned, and the last one of each branch that is given up.
+/// Why each was kept is lost, so only an operator removes them.
+fn adopt_snapshots(
+    catalog: &Catalog,
+    branches: &Branches,
+    chosen: &Branch,
+    cause: Cause,
+) -> Vec<Change> {
+    let keep = |prefix: &str, id: Epoch| {
+        let info = SnapshotInfo { id, name: Some(format!("{prefix}-{id}")), ..Default::default() };
+        Change::Keep(KeptSnapshot { info, hold: Hold::Manual })
+    };
+    let pins = &chosen.pins.snapshots;
+    let is_released = |id: &&Epoch| cause == Cause::Recovery && !pins.contains(id);
+    let released = catalog.kept.keys().filter(is_released).map(|id| Change::Release(*id));
+    let unknown = pins.iter().filter(|id| !catalog.kept.contains_key(id));
+    let abandoned = branches.branches.iter().filter(|branch| {
+        branch.snapshot != chosen.snapshot && branches.find_chosen(Some(branch.get_id())).is_ok()
+    });
+    released
+        .chain(unknown.map(|id| keep("recovered", *id)))
+        .chain(abandoned.map(|branch| keep("abandoned", branch.snapshot)))
+        .collect()
+}

@@ -1,0 +1,85 @@
+//! `manager recover`: a new quorum after the old one is lost, and the choice between forks.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail, ensure};
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::manager::check_recovery;
+use worldcut_core::protocol::admin::RecoveryChoice;
+
+use super::Cluster;
+use crate::admin::AdminClient;
+
+const QUORUM_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long stores get to read their archives, if they have just been started.
+const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Cluster {
+    /// Restarts the local ones of `survivors` as the only voters, after the quorum is lost for good.
+    /// By default they are the running local managers. Without a `choice`, it changes nothing
+    /// unless the stores prove that no durable action would be lost.
+    pub async fn recover_managers(
+        &self,
+        admin: &AdminClient,
+        survivors: &[NodeId],
+        choice: Option<RecoveryChoice>,
+    ) -> Result<()> {
+        match admin.with_timeout(QUORUM_PROBE_TIMEOUT).get_status().await {
+            Ok(status) if status.is_recovery_pending => {}
+            Ok(status) if !status.is_catalog_stale => {
+                bail!("the managers have a quorum, led by {}; nothing was changed", status.leader)
+            }
+            _ => self.force_quorum(admin, survivors.to_vec(), choice).await?,
+        }
+        match choice {
+            Some(choice) => admin.finish_recovery(choice).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn force_quorum(
+        &self,
+        admin: &AdminClient,
+        mut survivors: Vec<NodeId>,
+        choice: Option<RecoveryChoice>,
+    ) -> Result<()> {
+        let managers = self.list_role(Role::Manager);
+        if let Some(node) = survivors.iter().find(|node| !managers.contains(node)) {
+            bail!("{node} is not a manager of this cluster");
+        }
+        if survivors.is_empty() {
+            for manager in &managers {
+                survivors.extend(self.get_pid(*manager)?.map(|_| manager));
+            }
+            ensure!(
+                !survivors.is_empty(),
+                "no local manager is running; name them with --survivors"
+            );
+        }
+        let local: Vec<_> = survivors.iter().copied().filter(|node| self.is_local(*node)).collect();
+        ensure!(!local.is_empty(), "no surviving manager runs from this directory");
+        self.wait_for_stores(admin, choice).await?;
+        self.stop_nodes(&managers)?;
+        let names: Vec<_> = survivors.iter().map(NodeId::to_string).collect();
+        self.start_nodes_with(&local, &[format!("--forced-voters={}", names.join(","))])
+    }
+
+    async fn wait_for_stores(
+        &self,
+        admin: &AdminClient,
+        choice: Option<RecoveryChoice>,
+    ) -> Result<()> {
+        let (topology, settings) = (self.get_topology(), self.config.get_settings());
+        let (start, mut statuses) = (Instant::now(), BTreeMap::new());
+        loop {
+            let stores = topology.list_nodes(Role::Store);
+            let missing = Vec::from_iter(stores.filter(|store| !statuses.contains_key(store)));
+            statuses.extend(admin.poll_stores(&missing).await);
+            let result = check_recovery(&topology, settings, &statuses, choice);
+            if result.is_ok() || missing.is_empty() || start.elapsed() > STORE_TIMEOUT {
+                return result.map_err(|reason| anyhow!("nothing was changed: {reason}"));
+            }
+        }
+    }
+}
