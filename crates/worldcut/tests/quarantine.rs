@@ -20,6 +20,7 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// With this, a starved server adds no rollback of its own.
 const LONG_FAILURE_TIMEOUT_MS: u64 = 12_000;
+const OBJECT_COUNT: usize = 200;
 
 #[derive(Serialize, Deserialize, Message)]
 #[worldcut(tag = 1)]
@@ -36,12 +37,19 @@ struct Schedule {
 fn fail(_: &mut Context, Fail { mode }: Fail) -> Outcome<Fail> {
     match mode.as_str() {
         "abort" => std::process::abort(),
+        "exit" => std::process::exit(3),
+        "kill" => panic!("{:?}", signal_hook::low_level::raise(signal_hook::consts::SIGKILL)),
         "overflow" => panic!("returned {}", recurse(0)),
         "hang" => loop {
             std::thread::sleep(Duration::from_secs(1));
         },
         _ => panic!("a deliberate panic"),
     }
+}
+
+fn schedule(context: &mut Context, Schedule { mode }: Schedule) -> Outcome<Schedule> {
+    context.start_timer(40, Fail { mode });
+    context.reply(())
 }
 
 fn recurse(depth: u64) -> u64 {
@@ -51,10 +59,15 @@ fn recurse(depth: u64) -> u64 {
 fn register_game(game: &mut Game) {
     game.add_action("fail", fail);
     game.add_default_handler(fail);
-    game.add_action("schedule", |context, Schedule { mode }| {
-        context.start_timer(40, Fail { mode });
+    game.add_action("schedule", schedule);
+    // One timer on each of many objects.
+    game.add_action("spread", |context, Schedule { mode }| {
+        for _ in 0..OBJECT_COUNT {
+            context.create_object("chest", Schedule { mode: mode.clone() })?;
+        }
         context.reply(())
     });
+    game.add_default_handler(schedule);
 }
 
 /// Returns the error code of the action's durable result, or "ok".
@@ -85,10 +98,10 @@ impl<'a> Fixture<'a> {
     }
 }
 
-async fn wait_for_quarantine(admin: &AdminClient) {
+async fn wait_for_warning(admin: &AdminClient, expected: &str) {
     loop {
         let warnings = admin.get_status().await.map(|status| status.warnings).unwrap_or_default();
-        if warnings.iter().any(|warning| warning.contains("quarantined")) {
+        if warnings.iter().any(|warning| warning.contains(expected)) {
             return;
         }
         tokio::time::sleep(POLL_PERIOD).await;
@@ -114,13 +127,25 @@ async fn check_saved_timer(
 ) -> Result<()> {
     ensure!(perform_action(&client, "fail", "panic").await? == "internal");
     ensure!(perform_action(&client, "schedule", mode).await? == "ok");
-    wait_for_quarantine(&admin).await;
+    wait_for_warning(&admin, "quarantined").await;
     ensure!(perform_action(&client, "fail", mode).await? == "quarantined");
     ensure!(perform_action(&client, "schedule", mode).await? == "ok");
     let rollbacks = admin.get_status().await?.rollbacks;
     ensure!(rollbacks.len() == rollback_count, "expected {rollback_count}, found {rollbacks:?}");
     let path = cluster.get_data_directory(wait_for_exit(cluster).await?).join("fatal-handler");
     ensure!(std::fs::read(path)?.is_empty(), "a patched build would report the handler again");
+    Ok(())
+}
+
+/// The client's own object has no timer, and its result is durable only if snapshots complete again.
+async fn check_many_timers(
+    Fixture { cluster, admin, client }: Fixture<'_>,
+    mode: &str,
+) -> Result<()> {
+    cluster.start_supervisor(None)?;
+    ensure!(perform_action(&client, "spread", mode).await? == "ok");
+    wait_for_warning(&admin, "on all objects").await;
+    ensure!(perform_action(&client, "fail", mode).await? == "quarantined");
     Ok(())
 }
 
@@ -132,7 +157,7 @@ async fn check_report_after_restart(Fixture { cluster, admin, client }: Fixture<
     wait_for_exit(cluster).await?;
     drop(client);
     cluster.start_all()?;
-    wait_for_quarantine(&admin).await;
+    wait_for_warning(&admin, "quarantined").await;
     Ok(())
 }
 
@@ -160,16 +185,23 @@ fn main() -> ExitCode {
         return worldcut::run_cli(register_game);
     }
     // A handler that blocks is told from a starved server only when it blocks a second one.
-    let mut trials =
-        Vec::from([("abort", 1), ("overflow", 1), ("hang", 2)].map(|(mode, count)| {
+    let mut trials = Vec::from([("abort", 1), ("exit", 1), ("overflow", 1), ("hang", 2)].map(
+        |(mode, count)| {
             Trial::test(format!("a_saved_{mode}_is_quarantined_by_rollback_{count}"), move || {
                 run_test(LONG_FAILURE_TIMEOUT_MS, async |it| {
                     check_saved_timer(it, mode, count).await
                 })
             })
-        }));
+        },
+    ));
     trials.push(Trial::test("without_a_leader_the_restarted_server_reports_the_handler", || {
         run_test(2_000, check_report_after_restart)
+    }));
+    trials.extend(["abort", "kill"].map(|mode| {
+        Trial::test(
+            format!("a_timer_that_ends_in_{mode}_is_quarantined_on_all_objects"),
+            move || run_test(LONG_FAILURE_TIMEOUT_MS, async |it| check_many_timers(it, mode).await),
+        )
     }));
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }

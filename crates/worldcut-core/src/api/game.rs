@@ -57,7 +57,8 @@ pub struct Game {
     /// By message tag, then by kind; `None` matches every kind.
     handlers: Map<u32, Vec<(Option<&'static str>, MessageHandler)>>,
     continuations: Map<u32, Continuation>,
-    tick_handlers: Map<&'static str, TickHandler>,
+    /// By kind, each with its [`HandlerId::tag`].
+    tick_handlers: Map<&'static str, (u32, TickHandler)>,
     pub(crate) systems: Vec<System>,
     has_allowed_splits: bool,
     pub(crate) genesis: Option<ZoneFunction>,
@@ -210,7 +211,8 @@ impl Game {
         kind: &'static str,
         handler: impl Fn(&mut Context) -> Result<()> + Send + Sync + 'static,
     ) {
-        let is_new = self.tick_handlers.insert(kind, Box::new(handler)).is_none();
+        let tag = HandlerId::compute_tick_tag(kind);
+        let is_new = self.tick_handlers.insert(kind, (tag, Box::new(handler))).is_none();
         assert!(is_new, "the tick handler of {kind} is registered twice");
     }
 
@@ -397,7 +399,7 @@ impl Game {
 
     pub(crate) fn run_tick_handler(&self, context: &mut Context) -> Result<()> {
         let handler = self.tick_handlers.get(context.get_kind());
-        handler.map_or(Ok(()), |handler| context.call_game(HandlerId::TICK_TAG, handler))
+        handler.map_or(Ok(()), |(tag, handler)| context.call_game(*tag, handler))
     }
 
     pub(crate) fn convert_to_json(&self, value: Typed) -> Result<Vec<u8>> {

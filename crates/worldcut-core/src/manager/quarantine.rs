@@ -1,24 +1,35 @@
 //! Maintains the placement's list of [quarantined](crate::quarantine) handlers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::catalog::{Change, edit_placement};
 use super::health::Health;
 use super::leader::View;
-use crate::ids::Incarnation;
+use crate::ids::{Incarnation, Tick};
 use crate::quarantine::{HandlerId, HandlerReport, Verdict};
 
 /// A server repeats its report of a stall well within this many failure timeouts.
 const STALL_EXPIRY_FACTOR: u32 = 2;
+/// A handler that has been fatal on this many objects is quarantined on all.
+const FATAL_OBJECT_COUNT: usize = 3;
+/// A kill interrupts whichever handler is running. But a rollback replays a fatal one, so that
+/// ends this many processes on the same object, within [`MAX_REPLAY_TICKS`] of the world's time.
+const FATAL_INTERRUPTION_COUNT: usize = 3;
+const MAX_REPLAY_TICKS: Tick = 20;
+const MAX_REMEMBERED_INTERRUPTIONS: usize = 4096;
 
 #[derive(Default)]
 pub struct Quarantine {
-    /// The handlers that have been fatal under this leader, which then releases none. Until a
-    /// snapshot completes, each rollback makes the build look new again.
+    /// The handlers that have been fatal under this leader, which then releases none by itself.
+    /// Until a snapshot completes, each rollback makes the build look new again.
     pub fatal_handlers: BTreeSet<HandlerId>,
     /// The last report of each handler that has stalled a server.
     stalls: BTreeMap<HandlerId, Stall>,
+    /// Newest first, with one for each process.
+    interruptions: VecDeque<(HandlerId, Tick, Incarnation)>,
+    /// The placement's list at the last review.
+    last_quarantined: BTreeSet<HandlerId>,
 }
 
 struct Stall {
@@ -34,6 +45,16 @@ impl Quarantine {
         self.stalls.retain(|_, stall| health.clock < stall.expiry);
         let is_fatal = match report.verdict {
             Verdict::Fatal => true,
+            Verdict::Interrupted { tick } => {
+                if !self.interruptions.contains(&(handler, tick, incarnation)) {
+                    self.interruptions.push_front((handler, tick, incarnation));
+                    self.interruptions.truncate(MAX_REMEMBERED_INTERRUPTIONS);
+                }
+                let replays = self.interruptions.iter().filter(|(other, other_tick, _)| {
+                    *other == handler && other_tick.abs_diff(tick) <= MAX_REPLAY_TICKS
+                });
+                replays.count() >= FATAL_INTERRUPTION_COUNT
+            }
             Verdict::Stalled { .. } if health.is_timeout_extended() => false,
             // When a handler blocks a shard's heir, the last owner has reported a second timeout.
             Verdict::Stalled { timeout_count } => {
@@ -49,22 +70,36 @@ impl Quarantine {
         self.fatal_handlers.contains(&handler)
     }
 
-    /// Adds a handler that a server reports as fatal, or releases them all once every owner has a
-    /// new build. The same build would only run a fatal timer again.
+    /// Adds the handlers that are known to be fatal, or releases all but an operator's once every
+    /// owner has a new build. The same build would only run a fatal timer again.
     pub fn plan_change(&mut self, view: View) -> Option<Change> {
         let View { placement, health, .. } = view;
+        for released in self.last_quarantined.difference(&placement.quarantined) {
+            self.fatal_handlers.remove(released);
+        }
+        self.last_quarantined.clone_from(&placement.quarantined);
         self.fatal_handlers
             .extend(health.servers.values().filter_map(|it| it.status.fatal_handler));
-        if let Some(&handler) = self.fatal_handlers.difference(&placement.quarantined).next() {
-            tracing::error!("quarantining {handler}, which hung or aborted a server");
-            return Some(edit_placement(placement, |next| _ = next.quarantined.insert(handler)));
+
+        let mut quarantined = &placement.quarantined | &self.fatal_handlers;
+        for &HandlerId { tag, .. } in self.fatal_handlers.difference(&placement.quarantined) {
+            let fatal =
+                quarantined.iter().filter(|it| it.tag == tag && it.object < HandlerId::ALL_OBJECTS);
+            if fatal.count() >= FATAL_OBJECT_COUNT {
+                quarantined.insert(HandlerId { object: HandlerId::ALL_OBJECTS, tag });
+            }
         }
-        let is_released = !placement.quarantined.is_empty()
+        let is_released = !quarantined.is_empty()
             && self.fatal_handlers.is_empty()
             && placement.shards.iter().all(|shard| {
                 let status = health.get_member_status(placement, shard.server);
                 status.is_some_and(|status| status.has_new_build)
             });
-        is_released.then(|| edit_placement(placement, |next| next.quarantined.clear()))
+        quarantined.retain(|it| !is_released || it.object == HandlerId::ALL_OBJECTS_BY_OPERATOR);
+        for handler in quarantined.difference(&placement.quarantined) {
+            tracing::error!("quarantining {handler}, which hung or ended a server");
+        }
+        (quarantined != placement.quarantined)
+            .then(|| edit_placement(placement, |next| next.quarantined = quarantined))
     }
 }

@@ -109,10 +109,10 @@ impl Executor {
 
     /// Publishes that game code is about to run, unless it is quarantined.
     pub fn enter_handler(&self, handler: HandlerId) -> Result<()> {
-        if self.quarantined.contains(&handler) {
+        if handler.is_quarantined(&self.quarantined) {
             return Err(Error::new(Error::QUARANTINED, format!("{handler} is quarantined")));
         }
-        self.probe.enter_handler(handler);
+        self.probe.enter_handler(handler, self.tick);
         Ok(())
     }
 

@@ -11,6 +11,7 @@ use worldcut_core::server::Server;
 use worldcut_core::topology::Topology;
 
 use super::Cluster;
+use super::supervisor::share_probe;
 use crate::admin::AdminClient;
 use crate::runtime::{block_on, start_watchdog};
 
@@ -24,6 +25,8 @@ impl Cluster {
         let timeout = config.settings.failure.get_timeout() * 3 / 4;
         let NodeConfig { id, incarnation, .. } = *config;
         let (probe, credentials) = (server.get_probe(), self.credentials.clone());
+        share_probe(&probe)
+            .unwrap_or_else(|error| tracing::warn!("cannot share the probe: {error}"));
         let send_report = move |handler, verdict| {
             let topology = probe.get_topology().context("the server has no placement")?;
             block_on(async {

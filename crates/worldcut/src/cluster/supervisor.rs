@@ -1,7 +1,9 @@
 //! Restarts crashed nodes.
 //!
-//! A supervisor watches lock files, not its own children. So it holds no state, nodes outlive it,
-//! and a new one can take over at any time.
+//! A supervisor watches lock files, not its own children. So nodes outlive it, and a new one can
+//! take over at any time.
+
+mod probes;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -9,11 +11,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
-use worldcut_core::ids::NodeId;
+use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::topology::MachineIndex;
 
+use self::probes::Probes;
+pub(super) use self::probes::share_probe;
 use super::Cluster;
 use super::lock::terminate_holders;
+use crate::runtime::block_on;
 
 /// Asks a supervisor to exit and leave its nodes running.
 pub(crate) const RELEASE_SIGNAL: Signal = Signal::USR1;
@@ -28,6 +33,7 @@ pub(crate) struct Supervisor {
     restarts_nodes: bool,
     /// For each node, its last restart and the least time until the next one.
     backoffs: BTreeMap<NodeId, (Instant, Duration)>,
+    probes: Probes,
 }
 
 impl Supervisor {
@@ -39,7 +45,13 @@ impl Supervisor {
     ) -> Result<Self> {
         let name = get_supervisor_name(machine);
         ensure!(cluster.get_lock(&name).acquire()?, "another process is already the {name}");
-        Ok(Self { cluster, machine, restarts_nodes, backoffs: BTreeMap::new() })
+        Ok(Self {
+            cluster,
+            machine,
+            restarts_nodes,
+            backoffs: BTreeMap::new(),
+            probes: Probes::default(),
+        })
     }
 
     /// Restarts the nodes that have crashed. Returns false once an operator has stopped all nodes.
@@ -53,11 +65,25 @@ impl Supervisor {
         let mut nodes = self.cluster.list_nodes(self.machine)?;
         nodes.retain(|node| !self.is_stopped(*node));
         for &node in &nodes {
-            if self.restarts_nodes && self.cluster.get_pid(node)?.is_none() {
+            let pid = self.cluster.get_pid(node)?;
+            if node.role == Role::Server {
+                self.report_interrupted_handler(node, pid);
+            }
+            if self.restarts_nodes && pid.is_none() {
                 self.restart_node(node).unwrap_or_else(|error| tracing::error!(%node, "{error:#}"));
             }
         }
         Ok(!nodes.is_empty())
+    }
+
+    fn report_interrupted_handler(&mut self, server: NodeId, pid: Option<u32>) {
+        let Some(report) = self.probes.update_server(server, pid) else { return };
+        tracing::warn!(node = %server, "ended while running {}", report.handler);
+        let cluster = self.cluster.clone();
+        // The request fails unless the leader blames the handler, and it must not delay a restart.
+        _ = std::thread::Builder::new().name("handler-report".into()).spawn(move || {
+            block_on(async { cluster.connect_admin().await?.report_handler(report).await })
+        });
     }
 
     fn is_stopped(&self, node: impl Display) -> bool {

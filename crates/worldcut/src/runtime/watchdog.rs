@@ -1,5 +1,6 @@
-//! Ends a server whose handler hangs, and reports a handler that hung or aborted the process.
+//! Ends a server whose handler hangs, and reports a handler that hung or ended the process.
 
+use std::cell::OnceCell;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,10 +25,25 @@ const SI_TKILL: i32 = -6;
 
 thread_local! {
     static IS_TICK_THREAD: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+    /// `exit` runs the destructors of its caller's thread-locals before anything else.
+    static EXIT_GUARD: OnceCell<ExitGuard> = const { OnceCell::new() };
 }
 
-/// Watches the handlers that the calling thread runs. If one aborts or runs for `timeout`, the
-/// process ends after `send_report` has returned, or after another `timeout`. `send_report`
+struct ExitGuard {
+    probe: Arc<Probe>,
+    reporter: Arc<FatalReporter>,
+}
+
+impl Drop for ExitGuard {
+    fn drop(&mut self) {
+        if let Some((_, handler)) = self.probe.get_running_handler() {
+            self.reporter.report_handler(handler);
+        }
+    }
+}
+
+/// Watches the handlers that the calling thread runs. If one exits, aborts or runs for `timeout`,
+/// the process ends after `send_report` has returned, or after another `timeout`. `send_report`
 /// succeeds if the handler is quarantined.
 ///
 /// Returns the handler that the previous process with this `path` could not have quarantined.
@@ -44,6 +60,9 @@ pub(crate) fn start_watchdog(
     })?;
 
     IS_TICK_THREAD.set(true);
+    EXIT_GUARD.with(|guard| {
+        _ = guard.set(ExitGuard { probe: probe.clone(), reporter: reporter.clone() })
+    });
     let (signal_probe, signal_reporter) = (probe.clone(), reporter.clone());
     let handle_abort = move |signal_code| {
         if signal_code == SI_TKILL

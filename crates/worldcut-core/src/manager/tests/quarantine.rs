@@ -77,3 +77,33 @@ fn a_quarantine_outlasts_a_cold_start_and_ends_with_a_new_build() {
     }
     assert!(cluster.get_placement().quarantined.is_empty());
 }
+
+#[test]
+fn an_interrupted_handler_is_quarantined_only_if_rollbacks_replay_it() {
+    let mut cluster = Cluster::launch(3, 3);
+    let reports = [(1, 100), (2, 200), (3, 300), (3, 300), (4, 301), (5, 300)];
+    let results = reports.map(|(incarnation, tick)| {
+        let verdict = Verdict::Interrupted { tick };
+        let report = HandlerReport { server: to_server(0), incarnation, handler: HANDLER, verdict };
+        matches!(cluster.run_request(AdminRequest::ReportHandler(report)), AdminReply::Done)
+    });
+    assert_eq!(results, [false, false, false, false, false, true]);
+}
+
+#[test]
+fn a_handler_that_is_fatal_on_three_objects_is_quarantined_on_all() {
+    let mut cluster = Cluster::launch(3, 3);
+    let results = [(2, 1), (3, 1), (4, 2), (4, 1)].map(|(object, tag)| {
+        let handler = HandlerId { object: ObjectId(object), tag };
+        let report = HandlerReport {
+            server: to_server(0),
+            incarnation: 0,
+            handler,
+            verdict: Verdict::Fatal,
+        };
+        cluster.run_request(AdminRequest::ReportHandler(report));
+        HANDLER.is_quarantined(&cluster.get_placement().quarantined)
+    });
+    assert_eq!(results, [false, false, false, true]);
+    assert!(!HandlerId { tag: 2, ..HANDLER }.is_quarantined(&cluster.get_placement().quarantined));
+}
