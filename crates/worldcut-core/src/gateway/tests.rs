@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde_json::json;
 
+use super::connection::MAX_UNFLUSHED_RESULT_BYTES;
 use super::resume::encode_resume;
 use super::*;
 use crate::ids::{Epoch, Generation, Role, ShardId};
@@ -180,7 +181,7 @@ fn describe_kind(kind: &RequestKind) -> String {
 }
 
 fn describe_output(output: Output) -> String {
-    let Output::Frame(frame) = output else { return "accept".into() };
+    let Output::Frame(frame) = output else { return format!("{output:?}").to_lowercase() };
     match frame {
         GatewayFrame::Sync(sync) => format!("sync {} next {}", sync.generation, sync.next_seq),
         GatewayFrame::Result(frame) => format!("result {} in {}", frame.seq, frame.result.epoch),
@@ -408,4 +409,33 @@ fn slow_answers_stop_causing_repeats_and_a_lost_request_is_still_repeated() {
     (2..10).for_each(|seq| _ = count_requests(seq, 300));
     assert_eq!(count_requests(10, 300), 1);
     assert_eq!(count_requests(11, 700), 2);
+}
+
+#[test]
+fn large_results_and_later_actions_wait_until_the_socket_is_flushed() {
+    let mut fixture = Fixture::with_actions(3);
+    for seq in 1..=3 {
+        let json = json!("x".repeat(MAX_UNFLUSHED_RESULT_BYTES / 2)).to_string().into();
+        fixture.deliver_event(1, 5, 0, EventKind::Result { seq, epoch: 5, is_ok: true, json });
+    }
+    fixture.announce_completion(1, 5);
+    let first_batch = ["result 1 in 5", "result 2 in 5", "flush", "durable [1, 2] in 5"];
+    assert_eq!(fixture.take_outputs(), first_batch);
+    fixture.submit_action(1, 4, 0);
+    fixture.advance_time(10_000);
+    assert_eq!(fixture.take_requests(), NOTHING);
+    assert_eq!(fixture.take_outputs(), NOTHING);
+
+    fixture.deliver_input(Input::Flushed);
+    assert_eq!(fixture.take_outputs(), ["result 3 in 5", "durable [3] in 5"]);
+    assert_eq!(fixture.take_requests(), ["0@5 action 4 ack 0"]);
+
+    // A rollback repeats the durable results under the same limit.
+    fixture.start_generation(2, 5, 20);
+    fixture.answer_attach(2, 4);
+    let expected = ["sync 2 next 4", "result 1 in 5", "flush", "durable [1] in 5"];
+    assert_eq!(fixture.take_outputs(), expected);
+    fixture.deliver_input(Input::Flushed);
+    let expected = ["result 2 in 5", "result 3 in 5", "flush", "durable [2, 3] in 5"];
+    assert_eq!(fixture.take_outputs(), expected);
 }
