@@ -10,16 +10,16 @@ use std::{fmt, io};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use worldcut_core::codec;
 use worldcut_core::ids::NodeId;
 use worldcut_core::node::ForeignPeer;
 use worldcut_core::protocol::{Lane, Message};
 
 use super::connection::{Stream, adopt_stream, connect_link};
+use super::dialer::SYSTEM_DIALER;
 use super::frame::{FrameReader, Frames, append_frame};
 use super::outbox::{Batch, Outbox};
 use super::{Host, decode_message};
@@ -28,9 +28,6 @@ use crate::runtime::threads::{Task, get_io_runtime, run_on_io_thread};
 /// The timeouts of consecutive connection attempts. Short ones find a healed network sooner than
 /// the kernel's one-second SYN retransmission; the long one suits a slow network.
 const CONNECT_TIMEOUTS_MS: [u64; 4] = [250, 250, 250, 900];
-
-/// A timer of any length expires only after the runtime has polled its sockets.
-const SOCKET_POLL_DELAY: Duration = Duration::from_millis(2);
 
 /// The pause after a failed attempt, and so the longest time to notice a restarted peer.
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
@@ -330,12 +327,7 @@ impl Worker {
     }
 
     async fn connect(&self, address: (String, u16), limit: Duration) -> io::Result<Stream> {
-        let mut connect = pin!(TcpStream::connect(address));
-        let socket = match timeout(limit, &mut connect).await {
-            Ok(result) => result?,
-            // A thread that was descheduled for `limit` may not have polled the socket yet.
-            Err(_) => timeout(SOCKET_POLL_DELAY, connect).await??,
-        };
+        let socket = SYSTEM_DIALER.connect_socket(address, limit).await?;
         connect_link(socket, &self.host.credentials, self.endpoint, self.id).await
     }
 

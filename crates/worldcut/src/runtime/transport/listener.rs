@@ -11,6 +11,7 @@ use super::Host;
 use super::connection::accept_link;
 use super::link::{Endpoint, Input, LinkId};
 use super::relay::RelayThread;
+use crate::runtime::public_listener::get_descriptor_limit;
 use crate::runtime::threads::{Task, get_io_runtime};
 
 /// The most handshakes in progress. One more cancels the oldest, so that connections which send
@@ -34,6 +35,7 @@ pub async fn run_listener(
     node_inputs: mpsc::Sender<Input>,
 ) {
     let acceptor = Arc::new(Acceptor { host, node_inputs, relay: OnceLock::new() });
+    let max_handshake_count = MAX_HANDSHAKE_COUNT.min(get_descriptor_limit() / 4);
     let mut handshakes = Vec::<Task>::new();
     loop {
         let (socket, address) = match listener.accept().await {
@@ -45,7 +47,7 @@ pub async fn run_listener(
             }
         };
         handshakes.retain(|task| !task.is_finished());
-        if handshakes.len() == MAX_HANDSHAKE_COUNT {
+        if handshakes.len() == max_handshake_count {
             handshakes.remove(0);
         }
         let acceptor = acceptor.clone();

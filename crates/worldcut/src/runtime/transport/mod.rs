@@ -6,6 +6,7 @@
 mod connection;
 mod control;
 mod detour;
+mod dialer;
 mod frame;
 mod layout;
 mod link;
