@@ -10,7 +10,8 @@ its standard input as an action, numbered from 0. It prints one JSON object a li
     {"event": "closed", "code": "replaced"}
 
 The C# driver also takes `frame_period_ms`, with which it runs a game engine's synchronization
-context, and prints `{"event": "rejected", "id": 0}` for a line that is not JSON.
+context; the lines `pause` and `resume` control that. For any other line that is not JSON, it prints
+`{"event": "rejected", "id": 0}`.
 """
 
 import json

@@ -153,16 +153,18 @@ def test_text_that_is_not_json_is_rejected_before_it_is_sent(player: Player) -> 
 
 
 @pytest.mark.parametrize("player", ["csharp"], indirect=True)
-def test_a_slow_frame_loop_limits_neither_throughput_nor_a_reconnect(
+def test_only_callbacks_wait_for_the_frame_loop(
     cluster: Cluster, player: Player
 ) -> None:
-    driver = player.start_on_first_gateway(frame_period_ms=200)
+    driver = player.start_on_first_gateway(frame_period_ms=16)
+    driver.submit_line("pause")
     gold = driver.inspect_gold()
     with cluster.pause_snapshots():
         action_ids = player.submit_payments(driver, 1_000)
         cluster.kill_nodes("gateway-0")
     assert list_statuses(driver, action_ids) == ["durable"] * 1_000
     assert driver.inspect_gold() == gold - 1_000
+    driver.submit_line("resume")
     driver.wait_for_event("sync")
     driver.wait_for_event("update")
 

@@ -43,7 +43,8 @@ static void SubmitLines(Client client)
     {
         try
         {
-            _ = FollowActionAsync(id, client.Submit(line));
+            if (line is "pause" or "resume") FrameContext.IsPaused = line == "pause";
+            else _ = FollowActionAsync(id, client.Submit(line));
         }
         catch (ArgumentException)
         {

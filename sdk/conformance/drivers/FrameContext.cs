@@ -7,6 +7,9 @@ using System.Threading.Tasks;
 /// <summary>Like Unity's context: work that is posted during one frame runs in the next.</summary>
 sealed class FrameContext : SynchronizationContext
 {
+    /// <summary>Stops the frames, as loading a scene does.</summary>
+    public static volatile bool IsPaused;
+
     private readonly ConcurrentQueue<Action> queue = new();
 
     public override void Post(SendOrPostCallback callback, object? state) =>
@@ -20,7 +23,7 @@ sealed class FrameContext : SynchronizationContext
         while (!task.IsCompleted)
         {
             Thread.Sleep(framePeriodMs);
-            for (var count = context.queue.Count; count > 0; count--)
+            for (var count = context.queue.Count; count > 0 && !IsPaused; count--)
             {
                 if (context.queue.TryDequeue(out var work)) work();
             }
