@@ -14,6 +14,7 @@ use worldcut_core::topology::Topology;
 use super::node::get_incarnation_pid;
 use super::{Cluster, SplitReport, format_machine, format_public_url};
 use crate::admin::AdminClient;
+use crate::runtime::wait_for_manager_addresses;
 
 /// Longer than an election, so that a change of leader does not look like a lost quorum.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -93,7 +94,10 @@ impl Cluster {
         let timeout = LEADER_TIMEOUT + compute_max_query_delay(self.get_topology().nodes.len());
         let answer = match self.is_stopped()? {
             true => Err(anyhow::anyhow!("no node is running; start them with `up`")),
-            false => admin.with_timeout(timeout).get_status().await,
+            false => {
+                wait_for_manager_addresses(&self.get_topology()).await;
+                admin.with_timeout(timeout).get_status().await
+            }
         };
         self.build_status(answer.as_ref())
     }

@@ -32,5 +32,5 @@ pub use threads::block_on;
 pub(crate) use threads::block_on_with_idle_hook;
 pub use tool::ToolClient;
 pub use transport::Delivery;
-pub(crate) use transport::{bind_public_listener, find_relay_linger};
+pub(crate) use transport::{bind_public_listener, find_relay_linger, wait_for_manager_addresses};
 pub(crate) use watchdog::start_watchdog;

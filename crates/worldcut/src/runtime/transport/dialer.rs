@@ -11,11 +11,15 @@ use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, join_all};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
+use worldcut_core::ids::Role;
+use worldcut_core::topology::Topology;
+
+use crate::runtime::threads::get_io_runtime;
 
 /// A timer of any length expires only after the runtime has polled its sockets.
 const SOCKET_POLL_DELAY: Duration = Duration::from_millis(2);
@@ -52,9 +56,7 @@ impl Dialer {
         (host, port): (String, u16),
         connect_timeout: Duration,
     ) -> io::Result<TcpStream> {
-        let mut receiver = self.refresh_addresses(host);
-        _ = receiver.wait_for(Option::is_some).await;
-        let mut addresses = receiver.borrow().clone().unwrap_or_default();
+        let mut addresses = self.find_addresses(host).await;
         addresses.iter_mut().for_each(|address| address.set_port(port));
         let mut connect = pin!(TcpStream::connect(&addresses[..]));
         match timeout(connect_timeout, &mut connect).await {
@@ -64,13 +66,20 @@ impl Dialer {
         }
     }
 
+    /// Returns no addresses if every lookup of `host` has failed.
+    async fn find_addresses(&self, host: String) -> Vec<SocketAddr> {
+        let mut receiver = self.refresh_addresses(host);
+        _ = receiver.wait_for(Option::is_some).await;
+        receiver.borrow().clone().unwrap_or_default()
+    }
+
     /// Starts a lookup of `host`, unless one is running or has just ended.
     fn refresh_addresses(&self, host: String) -> watch::Receiver<Option<Vec<SocketAddr>>> {
         let mut hosts = self.hosts.lock().unwrap();
         let entry = hosts.entry(host.clone()).or_default();
         if entry.lookup_task.as_ref().is_none_or(JoinHandle::is_finished) {
             let (lookup, sender) = ((self.resolve_host)(host), entry.addresses.clone());
-            entry.lookup_task = Some(tokio::spawn(async move {
+            entry.lookup_task = Some(get_io_runtime().spawn(async move {
                 match lookup.await {
                     Ok(addresses) => _ = sender.send_replace(Some(addresses)),
                     Err(_) => sender.send_modify(|addresses| _ = addresses.get_or_insert_default()),
@@ -80,6 +89,14 @@ impl Dialer {
         }
         entry.addresses.subscribe()
     }
+}
+
+/// Waits for the first lookup of each manager's host, so that a request's timeout excludes it.
+pub(crate) async fn wait_for_manager_addresses(topology: &Topology) {
+    let managers = topology.list_nodes(Role::Manager);
+    let machines =
+        managers.filter_map(|node| topology.machines.get(&topology.nodes[&node].machine));
+    join_all(machines.map(|machine| SYSTEM_DIALER.find_addresses(machine.host.clone()))).await;
 }
 
 #[cfg(test)]

@@ -36,6 +36,7 @@ use worldcut_core::topology::Topology;
 
 use self::control::{ControlPaths, is_relayable};
 use self::detour::Detours;
+pub(crate) use self::dialer::wait_for_manager_addresses;
 use self::frame::{Frames, RelayFrame, append_frame};
 pub(crate) use self::layout::find_relay_linger;
 use self::link::{Endpoint, Input, LinkId, Links};
