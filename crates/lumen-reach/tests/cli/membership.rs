@@ -2,6 +2,8 @@
 
 use std::process::Stdio;
 
+use serde_json::Value;
+
 use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success, wait_until};
 
 #[test]
@@ -114,4 +116,47 @@ fn a_rolling_restart_replaces_every_process_without_a_rollback() {
     cluster.run_command("node stop store-1");
     crate::support::wait_until(|| cluster.run_command("status").contains("out of service"));
     cluster.expect_error("machine restart machine-0 --timeout 1s", "store-1");
+}
+
+/// Leaves `store-0` without a durable payment of 5 gold, empties the other stores' disks, and starts
+/// all three. Returns an older snapshot's id and the payee.
+fn lose_two_disks(cluster: &TestCluster, lost_servers: &[&str]) -> (Value, Value) {
+    let [payer, payee] = cluster.find_characters();
+    let id = cluster.run_json("snapshot create")["id"].take();
+    cluster.run_command(&format!("snapshot verify {id}"));
+    cluster.run_command("node stop store-0");
+    cluster.connect_player(&payer).pay_durably(&payee, 5);
+    cluster.run_command("snapshot create --name lost");
+    for node in ["store-1", "store-2"].iter().chain(lost_servers) {
+        cluster.run_command(&format!("node stop {node}"));
+        std::fs::remove_dir_all(cluster.get_directory().join("data").join(node)).unwrap();
+    }
+    for node in ["store-0", "store-1", "store-2"].iter().chain(lost_servers) {
+        cluster.run_command(&format!("node start {node}"));
+    }
+    (id, payee)
+}
+
+#[test]
+fn servers_repair_two_lost_disks_from_memory() {
+    let cluster = TestCluster::start("--set cluster.machines=3");
+    let (_, payee) = lose_two_disks(&cluster, &[]);
+    wait_until(|| cluster.run_command("status").contains("no running store has all of snapshots"));
+    cluster.run_command("server drain server-0");
+    assert_eq!(cluster.run_json("status")["generation"], 1);
+    cluster.run_command("down");
+    cluster.run_command("up --detach");
+    assert_eq!(cluster.get_gold_gain(&payee), 5);
+}
+
+#[test]
+fn shards_and_replicas_move_after_the_restore_that_follows_two_lost_disks() {
+    let cluster = TestCluster::start("--set cluster.machines=3");
+    let (id, payee) = lose_two_disks(&cluster, &["server-1"]);
+    wait_until(|| cluster.run_command("status").contains("no store can supply"));
+    cluster.run_command(&format!("snapshot restore {id} --yes"));
+    wait_until(|| !cluster.run_command("status").contains("quorum"));
+    cluster.run_command("server drain server-0");
+    cluster.run_command("machine replace machine-2");
+    assert_eq!(cluster.get_gold_gain(&payee), 0);
 }

@@ -53,6 +53,8 @@ struct Candidate {
     unanswered_count: u32,
     /// The store refused, had no path, or sent a bad block since it last opened a stream.
     has_failed: bool,
+    /// The store has answered that it has no path, since it last opened a stream.
+    lacks_path: bool,
     /// Replies to requests up to this sequence number are stale.
     stale_sequence: u64,
 }
@@ -107,8 +109,13 @@ impl Fetch {
         to: Epoch,
         stores: Vec<NodeId>,
     ) -> Self {
-        let build_candidate =
-            |id| Candidate { id, unanswered_count: 0, has_failed: false, stale_sequence: 0 };
+        let build_candidate = |id| Candidate {
+            id,
+            unanswered_count: 0,
+            has_failed: false,
+            lacks_path: false,
+            stale_sequence: 0,
+        };
         Self {
             fetch_id,
             shard,
@@ -132,6 +139,11 @@ impl Fetch {
             store.has_failed || store.unanswered_count > UNAVAILABLE_PROBE_COUNT
         };
         !self.is_received() && self.stores.iter().all(is_unavailable)
+    }
+
+    /// Lists the stores that have not answered that they lack the snapshot.
+    pub fn list_possible_sources(&self) -> impl Iterator<Item = NodeId> {
+        self.stores.iter().filter(|store| !store.lacks_path).map(|store| store.id)
     }
 
     /// Returns whether the caller needs nothing more from any store.
@@ -206,7 +218,7 @@ impl Fetch {
                 if fresh_sequences.contains(&sequence) =>
             {
                 (store.stale_sequence, store.unanswered_count) = (sequence, 0);
-                store.has_failed = false;
+                (store.has_failed, store.lacks_path) = (false, false);
                 self.select_stream(from, stream_id, chunk_count, sequence);
                 if let Some(stream) = self.stream.as_mut().filter(|stream| stream.store == from) {
                     let requested = &mut stream.requested;
@@ -214,6 +226,7 @@ impl Fetch {
                 }
             }
             FetchReplyBody::Unavailable { sequence } if fresh_sequences.contains(&sequence) => {
+                store.lacks_path = true;
                 self.record_failure(from);
             }
             FetchReplyBody::Chunk { stream_id, index, blocks } => {

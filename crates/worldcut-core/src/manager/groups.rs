@@ -76,6 +76,9 @@ pub struct GroupMaintenance {
     next_review_time: Duration,
     /// No later snapshot can have counted a store that the last change retired.
     last_affected_epoch: Option<Epoch>,
+    /// Must be cut even in an idle world, since only a write tells servers that the stores have
+    /// lost their shards.
+    pub awaited_epoch: Epoch,
 }
 
 impl GroupMaintenance {
@@ -94,6 +97,9 @@ impl GroupMaintenance {
         for (index, group) in groups.iter_mut().enumerate() {
             planner.replace_failed_stores(group, index);
             planner.fill_group(group);
+            if is_settled && view.rounds.is_idle && !has_holder(view, group, index) {
+                self.awaited_epoch = view.rounds.cut + 1;
+            }
             if is_settled && *group == view.placement.groups[index] {
                 planner.shrink_group(group, index, last_affected_epoch);
             }
@@ -108,6 +114,12 @@ impl GroupMaintenance {
         (self.last_change_time, self.last_affected_epoch) = (health.clock, None);
         Some(vec![edit_placement(view.placement, |next| next.groups = groups)])
     }
+}
+
+/// Returns whether a store that is up may have the data of `group`, which is at `index`.
+fn has_holder(view: View, group: &ReplicaGroup, index: usize) -> bool {
+    group.stores.iter().any(|store| view.health.is_whole(*store, index))
+        || group.retiring.iter().any(|store| view.health.is_up(*store))
 }
 
 struct Planner<'a> {
@@ -182,10 +194,10 @@ impl<'a> Planner<'a> {
 
     fn replace_failed_stores(&mut self, group: &mut ReplicaGroup, index: usize) {
         let View { health, rounds, .. } = self.view;
-        // Without a holder, a replacement could not be filled. A new world has nothing to copy.
-        let has_holder = group.stores.iter().any(|store| health.is_whole(*store, index))
-            || group.retiring.iter().any(|store| health.is_up(*store));
-        if !has_holder && self.view.catalog.highest_epoch > 0 {
+        // A replacement is filled by a holder, or else by servers that have the shards in memory.
+        // A new world has nothing to copy.
+        let can_fill = has_holder(self.view, group, index) || rounds.is_running;
+        if !can_fill && self.view.catalog.highest_epoch > 0 {
             return;
         }
         let writable_count =
@@ -240,7 +252,13 @@ impl<'a> Planner<'a> {
                 self.retire_store(group, surplus);
             }
         } else if group.stores.iter().all(|store| is_whole(store) && supersedes_retiring(store)) {
-            group.retiring.clear();
+            // A store that may have the last copy of a snapshot stays, until it is dead and removed.
+            let pins = group.stores.iter().filter_map(|it| health.get_unavailable_pins(*it, index));
+            group.retiring.retain(|store| {
+                let is_dead = health.get_silence(*store) > health.timeout * REPLACEMENT_TIMEOUTS;
+                pins.clone().any(|pins| pins.possible_sources.contains(store))
+                    && !(is_dead && catalog.is_departing(*store))
+            });
         }
     }
 

@@ -99,7 +99,10 @@ impl Handoffs {
 
     fn finish_preload(&self, view: View, handoff: &Handoff) -> Option<Change> {
         let View { placement, health, rounds, .. } = view;
-        if health.clock > self.start_time + health.timeout * PRELOAD_TIMEOUTS {
+        if health.clock > self.start_time + health.timeout * PRELOAD_TIMEOUTS
+            || view.catalog.newest.id > handoff.preload
+                && health.list_unavailable_snapshots().contains(&handoff.preload)
+        {
             tracing::warn!("cancelling a handoff whose targets have not preloaded");
             return Some(edit_placement(placement, |next| next.handoff = None));
         }

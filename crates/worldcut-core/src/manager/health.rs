@@ -1,12 +1,14 @@
 //! The leader's failure detector, and the last status of every node.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use crate::ids::{Incarnation, NodeId, Role};
+use crate::ids::{Epoch, Incarnation, NodeId, Role};
 use crate::node::Time;
 use crate::placement::{Member, Placement};
-use crate::protocol::control::{GatewayStatus, ServerLoad, ServerStatus, StoreStatus};
+use crate::protocol::control::{
+    GatewayStatus, ServerLoad, ServerStatus, StoreStatus, UnavailablePins,
+};
 use crate::settings::{FailureSettings, HEARTBEAT_PERIOD};
 use crate::topology::Topology;
 
@@ -311,9 +313,27 @@ impl Health {
         self.is_up(store) && self.stores[&store].status.disk_error.is_none()
     }
 
-    /// Returns whether `store` is up and holds all the data of the group at `group_index`.
+    /// Returns whether `store` is up and holds all the data of the group at `group_index`, except
+    /// for pinned snapshots that no store can supply.
     pub fn is_whole(&self, store: NodeId, group_index: usize) -> bool {
         self.is_up(store) && self.stores[&store].status.whole_groups.contains(&(group_index as u32))
+            || self.get_unavailable_pins(store, group_index).is_some()
+    }
+
+    pub fn get_unavailable_pins(
+        &self,
+        store: NodeId,
+        group_index: usize,
+    ) -> Option<&UnavailablePins> {
+        let record = self.stores.get(&store).filter(|_| self.is_up(store))?;
+        record.status.unavailable_pins.get(&(group_index as u32))
+    }
+
+    /// Returns the pinned snapshots of which a store that is up can get no complete copy.
+    pub fn list_unavailable_snapshots(&self) -> BTreeSet<Epoch> {
+        let records = self.stores.iter().filter(|(store, _)| self.is_up(**store));
+        let pins = records.flat_map(|(_, record)| record.status.unavailable_pins.values());
+        pins.flat_map(|pins| pins.snapshots.iter().copied()).collect()
     }
 
     /// Returns whether enough stores of a group work for its parts to become durable.

@@ -434,8 +434,8 @@ impl Leader {
     fn cut_if_due(&mut self, now: Time) -> Time {
         let Some(rounds) = &mut self.observed.rounds else { return Time::MAX };
         let interval = Duration::from_millis(self.observed.config.settings.snapshot.interval_ms);
-        match rounds.get_next_cut_time(interval, self.requested_epoch.max(self.admin.awaited_epoch))
-        {
+        let awaited_epoch = self.admin.awaited_epoch.max(self.groups.awaited_epoch);
+        match rounds.get_next_cut_time(interval, self.requested_epoch.max(awaited_epoch)) {
             Some(time) if time > now => return time,
             Some(_) => rounds.announce_cut(now),
             None => {}

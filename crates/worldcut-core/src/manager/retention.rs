@@ -49,8 +49,7 @@ pub fn find_just_superseded(view: View<'_>, id: Epoch) -> Option<&SnapshotInfo> 
 pub fn retain_if_due(view: View, info: &SnapshotInfo) -> Option<Change> {
     let last = view.catalog.kept.values().rfind(|kept| kept.hold == Hold::Automatic);
     let mut period_s = view.settings.retention.period_s;
-    let mut stores = view.health.stores.iter();
-    if stores.any(|(store, it)| it.status.is_low_on_space() && is_in_service(view, *store)) {
+    if is_any_store_low_on_space(view) {
         // The space of a removed snapshot can take this long to become free.
         period_s = period_s.max(LEASE_DURATION.as_secs());
     }
@@ -87,6 +86,11 @@ pub fn describe_excess(
 /// one that is down, and one that has been replaced is about to drop all its data.
 fn is_in_service(view: View, store: NodeId) -> bool {
     view.health.is_up(store) && view.placement.groups.iter().any(|it| it.stores.contains(&store))
+}
+
+fn is_any_store_low_on_space(view: View) -> bool {
+    let mut stores = view.health.stores.iter();
+    stores.any(|(store, record)| record.status.is_low_on_space() && is_in_service(view, *store))
 }
 
 /// Stops retaining a snapshot. It stays readable while a tool has it pinned.
@@ -136,9 +140,10 @@ impl Retention {
         }
         self.lease_end_times.retain(|_, end_time| clock < *end_time);
         // Leases are not replicated, so a new leader waits until its predecessor's have ended.
-        let is_unread = |info: &&SnapshotInfo| {
-            clock > LEASE_DURATION && !self.lease_end_times.contains_key(&info.id)
-        };
+        // With little space left it does not: a read can be repeated, and a full disk stops saving.
+        let may_release = clock > LEASE_DURATION || is_any_store_low_on_space(view);
+        let is_unread =
+            |info: &&SnapshotInfo| may_release && !self.lease_end_times.contains_key(&info.id);
         let released =
             with_hold(Hold::Reading).filter(is_unread).map(|info| Change::Release(info.id));
         let changes: Vec<_> = expired.into_iter().map(stop_retaining).chain(released).collect();

@@ -210,6 +210,15 @@ fn list_archive_warnings(view: View) -> Vec<String> {
             join_names(unwritable)
         ));
     }
+    let mut unavailable = health.list_unavailable_snapshots();
+    unavailable.retain(|id| catalog.find_snapshot(*id).is_some_and(|info| info.is_retained));
+    if !unavailable.is_empty() {
+        warnings.push(format!(
+            "no running store has all of snapshots {}; bring back a store's disk, or run \
+             `snapshot delete`",
+            join_names(unavailable)
+        ));
+    }
     if !degraded.is_empty() {
         warnings.push(format!("a replica is missing in groups {}", join_names(degraded)));
     }

@@ -9,7 +9,7 @@
 //! 3. **Complete.** When every part is durable and the audit passes, the leader commits `e` through
 //!    Raft and announces `complete = e`. That also supersedes any earlier open snapshot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -215,7 +215,10 @@ pub struct StoreStatus {
     pub inventory: Option<Box<Inventory>>,
     /// The indices of the groups for which the store holds every pinned snapshot and a recent
     /// complete one, for every shard. While a group has a retiring store, that is `newest_known`.
+    /// A pinned snapshot that every holder lacks is not required.
     pub whole_groups: Vec<u32>,
+    /// By group index, if the store lacks nothing else of the group.
+    pub unavailable_pins: BTreeMap<u32, UnavailablePins>,
     pub disk_bytes: u64,
     /// The free space of the store's file system, as of its last write or removal.
     pub free_bytes: Option<u64>,
@@ -233,4 +236,12 @@ pub struct GatewayStatus {
     pub incarnation: Incarnation,
     pub placement_version: u64,
     pub connection_count: u32,
+}
+
+/// Pinned snapshots of which a store lacks a shard that no other store has been able to supply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnavailablePins {
+    pub snapshots: BTreeSet<Epoch>,
+    /// The holders that did not answer, and so may have the last copy.
+    pub possible_sources: BTreeSet<NodeId>,
 }

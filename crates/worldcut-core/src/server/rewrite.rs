@@ -1,4 +1,5 @@
-//! Writes every shard as a new base, for a new world and for `snapshot create --full`.
+//! Writes shards as new bases: for a new world, for `snapshot create --full`, and when the stores
+//! have lost their chains.
 //!
 //! A cut starts a scan of each shard. The shards are then encoded and uploaded one after another,
 //! paced, while ordinary snapshots go on. A base that is left unfinished leads to no epoch, so it
@@ -37,6 +38,8 @@ pub(super) struct Rewrite {
     requested_id: u64,
     pub finished_id: u64,
     pub pace: Pace,
+    /// Since when the stores have lacked a chain, with no base in progress.
+    chain_loss_time: Option<Time>,
 }
 
 struct Base {
@@ -106,6 +109,25 @@ impl Server {
         }
     }
 
+    /// Queues the shards whose chains the stores have lacked for the failure timeout, as after the
+    /// loss of two disks. Memory has every durable action, so a new base repairs that without a
+    /// rollback. It only adds a layer, and so is harmless if a store with the chain returns.
+    fn request_lost_bases(&mut self, now: Time, placement: &Placement) {
+        let rewrite = &mut self.run.rewrite;
+        let groups = self.run.uploader.list_broken_groups(placement);
+        if groups.is_empty() || !rewrite.waiting.is_empty() || !rewrite.bases.is_empty() {
+            rewrite.chain_loss_time = None;
+            return;
+        }
+        let loss_time = *rewrite.chain_loss_time.get_or_insert(now);
+        if now - loss_time > self.config.settings.failure.get_timeout() {
+            tracing::warn!("the stores of groups {groups:?} have lost shards: writing new bases");
+            let is_lost =
+                |shard: &&ShardId| groups.contains(&placement.shards[shard.to_index()].group);
+            rewrite.waiting.extend(self.shards.keys().filter(is_lost));
+        }
+    }
+
     /// At a cut, starts the scans of the queued shards and of those that have no base yet.
     pub(super) fn start_bases(&mut self, part: &OpenPart) {
         let waiting = std::mem::take(&mut self.run.rewrite.waiting);
@@ -127,6 +149,7 @@ impl Server {
         placement: &Placement,
         effects: &mut Effects,
     ) -> Time {
+        self.request_lost_bases(now, placement);
         let rewrite = &mut self.run.rewrite;
         let (cut, is_rewriting) =
             (self.executor.epoch.saturating_sub(1), !rewrite.bases.is_empty());

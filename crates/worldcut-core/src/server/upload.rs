@@ -8,7 +8,7 @@ use super::{Effects, Server};
 use crate::archive::Block;
 use crate::ids::{Epoch, Generation, NodeId};
 use crate::node::Time;
-use crate::placement::Placement;
+use crate::placement::{Placement, ReplicaGroup};
 use crate::protocol::Message;
 use crate::protocol::control::PartReport;
 use crate::protocol::storage::{Write, Written};
@@ -103,6 +103,19 @@ impl Upload {
 struct GroupUpload {
     writes: Vec<Write>,
     uploads: BTreeMap<NodeId, Upload>,
+    /// The stores that have reported a gap in any attempt.
+    gap_stores: BTreeSet<NodeId>,
+}
+
+impl GroupUpload {
+    /// Returns whether a quorum has lacked the chain that the part extends. Another store's
+    /// acknowledgement proves nothing, since it may have lost its disk afterwards.
+    fn is_chain_lost(&self, group: &ReplicaGroup) -> bool {
+        let has_gap = |store: &&NodeId| {
+            self.gap_stores.contains(store) && !self.uploads[store].is_replicated()
+        };
+        group.stores.iter().filter(has_gap).count() >= group.get_quorum()
+    }
 }
 
 struct PartUpload {
@@ -171,6 +184,16 @@ impl Uploader {
             .collect()
     }
 
+    /// Lists the indices of the groups that cannot make the newest part durable without a new base.
+    pub fn list_broken_groups(&self, placement: &Placement) -> Vec<u32> {
+        let part = self.parts.back().filter(|part| !part.is_durable);
+        let groups = part.into_iter().flat_map(|part| &part.groups);
+        groups
+            .filter(|(index, upload)| upload.is_chain_lost(&placement.groups[**index as usize]))
+            .map(|(index, _)| *index)
+            .collect()
+    }
+
     pub fn list_durable_parts(&self) -> Vec<PartReport> {
         self.parts.iter().filter(|part| part.is_durable).map(|part| part.report.clone()).collect()
     }
@@ -188,13 +211,14 @@ impl Server {
         let mut blocked_replicas = BTreeSet::new();
         for part in &mut self.run.uploader.parts {
             let mut is_durable = true;
-            for (index, GroupUpload { writes, uploads }) in &mut part.groups {
+            for (index, GroupUpload { writes, uploads, gap_stores }) in &mut part.groups {
                 let group = &placement.groups[*index as usize];
                 let mut replica_count = 0;
                 for store in &group.stores {
                     let upload =
                         uploads.entry(*store).or_insert_with(|| Upload::new(writes.clone()));
                     if upload.has_gap && upload.writes.is_empty() && !part.is_durable {
+                        gap_stores.insert(*store);
                         match upload.last_progress + REPAIR_DELAY {
                             retry_at if retry_at > now => deadline = deadline.min(retry_at),
                             _ => *upload = Upload::new(writes.clone()),

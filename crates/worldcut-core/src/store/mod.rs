@@ -28,7 +28,7 @@ mod tests;
 mod throttle;
 mod view;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,8 +59,9 @@ use crate::node::{Effects, JobClass, Node, NodeConfig, Time};
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::admin::AdminReply;
-use crate::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS, StoreStatus};
+use crate::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS, StoreStatus, UnavailablePins};
 use crate::protocol::storage::{FetchRequest, Write, Written};
+use crate::topology::Topology;
 
 /// How often garbage collection visits each shard in the lifetime of one log file. Each heartbeat
 /// takes a share of the shards, so that no call is long.
@@ -392,6 +393,7 @@ impl Store {
             Some(view) if has_same_replicas(&view.placement, placement) => view,
             outdated => {
                 let view = View::new(now, self.config.id, placement.clone(), directive.complete);
+                self.repairer.forget_unavailable_pins();
                 if outdated.is_some_and(|outdated| view.has_shard_beyond(&outdated)) {
                     self.repairer.start_slowly(now);
                 }
@@ -483,27 +485,43 @@ impl Store {
         }
     }
 
-    fn list_whole_groups(&self) -> Vec<u32> {
+    /// Returns the groups of which the store holds all that it can get, with what it cannot.
+    fn list_repaired_groups(&self) -> BTreeMap<u32, UnavailablePins> {
         let (Some(view), Some(placement)) = (&self.view, &self.placement) else {
-            return Vec::new();
+            return BTreeMap::new();
         };
         if !self.unconfirmed.is_empty() || !has_same_replicas(&view.placement, placement) {
-            return Vec::new();
+            return BTreeMap::new();
         }
         let groups = (0..).zip(&placement.groups);
         let groups = groups.filter(|(_, group)| group.stores.contains(&self.config.id));
-        let mut groups: BTreeSet<_> = groups.map(|(index, _)| index).collect();
+        let mut groups: BTreeMap<_, _> =
+            groups.map(|(index, _)| (index, UnavailablePins::default())).collect();
         for shard in &view.assigned_shards {
             let graph = self.index.get_graph(*shard);
             // A retiring store may be one of the two that hold the newest snapshot.
             let may_lag = placement.get_group(*shard).retiring.is_empty();
             let has_newest =
                 || view.is_current(self.watermark) && graph.is_reachable(view.complete);
-            if !view.is_whole(graph) || !(may_lag || has_newest() || view.complete == 0) {
-                groups.remove(&placement.shards[shard.to_index()].group);
+            let index = placement.shards[shard.to_index()].group;
+            let Some(pins) = groups.get_mut(&index) else { continue };
+            let is_repaired = view.find_head(graph).is_some()
+                && (may_lag || has_newest() || view.complete == 0)
+                && self.repairer.collect_unavailable_pins(
+                    *shard,
+                    view.list_missing_pins(graph),
+                    pins,
+                );
+            if !is_repaired {
+                groups.remove(&index);
             }
         }
-        groups.into_iter().collect()
+        groups
+    }
+
+    /// Returns the topology of the newest placement that the store has received.
+    pub fn get_topology(&self) -> Option<&Arc<Topology>> {
+        self.placement.as_ref().map(|placement| &placement.topology)
     }
 
     fn build_inventory(&self) -> Box<Inventory> {
@@ -517,13 +535,18 @@ impl Store {
 
     /// Returns what the store reports to the leader.
     pub fn build_status(&self) -> StoreStatus {
+        let mut groups = self.list_repaired_groups();
+        let whole_groups = groups.iter().filter(|(_, pins)| pins.possible_sources.is_empty());
+        let whole_groups = whole_groups.map(|(index, _)| *index).collect();
+        groups.retain(|_, pins| !pins.snapshots.is_empty());
         StoreStatus {
             incarnation: self.config.incarnation,
             placement_version: self.placement.as_ref().map_or(0, |placement| placement.version),
             newest_known: (self.watermark.generation, self.watermark.complete),
             inventory: self.get_directive().is_none().then(|| self.build_inventory()),
-            whole_groups: self.list_whole_groups(),
             disk_bytes: self.files.get_disk_bytes() + self.catalog.byte_count,
+            whole_groups,
+            unavailable_pins: groups,
             free_bytes: self.files.space.get_free_bytes(),
             written_bytes: self.files.get_written_bytes(),
             repaired_bytes: self.repairer.fetched_bytes,

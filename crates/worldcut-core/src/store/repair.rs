@@ -14,6 +14,7 @@ use crate::archive::{Fetch, FetchEvent};
 use crate::ids::{Epoch, NodeId, ShardId};
 use crate::node::{NodeConfig, Time};
 use crate::protocol::Message;
+use crate::protocol::control::UnavailablePins;
 use crate::protocol::storage::FetchReply;
 
 const MAX_CONCURRENT_REPAIRS: usize = 8;
@@ -65,6 +66,8 @@ pub(super) struct Repairer {
     /// By `fetch_id`.
     repairs: BTreeMap<u64, Repair>,
     retry_times: BTreeMap<(Target, ShardId), Time>,
+    /// The pins whose last repair found no source, with the holders that did not answer.
+    unavailable_pins: BTreeMap<(Epoch, ShardId), Vec<NodeId>>,
     /// A token bucket. No chunk is accepted while it is negative.
     credit_bytes: f64,
     last_refill: Time,
@@ -81,6 +84,7 @@ impl Repairer {
             random,
             repairs: BTreeMap::new(),
             retry_times: BTreeMap::new(),
+            unavailable_pins: BTreeMap::new(),
             credit_bytes: 0.0,
             last_refill: Time::ZERO,
             is_paced: true,
@@ -99,10 +103,18 @@ impl Repairer {
     /// Ends the repairs that are obsolete or stuck, and starts others, heads first.
     pub fn schedule_repairs(&mut self, now: Time, index: &Index, view: &View, log: &Appender) {
         self.is_paced = now < view.last_completion + STALL_TIMEOUT;
-        self.retry_times.retain(|_, retry_time| now < *retry_time + FAILURE_EXPIRY);
+        self.unavailable_pins.retain(|(pin, _), _| view.placement.pinned.contains(pin));
+        self.retry_times.retain(|&(target, shard), retry_time| {
+            now < *retry_time + FAILURE_EXPIRY
+                || matches!(target, Target::Pin(pin) if self.unavailable_pins.contains_key(&(pin, shard)))
+        });
         self.repairs.retain(|_, Repair { shard, target, fetch, .. }| {
             if fetch.is_unavailable() {
                 self.retry_times.insert((*target, *shard), now + RETRY_DELAY);
+                if let Target::Pin(pin) = *target {
+                    let sources = fetch.list_possible_sources().collect();
+                    self.unavailable_pins.insert((pin, *shard), sources);
+                }
             }
             !fetch.is_unavailable()
                 && view.assigned_shards.contains(shard)
@@ -140,6 +152,26 @@ impl Repairer {
                 self.start_repair(shard, target, index.get_graph(shard), view);
             }
         }
+    }
+
+    /// Adds the pins that `shard` lacks to `pins`. Returns false if a repair may still supply one.
+    pub fn collect_unavailable_pins(
+        &self,
+        shard: ShardId,
+        mut missing_pins: impl Iterator<Item = Epoch>,
+        pins: &mut UnavailablePins,
+    ) -> bool {
+        missing_pins.all(|pin| {
+            let Some(sources) = self.unavailable_pins.get(&(pin, shard)) else { return false };
+            pins.snapshots.insert(pin);
+            pins.possible_sources.extend(sources);
+            true
+        })
+    }
+
+    /// Forgets the answers of the holders, which have changed.
+    pub fn forget_unavailable_pins(&mut self) {
+        self.unavailable_pins.clear();
     }
 
     fn start_repair(&mut self, shard: ShardId, target: Target, graph: &Graph, view: &View) {
@@ -182,6 +214,9 @@ impl Repairer {
             {
                 match event {
                     FetchEvent::Blocks(blocks) => {
+                        if let Target::Pin(pin) = repair.target {
+                            self.unavailable_pins.remove(&(pin, repair.shard));
+                        }
                         let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
                         self.fetched_bytes += byte_count as u64;
                         self.credit_bytes -= byte_count as f64;
