@@ -9,6 +9,9 @@ use crate::ids::{NodeId, Role, ShardId};
 /// A failure domain. Its name is `machine-{index}`.
 pub type MachineIndex = u32;
 
+/// Each machine's [`Machine::host`].
+pub type Hosts = BTreeMap<MachineIndex, String>;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Machine {
     /// The host name or address at which other nodes reach it.
@@ -85,6 +88,22 @@ impl Topology {
 
     pub fn get_machine(&self, node: NodeId) -> Option<MachineIndex> {
         self.nodes.get(&node).map(|address| address.machine)
+    }
+
+    pub fn list_hosts(&self) -> Hosts {
+        self.machines.iter().map(|(index, machine)| (*index, machine.host.clone())).collect()
+    }
+
+    /// Returns this topology with its machines at `hosts`, or `None` if that changes nothing.
+    pub fn with_hosts(&self, hosts: &Hosts) -> Option<Self> {
+        let mut changed = None;
+        for (index, machine) in &self.machines {
+            if let Some(host) = hosts.get(index).filter(|host| **host != machine.host) {
+                let machine = Machine { host: host.clone(), ..*machine };
+                changed.get_or_insert_with(|| self.clone()).machines.insert(*index, machine);
+            }
+        }
+        changed
     }
 
     /// Several machines may share a host, as all those of a local cluster do.

@@ -373,6 +373,7 @@ impl Cluster {
         let program = match node.role {
             Role::Manager => {
                 let options = ManagerOptions {
+                    has_new_hosts: false,
                     may_create_world: self.may_create_world,
                     unix_time_ms: self.random.draw_between(0, 10_000) + now.as_millis() as u64,
                     forced_voters: None,

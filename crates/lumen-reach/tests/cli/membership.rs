@@ -138,18 +138,6 @@ fn lose_two_disks(cluster: &TestCluster, lost_servers: &[&str]) -> (Value, Value
 }
 
 #[test]
-fn servers_repair_two_lost_disks_from_memory() {
-    let cluster = TestCluster::start("--set cluster.machines=3");
-    let (_, payee) = lose_two_disks(&cluster, &[]);
-    wait_until(|| cluster.run_command("status").contains("no running store has all of snapshots"));
-    cluster.run_command("server drain server-0");
-    assert_eq!(cluster.run_json("status")["generation"], 1);
-    cluster.run_command("down");
-    cluster.run_command("up --detach");
-    assert_eq!(cluster.get_gold_gain(&payee), 5);
-}
-
-#[test]
 fn shards_and_replicas_move_after_the_restore_that_follows_two_lost_disks() {
     let cluster = TestCluster::start("--set cluster.machines=3");
     let (id, payee) = lose_two_disks(&cluster, &["server-1"]);
@@ -159,4 +147,86 @@ fn shards_and_replicas_move_after_the_restore_that_follows_two_lost_disks() {
     cluster.run_command("server drain server-0");
     cluster.run_command("machine replace machine-2");
     assert_eq!(cluster.get_gold_gain(&payee), 0);
+}
+
+/// Starts `count` machines, each from its own copy of the directory.
+fn start_copies(count: usize) -> Vec<TestCluster> {
+    let copies = Vec::from_iter((0..count).map(|_| TestCluster::new()));
+    let hosts = vec!["127.0.0.1"; count].join(",");
+    let mut init = copies[0].build_command(&format!("init --hosts {hosts}"));
+    expect_success(init.args(["--workload", WORKLOAD]).output().unwrap());
+    for copy in &copies[1..] {
+        copy_directory(&copies[0].get_directory(), &copy.get_directory());
+    }
+    start_machines(&copies);
+    copies
+}
+
+fn start_machines(copies: &[TestCluster]) {
+    std::thread::scope(|scope| {
+        for (index, copy) in copies.iter().enumerate() {
+            scope
+                .spawn(move || copy.run_command(&format!("up --detach --machine machine-{index}")));
+        }
+    });
+}
+
+fn read_topology(copy: &TestCluster) -> String {
+    std::fs::read_to_string(copy.get_directory().join("topology.json")).unwrap()
+}
+
+#[test]
+fn every_copy_follows_a_topology_change_and_starts_its_new_nodes() {
+    let copies = start_copies(3);
+    copies[0].run_command("server add --machine machine-1");
+    wait_until(|| copies.iter().all(|copy| read_topology(copy).contains("server-4")));
+    wait_until(|| copies[2].get_node("server-4")["up"] == true);
+    assert!(copies[1].get_node("server-4")["pid"].is_u64());
+}
+
+#[test]
+fn a_copy_without_nodes_finds_a_leader_that_its_topology_lacks() {
+    let (cluster, copy) = (TestCluster::new(), TestCluster::new());
+    let mut init = cluster.build_command("init --hosts 127.0.0.1,127.0.0.1,127.0.0.1");
+    expect_success(init.args(["--workload", WORKLOAD]).output().unwrap());
+    copy_directory(&cluster.get_directory(), &copy.get_directory());
+    cluster.run_command("up --detach");
+    let leader = cluster.list_nodes().into_iter().find(|node| node["leader"] == true).unwrap();
+    let mut topology: Value = serde_json::from_str(&read_topology(&copy)).unwrap();
+    topology["nodes"].as_object_mut().unwrap().remove(leader["name"].as_str().unwrap());
+    std::fs::write(copy.get_directory().join("topology.json"), topology.to_string()).unwrap();
+    copy.run_command("snapshot create");
+}
+
+#[test]
+fn a_stopped_cluster_resumes_at_new_addresses() {
+    let copies = start_copies(3);
+    let [payer, payee] = copies[0].find_characters();
+    copies[0].connect_player(&payer).pay_durably(&payee, 6);
+    let command = "machine readdress --hosts 127.0.0.2,127.0.0.3,127.0.0.4";
+    copies[0].expect_error(command, "is running");
+    copies[0].run_command("down");
+    copies[0].expect_error("machine readdress --hosts 127.0.0.2", "has 3 machines");
+    for copy in &copies {
+        wait_until(|| copy.build_command(command).output().unwrap().status.success());
+    }
+    start_machines(&copies);
+    assert!(copies[0].run_json("status")["gateways"][1].as_str().unwrap().contains("127.0.0.3"));
+    copies[1].connect_player(&payer).pay_durably(&payee, 1);
+    assert_eq!(copies[2].get_gold_gain(&payee), 7);
+    wait_until(|| copies.iter().all(|copy| !read_topology(copy).contains("has_new_hosts")));
+}
+
+#[test]
+fn a_machine_whose_topology_lacks_every_other_manager_rejoins() {
+    let copies = start_copies(3);
+    copies[2].run_command("down --machine machine-2");
+    let expected = read_topology(&copies[2]);
+    let mut topology: Value = serde_json::from_str(&expected).unwrap();
+    let nodes = topology["nodes"].as_object_mut().unwrap();
+    nodes.retain(|name, _| !["manager-0", "manager-1"].contains(&name.as_str()));
+    std::fs::write(copies[2].get_directory().join("topology.json"), topology.to_string()).unwrap();
+    copies[2].run_command("up --detach --machine machine-2");
+    wait_until(|| read_topology(&copies[2]) == expected);
+    wait_until(|| copies[2].list_nodes().iter().all(|node| node["up"] == true));
 }

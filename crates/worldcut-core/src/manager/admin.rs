@@ -179,7 +179,7 @@ impl<'a> Evaluator<'a> {
             AdminRequest::ReportHandler(report) => self.await_quarantine(report.handler),
             // The catalog is authoritative again, so the recovery has finished.
             AdminRequest::FinishRecovery(_) => Ok(Step::Reply(AdminReply::Done)),
-            AdminRequest::GetStatus | AdminRequest::ListSnapshots => {
+            AdminRequest::GetStatus | AdminRequest::GetTopology | AdminRequest::ListSnapshots => {
                 unreachable!("the leader answers reads on arrival")
             }
         }

@@ -19,6 +19,9 @@ const NODES_PER_HEARTBEAT_PERIOD: usize = 800;
 /// The shortest time between two copies of a placement to one node.
 const PLACEMENT_RESEND_DELAY: Duration = Duration::from_millis(200);
 
+/// The same, to a node that is silent.
+const SILENT_RESEND_DELAY: Duration = Duration::from_secs(2);
+
 /// This many stores hear of each completion at once, so that they expose a catalog that lacks it.
 /// The rest hear with the next heartbeat.
 const WITNESS_COUNT: usize = 3;
@@ -33,6 +36,7 @@ pub struct Broadcaster {
     /// For each of [`ROLES`]. Any directive to all the nodes of a role counts as its heartbeat.
     next_heartbeat_times: [Time; ROLES.len()],
     placement_send_times: BTreeMap<NodeId, Time>,
+    next_silent_send_time: Time,
 }
 
 impl Broadcaster {
@@ -53,6 +57,29 @@ impl Broadcaster {
             self.placement_send_times.insert(node, now);
             effects.send(node, Message::Placement(placement.clone()));
             effects.sends.extend(self.directive.map(|last| (node, Message::Directive(last))));
+        }
+    }
+
+    /// Sends `placement` to one silent node in each heartbeat period. A node that was down while
+    /// this manager joined the cluster lacks its address, and so cannot ask for it.
+    pub fn send_to_silent_node(
+        &mut self,
+        now: Time,
+        placement: &Arc<Placement>,
+        is_silent: impl Fn(NodeId) -> bool,
+        effects: &mut Effects<Event>,
+    ) {
+        if now < self.next_silent_send_time {
+            return;
+        }
+        self.next_silent_send_time = now + HEARTBEAT_PERIOD;
+        let nodes = placement.topology.nodes.keys().copied().filter(|node| is_silent(*node));
+        let oldest = nodes.map(|node| (self.placement_send_times.get(&node).copied(), node)).min();
+        if let Some((last_time, node)) = oldest
+            && last_time.is_none_or(|time| now >= time + SILENT_RESEND_DELAY)
+        {
+            self.placement_send_times.insert(node, now);
+            effects.send(node, Message::Placement(placement.clone()));
         }
     }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{Epoch, Generation, NodeId};
 use crate::placement::Placement;
 use crate::protocol::admin::{RollbackInfo, SnapshotInfo};
-use crate::topology::Topology;
+use crate::topology::{Hosts, Topology};
 
 const MAX_RECENT_SNAPSHOTS: usize = 64;
 const MAX_ROLLBACKS: usize = 128;
@@ -99,6 +99,8 @@ pub enum Change {
     SetIdCount(u64),
     /// A store has proved that the history forked. See [`Catalog::is_forked`].
     RecordFork,
+    /// Gives machines new addresses, in the placement and in the target topology.
+    SetHosts(Hosts),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -169,6 +171,7 @@ impl Catalog {
             Change::SetDrained { server, is_drained: true } => drop(self.drained.insert(server)),
             Change::SetDrained { server, is_drained: false } => drop(self.drained.remove(&server)),
             Change::SetTargetTopology(topology) => self.target_topology = topology,
+            Change::SetHosts(hosts) => self.set_hosts(&hosts),
             Change::SetOperation(key, operation) => self.set_operation(key, operation),
             Change::SetIdCount(count) => self.id_count = self.id_count.max(count),
             Change::RecordFork => (self.is_recovered, self.is_forked) = (true, true),
@@ -185,6 +188,16 @@ impl Catalog {
         }
         self.highest_epoch = self.highest_epoch.max(info.id);
         self.newest = SnapshotInfo { name: None, is_retained: false, ..info };
+    }
+
+    fn set_hosts(&mut self, hosts: &Hosts) {
+        let Some(placement) = self.placement.as_mut().map(Arc::make_mut) else { return };
+        placement.version += 1;
+        for topology in self.target_topology.iter_mut().chain([&mut placement.topology]) {
+            if let Some(changed) = topology.with_hosts(hosts) {
+                *topology = Arc::new(changed);
+            }
+        }
     }
 
     fn set_operation(&mut self, key: RequestKey, operation: Operation) {

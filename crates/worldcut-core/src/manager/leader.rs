@@ -427,6 +427,14 @@ impl Leader {
         self.tickets.serve_requests(self.observed.author, rounds, replica, effects);
         let directive = build_directive(self.term, rounds, &replica.catalog);
         let placement = rounds.map(|rounds| &rounds.placement);
+        if let Some(placement) = placement {
+            let health = &self.observed.health;
+            let is_silent = |node: NodeId| match node.role {
+                Role::Manager => !replica.is_in_contact(now, node),
+                _ => health.get_silence(node) > health.timeout,
+            };
+            self.broadcaster.send_to_silent_node(now, placement, is_silent, effects);
+        }
         deadline.min(self.broadcaster.poll(now, directive, placement, &self.observed, effects))
     }
 

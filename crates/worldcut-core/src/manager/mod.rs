@@ -19,6 +19,7 @@
 //! | `retention` | Chooses the snapshots to keep. |
 //! | `broadcast`, `tickets`, `admin`, `queries`, `status` | Talk to the other nodes and to tools. |
 
+mod addresses;
 mod admin;
 mod admission;
 mod balancer;
@@ -53,6 +54,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use self::addresses::Addresses;
 use self::consensus::Consensus;
 use self::leader::Leader;
 pub use self::queries::compute_max_query_delay;
@@ -63,8 +65,7 @@ use crate::names::join_names;
 use crate::node::{Effects, Node, NodeConfig, Time};
 use crate::origin::Origin;
 use crate::protocol::Message;
-use crate::protocol::admin::AdminReply;
-use crate::topology::Topology;
+use crate::protocol::admin::{AdminReply, AdminRequest};
 
 /// What a manager needs beside its [`NodeConfig`].
 #[derive(Clone, Debug, Default)]
@@ -79,6 +80,8 @@ pub struct ManagerOptions {
     pub forced_voters: Option<BTreeSet<NodeId>>,
     /// The snapshot of another cluster that this one continues.
     pub origin: Option<Origin>,
+    /// For `machine readdress`: the hosts of [`NodeConfig::topology`] replace the catalog's.
+    pub has_new_hosts: bool,
 }
 
 /// The result of a write to a manager's log.
@@ -91,8 +94,7 @@ pub struct Manager {
     start_time: Option<Time>,
     consensus: Consensus,
     leader: Option<Leader>,
-    /// The topology that the transport has.
-    topology: Arc<Topology>,
+    addresses: Addresses,
 }
 
 impl Manager {
@@ -104,7 +106,7 @@ impl Manager {
     ) -> io::Result<Self> {
         Ok(Self {
             consensus: Consensus::open(config.clone(), disk, &options)?,
-            topology: config.topology.clone(),
+            addresses: Addresses::new(config.topology.clone(), options.has_new_hosts),
             config,
             options,
             start_time: None,
@@ -119,8 +121,10 @@ impl Manager {
 
     /// Creates or drops the leader's state to match Raft's.
     fn update_leadership(&mut self, now: Time) {
-        let replica =
-            self.consensus.get_replica().filter(|replica| replica.is_established_leader());
+        let replica = self.consensus.get_replica().filter(|replica| {
+            replica.is_established_leader()
+                && self.addresses.plan_change(&replica.catalog).is_none()
+        });
         let term = replica.as_ref().map(|replica| replica.get_term());
         if term == self.leader.as_ref().map(|leader| leader.term) {
             return;
@@ -137,13 +141,16 @@ impl Manager {
     }
 
     fn update_topology(&mut self, effects: &mut Effects<Event>) {
-        let Some(replica) = self.consensus.get_replica() else { return };
-        let Some(placement) = &replica.catalog.placement else { return };
-        if !Arc::ptr_eq(&placement.topology, &self.topology) {
-            if placement.topology != self.topology {
-                effects.topology = Some(placement.topology.clone());
-            }
-            self.topology = placement.topology.clone();
+        let mut replica = self.consensus.get_replica();
+        if let Some(replica) = replica.as_mut().filter(|replica| replica.can_propose())
+            && let Some(change) = self.addresses.plan_change(&replica.catalog)
+        {
+            replica.propose_changes(&[change]);
+            replica.advance(effects);
+        }
+        let catalog = replica.map(|replica| &replica.catalog);
+        if let Some(topology) = self.addresses.update_topology(catalog) {
+            effects.topology = Some(topology);
         }
     }
 }
@@ -162,6 +169,11 @@ impl Node for Manager {
         match (message, &mut self.leader, self.consensus.get_replica()) {
             (Message::Consensus(bytes), ..) if from.role == Role::Manager => {
                 self.consensus.handle_message(now, from, &bytes, effects);
+            }
+            (Message::Placement(placement), ..) => self.addresses.handle_placement(placement),
+            (Message::AdminRequest { request_id, request: AdminRequest::GetTopology }, ..) => {
+                let reply = AdminReply::Topology(self.addresses.topology.clone());
+                effects.send(from, Message::AdminReply { request_id, reply });
             }
             (message, Some(leader), Some(replica)) => {
                 leader.handle_message(now, from, message, replica, effects);

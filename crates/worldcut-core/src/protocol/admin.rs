@@ -25,6 +25,8 @@ pub const INCOMPATIBLE_BUILD: &str = "the build cannot read the stored world";
 pub enum AdminRequest {
     /// Answered by `Status`.
     GetStatus,
+    /// Answered by `Topology`, by any manager, for a tool that lacks the leader's address.
+    GetTopology,
     /// Answered by `Snapshot` when a snapshot cut after the request is complete. With `is_full`,
     /// every server first rewrites all its state.
     CreateSnapshot { is_full: bool, is_retained: bool, name: Option<String> },
@@ -81,6 +83,7 @@ pub enum AdminReply {
     Failed(String),
     Done,
     Status(Box<ClusterStatus>),
+    Topology(Arc<Topology>),
     /// A store's answer to any request. It has the inventory.
     Store(Box<StoreStatus>),
     Snapshot(SnapshotInfo),

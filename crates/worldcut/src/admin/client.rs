@@ -236,7 +236,15 @@ impl AdminClient {
             let round_end = Instant::now() + period;
             while let Ok(incoming) = timeout_at(round_end, mailbox.receive()).await {
                 let Incoming::Admin(from, reply) = incoming else { continue };
+                if let AdminReply::Topology(topology) = reply {
+                    self.connection.set_topology(topology);
+                    continue;
+                }
                 if let AdminReply::NotLeader { leader, reason } = reply {
+                    if leader.is_some_and(|leader| !topology.nodes.contains_key(&leader)) {
+                        let (request_id, request) = (mailbox.id, AdminRequest::GetTopology);
+                        self.connection.send(from, Message::AdminRequest { request_id, request });
+                    }
                     cause = match leader {
                         Some(leader) => format!("the leader, {leader}, does not answer"),
                         None => format!("the managers have no leader: {reason}"),

@@ -294,6 +294,12 @@ pub(super) enum MachineCommand {
         #[arg(value_parser = parse_machine)]
         name: MachineIndex,
     },
+    /// Give the machines of a stopped cluster new addresses; run it on every machine
+    Readdress {
+        /// Every machine's host name or address, in the order of the machines' numbers
+        #[arg(long, required = true, value_delimiter = ',')]
+        hosts: Vec<String>,
+    },
     /// Add a machine with the same roles as a live or dead one, and then remove that one
     Replace {
         #[arg(value_parser = parse_machine)]

@@ -32,7 +32,10 @@ pub(super) async fn run_admin_command(
     let admin = &cluster.connect_admin().await?;
     if !matches!(
         command,
-        AdminCommand::Down { .. } | AdminCommand::Status | AdminCommand::Manager(_)
+        AdminCommand::Down { .. }
+            | AdminCommand::Status
+            | AdminCommand::Manager(_)
+            | AdminCommand::Machine(MachineCommand::Readdress { .. })
     ) {
         cluster.check_started()?;
     }
@@ -149,7 +152,7 @@ async fn run_server_command(
                 (cluster.add_server(admin, machine).await?, format_machine(machine));
             if !cluster.is_local(server) {
                 eprintln!(
-                    "note: run `up --detach --machine {machine}` on that machine to start it"
+                    "note: {machine} starts it; if that runs with --no-restart, run `node start {server}` there"
                 );
             }
             let value = json!({"name": server.to_string(), "machine": machine});
@@ -229,6 +232,7 @@ async fn run_machine_command(
             remove_machine(name).await?;
             (name, "Removed".to_owned())
         }
+        MachineCommand::Readdress { hosts } => return set_hosts(cluster, options, &hosts),
         MachineCommand::Replace { name, host } => {
             cluster.refresh_topology(admin).await?;
             let roles = cluster.list_nodes(Some(name))?.iter().map(|node| node.role).collect();
@@ -241,6 +245,17 @@ async fn run_machine_command(
     };
     let name = format_machine(machine);
     print_result(options, json!({"name": name}), format!("{verb} {name}."))
+}
+
+fn set_hosts(cluster: &Cluster, options: &Options, hosts: &[String]) -> Result<()> {
+    cluster.set_hosts(&Vec::from_iter(hosts.iter().map(|host| host.trim().to_owned())))?;
+    let hosts = cluster.get_topology().list_hosts().into_iter();
+    let rows = Vec::from_iter(hosts.map(|(machine, host)| [format_machine(machine), host]));
+    let machines =
+        Vec::from_iter(rows.iter().map(|[name, host]| json!({"name": name, "host": host})));
+    let table = format_table(["NAME", "HOST"], rows);
+    let text = format!("{table}\n\nRun this command on every machine, and then `up` on each.");
+    print_result(options, json!({"machines": machines}), text)
 }
 
 /// Prints the status without the table of nodes.

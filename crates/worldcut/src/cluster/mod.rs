@@ -29,6 +29,7 @@ mod splits;
 mod status;
 pub(crate) mod supervisor;
 mod topology_file;
+mod topology_sync;
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -50,6 +51,8 @@ use worldcut_core::protocol::session::Principal;
 use worldcut_core::topology::{Machine, MachineIndex, Topology, WorldMap};
 
 use self::ports::PortAllocator;
+use self::topology_file::StoredTopology;
+use self::topology_sync::{load_topology, write_topology};
 use crate::admin::AdminClient;
 use crate::runtime::tls::load_client_config;
 use crate::runtime::{AUTHORITY_FILE, Credentials};
@@ -119,7 +122,7 @@ impl Cluster {
         config_file::create_config(&directory, config)?;
         generate_credentials(&directory.join(CREDENTIALS_DIRECTORY))?;
         write_files(&directory)?;
-        write_durably(&directory.join(TOPOLOGY_FILE), &topology_file::encode_topology(&topology)?)?;
+        write_topology(&directory, &StoredTopology { topology, has_new_hosts: false })?;
         Self::open(directory)
     }
 
@@ -135,7 +138,7 @@ impl Cluster {
             create_directory(&directory.join(name))?;
         }
         let credentials_directory = directory.join(CREDENTIALS_DIRECTORY);
-        let topology = load_topology(&directory)?;
+        let topology = load_topology(&directory)?.topology;
         let config = config_file::load_config(&directory, topology.map)?;
         Ok(Self {
             executable: std::env::current_exe()?,
@@ -175,20 +178,6 @@ impl Cluster {
 
     pub fn get_topology(&self) -> Arc<Topology> {
         self.topology.lock().unwrap().clone()
-    }
-
-    fn save_topology(&self, topology: Arc<Topology>) -> Result<()> {
-        if topology != self.get_topology() {
-            let text = topology_file::encode_topology(&topology)?;
-            write_durably(&self.directory.join(TOPOLOGY_FILE), &text)?;
-            *self.topology.lock().unwrap() = topology;
-        }
-        Ok(())
-    }
-
-    fn reload_topology(&self) -> Result<()> {
-        *self.topology.lock().unwrap() = Arc::new(load_topology(&self.directory)?);
-        Ok(())
     }
 
     /// Returns the nodes of `machine`, or of all machines, managers first.
@@ -364,12 +353,6 @@ fn generate_credentials(directory: &Path) -> Result<()> {
     Credentials::generate(directory)?;
     TokenKey::generate(directory)?;
     write_durably(&directory.join(ADMIN_TOKEN_FILE), &format!("{:032x}", rand::random::<u128>()))
-}
-
-fn load_topology(directory: &Path) -> Result<Topology> {
-    let path = directory.join(TOPOLOGY_FILE);
-    let topology = topology_file::decode_topology(&read_file(&path)?);
-    topology.with_context(|| format!("invalid {}", path.display()))
 }
 
 /// Returns the canonical path.

@@ -84,7 +84,12 @@ impl Cluster {
             }
             Role::Store => {
                 let store = Store::open(config.clone(), self.open_disk(id, &hooks)?);
-                run_node(store.context("cannot open the archive")?, &config, credentials, &hooks)?;
+                self.run_store(
+                    store.context("cannot open the archive")?,
+                    &config,
+                    credentials,
+                    &hooks,
+                )?;
             }
             Role::Manager => {
                 let manager = self.open_manager(config.clone(), options, &hooks)?;
@@ -115,6 +120,7 @@ impl Cluster {
                 as u64,
             forced_voters: options.forced_voters.map(FromIterator::from_iter),
             origin: self.read_origin()?,
+            has_new_hosts: super::load_topology(&self.directory)?.has_new_hosts,
         };
         Manager::open(config, disk, options).context("cannot open the catalog")
     }

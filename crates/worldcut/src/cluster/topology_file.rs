@@ -20,23 +20,33 @@ struct Header {
 struct TopologyFile {
     /// Absent means 1.
     format_version: Option<u32>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_new_hosts: bool,
     map: WorldMap,
     machines: BTreeMap<MachineIndex, Machine>,
     nodes: BTreeMap<String, NodeAddress>,
 }
 
-pub(super) fn encode_topology(topology: &Topology) -> Result<String> {
-    let Topology { machines, nodes, map } = topology.clone();
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct StoredTopology {
+    pub topology: Topology,
+    /// `machine readdress` has set the hosts, and the managers are not known to have committed them.
+    pub has_new_hosts: bool,
+}
+
+pub(super) fn encode_topology(stored: &StoredTopology) -> Result<String> {
+    let Topology { machines, nodes, map } = stored.topology.clone();
     let nodes = nodes.into_iter().map(|(id, address)| (id.to_string(), address)).collect();
     Ok(serde_json::to_string_pretty(&TopologyFile {
         format_version: Some(FORMAT_VERSION),
+        has_new_hosts: stored.has_new_hosts,
         map,
         machines,
         nodes,
     })?)
 }
 
-pub(super) fn decode_topology(text: &str) -> Result<Topology> {
+pub(super) fn decode_topology(text: &str) -> Result<StoredTopology> {
     let version = serde_json::from_str::<Header>(text)?.format_version.unwrap_or(1);
     ensure!(
         version == FORMAT_VERSION,
@@ -49,7 +59,8 @@ pub(super) fn decode_topology(text: &str) -> Result<Topology> {
         ensure!(file.machines.contains_key(&machine), "{name} is on unlisted machine {machine}");
         nodes.insert(name.parse().map_err(anyhow::Error::msg)?, address);
     }
-    Ok(Topology { machines: file.machines, nodes, map: file.map })
+    let topology = Topology { machines: file.machines, nodes, map: file.map };
+    Ok(StoredTopology { topology, has_new_hosts: file.has_new_hosts })
 }
 
 #[cfg(test)]
@@ -70,7 +81,7 @@ mod tests {
             nodes: [("gateway-0".parse().unwrap(), address)].into(),
             map: WorldMap::new(2, 4),
         };
-        assert_eq!(decode_topology(text).unwrap(), expected);
+        assert_eq!(decode_topology(text).unwrap().topology, expected);
     }
 
     #[test]
