@@ -38,11 +38,11 @@ fn a_cluster_directory_of_format_1_opens_whole_and_takes_actions() {
     // The catalog fixes the nodes' addresses, so test runs on one host take turns.
     let lock = File::create(std::env::temp_dir().join("worldcut-format-1.lock")).unwrap();
     lock.lock().unwrap();
-    let cluster = TestCluster::new();
-    // This supplies the credentials. The fixture replaces every other file.
-    let mut init = cluster.build_command("init --hosts 127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1");
+    let (cluster, other) = (TestCluster::new(), TestCluster::new());
+    let mut init = other.build_command("init --hosts 127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1");
     expect_success(init.args(["--workload", WORKLOAD]).output().unwrap());
-    copy_directory(&Path::new(FIXTURE).join("cluster/."), &cluster.get_directory());
+    copy_directory(&Path::new(FIXTURE).join("cluster"), &cluster.get_directory());
+    copy_directory(&other.get_directory().join("credentials"), &cluster.get_directory());
 
     // The catalog has this restore, so it must not run again.
     cluster.run_command("up --detach --no-restart --restore 6");
