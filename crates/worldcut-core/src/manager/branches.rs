@@ -98,6 +98,9 @@ impl<'a> Branches<'a> {
             }
             inventories.insert(store, inventory);
         }
+        // An empty catalog is no alternative to what a store has.
+        let is_empty = |it: &Branch| it.generation == 0 && !inventories.is_empty();
+        histories.retain(|_, branch| !is_empty(branch));
         let mut result = Self { inventories, branches: Vec::new() };
         for (id, branch) in &histories {
             let is_successor = |other: &&Branch| {

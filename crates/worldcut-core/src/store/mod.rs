@@ -323,7 +323,12 @@ impl Store {
     fn handle_directive(&mut self, now: Time, from: NodeId, directive: Directive) {
         let get_order = |directive: &Directive| (directive.term, get_watermark(directive));
         let previous = self.leader.map(|(_, directive)| directive);
-        if previous.is_some_and(|previous| get_order(&directive) < get_order(&previous)) {
+        let is_outdated = |previous: Directive| match directive.generation {
+            // A leader that has found a fork withdraws its generation within its term.
+            0 => directive.term < previous.term,
+            _ => get_order(&directive) < get_order(&previous),
+        };
+        if previous.is_some_and(is_outdated) {
             return;
         }
         self.is_status_due |= previous.is_none_or(|previous| previous.term < directive.term);
