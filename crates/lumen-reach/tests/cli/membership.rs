@@ -138,6 +138,18 @@ fn lose_two_disks(cluster: &TestCluster, lost_servers: &[&str]) -> (Value, Value
 }
 
 #[test]
+fn servers_repair_two_lost_disks_from_memory() {
+    let cluster = TestCluster::start("--set cluster.machines=3");
+    let (_, payee) = lose_two_disks(&cluster, &[]);
+    wait_until(|| cluster.run_command("status").contains("no running store has all of snapshots"));
+    cluster.run_command("server drain server-0");
+    assert_eq!(cluster.run_json("status")["generation"], 1);
+    cluster.run_command("down");
+    cluster.run_command("up --detach");
+    assert_eq!(cluster.get_gold_gain(&payee), 5);
+}
+
+#[test]
 fn shards_and_replicas_move_after_the_restore_that_follows_two_lost_disks() {
     let cluster = TestCluster::start("--set cluster.machines=3");
     let (id, payee) = lose_two_disks(&cluster, &["server-1"]);

@@ -162,8 +162,11 @@ impl Uploader {
     pub fn handle_written(&mut self, now: Time, store: NodeId, written: &Written) {
         let groups = self.parts.iter_mut().flat_map(|part| part.groups.values_mut());
         let mut uploads = groups.filter_map(|group| group.uploads.get_mut(&store));
-        if uploads.any(|upload| upload.handle_written(now, written)) {
-            // The remaining uploads were queued behind that write, so they are not overdue.
+        if uploads.any(|upload| upload.handle_written(now, written))
+            && written.incomplete.is_empty()
+        {
+            // The remaining uploads were queued behind that write, so they are not overdue. A write
+            // with a gap is repeated and answered without end, and must not defer them.
             uploads.for_each(|upload| upload.retransmit_at = now + MIN_RETRANSMISSION_TIMEOUT);
         }
     }

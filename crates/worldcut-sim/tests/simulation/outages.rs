@@ -93,6 +93,22 @@ fn without_an_up_to_date_replica_the_cluster_blocks_until_one_returns() -> Resul
 }
 
 #[test]
+fn running_servers_refill_empty_stores_whether_the_world_is_busy_or_idle() -> Result {
+    for start in [start_loaded_cluster, start_cluster] {
+        let mut simulation = start(Plan::without_faults(6))?;
+        for store in STORES {
+            simulation.inject_fault(Fault::WipeDisk(store), milliseconds(500));
+        }
+        simulation.run_for(milliseconds(400))?;
+        assert!(has_progress(&mut simulation, milliseconds(8_000))?);
+        assert_eq!(simulation.get_placement().generation, 1);
+        force_rollback(&mut simulation, SERVERS[0])?;
+        take_snapshot(&mut simulation)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn with_every_archive_disk_empty_the_cluster_blocks_and_creates_no_world() -> Result {
     let mut simulation = start_cluster(Plan::without_faults(6))?;
     let base = simulation.get_newest_snapshot().epoch;
