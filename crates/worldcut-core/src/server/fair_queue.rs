@@ -104,8 +104,9 @@ impl<K: Copy + Ord + Hash, T> FairQueue<K, T> {
         let start_ns = if self.is_empty() { u64::MAX } else { self.get_start_ns() };
         self.flows.retain(|_, flow| {
             flow.load -= flow.load / 16;
-            flow.estimate -= flow.estimate / 16;
-            !flow.items.is_empty() || flow.load > STEP_TIME / 4 || flow.finish_ns > start_ns
+            flow.estimate -= flow.estimate / 256;
+            let is_costly = flow.load.max(flow.estimate) > STEP_TIME / 4;
+            !flow.items.is_empty() || is_costly || flow.finish_ns > start_ns
         });
         self.has_expensive_flows = self.flows.values().any(|flow| flow.load > STEP_TIME);
     }

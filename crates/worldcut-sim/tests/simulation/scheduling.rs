@@ -81,11 +81,11 @@ fn many_short_timers_do_not_stretch_a_tick() -> Result {
 #[test]
 fn a_handler_that_is_known_to_outlast_a_period_starts_right_after_a_tick() -> Result {
     let mut simulation = start_quiet_cluster()?;
-    for index in 0..40 {
+    for index in 0..20 {
         let work = *build_computation(90_000.min(40_000 + index * 10_000));
         let action = simulation.submit_action(BUSY_PLAYER, Operation::Work(work));
         wait_for_result(&mut simulation, action)?;
-        simulation.run_for(milliseconds(90 + index * 7 % 50))?;
+        simulation.run_for(milliseconds(990 + index * 7 % 50))?;
     }
     simulation.finish().map(drop)
 }
