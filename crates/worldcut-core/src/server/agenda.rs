@@ -26,7 +26,7 @@ pub(super) struct Agenda {
 impl Agenda {
     /// Returns false if the tick should run `task` itself.
     pub fn defer_task(&mut self, zone: &Zone, task: TickTask, is_over_budget: bool) -> bool {
-        let may_defer = is_over_budget || self.deferred.may_have_expensive_flows();
+        let may_defer = is_over_budget || self.deferred.has_flows();
         let Some(object) = task.get_object().filter(|_| may_defer) else { return false };
         let shard = zone.get_shard();
         if self.tasks.contains(&(shard, task)) {

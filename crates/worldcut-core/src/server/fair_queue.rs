@@ -33,13 +33,13 @@ pub(super) struct FairQueue<K, T> {
     /// The highest round that has been served. A round is [`QUANTUM_NS`] of virtual time.
     round: u64,
     last_order: u64,
-    has_expensive_flows: bool,
+    expensive: BTreeSet<K>,
 }
 
 impl<K, T> Default for FairQueue<K, T> {
     fn default() -> Self {
-        let (flows, ready) = Default::default();
-        Self { flows, ready, round: 0, last_order: 0, has_expensive_flows: false }
+        let (flows, ready, expensive) = Default::default();
+        Self { flows, ready, round: 0, last_order: 0, expensive }
     }
 }
 
@@ -48,14 +48,14 @@ impl<K: Copy + Ord + Hash, T> FairQueue<K, T> {
         self.ready.is_empty()
     }
 
-    /// Returns false if no flow [is expensive](Self::is_expensive).
-    pub fn may_have_expensive_flows(&self) -> bool {
-        self.has_expensive_flows || !self.is_empty()
+    /// Returns whether any flow has items or a remembered cost.
+    pub fn has_flows(&self) -> bool {
+        !self.flows.is_empty()
     }
 
-    /// Returns whether flow `key` has a backlog, or has lately used more than a step.
-    pub fn is_expensive(&self, key: K) -> bool {
-        self.flows.get(&key).is_some_and(|flow| flow.load > STEP_TIME || !flow.items.is_empty())
+    /// Returns the flows that have lately used more than a step.
+    pub fn get_expensive_flows(&self) -> &BTreeSet<K> {
+        &self.expensive
     }
 
     /// Returns the time that the next handler of flow `key` may take, judging by its last ones.
@@ -90,13 +90,17 @@ impl<K: Copy + Ord + Hash, T> FairQueue<K, T> {
 
     /// Records that a handler of flow `key` took `cost`.
     pub fn charge_flow(&mut self, key: K, cost: Duration) {
-        self.has_expensive_flows |= self.update_flow(key, |flow| {
+        let is_expensive = self.update_flow(key, |flow| {
             flow.finish_ns += cost.as_nanos() as u64;
             // A preemption looks like a slow handler, so a few cheap ones must undo its effect.
             flow.estimate = cost.max(flow.estimate - flow.estimate / 4);
             flow.load = if cost < MIN_TRACKED_COST { flow.load / 2 } else { flow.load + cost };
             flow.load > STEP_TIME
         });
+        match is_expensive {
+            true => self.expensive.insert(key),
+            false => self.expensive.remove(&key),
+        };
     }
 
     /// Ages the measurements by one tick, and forgets the idle flows that they no longer affect.
@@ -108,7 +112,7 @@ impl<K: Copy + Ord + Hash, T> FairQueue<K, T> {
             let is_costly = flow.load.max(flow.estimate) > STEP_TIME / 4;
             !flow.items.is_empty() || is_costly || flow.finish_ns > start_ns
         });
-        self.has_expensive_flows = self.flows.values().any(|flow| flow.load > STEP_TIME);
+        self.expensive.retain(|key| self.flows.get(key).is_some_and(|flow| flow.load > STEP_TIME));
     }
 
     /// A flow that was idle starts one round early, so it precedes every flow with a backlog.
@@ -179,7 +183,7 @@ mod tests {
         assert_eq!(serve_item(&mut queue, Duration::MAX), Some(99));
         while serve_item(&mut queue, Duration::MAX).is_some() {}
         (0..100).for_each(|_| queue.decay_costs());
-        assert!(queue.flows.is_empty() && !queue.may_have_expensive_flows());
+        assert!(queue.flows.is_empty() && queue.expensive.is_empty());
     }
 
     #[test]

@@ -114,12 +114,14 @@ impl Inbox {
     /// Returns the flow to which `message` belongs, if that is expensive. An object's own flow comes
     /// first, so that it delays no other object's messages of the same type.
     fn find_expensive_flow(&self, object: ObjectId, message: &[u8]) -> Option<Flow> {
-        if !self.deferred.may_have_expensive_flows() {
-            None
-        } else if self.deferred.is_expensive(Flow::Object(object)) {
+        let expensive = self.deferred.get_expensive_flows();
+        if expensive.contains(&Flow::Object(object)) {
             Some(Flow::Object(object))
+        } else if let Some(Flow::Type(..)) = expensive.last() {
+            // Types sort last. While none is expensive, no message is decoded twice.
+            find_type_flow(message).filter(|flow| expensive.contains(flow))
         } else {
-            find_type_flow(message).filter(|flow| self.deferred.is_expensive(*flow))
+            None
         }
     }
 
@@ -176,7 +178,8 @@ impl Server {
         let Some(message) = inbox.deferred.pop_item(flow) else { return };
         let (shard, object) = peek_destination(&message.bytes);
         let object_flow = Some(Flow::Object(object)).filter(|object_flow| *object_flow != flow);
-        if let Some(object_flow) = object_flow.filter(|flow| inbox.deferred.is_expensive(*flow)) {
+        let expensive = inbox.deferred.get_expensive_flows();
+        if let Some(object_flow) = object_flow.filter(|flow| expensive.contains(flow)) {
             inbox.deferred.push_item(object_flow, message);
             step.measure_cost();
             return;
