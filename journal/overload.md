@@ -153,3 +153,31 @@ One queue for all connections came first (the commit "Serve a burst of requests 
 their gateways repeat every action, and the repeats wait in the queue too. On one core it resumed in 19 s against 10 to 11, and one
 run on shared cores took 43 s. I blamed the repeats for that run, but did not show it: on those cores the old code took up to 21 s.
 On one core, which that load saturates, every variant has gaps of over 500 ms.
+
+## One controller on queue delay
+
+The rules above had three inputs in three units: a score of late ticks, the inbox's delay and the relay's bit. All three are
+the delay of a queue, so `server/admission.rs` now takes their maximum, and one scale says what it refuses.
+
+| Choice | Reason |
+|---|---|
+| A tick's wait counts from its due time, the last tick's end or a planned slow handler's end, whichever is last | It replaces the count of overruns. A slow game is no shortage of cores. |
+| That wait counts for 100 ms at most | A starved host then limits sends and refuses no action, as before. |
+| The delay rises by at most 100 ms in a tick, and the limit starts on its mean | A pause of 900 ms limits nothing. |
+| Peers hear only of the inbox | A report goes to every peer on every scan, which a congested transport cannot afford. |
+| An expensive object or type has a delay of its own | Otherwise one player's backlog would make the whole server refuse work. |
+
+**A wrong guess.** The first version lowered the limit only while the mean was above the target too. In the unit test's queue, with a
+quarter of the needed capacity, the mean lagged and the delay reached 100 ms. Once the limit exists, each tick's own delay now moves it.
+
+In the simulator, tick handlers offer a server twice its capacity for 3 s (`tests/simulation/scheduling.rs`). With the delay ignored,
+messages of 5 ms built a backlog of 3.04 s, and messages of 19 µs delayed a bystander's payment by 760 ms before the test stopped.
+With it, both backlogs stay under 600 ms.
+
+On real processes, `overload.toml` was scaled to 32 servers and 20 s of overload, on three cores that other programs also used. The
+machine's load average was above 100, so the rows show only that neither design collapses. Each is one run.
+
+| Code | Cores obtained | Rollbacks | Durable actions | Simulation's messages sent | Worst p99 to `durable` | Longest tick gap |
+|---|---|---|---|---|---|---|
+| Three rules | 1.3 | 0 | All 90,406 | 19% | 2.0 s | 641 ms |
+| One controller | 1.6 | 0 | All 90,420 | 22% | 2.2 s | 714 ms |

@@ -98,7 +98,7 @@ pub struct ServerStatus {
     pub finished_rewrite_id: u64,
     /// The recent mean of how late the server has sent its heartbeats, as when it lacks CPU time.
     pub heartbeat_delay_ms: u32,
-    /// See [`crate::node::Node::set_relay_congested`].
+    /// The delay from [`crate::node::Node::set_transport_delay`] is above the server's target.
     pub is_relay_congested: bool,
     /// The nodes that have been silent for the failure timeout: servers that owe an acknowledgement,
     /// stores that a part waits for, and the leader.
