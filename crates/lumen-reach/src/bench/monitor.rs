@@ -280,6 +280,7 @@ mod tests {
             recent_snapshots: [7, 9].map(|id| SnapshotInfo { id, ..Default::default() }).into(),
             rollbacks: Vec::new(),
             nodes: BTreeMap::new(),
+            foreign_peers: Vec::new(),
             split_zones: Vec::new(),
             warnings: Vec::new(),
         }

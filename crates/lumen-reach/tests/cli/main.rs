@@ -3,6 +3,7 @@
 mod backup;
 mod histories;
 mod http;
+mod identity;
 mod lifecycle;
 mod membership;
 mod repair;

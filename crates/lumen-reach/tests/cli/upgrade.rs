@@ -49,6 +49,7 @@ fn a_cluster_directory_of_format_1_opens_whole_and_takes_actions() {
     let create_snapshot = || cluster.run_json("snapshot create")["id"].take();
     assert_export_equals(&cluster, &create_snapshot(), "final");
     let world = cluster.run_json("status")["world"].take();
+    assert!(world.is_string());
     let [payer, payee] = cluster.find_characters();
     cluster.connect_player(&payer).pay_durably(&payee, 7);
 

@@ -12,6 +12,7 @@ use super::groups::GroupMaintenance;
 use super::handoff::Handoffs;
 use super::health::Health;
 use super::histories::Author;
+use super::identity::Identity;
 use super::queries::Queries;
 use super::recovery::{self, Recovery};
 use super::retention::{self, Retention};
@@ -96,6 +97,7 @@ impl Observations {
 
 pub struct Leader {
     pub term: u64,
+    pub identity: Identity,
     /// `unix_time_ms` is the wall clock at `start_time`.
     options: ManagerOptions,
     start_time: Time,
@@ -137,6 +139,7 @@ impl Leader {
         let author = Author { incarnation: config.incarnation, term: replica.get_term() };
         Self {
             term: replica.get_term(),
+            identity: Identity::default(),
             options,
             start_time: now,
             observed: Observations {
@@ -347,7 +350,8 @@ impl Leader {
                 Some(AdminReply::NotLeader { leader: None, reason })
             }
             AdminRequest::GetStatus => {
-                let status = status::build_status(now, observed, recovery, replica);
+                let mut status = status::build_status(now, observed, recovery, replica);
+                self.identity.report_foreign_peers(now, &mut status);
                 Some(AdminReply::Status(Box::new(status)))
             }
             AdminRequest::ListSnapshots => {
@@ -484,7 +488,8 @@ impl Leader {
             })
             .or_else(|| is_review_due.then(|| self.plan_maintenance(replica, effects)).flatten())
             .or_else(|| self.plan_completion(&replica.catalog));
-        if let Some(changes) = changes {
+        if let Some(mut changes) = changes {
+            self.identity.assign_world(self.observed.config.incarnation, &mut changes);
             let is_placement = |change: &Change| matches!(change, Change::SetPlacement(_));
             self.is_placement_pending = changes.iter().any(is_placement);
             replica.propose_changes(&changes);

@@ -11,6 +11,7 @@
 //! | `recovery` | Starts generations and maintains their membership. |
 //! | `histories` | Begins a history at a cold start, a restore or a recovery. |
 //! | `branches`, `reconstruction` | Continue from the stores when the catalog is lost or forked. |
+//! | `identity` | Gives the world its id, and lists the nodes of other worlds. |
 //! | `quarantine` | Lists the handlers that must not run. |
 //! | `failover` | Chooses the servers that load a lost server's shards. |
 //! | `groups` | Chooses the stores that replicate each shard. |
@@ -35,6 +36,7 @@ mod groups;
 mod handoff;
 mod health;
 mod histories;
+mod identity;
 mod leader;
 mod links;
 mod pacing;
@@ -61,8 +63,9 @@ pub use self::queries::compute_max_query_delay;
 pub use self::reconstruction::check_recovery;
 use crate::disk::Disk;
 use crate::ids::{NodeId, Role};
+use crate::lineage::WorldId;
 use crate::names::join_names;
-use crate::node::{Effects, Node, NodeConfig, Time};
+use crate::node::{Effects, ForeignPeer, Node, NodeConfig, Time};
 use crate::origin::Origin;
 use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest};
@@ -94,6 +97,8 @@ pub struct Manager {
     start_time: Option<Time>,
     consensus: Consensus,
     leader: Option<Leader>,
+    /// See [`Node::set_world`].
+    known_world: Option<WorldId>,
     addresses: Addresses,
 }
 
@@ -111,6 +116,7 @@ impl Manager {
             options,
             start_time: None,
             leader: None,
+            known_world: None,
         })
     }
 
@@ -199,12 +205,28 @@ impl Node for Manager {
         }
     }
 
+    fn handle_foreign_peer(&mut self, now: Time, peer: ForeignPeer) {
+        if peer.node.role == Role::Manager {
+            self.consensus.handle_foreign_peer(now, peer.node);
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.identity.record_foreign_peer(now, peer);
+        }
+    }
+
+    fn set_world(&mut self, world: WorldId) {
+        self.known_world = Some(world);
+    }
+
     fn poll(&mut self, now: Time, effects: &mut Effects<Event>) -> Time {
         self.start_time.get_or_insert(now);
         let mut deadline = self.consensus.poll(now, effects);
         self.update_leadership(now);
         self.update_topology(effects);
+        let replica = self.consensus.get_replica();
+        effects.world = replica.and_then(|replica| replica.catalog.placement.as_ref()?.world);
         if let (Some(leader), Some(replica)) = (&mut self.leader, self.consensus.get_replica()) {
+            leader.identity.known_world = self.known_world;
             deadline = deadline.min(leader.poll(now, replica, effects));
             replica.advance(effects);
         }

@@ -71,6 +71,7 @@ pub fn build_status(
         recent_snapshots: catalog.recent_snapshots.iter().cloned().collect(),
         rollbacks: catalog.rollbacks.iter().cloned().collect(),
         nodes,
+        foreign_peers: Vec::new(),
         split_zones: observed.get_view(catalog).map(splitter::list_split_zones).unwrap_or_default(),
         warnings,
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::control::{GatewayStatus, ServerLoad, StoreStatus};
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
 use crate::lineage::HistoryId;
+use crate::node::ForeignPeer;
 use crate::placement::Placement;
 use crate::quarantine::HandlerReport;
 use crate::split::ZoneLoad;
@@ -126,6 +127,8 @@ pub struct ClusterStatus {
     /// The most recent rollbacks, oldest first.
     pub rollbacks: Vec<RollbackInfo>,
     pub nodes: BTreeMap<NodeId, NodeStatus>,
+    /// The nodes that run with the data of another world.
+    pub foreign_peers: Vec<ForeignPeer>,
     /// The zones that are split, or are being split or merged.
     pub split_zones: Vec<ZoneLoad>,
     /// Conditions that need an operator, such as a failing disk or a missing replica.

@@ -64,6 +64,7 @@ impl Cluster {
                     if unblocked_at.elapsed() > blocked_timeout
                         || reason.starts_with(INCOMPATIBLE_BUILD) =>
                 {
+                    let reason = self.explain_blockage(&reason, status.as_ref().ok());
                     return Ok(Readiness::Blocked { reason });
                 }
                 Some(_) => {}
@@ -112,7 +113,8 @@ impl Cluster {
         if count_reported_shards(status) < placement.shards.len() {
             return Ok(false);
         }
-        for (node, reported) in &status.nodes {
+        let is_foreign = |node: NodeId| status.foreign_peers.iter().any(|peer| peer.node == node);
+        for (node, reported) in status.nodes.iter().filter(|(node, _)| !is_foreign(**node)) {
             let Some(pid) = self.get_pid(*node)? else { continue };
             let incarnation = match node.role {
                 Role::Server => placement.members.get(node).map(|member| member.incarnation),

@@ -6,7 +6,7 @@
 //! | `shape.json` | Its `[cluster]` section at creation. |
 //! | `topology.json` | Machines, nodes and ports. It is written last, so it marks a whole directory. |
 //! | `credentials/` | TLS credentials, the token key and the admin token, for the owner only. |
-//! | `world-created` | Present once a snapshot has completed: empty disks now mean lost data. |
+//! | `world-created` | The world's id, once a snapshot has completed: empty disks now mean lost data. |
 //! | `origin.json` | Present if the world came from a backup. |
 //! | `data/NODE/` | What a store or manager keeps, and nothing else. |
 //! | `logs/NODE.log` | Standard output and standard error. |
@@ -15,6 +15,7 @@
 mod config;
 pub(crate) mod config_file;
 mod config_keys;
+mod identity;
 mod lifecycle;
 mod lock;
 mod membership;
@@ -140,11 +141,14 @@ impl Cluster {
         let credentials_directory = directory.join(CREDENTIALS_DIRECTORY);
         let topology = load_topology(&directory)?.topology;
         let config = config_file::load_config(&directory, topology.map)?;
+        let credentials = Credentials::load(&credentials_directory)?;
+        let world = identity::read_world_id(&directory.join(WORLD_MARKER_FILE))?;
+        credentials.identity.adopt_world(world);
         Ok(Self {
             executable: std::env::current_exe()?,
             config: Arc::new(config.adapt_defaults(topology.count_hosts())),
             topology: Arc::new(Mutex::new(Arc::new(topology))),
-            credentials: Credentials::load(&credentials_directory)?,
+            credentials,
             token_key: TokenKey::load(&credentials_directory)?,
             children: Arc::default(),
             directory,
@@ -285,18 +289,6 @@ impl Cluster {
 
     pub async fn connect_admin(&self) -> Result<AdminClient> {
         Ok(AdminClient::new(self.get_topology(), &self.credentials))
-    }
-
-    fn is_world_created(&self) -> io::Result<bool> {
-        self.directory.join(WORLD_MARKER_FILE).try_exists()
-    }
-
-    fn mark_world_created(&self) -> Result<()> {
-        let text = "While this file exists, managers with empty disks never create a new world.\n";
-        match self.is_world_created()? {
-            true => Ok(()),
-            false => write_durably(&self.directory.join(WORLD_MARKER_FILE), text),
-        }
     }
 }
 

@@ -13,6 +13,7 @@ use worldcut_core::node::NodeConfig;
 use worldcut_core::server::Server;
 use worldcut_core::store::Store;
 
+use super::identity::ExcludedNode;
 use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory};
 use crate::admin::{AdminClient, build_router, build_server};
 use crate::gateway::run_gateway;
@@ -72,8 +73,12 @@ impl Cluster {
         };
         tracing::info!(node = %id, pid = std::process::id(), "starting");
 
-        let credentials = &self.credentials;
+        let foreign_credentials = self.identify_data_directory(id)?;
+        let credentials = foreign_credentials.as_ref().unwrap_or(&self.credentials);
         match id.role {
+            _ if foreign_credentials.is_some() => {
+                run_node(ExcludedNode, &config, credentials, &hooks)?
+            }
             Role::Server => {
                 let mut server = Server::new(config.clone(), Arc::new(build_game()?));
                 if self.read_origin()?.is_some() {
@@ -114,6 +119,12 @@ impl Cluster {
         hooks: &FaultHooks,
     ) -> Result<Manager> {
         let disk = self.open_disk(config.id, hooks)?;
+        // A manager without a world could carry one world's log to the managers of another. After
+        // the loss of every catalog, only the stores have the id.
+        self.credentials.identity.set_source_roles(match options.forced_voters {
+            Some(_) => &[Role::Manager, Role::Store],
+            None => &[Role::Manager],
+        });
         let options = ManagerOptions {
             may_create_world: !self.is_world_created()?,
             unix_time_ms: hooks.get_wall_time().duration_since(SystemTime::UNIX_EPOCH)?.as_millis()
@@ -143,7 +154,7 @@ impl Cluster {
 
     /// Writes the marker on this manager's machine, whether or not an `up` is waiting there.
     async fn record_world_creation(&self, admin: &AdminClient) {
-        while !self.is_world_created().unwrap_or(false) {
+        while !self.is_world_id_recorded().unwrap_or(false) {
             tokio::time::sleep(CREATION_POLL_PERIOD).await;
             if admin.list_snapshots().await.is_ok_and(|snapshots| !snapshots.is_empty())
                 && let Err(error) = self.mark_world_created()

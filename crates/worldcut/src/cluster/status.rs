@@ -34,6 +34,8 @@ pub struct Status {
     pub state: State,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
+    /// The world's random id, in hexadecimal; null until the world is created.
+    pub world: Option<String>,
     /// 0 while no manager can answer.
     pub generation: u32,
     /// 0 while no manager can answer.
@@ -148,7 +150,8 @@ impl Cluster {
             list_urls(Role::Manager, if has_tls { "https" } else { "http" });
         Ok(Status {
             state,
-            reason,
+            reason: reason.map(|reason| self.explain_blockage(&reason, view)),
+            world: self.get_world_id().map(|world| world.to_string()),
             generation: placement.map_or(0, |placement| placement.generation),
             newest_complete_snapshot: view.map_or(0, |view| view.newest_complete_snapshot),
             milliseconds_since_snapshot: view.map(|view| view.milliseconds_since_snapshot),

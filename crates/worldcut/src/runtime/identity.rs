@@ -35,6 +35,15 @@ impl WorldIdentity {
         }
     }
 
+    pub fn set_source_roles(&self, roles: &'static [Role]) {
+        _ = self.source_roles.set(roles);
+    }
+
+    /// Blocks the thread until the process has a world.
+    pub fn wait_for_world(&self) -> WorldId {
+        *self.world.wait()
+    }
+
     /// Records the greeting of `peer`, and fails if it names another world.
     pub fn check_greeting(&self, peer: NodeId, world: Option<WorldId>) -> Result<(), ForeignPeer> {
         if self.source_roles.get().is_some_and(|roles| roles.contains(&peer.role)) {

@@ -197,6 +197,12 @@ impl Consensus {
         }
     }
 
+    pub fn handle_foreign_peer(&mut self, now: Time, peer: NodeId) {
+        if let Phase::Restarted(restart) = &mut self.phase {
+            restart.handle_foreign_peer(now, peer);
+        }
+    }
+
     fn get_peer_state(&self, now: Time) -> (PeerState, &Image) {
         match &self.phase {
             Phase::Restarted(restart) => (restart.get_state(), &restart.image),

@@ -161,6 +161,18 @@ impl Restart {
         self.reply_times.insert(from, now);
     }
 
+    /// A manager with another world's data acknowledges nothing until it has restarted, so it counts
+    /// as an empty disk. Requiring a majority keeps that manager from counting the others so.
+    pub fn handle_foreign_peer(&mut self, now: Time, peer: NodeId) {
+        let has_majority = |voters: &BTreeSet<NodeId>| {
+            self.count_voters(voters, |state| state.role > PeerRole::Wiped) > voters.len() / 2
+        };
+        if self.image.list_voter_sets().iter().all(has_majority) {
+            let state = PeerState { term: 0, synced_term: u64::MAX, role: PeerRole::Wiped };
+            self.handle_reply(now, peer, self.nonce, state, None);
+        }
+    }
+
     /// Returns whether a fence is all that this manager lacks. While a peer follows a leader it waits
     /// for that leader's reply instead. An empty log cannot use a fence: its voters are a guess.
     pub fn needs_fence(&self) -> bool {

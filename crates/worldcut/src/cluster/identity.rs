@@ -1,0 +1,144 @@
+//! The files that name a world: the cluster directory's marker, and one in each data directory.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Context, Result};
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::lineage::WorldId;
+use worldcut_core::node::{Effects, ForeignPeer, Node, Time};
+use worldcut_core::protocol::Message;
+use worldcut_core::protocol::admin::ClusterStatus;
+
+use super::{Cluster, WORLD_MARKER_FILE, write_durably};
+use crate::runtime::Credentials;
+
+const WORLD_ID_FILE: &str = "world-id";
+const MARKER_TEXT: &str =
+    "While this file exists, managers with empty disks never create a new world.";
+const WRITE_RETRY_PERIOD: Duration = Duration::from_secs(1);
+
+impl Cluster {
+    /// Returns the id of the world, once this directory or the leader has named it.
+    pub fn get_world_id(&self) -> Option<WorldId> {
+        self.credentials.identity.get_world()
+    }
+
+    pub(super) fn is_world_created(&self) -> io::Result<bool> {
+        self.directory.join(WORLD_MARKER_FILE).try_exists()
+    }
+
+    pub(super) fn is_world_id_recorded(&self) -> Result<bool> {
+        Ok(read_world_id(&self.directory.join(WORLD_MARKER_FILE))?.is_some())
+    }
+
+    pub(super) fn mark_world_created(&self) -> Result<()> {
+        let line = match self.get_world_id() {
+            Some(world) if !self.is_world_id_recorded()? => format_world_line(world),
+            None if !self.is_world_created()? => String::new(),
+            _ => return Ok(()),
+        };
+        write_durably(&self.directory.join(WORLD_MARKER_FILE), &format!("{line}{MARKER_TEXT}\n"))
+    }
+
+    /// Gives this process the world of the data directory of `node`, or else gives that directory
+    /// the world of this process, as soon as it has one.
+    ///
+    /// If the two differ, it returns the credentials with which an [`ExcludedNode`] tells its peers.
+    pub(super) fn identify_data_directory(&self, node: NodeId) -> Result<Option<Credentials>> {
+        if !matches!(node.role, Role::Store | Role::Manager) {
+            return Ok(None);
+        }
+        let path = self.get_data_directory(node).join(WORLD_ID_FILE);
+        let identity = self.credentials.identity.clone();
+        let Some(world) = read_world_id(&path)? else {
+            std::thread::Builder::new().name("world-id".into()).spawn(move || {
+                let line = format_world_line(identity.wait_for_world());
+                // The node's own writes report a failing disk.
+                while write_durably(&path, &line).is_err() {
+                    std::thread::sleep(WRITE_RETRY_PERIOD);
+                }
+            })?;
+            return Ok(None);
+        };
+        identity.adopt_world(Some(world));
+        let Some(expected_world) = identity.get_world().filter(|expected| *expected != world)
+        else {
+            return Ok(None);
+        };
+        tracing::error!(
+            "{}; the ids are in {} and {}",
+            ForeignPeer { node, world, expected_world },
+            path.display(),
+            self.directory.join(WORLD_MARKER_FILE).display()
+        );
+        let mut credentials = self.credentials.clone();
+        credentials.identity = Arc::default();
+        credentials.identity.adopt_world(Some(world));
+        Ok(Some(credentials))
+    }
+
+    /// Appends the nodes of other worlds to `reason`, since they may be why the cluster is blocked.
+    pub(super) fn explain_blockage(&self, reason: &str, status: Option<&ClusterStatus>) -> String {
+        let peers = match status {
+            Some(status) => status.foreign_peers.clone(),
+            None => self.credentials.identity.list_foreign_peers(),
+        };
+        peers.iter().fold(reason.to_owned(), |reason, peer| format!("{reason}; {peer}"))
+    }
+}
+
+/// Runs instead of a node whose data directory is another world's, and never opens that directory.
+pub(super) struct ExcludedNode;
+
+impl Node for ExcludedNode {
+    type Event = ();
+
+    fn handle_message(&mut self, _: Time, _: NodeId, _: Message, _: &mut Effects<()>) {}
+
+    fn handle_event(&mut self, _: Time, (): (), _: &mut Effects<()>) {}
+
+    fn poll(&mut self, _: Time, _: &mut Effects<()>) -> Time {
+        Time::MAX
+    }
+}
+
+/// The checksum keeps a damaged file from naming another world.
+fn format_world_line(world: WorldId) -> String {
+    let checksum = xxhash_rust::xxh3::xxh3_64(&world.0.to_le_bytes()) as u32;
+    format!("world {world} {checksum:08x}\n")
+}
+
+fn parse_world_line(text: &str) -> Option<WorldId> {
+    let text = text.trim_start_matches('\u{feff}').to_lowercase();
+    let words: Vec<_> = text.split_whitespace().take(3).collect();
+    let world = WorldId(u64::from_str_radix(words.get(1)?, 16).ok()?);
+    format_world_line(world).split_whitespace().eq(words).then_some(world)
+}
+
+/// Returns `None` if the file is missing, damaged, or from before worlds had ids.
+pub(super) fn read_world_id(path: &Path) -> Result<Option<WorldId>> {
+    match fs::read(path) {
+        Ok(bytes) => Ok(parse_world_line(&String::from_utf8_lossy(&bytes))),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_world_line_survives_an_editor_and_a_damaged_one_names_no_world() {
+        let world = WorldId(0xabc1);
+        let line = format_world_line(world);
+        let edited = format!("\u{feff}{line}{MARKER_TEXT}\n").to_uppercase().replace('\n', "\r\n");
+        assert_eq!(parse_world_line(&edited), Some(world));
+        for text in ["", MARKER_TEXT, &line.replace("abc1", "abc2")] {
+            assert_eq!(parse_world_line(text), None, "{text}");
+        }
+    }
+}
