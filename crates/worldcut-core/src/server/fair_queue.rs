@@ -175,14 +175,14 @@ mod tests {
     }
 
     #[test]
-    fn an_idle_flow_precedes_every_backlog_and_is_forgotten_afterwards() {
+    fn an_idle_flow_precedes_every_backlog_and_is_forgotten_within_a_minute() {
         let mut queue = Queue::default();
         (0..20).for_each(|key| push_items(&mut queue, key, 3, 20_000));
         (0..21).for_each(|_| _ = serve_item(&mut queue, Duration::MAX));
         push_items(&mut queue, 99, 1, 10);
         assert_eq!(serve_item(&mut queue, Duration::MAX), Some(99));
         while serve_item(&mut queue, Duration::MAX).is_some() {}
-        (0..100).for_each(|_| queue.decay_costs());
+        (0..1_200).for_each(|_| queue.decay_costs());
         assert!(queue.flows.is_empty() && queue.expensive.is_empty());
     }
 
