@@ -166,6 +166,8 @@ pub struct Audit {
     pub outstanding: Tally,
     /// The in-flight messages that were written.
     pub in_flight: Tally,
+    /// The most ids that one of the shards has generated.
+    pub max_id_count: u64,
 }
 
 impl Audit {
@@ -175,6 +177,7 @@ impl Audit {
         self.actual.add_totals(&other.actual);
         self.outstanding += other.outstanding;
         self.in_flight += other.in_flight;
+        self.max_id_count = self.max_id_count.max(other.max_id_count);
     }
 
     /// Checks the sum over a whole world of `shard_count` shards, and describes the first violation.

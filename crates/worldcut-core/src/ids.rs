@@ -1,9 +1,15 @@
 //! Identifiers of objects, items, shards and nodes.
+//!
+//! The id of an object or an item is a 50-bit *serial* followed by its shard. The serial is the sum
+//! of [`get_serial_offset`] and a saved counter of the shard. A rollback or a restore lowers the
+//! counter, and raises the offset by more, so a shard's serials only increase.
 
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
 
 /// The interval between two cuts. Snapshot `e` is the world at the end of epoch `e`.
 /// Epoch 0 is the empty world. An epoch number is never reused.
@@ -19,10 +25,19 @@ pub type Tick = u64;
 pub type Incarnation = u64;
 
 const SHARD_BITS: u32 = 14;
-const COUNTER_BITS: u32 = 30;
+
+/// The number of serials of one shard.
+pub(crate) const SERIAL_COUNT: u64 = 1 << (u64::BITS - SHARD_BITS);
+
+/// How many serials each generation skips.
+pub(crate) const GENERATION_STRIDE: u64 = 1 << 30;
+
+/// The most ids that a shard generates in one epoch. A rollback loses the open snapshots and the
+/// current epoch, and so fewer ids than [`GENERATION_STRIDE`].
+pub(crate) const MAX_IDS_PER_EPOCH: u64 = GENERATION_STRIDE / (MAX_OPEN_SNAPSHOTS + 2);
 
 /// The highest generation in which ids can be generated.
-pub const MAX_GENERATION: Generation = (1 << (u64::BITS - SHARD_BITS - COUNTER_BITS)) - 1;
+pub const MAX_GENERATION: Generation = (SERIAL_COUNT / GENERATION_STRIDE - 1) as Generation;
 
 /// The largest number of shards in a world.
 pub const MAX_SHARD_COUNT: usize = 1 << SHARD_BITS;
@@ -46,19 +61,15 @@ impl fmt::Display for ShardId {
     }
 }
 
-/// Packs an id that is unique for all time: a rollback resets `counter` but changes `generation`.
-/// Returns `None` if `counter` or `generation` does not fit.
-pub(crate) fn pack_unique_id(shard: ShardId, generation: Generation, counter: u64) -> Option<u64> {
-    let serial = u64::from(generation) << COUNTER_BITS | counter;
-    let fits = counter >> COUNTER_BITS == 0 && generation <= MAX_GENERATION;
-    fits.then(|| serial << SHARD_BITS | u64::from(shard.0))
+/// Returns `None` if `serial` does not fit.
+pub(crate) fn pack_unique_id(shard: ShardId, serial: u64) -> Option<u64> {
+    (serial < SERIAL_COUNT).then(|| serial << SHARD_BITS | u64::from(shard.0))
 }
 
-/// Returns the counter at which each generation's ids start, after a restore that began at
-/// `first_epoch`. A restore from a backup draws that epoch at random, so two clusters that cannot
-/// know of each other generate different ids even if they reach the same generation.
-pub(crate) fn get_first_counter(first_epoch: Epoch) -> u64 {
-    first_epoch % (1 << (COUNTER_BITS - 1))
+/// Returns the serial of counter 0 in `generation`, whose history began at `first_epoch`. That
+/// epoch is random, which separates the ids of two histories that cannot know of each other.
+pub(crate) fn get_serial_offset(generation: Generation, first_epoch: Epoch) -> u64 {
+    u64::from(generation) * GENERATION_STRIDE + (first_epoch - 1)
 }
 
 /// Declares a `u64` id that is a decimal string in JSON, whose numbers are not exact to 64 bits.
@@ -137,7 +148,7 @@ impl ObjectId {
     /// The inverse of [`Self::from_genesis`]. Returns `None` for a zone or a later object.
     pub fn get_genesis_index(self) -> Option<u32> {
         let serial = self.0 >> SHARD_BITS;
-        (serial >> COUNTER_BITS == 0).then(|| (serial as u32).checked_sub(1))?
+        (serial < GENERATION_STRIDE).then(|| (serial as u32).checked_sub(1))?
     }
 }
 

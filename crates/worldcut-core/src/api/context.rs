@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Blob, Component, Error, Game, Key, MAX_TAG, Message, Origin, Result, ZONE_KIND};
 use crate::codec;
-use crate::ids::{ObjectId, Tick, UniqueId, get_first_counter, pack_unique_id};
+use crate::ids::{MAX_IDS_PER_EPOCH, ObjectId, Tick, UniqueId, get_serial_offset, pack_unique_id};
 use crate::protocol::session::Principal;
 use crate::quarantine::HandlerId;
 use crate::rows::{Holding, Meta, RowKey, Typed, tag};
@@ -89,9 +89,9 @@ impl<'a> Context<'a> {
 
     /// Returns an id that is never generated again, even if a rollback undoes this handler.
     pub fn generate_id(&mut self) -> Result<UniqueId> {
-        let counter = self.executor.staging.counters.others;
+        let id = self.pack_id(self.executor.staging.counters.others)?;
         self.executor.staging.counters.others += 1;
-        self.pack_id(counter).map(UniqueId)
+        Ok(UniqueId(id))
     }
 
     /// Returns a copy of a component's row, or a `not_found` error.
@@ -219,8 +219,9 @@ impl<'a> Context<'a> {
             return Err(Error::new(Error::FORBIDDEN, format!("the kind {kind} is the engine's")));
         }
         // Counter 0 is the zone object's.
+        let id = self.pack_id(self.executor.staging.counters.objects + 1)?;
         self.executor.staging.counters.objects += 1;
-        self.pack_id(self.executor.staging.counters.objects).map(ObjectId)
+        Ok(ObjectId(id))
     }
 
     pub(crate) fn stage_object(&mut self, id: ObjectId, kind: &str) {
@@ -244,10 +245,17 @@ impl<'a> Context<'a> {
     }
 
     fn pack_id(&self, counter: u64) -> Result<u64> {
-        let first_epoch = self.executor.lineage.get_current().first_epoch;
-        let counter = counter + get_first_counter(first_epoch - 1);
-        pack_unique_id(self.shard.id, self.executor.generation, counter).ok_or_else(|| {
-            let message = format!("shard {} has no ids left until a restart", self.shard.id);
+        let (executor, shard) = (&*self.executor, self.shard.id);
+        let earlier_count = self.shard.count_ids_before(executor.epoch);
+        if executor.staging.counters.count_unique_ids() - earlier_count >= MAX_IDS_PER_EPOCH {
+            let message =
+                format!("shard {shard} has generated {MAX_IDS_PER_EPOCH} ids since the last cut");
+            return Err(Error::new(Error::OVERLOADED, message));
+        }
+        let first_epoch = executor.lineage.get_current().first_epoch;
+        let serial = get_serial_offset(executor.generation, first_epoch) + counter;
+        pack_unique_id(shard, serial).ok_or_else(|| {
+            let message = format!("shard {shard} has no ids left: serial {serial} exceeds 50 bits");
             Error::new(Error::LIMIT_EXCEEDED, message)
         })
     }

@@ -36,8 +36,8 @@ pub struct LayerId {
 /// The state of a shard's id allocators.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdCounters {
-    /// The generation in which `objects` and `others` count.
-    pub generation: Generation,
+    /// Only holds its position in the encoding. The counters once restarted in each generation.
+    pub unused_generation: Generation,
     pub objects: u64,
     /// Items and the game's own ids.
     pub others: u64,
@@ -69,6 +69,7 @@ impl Tail {
     /// Adds this shard's side of each conservation law to `audit`.
     pub fn add_to_audit(&self, audit: &mut Audit) -> Result<(), DecodeError> {
         audit.shard_count += 1;
+        audit.max_id_count = audit.max_id_count.max(self.summary.counters.count_unique_ids());
         audit.expected.add_totals(&self.summary.ledger.net);
         audit.actual.add_totals(&self.held);
         audit.outstanding += self.summary.outstanding;
@@ -269,7 +270,8 @@ mod tests {
         ledger.record_mint(Holding::Object(ObjectId(1)), 0);
         ledger.record_destruction(Holding::Item(ItemId(2)), 900);
         let held = ledger.net.clone();
-        let counters = IdCounters { generation: 200, objects: 1, others: 70_000, internal: 3 };
+        let counters =
+            IdCounters { unused_generation: 200, objects: 1, others: 70_000, internal: 3 };
         let outstanding = -Tally::from_id(1);
         let summary = Summary { tick: 1 << 30, counters, ledger: ledger.into(), outstanding };
         let tail = Tail { summary, held, in_flight: vec![vec![9; 200].into(), Bytes::new()] };

@@ -4,6 +4,7 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::catalog::Catalog;
 use crate::codec;
 use crate::ids::Incarnation;
 use crate::lineage::{Cause, History, HistoryId, Lineage};
@@ -24,7 +25,11 @@ impl Author {
     }
 
     /// Makes `placement`, which starts a generation, the first of a new history.
-    pub fn begin_history(self, placement: &mut Placement, cause: Cause) {
+    pub fn begin_history(self, placement: &mut Placement, catalog: &Catalog, cause: Cause) {
+        if cause.is_revoking() {
+            // The id counters go back by at most this much, and the first epoch is added to them.
+            placement.first_epoch += catalog.id_count;
+        }
         let rng = &mut self.create_rng(placement.version);
         placement.first_epoch = cause.draw_first_epoch(placement.first_epoch, rng);
         placement.lineage.add_history(History {

@@ -150,7 +150,7 @@ fn build_placement(
     if cause == Cause::Recovery {
         next.lineage.set_end(branch.get_id(), Some((branch.generation, branch.snapshot)));
     }
-    observed.author.begin_history(&mut next, cause);
+    observed.author.begin_history(&mut next, catalog, cause);
     next
 }
 

@@ -326,7 +326,7 @@ fn plan_rollback(
 fn begin_next_history(view: View, next: &mut Placement, cause: Cause) {
     let end = (view.placement.generation, view.catalog.highest_epoch);
     next.lineage.set_end(view.placement.lineage.get_current().id, Some(end));
-    view.author.begin_history(next, cause);
+    view.author.begin_history(next, view.catalog, cause);
 }
 
 fn build_next_generation(

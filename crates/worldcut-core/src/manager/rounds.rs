@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::catalog::Catalog;
+use super::catalog::{Catalog, Change};
 use super::pacing::Pacer;
 use crate::audit::Audit;
 use crate::ids::{Currency, Epoch, NodeId, Tick};
@@ -21,6 +21,9 @@ use crate::protocol::control::{
 /// The most snapshots that are open while no server needs a cut. More would add work to stores that
 /// are already behind.
 const USUAL_OPEN_SNAPSHOTS: u64 = 3;
+
+/// [`Catalog::id_count`] rises in steps of this size, so that few completions have to change it.
+const ID_COUNT_STEP: u64 = 1 << 24;
 
 struct OpenSnapshot {
     cut_time: Time,
@@ -72,6 +75,8 @@ pub struct Rounds {
     audited: Option<SnapshotInfo>,
     /// The newest snapshot that has been audited, whether or not it has been proposed.
     audited_epoch: Epoch,
+    /// The highest [`Audit::max_id_count`] of an audited snapshot.
+    max_id_count: u64,
     /// The first violation of this generation. Nothing completes after it.
     pub fault: Option<String>,
 }
@@ -103,6 +108,7 @@ impl Rounds {
             due_totals: Vec::new(),
             audited: None,
             audited_epoch: start,
+            max_id_count: 0,
             fault: None,
         };
         rounds.set_placement(placement);
@@ -261,6 +267,7 @@ impl Rounds {
             return;
         }
         self.audited_epoch = part.epoch;
+        self.max_id_count = self.max_id_count.max(audit.max_id_count);
         self.is_idle = snapshot.change_count == 0 && audit.in_flight.count == 0;
         self.audited = Some(SnapshotInfo {
             duration_ms: (now - snapshot.cut_time).as_secs_f32() * 1000.0,
@@ -275,6 +282,12 @@ impl Rounds {
     /// Returns the snapshot to commit as complete, if there is one.
     pub fn take_audited(&mut self) -> Option<SnapshotInfo> {
         self.audited.take().filter(|info| info.id > self.complete && self.fault.is_none())
+    }
+
+    /// Returns the change that makes [`Catalog::id_count`] cover the audited snapshots, if needed.
+    pub fn plan_id_count(&self, catalog: &Catalog) -> Option<Change> {
+        let is_exceeded = self.max_id_count > catalog.id_count;
+        is_exceeded.then(|| Change::SetIdCount(self.max_id_count.next_multiple_of(ID_COUNT_STEP)))
     }
 
     /// Returns when the next cut is due, or `None` while it depends on a status or a commit.

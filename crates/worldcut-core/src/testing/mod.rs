@@ -10,6 +10,8 @@ mod split_tests;
 mod splits;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod unique_ids;
 
 use std::collections::BTreeMap;
 

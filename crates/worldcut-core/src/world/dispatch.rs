@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use crate::api::{ATTACHED_POCKET, CallRow, Context, Error, MAIN_POCKET, MAX_OBJECT_BYTES};
 use crate::api::{MAX_SENT_BYTES, Origin, Result, Sender, Zone, check_size};
-use crate::archive::IdCounters;
 use crate::audit::Tally;
 use crate::codec;
 use crate::ids::{ObjectId, ShardId};
@@ -159,11 +158,7 @@ impl Zone<'_> {
         Invocation { slot, sender, origin, is_new_work }: Invocation,
         step: impl FnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
-        let (mut counters, generation) = (self.shard.summary.counters, self.executor.generation);
-        if counters.generation != generation {
-            counters = IdCounters { generation, objects: 0, others: 0, ..counters };
-        }
-        self.executor.staging.reset(counters, is_new_work);
+        self.executor.staging.reset(self.shard.summary.counters, is_new_work);
         let (game, shard, executor) = (self.game, &*self.shard, &mut *self.executor);
         let (id, object) = shard.table.get_slot(slot);
         let mut context = Context { game, shard, executor, object, id, sender, origin };

@@ -1,5 +1,6 @@
 //! A shard's whole state, and the two ways to obtain it: world creation and the archive.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use crate::archive::{Block, BlockError, Change, Operation, Summary, Tail};
 use crate::audit::Totals;
 use crate::codec::DecodeError;
 use crate::compatibility::{BUILD_KEY, record_layouts};
-use crate::ids::{ObjectId, ShardId};
+use crate::ids::{Epoch, ObjectId, ShardId};
 use crate::rows::{Holding, Meta, RowKey, visit_row_holdings};
 
 pub(crate) struct Shard {
@@ -21,6 +22,8 @@ pub(crate) struct Shard {
     pub replicas: Replicas,
     /// Objects that another shard should hold, as of the last search. Each is checked again.
     pub misplaced: Vec<ObjectId>,
+    /// The last epoch in which an id was requested, and the number of ids before that epoch.
+    epoch_id_count: Cell<(Epoch, u64)>,
 }
 
 impl Shard {
@@ -31,6 +34,7 @@ impl Shard {
             summary: Summary::default(),
             replicas: Replicas::default(),
             misplaced: Vec::new(),
+            epoch_id_count: Cell::default(),
         }
     }
 
@@ -96,6 +100,15 @@ impl Shard {
         self.table.write_row(ObjectId::from_zone(self.id), BUILD_KEY, Some(row));
         record_layouts(self, game);
         true
+    }
+
+    /// Returns the number of unique ids from before the current `epoch`. It must be called before
+    /// each one is generated.
+    pub fn count_ids_before(&self, epoch: Epoch) -> u64 {
+        if self.epoch_id_count.get().0 != epoch {
+            self.epoch_id_count.set((epoch, self.summary.counters.count_unique_ids()));
+        }
+        self.epoch_id_count.get().1
     }
 
     /// Counts the objects and assets in every row.

@@ -92,8 +92,11 @@ impl<T: Keyed> SortedList<T> {
         self.edit(element.get_key(), |_| Some(element));
     }
 
+    #[inline]
     pub fn remove(&mut self, key: T::Key) {
-        self.edit(key, |_| None);
+        if !self.get_first_leaf().is_empty() {
+            self.edit(key, |_| None);
+        }
     }
 
     /// Passes the element with `key` to `replace`, and stores its result, which must have that key.
@@ -149,7 +152,7 @@ impl<T: Keyed> SortedList<T> {
     }
 
     /// Returns the elements from `key` on of the leaf that may hold `key`.
-    #[inline]
+    #[inline(always)]
     fn get_leaf_from(&self, key: T::Key) -> &[T] {
         let leaf = match self {
             Self::Flat(leaf) => leaf,

@@ -80,6 +80,11 @@ impl Staging {
 }
 
 impl IdCounters {
+    /// Returns how many ids the shard has generated, without the internal ones.
+    pub(crate) fn count_unique_ids(&self) -> u64 {
+        self.objects + self.others
+    }
+
     /// Returns an id that no other row in the surviving history of the world has had.
     pub(crate) fn generate_internal_id(&mut self, shard: ShardId) -> u64 {
         self.internal += 1;

@@ -152,6 +152,26 @@ fn a_restore_outlasts_a_crash_and_keeps_later_snapshots() {
 }
 
 #[test]
+fn a_restore_skips_the_ids_of_later_snapshots_and_status_warns_before_they_run_out() {
+    const ID_COUNT: u64 = crate::ids::SERIAL_COUNT / 3;
+    let mut cluster = Cluster::launch(3, 3);
+    let id = expect_snapshot(cluster.run_request(build_create_request(false, "old"))).id;
+    cluster.edit_server_status(to_server(1), |status| {
+        status.parts.iter_mut().for_each(|part| part.audit.max_id_count = ID_COUNT);
+    });
+    cluster.run_for(SECOND);
+    let has_warning = |cluster: &mut Cluster| {
+        cluster.get_status().warnings.iter().any(|warning| warning.contains("range of ids"))
+    };
+    assert!(!has_warning(&mut cluster));
+    cluster.edit_server_status(to_server(1), |_| {});
+    cluster.kill_node(cluster.get_leader());
+    expect_snapshot(cluster.finish_request(5, AdminRequest::RestoreSnapshot { id }));
+    assert!(cluster.get_placement().lineage.get_current().first_epoch > ID_COUNT);
+    assert!(has_warning(&mut cluster));
+}
+
+#[test]
 fn concurrent_and_later_requests_to_restore_once_cause_one_restore() {
     let mut cluster = Cluster::launch(3, 3);
     let id = expect_snapshot(cluster.run_request(build_create_request(false, "old"))).id;
