@@ -161,30 +161,33 @@ impl Object {
         mut after: Option<Value>,
         record: impl FnOnce(Option<&Row>, &Option<Value>) -> u32,
     ) {
-        self.rows.edit(key, |mut old_row| {
-            match (&mut old_row, &mut after) {
-                (None, None) => return None,
-                // The row keeps its allocation, and the short-lived before-image gets the new one.
-                // Otherwise each write leaves a hole that the allocator is slow to reuse.
-                (Some(row), Some(after)) => row.value.swap_allocations(after),
-                _ => {}
-            }
-            let before = old_row.as_deref().map(|row| &row.value);
-            if let Some(pockets) = &mut self.pockets {
-                pockets.update_row(key, before, after.as_ref());
-            }
-            let old_bytes = get_row_bytes(before.map(|value| &**value));
-            let new_bytes = get_row_bytes(after.as_deref());
-            if key.tag == tag::ACTION {
-                let get_cost =
-                    |bytes| if bytes == 0 { 0 } else { (bytes + RESULT_ROW_COST) as u32 };
-                self.result_cost = self.result_cost + get_cost(new_bytes) - get_cost(old_bytes);
-            } else {
-                self.byte_count = self.byte_count + new_bytes - old_bytes;
-            }
-            let entry_number = record(old_row.as_deref(), &after);
-            after.map(|value| Row { key: key.key, tag: key.tag, entry_number, value })
-        });
+        let (index, mut old_row) = self.rows.search_mut(key);
+        match (&mut old_row, &mut after) {
+            (None, None) => return,
+            // The row keeps its allocation, and the short-lived before-image gets the new one.
+            // Otherwise each write leaves a hole that the allocator is slow to reuse.
+            (Some(row), Some(after)) => row.value.swap_allocations(after),
+            _ => {}
+        }
+        let before = old_row.as_deref().map(|row| &row.value);
+        if let Some(pockets) = &mut self.pockets {
+            pockets.update_row(key, before, after.as_ref());
+        }
+        let old_bytes = get_row_bytes(before.map(|value| &**value));
+        let new_bytes = get_row_bytes(after.as_deref());
+        if key.tag == tag::ACTION {
+            let get_cost = |bytes| if bytes == 0 { 0 } else { (bytes + RESULT_ROW_COST) as u32 };
+            self.result_cost = self.result_cost + get_cost(new_bytes) - get_cost(old_bytes);
+        } else {
+            self.byte_count = self.byte_count + new_bytes - old_bytes;
+        }
+        let entry_number = record(old_row.as_deref(), &after);
+        let build_row = |value| Row { key: key.key, tag: key.tag, entry_number, value };
+        match (old_row, after) {
+            (Some(row), Some(value)) => return *row = build_row(value),
+            (None, Some(value)) => self.rows.insert_at(index, build_row(value)),
+            (_, None) => self.rows.remove_at(index, key),
+        }
         if self.is_large() != self.pockets.is_some() {
             self.pockets = self.is_large().then(|| Box::new(self.build_pocket_index()));
         }
@@ -192,7 +195,7 @@ impl Object {
 
     /// Returns the bytes of a component's row, to be changed without a journal.
     pub(super) fn get_row_mut(&mut self, key: RowKey) -> Option<&mut [u8]> {
-        Some(self.rows.get_mut(key)?.value.make_mut())
+        Some(self.rows.search_mut(key).1?.value.make_mut())
     }
 
     #[cold]

@@ -40,6 +40,9 @@ pub(super) struct Tree<T: Keyed> {
     later_leaves: BTreeMap<T::Key, Vec<T>>,
 }
 
+/// The index of a key within its leaf. It is valid until the list changes.
+pub(super) struct LeafIndex(usize);
+
 impl<T: Keyed> Default for SortedList<T> {
     fn default() -> Self {
         Self::Flat(Vec::new())
@@ -89,47 +92,51 @@ impl<T: Keyed> SortedList<T> {
 
     /// Adds `element`, or replaces the one with its key.
     pub fn insert(&mut self, element: T) {
-        self.edit(element.get_key(), |_| Some(element));
+        match self.search_mut(element.get_key()) {
+            (_, Some(old)) => *old = element,
+            (index, None) => self.insert_at(index, element),
+        }
     }
 
     #[inline]
     pub fn remove(&mut self, key: T::Key) {
-        if !self.get_first_leaf().is_empty() {
-            self.edit(key, |_| None);
+        if let (index, Some(_)) = self.search_mut(key) {
+            self.remove_at(index, key);
         }
     }
 
-    /// Passes the element with `key` to `replace`, and stores its result, which must have that key.
-    #[inline]
-    pub fn edit(&mut self, key: T::Key, replace: impl FnOnce(Option<&mut T>) -> Option<T>) {
+    /// Returns where `key` belongs, and its element, whose key the caller must not change.
+    #[inline(always)]
+    pub fn search_mut(&mut self, key: T::Key) -> (LeafIndex, Option<&mut T>) {
         let leaf = self.get_leaf_mut(key);
         let index = search_leaf(leaf, key);
-        let old = leaf.get_mut(index).filter(|element| element.get_key() == key);
-        match (old.is_some(), replace(old)) {
-            (false, None) => return,
-            (true, Some(element)) => return leaf[index] = element,
-            (true, None) => drop(leaf.remove(index)),
-            (false, Some(element)) => {
-                // Doubling would waste a third of the memory of a world of small objects.
-                if leaf.len() == leaf.capacity() {
-                    leaf.reserve_exact(leaf.len() / 4 + 4);
-                }
-                leaf.insert(index, element);
-            }
+        (LeafIndex(index), leaf.get_mut(index).filter(|element| element.get_key() == key))
+    }
+
+    /// Adds `element`, after a search for its key has returned `index` and no element.
+    #[inline(always)]
+    pub fn insert_at(&mut self, LeafIndex(index): LeafIndex, element: T) {
+        let key = element.get_key();
+        let leaf = self.get_leaf_mut(key);
+        // Doubling would waste a third of the memory of a world of small objects.
+        if leaf.len() == leaf.capacity() {
+            leaf.reserve_exact(leaf.len() / 4 + 4);
         }
+        leaf.insert(index, element);
         count_steps(leaf.len() - index);
         if leaf.len() > MAX_LEAF_LENGTH {
             self.split_leaf(key);
-        } else if leaf.len() <= leaf.capacity() / 2 && !self.is_flat() {
-            self.shrink_leaf(key);
         }
     }
 
-    /// The caller must not change the element's key.
-    pub fn get_mut(&mut self, key: T::Key) -> Option<&mut T> {
+    /// Removes the element that a search for `key` has found at `index`.
+    pub fn remove_at(&mut self, LeafIndex(index): LeafIndex, key: T::Key) {
         let leaf = self.get_leaf_mut(key);
-        let index = search_leaf(leaf, key);
-        leaf.get_mut(index).filter(|element| element.get_key() == key)
+        leaf.remove(index);
+        count_steps(leaf.len() - index);
+        if leaf.len() <= leaf.capacity() / 2 && !self.is_flat() {
+            self.shrink_leaf(key);
+        }
     }
 
     /// Removes every element. A flat list keeps its allocation.

@@ -46,24 +46,27 @@ impl StagedRows {
         removals.chain(self.writes.drain().map(|(key, value)| (key, Some(value))))
     }
 
+    #[inline]
     pub fn write_row(&mut self, key: RowKey, value: Value) {
-        self.writes.edit(key, |old| {
-            if old.is_none() {
-                self.removals.remove(key);
-            }
-            self.pockets.update_row(key, old.map(|(_, old)| &*old), Some(&value));
-            Some((key, value))
-        });
+        let (index, old) = self.writes.search_mut(key);
+        self.pockets.update_row(key, old.as_ref().map(|(_, old)| old), Some(&value));
+        if let Some((_, old)) = old {
+            *old = value;
+        } else {
+            self.writes.insert_at(index, (key, value));
+            self.removals.remove(key);
+        }
     }
 
     pub fn remove_row(&mut self, object: &Object, key: RowKey) {
-        self.writes.edit(key, |old| {
-            self.pockets.update_row(key, old.map(|(_, old)| &*old), None);
-            None
-        });
-        if object.get_row(key).is_some() {
-            self.removals.insert((key, ()));
+        if let (index, Some((_, old))) = self.writes.search_mut(key) {
+            self.pockets.update_row(key, Some(old), None);
+            self.writes.remove_at(index, key);
+            if object.get_row(key).is_none() {
+                return;
+            }
         }
+        self.removals.insert((key, ()));
     }
 
     /// Returns the bytes of a row of `object` for writing. Only the first call copies them.
@@ -71,7 +74,7 @@ impl StagedRows {
         if !self.is_staged(key) {
             self.write_row(key, Value::from(&object.get_row(key)?[..]));
         }
-        Some(self.writes.get_mut(key)?.1.make_mut())
+        Some(self.writes.search_mut(key).1?.1.make_mut())
     }
 
     /// Reads a row of `object` as it would be after a commit.
