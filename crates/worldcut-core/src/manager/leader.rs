@@ -554,6 +554,7 @@ impl Leader {
         info.unix_time_ms = self.observed.unix_time_ms;
         let view = self.observed.get_view(catalog)?;
         let mut changes = vec![Change::Complete(info.clone())];
+        changes.extend(view.rounds.plan_id_count(catalog));
         changes.extend(retention::retain_if_due(view, &info));
         changes.extend(admin::fulfill_orders(catalog, &info));
         Some(changes)

@@ -8,13 +8,16 @@ use super::consensus::Replica;
 use super::leader::{Observations, View};
 use super::recovery::{Obstacle, Recovery};
 use super::{join_names, retention, splitter};
-use crate::ids::{NodeId, Role};
+use crate::ids::{NodeId, Role, SERIAL_COUNT, get_serial_offset};
 use crate::node::Time;
 use crate::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
 
 /// A deposed leader loses its quorum, and so its clock stops, well within this time. One that is
 /// still behind the stores afterwards has really lost entries.
 const STALENESS_DELAY: Duration = Duration::from_millis(500);
+
+/// The share of a shard's serials from which their use is among the warnings.
+const ID_WARNING_PERCENT: u64 = 50;
 
 /// How long a fault that a rollback repaired stays among the warnings.
 const FAULT_WARNING_MS: u64 = 24 * 60 * 60 * 1000;
@@ -193,6 +196,14 @@ fn list_archive_warnings(view: View) -> Vec<String> {
     if !placement.quarantined.is_empty() {
         let handlers = join_names(&placement.quarantined);
         warnings.push(format!("quarantined after a hang or an abort: {handlers}"));
+    }
+    let offset =
+        get_serial_offset(placement.generation, placement.lineage.get_current().first_epoch);
+    let used_percent = 100 * (offset + catalog.id_count) / SERIAL_COUNT;
+    if used_percent >= ID_WARNING_PERCENT {
+        warnings.push(format!(
+            "{used_percent}% of the range of ids is used; each rollback, cold start and restore skips some"
+        ));
     }
     if catalog.highest_epoch == 0 {
         return warnings;
