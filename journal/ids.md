@@ -31,6 +31,9 @@ None but the last was built; the figures are arithmetic.
   generation, they overlap with a probability of about `n` in 2^35 after a cold start, and `n` in 2^39 after a recovery.
 - **Ids of format 1** are below `(generation + 1) × 2^30`, and an upgrade starts a generation.
 
+On a cluster of three servers, one zone generated 1.1 × 10^9 ids in its first generation. Its ids then kept increasing
+through a server's crash, a restore of a snapshot from before them, and a cold start.
+
 ## What remains finite
 
 Each of these alone would use the 2^50 serials: 140,000 years at 250 ids a second, a million rollbacks, 30,000 cold
