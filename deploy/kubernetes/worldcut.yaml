@@ -43,6 +43,7 @@ spec:
       containers:
         - name: worldcut
           image: worldcut:0.1.0
+          command: [run-machine, worldcut, --dir, /var/lib/worldcut]
           args: [up, --machine, machine-$(POD_INDEX)]
           env:
             - name: POD_INDEX
@@ -61,7 +62,7 @@ spec:
       spec:
         accessModes: [ReadWriteOnce]
         resources:
-          requests: { storage: 300Gi } # above retention.max_store_bytes
+          requests: { storage: 300Gi } # retention uses up to two thirds
 ---
 # An eviction would roll the world back, so it waits for an operator.
 apiVersion: policy/v1

@@ -79,7 +79,7 @@ fn machines_run_from_their_own_copies_and_one_down_stops_all() {
     for copy in &copies[1..] {
         copy_directory(&copies[0].get_directory(), &copy.get_directory());
     }
-    let commands = Vec::from_iter(copies.iter().enumerate().map(|(index, copy)| {
+    let mut commands = Vec::from_iter(copies.iter().enumerate().map(|(index, copy)| {
         let mut command = copy.build_command(&format!("up --machine machine-{index}"));
         command.stdout(Stdio::null()).spawn().unwrap()
     }));
@@ -87,6 +87,11 @@ fn machines_run_from_their_own_copies_and_one_down_stops_all() {
     wait_until(|| copies[0].run_json("status")["state"] == "running");
     assert!(copies[0].get_node("store-1")["pid"].is_null());
     assert!(copies[1].get_node("store-1")["pid"].is_u64());
+
+    copies[1].run_command("node stop gateway-1");
+    copies[1].run_command("up --detach --machine machine-1");
+    assert!(copies[1].get_node("gateway-1")["pid"].is_u64());
+    assert_eq!(commands[1].try_wait().unwrap(), None, "the foreground `up` has exited");
 
     copies[2].run_command("down");
     for command in commands {

@@ -140,3 +140,14 @@ fn migrate_trusts_the_configured_gateway_certificate_and_no_other() {
     write_certificate();
     cluster.expect_error(&arguments, "invalid peer certificate");
 }
+
+#[test]
+fn a_snapshot_is_valid_while_a_new_store_copies_it() {
+    let cluster =
+        TestCluster::start("--set cluster.machines=3 --set store.repair_bytes_per_s=4000");
+    let id = cluster.run_json("snapshot create")["id"].take();
+    cluster.run_command("machine add");
+    wait_until(|| cluster.run_command("status").contains("a replica is missing"));
+    let verification = cluster.run_json(&format!("snapshot verify {id}"));
+    assert!(verification["warnings"][0].as_str().unwrap().contains("store-3 is still copying"));
+}

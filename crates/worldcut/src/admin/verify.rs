@@ -11,6 +11,7 @@ use worldcut_core::archive::{ShardImage, Tail};
 use worldcut_core::audit::{Audit, Totals};
 use worldcut_core::codec;
 use worldcut_core::ids::{Currency, Epoch, NodeId, ShardId};
+use worldcut_core::placement::ReplicaGroup;
 use worldcut_core::rows::{Envelope, Holding, visit_row_holdings};
 
 use super::SnapshotReader;
@@ -32,7 +33,7 @@ pub struct Verification {
     /// The replicas that were read whole and are equal to the others of their shard.
     pub intact_replica_count: usize,
     pub violations: Vec<String>,
-    /// Replicas that could not be checked, because their store is down.
+    /// Replicas that could not be checked, because their store is down or still copying.
     pub warnings: Vec<String>,
 }
 
@@ -60,16 +61,23 @@ impl SnapshotReader {
         let timeouts = Arc::new(Mutex::new(timeouts.collect()));
 
         let mut total = Recount::default();
-        let check_shard = |reader: Self, shard| reader.check_replicas(shard, Arc::clone(&timeouts));
+        let check_shard = |reader: Self, shard| reader.check_shard(shard, Arc::clone(&timeouts));
         let add_shard = |recount| {
             total.add_recount(recount);
             Ok(())
         };
         self.map_shards(check_shard, add_shard).await?;
+        let mut final_nodes = BTreeMap::new();
         if !total.unavailable_replicas.is_empty() {
             // The replicas of a snapshot that has expired meanwhile are not at fault.
             self.admin.open_snapshot(Some(self.get_snapshot().id)).await?;
+            final_nodes = self.admin.get_status().await?.nodes;
         }
+        let is_copying = |store: &NodeId| {
+            let [before, after] = [&nodes, &final_nodes]
+                .map(|nodes| Some(nodes.get(store)?.store.as_ref()?.repaired_bytes));
+            after.unwrap_or(0) > before.unwrap_or(0)
+        };
 
         let mut shards_by_store = BTreeMap::<_, Vec<_>>::new();
         for (store, shard) in total.unavailable_replicas.drain(..) {
@@ -79,6 +87,9 @@ impl SnapshotReader {
         for (store, shards) in shards_by_store {
             let shards = format!("{} shards, the first being {}", shards.len(), shards[0]);
             match is_up(&store) {
+                _ if is_copying(&store) => {
+                    warnings.push(format!("{store} is still copying {shards}"))
+                }
                 true => total.violations.push(format!("{store} has no intact replica of {shards}")),
                 false => warnings.push(format!("{store} is down and holds {shards}")),
             }
@@ -87,8 +98,29 @@ impl SnapshotReader {
         Ok(Verification { warnings, ..total.build_verification(id, shard_count) })
     }
 
-    async fn check_replicas(self, shard: ShardId, timeouts: Arc<StoreTimeouts>) -> Result<Recount> {
-        let group = self.placement.get_group(shard);
+    /// Starts again if a replica is missing because the shard's group has changed meanwhile.
+    async fn check_shard(self, shard: ShardId, timeouts: Arc<StoreTimeouts>) -> Result<Recount> {
+        let mut group = self.placement.get_group(shard).clone();
+        loop {
+            let recount = self.check_replicas(shard, &group, &timeouts).await?;
+            if recount.unavailable_replicas.is_empty() {
+                return Ok(recount);
+            }
+            match self.admin.get_status().await?.placement {
+                Some(placement) if *placement.get_group(shard) != group => {
+                    group = placement.get_group(shard).clone();
+                }
+                _ => return Ok(recount),
+            }
+        }
+    }
+
+    async fn check_replicas(
+        &self,
+        shard: ShardId,
+        group: &ReplicaGroup,
+        timeouts: &StoreTimeouts,
+    ) -> Result<Recount> {
         let mut recount = Recount::default();
         let mut first: Option<(NodeId, ShardImage)> = None;
         for store in group.list_holders() {

@@ -89,9 +89,7 @@ pub(super) async fn run_down(
     timeout: Duration,
 ) -> Result<()> {
     if let Some(index) = machine {
-        let nodes = cluster.list_nodes(machine)?;
-        cluster.stop_supervisor(machine)?;
-        cluster.stop_nodes(&nodes)?;
+        cluster.stop_machine(admin, index).await?;
         let name = format_machine(index);
         return print_result(options, json!({"name": name}), format!("Stopped {name}."));
     }
@@ -186,8 +184,7 @@ async fn run_machine_command(
     command: MachineCommand,
     build_game: impl FnOnce() -> Result<Game>,
 ) -> Result<()> {
-    let add_machine = async |host: Option<String>, rack, roles: Vec<Role>| {
-        let machine = cluster.add_machine(admin, host.as_deref(), rack, &roles).await?;
+    let print_start_note = |machine, host: Option<&str>| {
         if let Some(host) = host {
             eprintln!(
                 "note: copy {} without data/, logs/ and run/ to {host}, and run `up --machine {}` there",
@@ -195,18 +192,16 @@ async fn run_machine_command(
                 format_machine(machine)
             );
         }
-        anyhow::Ok(machine)
     };
-    let remove_machine = async |machine| {
-        let admin = admin.with_progress(start_progress("moving shards and replicas"));
-        cluster.remove_machine(&admin, machine).await
-    };
+    let report_moves = || admin.with_progress(start_progress("moving shards and replicas"));
     let (machine, verb) = match command {
         MachineCommand::Add { host, rack, servers, manager } => {
             let mut roles = vec![Role::Store, Role::Gateway];
             roles.extend(std::iter::repeat_n(Role::Server, servers.into()));
             roles.extend(manager.then_some(Role::Manager));
-            (add_machine(host, rack, roles).await?, "Added".to_owned())
+            let machine = cluster.add_machine(admin, host.as_deref(), rack, &roles).await?;
+            print_start_note(machine, host.as_deref());
+            (machine, "Added".to_owned())
         }
         MachineCommand::Restart { name, timeout } => {
             inspect::check_rolling_upgrade(admin, build_game()?).await?;
@@ -229,17 +224,15 @@ async fn run_machine_command(
             (name, "Undrained".to_owned())
         }
         MachineCommand::Remove { name } => {
-            remove_machine(name).await?;
+            cluster.remove_machine(&report_moves(), name).await?;
             (name, "Removed".to_owned())
         }
         MachineCommand::Readdress { hosts } => return set_hosts(cluster, options, &hosts),
         MachineCommand::Replace { name, host } => {
-            cluster.refresh_topology(admin).await?;
-            let roles = cluster.list_nodes(Some(name))?.iter().map(|node| node.role).collect();
-            let rack = cluster.get_topology().machines[&name].rack;
-            let machine = add_machine(host, Some(rack), roles).await?;
-            cluster.wait_until_up(admin, &cluster.list_nodes(Some(machine))?).await?;
-            remove_machine(name).await?;
+            let replacement = cluster.start_replacement(admin, name, host.as_deref()).await?;
+            let machine = replacement.successor;
+            print_start_note(machine, host.as_deref());
+            cluster.finish_replacement(&report_moves(), replacement).await?;
             (machine, format!("Replaced {} with", format_machine(name)))
         }
     };

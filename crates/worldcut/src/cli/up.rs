@@ -139,9 +139,13 @@ async fn run_detached(
     up: UpOptions,
     restore: Option<Epoch>,
 ) -> Result<()> {
-    start_nodes(cluster, up)?;
-    if up.restarts_nodes {
-        cluster.start_supervisor(up.machine)?;
+    if up.restarts_nodes && cluster.has_service(up.machine)? {
+        cluster.start_supervised_nodes(&cluster.list_nodes(up.machine)?).await?;
+    } else {
+        start_nodes(cluster, up)?;
+        if up.restarts_nodes {
+            cluster.start_supervisor(up.machine)?;
+        }
     }
     let admin = cluster.connect_admin().await?;
     if let Some(id) = restore {
@@ -189,6 +193,7 @@ pub async fn run_foreground(
     let mut release = signal(SignalKind::from_raw(RELEASE_SIGNAL.as_raw()))?;
     start_nodes(cluster, up)?;
     let mut supervisor = Supervisor::new(cluster.clone(), up.machine, up.restarts_nodes)?;
+    supervisor.mark_as_service();
     let admin = cluster.connect_admin().await?;
     let run_world = async {
         while let Readiness::Blocked { reason } = wait_for_world(cluster, &admin, up).await? {

@@ -11,6 +11,7 @@ use worldcut_core::protocol::admin::{
     ClusterState, ClusterStatus, INCOMPATIBLE_BUILD, SnapshotInfo,
 };
 use worldcut_core::settings::HEARTBEAT_PERIOD;
+use worldcut_core::topology::MachineIndex;
 
 use super::Cluster;
 use crate::admin::AdminClient;
@@ -173,15 +174,36 @@ impl Cluster {
         Ok(last)
     }
 
-    /// Stops local nodes with a signal and others with a message. Returns those that do not react.
+    /// Stops the supervisor and the nodes of `machine`, without a final snapshot.
+    pub async fn stop_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
+        let nodes = self.list_nodes(Some(machine))?;
+        self.stop_supervisor(Some(machine))?;
+        let admin = admin.with_timeout(SHUTDOWN_BLOCKED_TIMEOUT);
+        let unreachable = self.stop_everywhere(&admin, nodes).await?;
+        ensure!(
+            unreachable.is_empty(),
+            "not reachable, so not stopped: {}",
+            join_names(unreachable)
+        );
+        Ok(())
+    }
+
+    /// Stops the nodes of this directory and PID namespace with a signal, and others with a
+    /// message. Returns those that do not react.
     pub(super) async fn stop_everywhere(
         &self,
         admin: &AdminClient,
-        mut nodes: Vec<NodeId>,
+        nodes: Vec<NodeId>,
     ) -> Result<Vec<NodeId>> {
-        self.stop_nodes(&nodes)?;
-        nodes.retain(|node| !self.is_local(*node));
-        Ok(admin.stop_nodes(nodes).await)
+        let (mut local, mut remote) = (Vec::new(), Vec::new());
+        for node in nodes {
+            match self.is_local(node) && !self.get_lock(node).is_held_in_other_namespace()? {
+                true => local.push(node),
+                false => remote.push(node),
+            }
+        }
+        self.stop_nodes(&local)?;
+        Ok(admin.stop_nodes(remote).await)
     }
 }
 

@@ -6,14 +6,14 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::FlockOperation;
 use rustix::io::Errno;
-use rustix::process::{FlockType, Pid, Signal};
+use rustix::process::{Flock, FlockType, Pid, Signal, fcntl_getlk};
 
 pub(super) const POLL_PERIOD: Duration = Duration::from_millis(10);
 const DELETION_CHECK_PERIOD: Duration = Duration::from_secs(2);
@@ -34,7 +34,7 @@ impl ProcessLock {
         loop {
             match rustix::fs::fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
                 Ok(()) => break,
-                Err(Errno::AGAIN | Errno::ACCESS) if self.get_pid()?.is_some() => return Ok(false),
+                Err(Errno::AGAIN | Errno::ACCESS) if self.is_held()? => return Ok(false),
                 Err(Errno::AGAIN | Errno::ACCESS) => std::thread::sleep(POLL_PERIOD),
                 Err(error) => return Err(error).with_context(|| self.describe_failure()),
             }
@@ -60,8 +60,29 @@ impl ProcessLock {
         }
     }
 
+    pub fn is_held(&self) -> Result<bool> {
+        Ok(self.get_pid()?.is_some() || self.is_held_in_other_namespace()?)
+    }
+
+    /// Returns whether the holder has no pid here, as when it runs in another container.
+    pub fn is_held_in_other_namespace(&self) -> Result<bool> {
+        Ok(!self.is_held_by_this_process()
+            && self.query_lock()?.is_some_and(|lock| lock.pid.is_none()))
+    }
+
+    /// Fails if the holder cannot be signaled.
+    pub fn check_namespace(&self) -> Result<()> {
+        ensure!(
+            !self.is_held_in_other_namespace()?,
+            "{} is held by a process in another PID namespace; run this command in its container",
+            self.0.display()
+        );
+        Ok(())
+    }
+
     /// Signals the holder, if there is one.
     pub fn send_signal(&self, signal: Signal) -> Result<()> {
+        self.check_namespace()?;
         self.get_holder()?.map_or(Ok(()), |pid| send_signal(pid, signal))
     }
 
@@ -73,7 +94,15 @@ impl ProcessLock {
         if self.is_held_by_this_process() {
             return Ok(Some(rustix::process::getpid()));
         }
-        query_lock(&self.0).with_context(|| self.describe_failure())
+        Ok(self.query_lock()?.and_then(|lock| lock.pid))
+    }
+
+    fn query_lock(&self) -> Result<Option<Flock>> {
+        let lock = match File::open(&self.0) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            file => file.and_then(|file| Ok(fcntl_getlk(file, &FlockType::WriteLock.into())?)),
+        };
+        lock.with_context(|| self.describe_failure())
     }
 
     fn describe_failure(&self) -> String {
@@ -119,15 +148,6 @@ fn send_signal(pid: Pid, signal: Signal) -> Result<()> {
         Ok(()) | Err(Errno::SRCH) => Ok(()),
         Err(error) => Err(error).with_context(|| format!("cannot signal process {pid}")),
     }
-}
-
-fn query_lock(path: &Path) -> io::Result<Option<Pid>> {
-    let file = match File::open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        file => file?,
-    };
-    let lock = rustix::process::fcntl_getlk(file, &FlockType::WriteLock.into())?;
-    Ok(lock.and_then(|lock| lock.pid))
 }
 
 /// If process `pid` has been killed, waits until it holds no resources.

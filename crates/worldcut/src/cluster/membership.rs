@@ -70,7 +70,7 @@ impl Cluster {
         let mut topology = (*self.refresh_topology(admin).await?.topology).clone();
         ensure!(host.is_some() || self.is_on_loopback(), "a real machine needs --host");
         host.map_or(Ok(()), check_host)?;
-        let machine = topology.machines.keys().max().map_or(0, |last| last + 1);
+        let machine = self.choose_machine_index();
         let unused_rack = topology.machines.values().map(|machine| machine.rack + 1).max();
         let rack = rack.or(unused_rack).unwrap_or(0);
         topology
@@ -82,6 +82,10 @@ impl Cluster {
             self.wait_until_up(admin, &nodes).await?;
         }
         Ok(machine)
+    }
+
+    pub(super) fn choose_machine_index(&self) -> MachineIndex {
+        self.get_topology().machines.keys().max().map_or(0, |last| last + 1)
     }
 
     async fn add_nodes(

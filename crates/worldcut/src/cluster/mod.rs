@@ -25,6 +25,7 @@ mod ports;
 mod processes;
 mod quarantine;
 mod recovery;
+mod replacement;
 mod restart;
 mod splits;
 mod status;
@@ -61,6 +62,8 @@ use crate::token::TokenKey;
 
 const TOPOLOGY_FILE: &str = "topology.json";
 const WORLD_MARKER_FILE: &str = "world-created";
+/// Present while the directory is being created, and so after an interrupted creation.
+const CREATION_MARKER_FILE: &str = "creating";
 const FAULT_HOOKS_MARKER_FILE: &str = "run/fault-hooks";
 const DEMO_MARKER_FILE: &str = "run/demo";
 const CREDENTIALS_DIRECTORY: &str = "credentials";
@@ -115,15 +118,22 @@ impl Cluster {
         let directory = create_directory(directory)?;
         let lock = File::open(&directory)?;
         lock.lock()?;
+        let marker_path = directory.join(CREATION_MARKER_FILE);
+        if marker_path.exists() && !Self::exists(&directory) && !directory.join("data").exists() {
+            let _ = fs::remove_dir_all(directory.join(CREDENTIALS_DIRECTORY));
+            remove_if_present(&directory.join(origin::ORIGIN_FILE))?;
+        }
         for name in [TOPOLOGY_FILE, WORLD_MARKER_FILE, CREDENTIALS_DIRECTORY, "data"] {
             let path = directory.join(name);
             ensure!(!path.exists(), "cannot create a cluster, because {} exists", path.display());
         }
         let topology = build_topology(&directory, config, server_count, hosts)?;
         config_file::create_config(&directory, config)?;
+        write_durably(&marker_path, "")?;
         generate_credentials(&directory.join(CREDENTIALS_DIRECTORY))?;
         write_files(&directory)?;
         write_topology(&directory, &StoredTopology { topology, has_new_hosts: false })?;
+        remove_if_present(&marker_path)?;
         Self::open(directory)
     }
 

@@ -13,7 +13,7 @@ use super::{CREDENTIALS_DIRECTORY, Cluster, Config, read_file, write_durably};
 use crate::backup::{Location, Manifest};
 
 /// Managers need it for the life of the cluster.
-const ORIGIN_FILE: &str = "origin.json";
+pub(super) const ORIGIN_FILE: &str = "origin.json";
 /// Under `credentials/`. Servers need it until the first snapshot is complete.
 const SOURCE_FILE: &str = "origin-source.json";
 

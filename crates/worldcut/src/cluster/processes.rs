@@ -70,7 +70,7 @@ impl Cluster {
         for node in nodes {
             self.check_node_exists(node)?;
             remove_if_present(&self.get_stop_marker(node))?;
-            if self.get_pid(node)?.is_none() {
+            if !self.get_lock(node).is_held()? {
                 started.push((node.to_string(), self.spawn_node(node, arguments)?));
             }
         }
@@ -85,6 +85,7 @@ impl Cluster {
     /// Kills `nodes` and waits until they have exited. A supervisor restarts them.
     pub fn kill_nodes(&self, nodes: &[NodeId]) -> Result<()> {
         let locks: Vec<_> = nodes.iter().map(|node| self.get_lock(node)).collect();
+        locks.iter().try_for_each(ProcessLock::check_namespace)?;
         terminate_holders(&locks, Signal::KILL)?;
         self.reap_children();
         Ok(())
@@ -95,6 +96,7 @@ impl Cluster {
     /// Nodes have no shutdown procedure: all that was reported as durable is already on disk.
     pub fn stop_nodes(&self, nodes: &[NodeId]) -> Result<()> {
         let nodes: Vec<_> = nodes.iter().copied().filter(|node| self.is_local(*node)).collect();
+        nodes.iter().try_for_each(|node| self.get_lock(node).check_namespace())?;
         // A full disk must not keep a node from being stopped.
         let marked = nodes.iter().try_for_each(|node| self.mark_stopped(*node));
         self.kill_nodes(&nodes).and(marked)

@@ -1,5 +1,6 @@
 //! Restarts the nodes of one machine without a rollback.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,24 +11,16 @@ use worldcut_core::names::join_names;
 use worldcut_core::protocol::admin::{ClusterState, ClusterStatus};
 use worldcut_core::topology::MachineIndex;
 
-use super::supervisor::CHECK_PERIOD;
-use super::{Cluster, format_machine};
+use super::{Cluster, format_machine, read_file, remove_if_present, write_durably};
 use crate::admin::AdminClient;
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
-/// How long a supervisor has to restart a node. Its child stays in the supervisor's service or
-/// container, unlike a child of this command.
-const SUPERVISOR_DELAY: Duration = CHECK_PERIOD.saturating_mul(5);
 
 impl Cluster {
-    /// Moves every shard off `machine`, and returns the servers that were not drained before.
-    pub async fn drain_machine(
-        &self,
-        admin: &AdminClient,
-        machine: MachineIndex,
-    ) -> Result<Vec<NodeId>> {
+    /// Moves every shard off `machine`.
+    pub async fn drain_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
         let status = admin.get_status().await?;
-        let mut servers = self.list_servers(machine)?;
+        let servers = self.list_servers(machine)?;
         let mut others = status.nodes.iter().filter(|(node, _)| node.role == Role::Server);
         ensure!(
             others.any(|(node, other)| other.is_up && !other.is_drained && !servers.contains(node)),
@@ -36,8 +29,7 @@ impl Cluster {
         );
         // All at once, so that no shard moves between two of them.
         try_join_all(servers.iter().map(|server| admin.drain_server(*server))).await?;
-        servers.retain(|server| status.nodes.get(server).is_some_and(|node| !node.is_drained));
-        Ok(servers)
+        Ok(())
     }
 
     pub fn list_servers(&self, machine: MachineIndex) -> Result<Vec<NodeId>> {
@@ -58,9 +50,21 @@ impl Cluster {
         self.refresh_topology(admin).await?;
         let (name, nodes) = (format_machine(machine), self.list_nodes(Some(machine))?);
         ensure!(nodes.iter().all(|node| self.is_local(*node)), "run this command on {name}");
+        // It lists the servers to undrain, so that a repeat finishes an interrupted restart.
+        let progress_path = self.directory.join(format!("run/{name}.restarting"));
+        let mut drained = BTreeSet::<NodeId>::new();
+        if progress_path.exists() {
+            drained = serde_json::from_str(&read_file(&progress_path)?)?;
+            self.start_supervised_nodes(&nodes).await?;
+        }
         self.wait_until_healthy(admin, timeout).await.context("nothing was restarted")?;
         let generation = self.refresh_topology(admin).await?.generation;
-        let drained = self.drain_machine(admin, machine).await?;
+        let status = admin.get_status().await?;
+        let is_serving =
+            |server: &NodeId| status.nodes.get(server).is_some_and(|it| !it.is_drained);
+        drained.extend(self.list_servers(machine)?.into_iter().filter(is_serving));
+        write_durably(&progress_path, &serde_json::to_string(&drained)?)?;
+        self.drain_machine(admin, machine).await?;
         let restart_nodes = async {
             // A small cluster can have several voters on one machine, so each restarts by itself.
             let is_same_step = |a: &NodeId, b: &NodeId| a.role == b.role && a.role != Role::Manager;
@@ -72,7 +76,8 @@ impl Cluster {
         };
         restart_nodes
             .await
-            .with_context(|| format!("{name} stays drained until `machine undrain`"))?;
+            .with_context(|| format!("{name} stays drained until a repeat or `machine undrain`"))?;
+        remove_if_present(&progress_path)?;
         let is_same_generation = self.refresh_topology(admin).await?.generation == generation;
         ensure!(is_same_generation, "{name} was restarted, but the world rolled back meanwhile");
         Ok(())
@@ -80,8 +85,7 @@ impl Cluster {
 
     async fn replace_processes(&self, nodes: &[NodeId]) -> Result<()> {
         self.kill_nodes(nodes)?;
-        sleep(SUPERVISOR_DELAY).await;
-        self.start_nodes(nodes)?;
+        self.start_supervised_nodes(nodes).await?;
         if nodes[0].role == Role::Manager {
             // A status does not name a manager's process, so the old one's contact must expire.
             sleep(self.config.get_settings().failure.get_timeout()).await;

@@ -107,7 +107,7 @@ impl Cluster {
     /// Returns whether every node is local and none is running.
     pub(crate) fn is_stopped(&self) -> Result<bool> {
         for node in self.list_nodes(None)? {
-            if !self.is_local(node) || self.get_pid(node)?.is_some() {
+            if !self.is_local(node) || self.get_lock(node).is_held()? {
                 return Ok(false);
             }
         }

@@ -7,6 +7,7 @@ mod probes;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -16,13 +17,15 @@ use worldcut_core::topology::MachineIndex;
 
 use self::probes::Probes;
 pub(super) use self::probes::share_probe;
-use super::Cluster;
 use super::lock::terminate_holders;
+use super::{Cluster, remove_if_present};
 use crate::runtime::block_on;
 
 /// Asks a supervisor to exit and leave its nodes running.
 pub(crate) const RELEASE_SIGNAL: Signal = Signal::USR1;
 pub(crate) const CHECK_PERIOD: Duration = Duration::from_millis(200);
+/// How long a supervisor has to start a node before a command does.
+const START_DELAY: Duration = CHECK_PERIOD.saturating_mul(5);
 /// The delay between two restarts of one node doubles up to this.
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(10);
 
@@ -45,6 +48,7 @@ impl Supervisor {
     ) -> Result<Self> {
         let name = get_supervisor_name(machine);
         ensure!(cluster.get_lock(&name).acquire()?, "another process is already the {name}");
+        remove_if_present(&cluster.get_service_marker(machine))?;
         Ok(Self {
             cluster,
             machine,
@@ -52,6 +56,15 @@ impl Supervisor {
             backoffs: BTreeMap::new(),
             probes: Probes::default(),
         })
+    }
+
+    /// Keeps `up --detach --machine` from replacing this process, which a service manager or a
+    /// container runs in the foreground.
+    pub fn mark_as_service(&self) {
+        if self.machine.is_some() && self.restarts_nodes {
+            // A full disk must not keep the machine from starting.
+            let _ = std::fs::write(self.cluster.get_service_marker(self.machine), []);
+        }
     }
 
     /// Restarts the nodes that have crashed. Returns false once an operator has stopped all nodes.
@@ -117,6 +130,24 @@ impl Cluster {
         arguments.extend(machine.map(|machine| format!("--machine={machine}")));
         let child = self.spawn_process(&name, &arguments)?;
         self.wait_for_locks(vec![(name, child)])
+    }
+
+    /// Returns whether a foreground `up --machine` supervises `machine`.
+    pub(crate) fn has_service(&self, machine: Option<MachineIndex>) -> Result<bool> {
+        let lock = self.get_lock(get_supervisor_name(machine));
+        Ok(self.get_service_marker(machine).exists() && lock.is_held()?)
+    }
+
+    fn get_service_marker(&self, machine: Option<MachineIndex>) -> PathBuf {
+        self.directory.join(format!("run/{}.service", get_supervisor_name(machine)))
+    }
+
+    /// Like [`Self::start_nodes`], but a supervisor gets time to do it. Its children stay in its
+    /// service or container, unlike those of this process.
+    pub(crate) async fn start_supervised_nodes(&self, nodes: &[NodeId]) -> Result<()> {
+        nodes.iter().try_for_each(|node| remove_if_present(&self.get_stop_marker(node)))?;
+        tokio::time::sleep(START_DELAY).await;
+        self.start_nodes(nodes)
     }
 
     /// Ends the supervisor of `machine`, or all supervisors. Their nodes keep running.

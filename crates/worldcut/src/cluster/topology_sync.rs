@@ -37,7 +37,7 @@ impl Cluster {
     pub fn set_hosts(&self, hosts: &[String]) -> Result<()> {
         hosts.iter().try_for_each(|host| check_host(host))?;
         for node in self.list_nodes(None)? {
-            ensure!(self.get_pid(node)?.is_none(), "{node} is running; run `down` first");
+            ensure!(!self.get_lock(node).is_held()?, "{node} is running; run `down` first");
         }
         self.edit_topology(|StoredTopology { mut topology, .. }| {
             let (host_count, machine_count) = (hosts.len(), topology.machines.len());

@@ -1,0 +1,61 @@
+//! Commands that are killed part of the way, and repeated.
+
+use std::process::{Command, Stdio};
+
+use worldcut::cluster::Cluster;
+
+use crate::support::{TestCluster, WORKLOAD, expect_success, wait_until};
+
+fn interrupt_command(mut command: Command, is_due: impl FnMut() -> bool) {
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    wait_until(is_due);
+    child.kill().unwrap();
+    child.wait().unwrap();
+}
+
+fn list_machines(cluster: &TestCluster) -> Vec<u32> {
+    Cluster::open(cluster.get_directory())
+        .unwrap()
+        .get_topology()
+        .list_hosts()
+        .into_keys()
+        .collect()
+}
+
+#[test]
+fn a_repeat_finishes_an_interrupted_first_up() {
+    let cluster = TestCluster::new();
+    let mut command = cluster.build_command("up --detach");
+    let mut child = command.args(["--workload", WORKLOAD]).spawn().unwrap();
+    // The directory is incomplete for only a few milliseconds.
+    while !cluster.get_directory().join("credentials").exists() {
+        assert_eq!(child.try_wait().unwrap(), None);
+    }
+    child.kill().unwrap();
+    child.wait().unwrap();
+    expect_success(command.output().unwrap());
+}
+
+#[test]
+fn a_repeat_finishes_an_interrupted_restart() {
+    let cluster = TestCluster::start("--no-restart --set cluster.machines=3");
+    cluster.run_command("server drain server-3");
+    let directory = Cluster::open(cluster.get_directory()).unwrap();
+    let get_pid = || directory.get_pid("manager-0".parse().unwrap()).unwrap();
+    let old_pid = get_pid();
+    interrupt_command(cluster.build_command("machine restart machine-0"), || get_pid() != old_pid);
+    cluster.run_command("machine restart machine-0");
+    assert_eq!(cluster.get_node("server-0")["drained"], false);
+    assert_eq!(cluster.get_node("server-3")["drained"], true);
+}
+
+#[test]
+fn repeats_of_an_interrupted_replacement_leave_one_successor() {
+    let cluster = TestCluster::start("--no-restart --set cluster.machines=3");
+    let mistyped = cluster.build_command("machine replace machine-0 --host 127.0.0.9");
+    interrupt_command(mistyped, || list_machines(&cluster).contains(&3));
+    let has_started = || cluster.get_directory().join("data/store-3").exists();
+    interrupt_command(cluster.build_command("machine replace machine-0"), has_started);
+    assert_eq!(cluster.run_json("machine replace machine-0")["name"], "machine-3");
+    assert_eq!(list_machines(&cluster), [1, 2, 3]);
+}

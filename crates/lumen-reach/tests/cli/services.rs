@@ -1,0 +1,48 @@
+//! Machines that a service manager or a container runs.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use crate::support::{TestCluster, expect_failure, expect_success, wait_until};
+
+/// Returns `command`, run by the program and arguments of `wrapper`.
+fn wrap_command(wrapper: &[&str], command: &Command) -> Command {
+    let mut wrapped = Command::new(wrapper[0]);
+    wrapped.args(&wrapper[1..]).arg(command.get_program()).args(command.get_args());
+    wrapped
+}
+
+#[test]
+fn a_container_outlasts_down_until_it_is_terminated() {
+    let cluster = TestCluster::start("--no-restart --set cluster.machines=1");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/run-machine");
+    let mut command =
+        wrap_command(&["sh", script], &cluster.build_command("up --machine machine-0"));
+    let mut container = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(container.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("running")));
+    cluster.run_command("down");
+    assert!(lines.any(|line| line.contains("The nodes are stopped")));
+    assert!(cluster.list_nodes().iter().all(|node| node["pid"].is_null()));
+    assert_eq!(container.try_wait().unwrap(), None);
+    let terminate = format!("kill {}", container.id());
+    expect_success(Command::new("sh").args(["-c", &terminate]).output().unwrap());
+    assert!(container.wait().unwrap().success());
+}
+
+#[test]
+fn down_stops_the_nodes_of_another_pid_namespace() {
+    let wrapper = ["unshare", "--map-root-user", "--pid", "--fork"];
+    if !wrap_command(&wrapper, &Command::new("true")).status().is_ok_and(|it| it.success()) {
+        return eprintln!("skipped: this host does not permit PID namespaces");
+    }
+    let cluster = TestCluster::start("");
+    let run_isolated =
+        |arguments| wrap_command(&wrapper, &cluster.build_command(arguments)).output().unwrap();
+    expect_failure(run_isolated("node stop store-0"), "another PID namespace");
+    expect_success(run_isolated("down --machine machine-3"));
+    wait_until(|| cluster.get_node("store-3")["pid"].is_null());
+    wait_until(|| cluster.run_json("status")["generation"].as_u64() > Some(1));
+    assert!(expect_success(run_isolated("down")).contains("Stopped after snapshot"));
+    wait_until(|| cluster.list_nodes().iter().all(|node| node["pid"].is_null()));
+}

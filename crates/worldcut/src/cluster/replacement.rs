@@ -1,0 +1,89 @@
+//! Replaces a machine, in steps that a repeat of an interrupted command continues.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use worldcut_core::ids::NodeId;
+use worldcut_core::topology::MachineIndex;
+
+use super::{Cluster, LOOPBACK_HOST, format_machine, read_file, remove_if_present, write_durably};
+use crate::admin::AdminClient;
+
+/// A replacement in progress. It is recorded before the successor is added.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Replacement {
+    machine: MachineIndex,
+    nodes: Vec<NodeId>,
+    pub successor: MachineIndex,
+    /// `None` if the successor is simulated on loopback.
+    host: Option<String>,
+}
+
+impl Cluster {
+    /// Adds a machine on `host` with the roles of `machine`, unless an earlier call has.
+    pub(crate) async fn start_replacement(
+        &self,
+        admin: &AdminClient,
+        machine: MachineIndex,
+        host: Option<&str>,
+    ) -> Result<Replacement> {
+        self.refresh_topology(admin).await?;
+        let earlier = match self.find_replacement(machine)? {
+            Some(earlier) if earlier.host.as_deref() == host => return Ok(earlier),
+            earlier => earlier,
+        };
+        let nodes = self.list_nodes(Some(machine))?;
+        if let Some(Replacement { successor, .. }) = earlier {
+            tracing::warn!("removing {}, the successor on another host", format_machine(successor));
+            self.remove_machine(admin, successor).await?;
+        }
+        let (successor, rack) =
+            (self.choose_machine_index(), self.get_topology().machines[&machine].rack);
+        let roles = Vec::from_iter(nodes.iter().map(|node| node.role));
+        let replacement = Replacement { machine, nodes, successor, host: host.map(Into::into) };
+        write_durably(&self.get_replacement_path(machine), &serde_json::to_string(&replacement)?)?;
+        let successor = self.add_machine(admin, host, Some(rack), &roles).await?;
+        Ok(Replacement { successor, ..replacement })
+    }
+
+    /// Waits until the successor is up, and removes the replaced machine.
+    pub(crate) async fn finish_replacement(
+        &self,
+        admin: &AdminClient,
+        replacement: Replacement,
+    ) -> Result<()> {
+        let Replacement { machine, mut nodes, successor, host } = replacement;
+        let new_nodes = self.list_nodes(Some(successor))?;
+        if host.is_none() {
+            self.start_nodes(&new_nodes)?;
+        }
+        self.wait_until_up(admin, &new_nodes).await?;
+        match self.refresh_topology(admin).await?.topology.machines.contains_key(&machine) {
+            true => self.remove_machine(admin, machine).await?,
+            // A later node may have one of these names.
+            false => {
+                nodes.retain(|node| !self.get_topology().nodes.contains_key(node));
+                self.stop_nodes(&nodes)?;
+            }
+        }
+        remove_if_present(&self.get_replacement_path(machine))
+    }
+
+    /// Returns the recorded replacement of `machine`, if its successor was added.
+    fn find_replacement(&self, machine: MachineIndex) -> Result<Option<Replacement>> {
+        let path = self.get_replacement_path(machine);
+        if !path.exists() {
+            return Ok(None);
+        }
+        let replacement: Replacement = serde_json::from_str(&read_file(&path)?)?;
+        let actual_host = self.get_topology().list_hosts().remove(&replacement.successor);
+        let is_added =
+            actual_host.as_deref() == replacement.host.as_deref().or(Some(LOOPBACK_HOST));
+        Ok(is_added.then_some(replacement))
+    }
+
+    fn get_replacement_path(&self, machine: MachineIndex) -> PathBuf {
+        self.directory.join(format!("run/{}.replacing", format_machine(machine)))
+    }
+}
