@@ -43,6 +43,21 @@ groups:
         expr: max by (job, node) (worldcut_store_corrupt_blocks_total) > 0
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.node }} has found corrupt blocks since it started. Check its disk." }
+      # Raise the age if retention.period_s or the period of the backup job is above 10 minutes.
+      - alert: WorldcutBackupStale
+        expr: >-
+          max by (job) (worldcut_backup_age_seconds) > 1800
+          or absent(worldcut_backup_age_seconds{job="worldcut"})
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "The off-site backup is missing, or more than 30 minutes old." }
+      # It needs kube-state-metrics, or node_exporter with --collector.systemd.
+      - alert: WorldcutBackupJobFailed
+        expr: >-
+          kube_job_failed{job_name=~"worldcut-backup-.*", condition="true"} == 1
+          or node_systemd_unit_state{name=~"worldcut-backup.*[.]service", state="failed"} == 1
+        labels: { severity: ticket }
+        annotations: { summary: "A job that pushes, prunes or verifies the backup has failed." }
       - alert: WorldcutSlowTicks
         expr: >-
           sum by (job, node) (increase(worldcut_server_tick_gap_seconds_count[5m]))
