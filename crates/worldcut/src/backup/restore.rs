@@ -14,7 +14,7 @@ use worldcut_core::origin::Origin;
 
 use super::objects::{catch_damage, get_json_path};
 use super::{Backup, MAX_CONCURRENT_REQUESTS, Manifest, ORIGINS_PREFIX, SNAPSHOTS_PREFIX};
-use crate::admin::{Recount, Verification};
+use crate::admin::{Recount, SnapshotReader, Verification};
 
 /// The lost cluster went on after its last push, so a restore skips numbers that it may have used.
 /// The skip is random, because another copy of the backup may be restored too. An id has 20 bits
@@ -50,17 +50,26 @@ impl Backup {
         self.read_object(path, decode).await
     }
 
-    /// Downloads a snapshot, and recounts it as `snapshot verify` does.
+    /// Downloads a snapshot, and recounts it as `snapshot verify` does. Fails if a shard differs
+    /// from that of `original`.
     pub async fn verify_snapshot(
         &self,
         manifest: &Manifest,
+        original: Option<&SnapshotReader>,
         progress: ProgressBar,
     ) -> Result<Verification> {
+        let has_same_map = original.is_none_or(|it| it.placement.topology.map == manifest.map);
+        ensure!(has_same_map, "the backup's map differs from the cluster's");
         let recount_shard = async |shard| {
             let (mut image, mut recount) = (ShardImage::default(), Recount::default());
             let apply =
                 |blocks: &[Block]| Ok(blocks.iter().try_for_each(|b| image.apply_block(b))?);
             self.read_shard(manifest, shard, apply).await?;
+            if let Some(original) = original {
+                let (id, is_equal) =
+                    (manifest.snapshot.id, original.read_shard(shard).await? == image);
+                ensure!(is_equal, "shard {shard} of snapshot {id} differs from the cluster's");
+            }
             recount.intact_replica_count = 1;
             recount.add_image(shard, &image).map(|()| recount)
         };

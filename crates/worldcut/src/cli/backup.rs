@@ -51,6 +51,9 @@ pub(super) enum BackupCommand {
         /// [default: the newest]
         #[arg(long, value_name = "ID")]
         snapshot: Option<Epoch>,
+        /// Also compare every row with that snapshot in the running cluster, which must retain it
+        #[arg(long = "compare")]
+        is_compared: bool,
     },
     /// Delete old snapshots, except named ones
     Prune {
@@ -128,11 +131,19 @@ pub(super) async fn run_command(
             let reports = listing.copies.into_iter().map(|(info, _)| SnapshotReport::from(info));
             print_result(options, Vec::from_iter(reports), table)
         }
-        BackupCommand::Verify { location, snapshot } => {
+        BackupCommand::Verify { location, snapshot, is_compared } => {
             let backup = location.open_backup()?;
             let manifest = backup.find_manifest(snapshot).await?;
+            let mut original = None;
+            if is_compared {
+                let cluster = Cluster::open(&options.directory)?;
+                cluster.check_started()?;
+                let admin = cluster.connect_admin().await?;
+                original = Some(admin.open_snapshot(Some(manifest.snapshot.id)).await?);
+            }
+            let progress = start_progress("verifying");
             let verification =
-                backup.verify_snapshot(&manifest, start_progress("verifying")).await?;
+                backup.verify_snapshot(&manifest, original.as_ref(), progress).await?;
             snapshots::report_verification(options, &verification)
         }
         BackupCommand::Prune { location, keep, keep_daily, scrub } => {

@@ -5,6 +5,8 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
+use worldcut_core::archive::{Block, LayerWriter};
+use worldcut_core::codec;
 
 use super::{IDLE_OPTIONS, TestBackup, export_contents, list_layers, wait_until_idle};
 use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success};
@@ -72,6 +74,26 @@ fn a_damaged_manifest_affects_only_its_own_snapshot() {
     assert_eq!(backup.push_from(&cluster)["snapshots"][0], ids[3]);
     fs::write(&first, original).unwrap();
     assert_eq!(backup.verify_all_copies().len(), 3);
+}
+
+#[test]
+fn a_comparison_with_the_stores_finds_a_difference_that_passes_the_recount() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    wait_until_idle(&cluster);
+    let id = cluster.run_json("snapshot create")["id"].take();
+    backup.push_from(&cluster);
+    let verify = format!("backup verify {backup} --snapshot {id}");
+    cluster.run_command(&format!("{verify} --compare"));
+
+    let path = &list_layers(backup.0.path(), &id)[0];
+    let mut blocks: Vec<Block> = codec::decode(&fs::read(path).unwrap()).unwrap();
+    let block = blocks.last_mut().unwrap();
+    let mut tail = block.open().unwrap().tail.unwrap();
+    tail.summary.counters.objects += 1;
+    *block = LayerWriter::new(block.layer).finish(&tail);
+    fs::write(path, codec::encode(&blocks)).unwrap();
+    cluster.run_command(&verify);
+    cluster.expect_error(&format!("{verify} --compare"), "differs from the cluster's");
 }
 
 #[test]
