@@ -18,7 +18,60 @@ On 400,000 objects the first push was 131 MiB, and three pushes 10 s apart were 
 is served as unmerged deltas, each with a tail, so a short interval costs more per second than a long one.
 
 A layer's key is its identity, and the manifest is written last. Resuming is therefore one `HEAD` for each possible
-key. Listing the layers instead would read about 576,000 keys for one day of 2,000 shards.
+key, and a download of those that exist.
+
+## What a successful push means
+
+The first design had two wrong assumptions: that a lower snapshot id of the same cluster is an ancestor, and that a
+layer stays as it was written. A cluster that returned to a disk image joined two histories into one chain, which passed
+`backup verify` because a recount sees assets and not components. After the loss of a base, every push and prune still
+succeeded.
+
+| Option for histories | Verdict |
+|---|---|
+| Compare each new copy's rows with the stores' | Needs no lineage, but reads the whole world from the live stores every five minutes. It became `backup verify --compare`. |
+| Order copies by a sequence number, and let any fork start a base | A stale image or a staging clone would then become the newest copy, and its prune would delete the real world's. |
+| **Extend only an ancestor; start a base after a fork that the lineage records; refuse any other** | Chosen. A layer's key also has a hash of the history and of the leader's record of that snapshot (time, tick and size), so an interrupted push from a clone is never resumed, even with an equal history id. |
+
+Chains of format 1 may be mixed already, so none is extended. That costs one full copy.
+
+| Option for damage | Verdict |
+|---|---|
+| Download every chain at each push | Complete, but up to twice the world and 576,000 requests every five minutes. |
+| List sizes | Misses a flipped bit. |
+| **List ETags, download the chains whose ETags changed, and scrub the others for 10 s** | Chosen. On MinIO on loopback with 50 MiB, a push with nothing to copy took 0.2 s with a whole scrub, and 0.1 s without. Silent corruption in a copy that takes over 10 s to read can outlast several pushes. |
+
+Retention chooses a snapshot when it completes, so an idle world's last one is never retained. Copying the newest snapshot
+at every push would cover that, but doubles the number of copies. A push copies it only if the leader reports that it is idle.
+
+## Pruning
+
+Prune built the set of all paths of all manifests, and each manifest listed each chain's epochs: quadratic in the chain's
+length twice. It now reads only ids, times and names, and follows `FROM-TO` backward in one shard's listing at a time.
+That also works for a damaged manifest. Format 2 lists the epochs once.
+
+A synthetic day in format 1 (290 manifests, 599 MiB; 2,000 shards; 580,000 layers; tmpfs), with nothing to delete, at a
+load average of 40 to 130 on 32 cores, in alternating runs:
+
+| Build | Time | CPU time | Peak memory |
+|---|---|---|---|
+| Before, release profile | 90, 97 and 87 s | 73–74 s | 1,138–1,151 MiB |
+| After, development profile | 2.6, 5.6 and 4.8 s | 10 s | 140–144 MiB |
+
+Deleting 2 manifests took 12 s, and deleting 287 with their 576,000 layers 37 s (one run each).
+
+Leases would protect a push in progress, but a paused process outlives its lease and a killed one blocks pruning. Instead,
+a layer that ends after the newest manifest keeps everything that it builds on, and a push lists the manifests before it
+commits. If a prune could have seen a newer copy, the push sees it too, and continues from it. A push that is paused between
+that listing and its write checks its copy afterward, and deletes it if it is broken. A prune that is still running then can
+leave that older copy damaged until it expires; the newest is not affected. Three concurrent loops of 12 snapshots, pushes
+and `prune --keep 1` had no failure, on MinIO or in a directory.
+
+## A silent server
+
+One `PUT` carried a whole shard, so the timeout was 15 minutes. `reqwest`'s read timeout looked like the remedy, but it
+also runs while the request is being sent. So large layers go in parts of 8 MiB, with 24 MiB in flight, under a read timeout
+of 30 s. With MinIO paused before a push and during one, the push failed after 60.2 and 60.7 s.
 
 ## How a new cluster gets it
 
