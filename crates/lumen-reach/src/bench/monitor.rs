@@ -277,6 +277,7 @@ mod tests {
             is_catalog_stale: false,
             is_recovery_pending: false,
             is_idle: false,
+            backup_age_ms: None,
             recent_snapshots: [7, 9].map(|id| SnapshotInfo { id, ..Default::default() }).into(),
             rollbacks: Vec::new(),
             nodes: BTreeMap::new(),

@@ -176,6 +176,9 @@ impl<'a> Evaluator<'a> {
             AdminRequest::SetTopology { expected, topology } => {
                 self.set_topology(expected, topology)
             }
+            AdminRequest::RecordBackup { id, unix_time_ms } => {
+                Ok(self.record_backup(key, *id, *unix_time_ms))
+            }
             AdminRequest::ReportHandler(report) => self.await_quarantine(report.handler),
             // The catalog is authoritative again, so the recovery has finished.
             AdminRequest::FinishRecovery(_) => Ok(Step::Reply(AdminReply::Done)),
@@ -242,6 +245,19 @@ impl<'a> Evaluator<'a> {
             retention::stop_retaining(info),
             Change::SetOperation(key, Operation::Done),
         ]))
+    }
+
+    /// The copy of an idle world's newest snapshot is current, however old that snapshot is.
+    fn record_backup(&self, key: RequestKey, id: Epoch, snapshot_time_ms: u64) -> Step {
+        let View { catalog, unix_time_ms: now_ms, .. } = self.view;
+        let time_ms = match id == catalog.newest.id {
+            true => now_ms,
+            false => snapshot_time_ms.max(catalog.backup_unix_time_ms.unwrap_or(0)).min(now_ms),
+        };
+        Step::Propose(vec![
+            Change::RecordBackup(time_ms),
+            Change::SetOperation(key, Operation::Done),
+        ])
     }
 
     fn pin_snapshot(&mut self, id: Option<Epoch>) -> StepResult {

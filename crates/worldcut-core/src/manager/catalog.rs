@@ -101,6 +101,8 @@ pub enum Change {
     RecordFork,
     /// Gives machines new addresses, in the placement and in the target topology.
     SetHosts(Hosts),
+    /// Sets [`Catalog::backup_unix_time_ms`].
+    RecordBackup(u64),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -130,6 +132,8 @@ pub struct Catalog {
     pub is_forked: bool,
     /// A bound on the id counter of every shard in every complete snapshot.
     pub id_count: u64,
+    /// A backup has every action that was durable at this time.
+    pub backup_unix_time_ms: Option<u64>,
 }
 
 impl Catalog {
@@ -172,6 +176,7 @@ impl Catalog {
             Change::SetDrained { server, is_drained: false } => drop(self.drained.remove(&server)),
             Change::SetTargetTopology(topology) => self.target_topology = topology,
             Change::SetHosts(hosts) => self.set_hosts(&hosts),
+            Change::RecordBackup(time_ms) => self.backup_unix_time_ms = Some(time_ms),
             Change::SetOperation(key, operation) => self.set_operation(key, operation),
             Change::SetIdCount(count) => self.id_count = self.id_count.max(count),
             Change::RecordFork => (self.is_recovered, self.is_forked) = (true, true),

@@ -70,6 +70,9 @@ pub fn build_status(
             time_ms => observed.unix_time_ms.saturating_sub(time_ms),
         },
         is_idle: observed.get_view(catalog).is_some_and(|view| view.rounds.is_idle),
+        backup_age_ms: catalog
+            .backup_unix_time_ms
+            .map(|time_ms| observed.unix_time_ms.abs_diff(time_ms)),
         completed_count: catalog.completed_count,
         recent_snapshots: catalog.recent_snapshots.iter().cloned().collect(),
         rollbacks: catalog.rollbacks.iter().cloned().collect(),

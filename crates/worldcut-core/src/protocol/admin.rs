@@ -61,6 +61,8 @@ pub enum AdminRequest {
     ReportHandler(HandlerReport),
     /// Ends a recovery that waits for an operator. Answered by `Done` once a generation has started.
     FinishRecovery(RecoveryChoice),
+    /// Reports that a backup has snapshot `id`, which completed at `unix_time_ms`. Answered by `Done`.
+    RecordBackup { id: Epoch, unix_time_ms: u64 },
 }
 
 /// An operator's consent to a recovery that may lose durable actions.
@@ -120,6 +122,8 @@ pub struct ClusterStatus {
     pub milliseconds_since_snapshot: u64,
     /// The last snapshot had no changes and no later one is open, so its age is no concern.
     pub is_idle: bool,
+    /// Since the newest backup was last known to be current. `None` before the first push.
+    pub backup_age_ms: Option<u64>,
     /// The number of snapshots that have ever completed.
     pub completed_count: u64,
     /// The most recent snapshots, oldest first.

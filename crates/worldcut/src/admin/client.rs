@@ -97,6 +97,12 @@ impl AdminClient {
         self.wait_until_done(AdminRequest::DeleteSnapshot { id }).await
     }
 
+    /// Reports that a backup has `snapshot`, for the metric of its age.
+    pub(crate) async fn record_backup(&self, snapshot: &SnapshotInfo) -> Result<()> {
+        let SnapshotInfo { id, unix_time_ms, .. } = *snapshot;
+        self.wait_until_done(AdminRequest::RecordBackup { id, unix_time_ms }).await
+    }
+
     /// Rolls the world back to snapshot `id`, and returns the new snapshot that republishes it.
     pub async fn restore_snapshot(&self, id: Epoch) -> Result<SnapshotInfo> {
         self.wait_for_snapshot(AdminRequest::RestoreSnapshot { id }).await

@@ -33,6 +33,8 @@ const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
         |status| Some(status.milliseconds_since_snapshot as f64 / 1e3)),
     Metric("idle", Gauge, "Whether no snapshot is taken because nothing changes",
         |status| Some(status.is_idle.into())),
+    Metric("backup_age_seconds", Gauge, "The time since the newest backup was last known to be current",
+        |status| Some(status.backup_age_ms? as f64 / 1e3)),
     Metric("snapshot_duration_seconds", Gauge, "From the newest snapshot's cut until it was durable",
         |status| Some(f64::from(status.recent_snapshots.last()?.duration_ms) / 1e3)),
     Metric("snapshot_bytes", Gauge, "The size of the newest snapshot's changes",

@@ -25,7 +25,7 @@ pub struct PushReport {
     /// The snapshots that this push copied.
     pub snapshots: Vec<Epoch>,
     pub uploaded_bytes: u64,
-    /// The damage that it found, which the newest copy no longer has.
+    /// Faults that do not affect the newest copy, such as damage that was repaired.
     pub warnings: Vec<String>,
 }
 
@@ -65,7 +65,10 @@ impl Backup {
             report: PushReport::default(),
         };
         loop {
-            if let Some(_newest) = push.run_pass(std::mem::take(&mut scrub_duration)).await? {
+            if let Some(newest) = push.run_pass(std::mem::take(&mut scrub_duration)).await? {
+                if let Err(error) = admin.record_backup(&newest).await {
+                    push.report.warnings.push(format!("cannot update the backup's age: {error:#}"));
+                }
                 return Ok(push.report);
             }
         }

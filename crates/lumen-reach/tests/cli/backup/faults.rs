@@ -3,12 +3,15 @@
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Instant;
 
 use serde_json::Value;
 use worldcut_core::archive::{Block, LayerWriter};
 use worldcut_core::codec;
 
-use super::{IDLE_OPTIONS, TestBackup, export_contents, list_layers, wait_until_idle};
+use super::{
+    IDLE_OPTIONS, TestBackup, export_contents, get_leader_status, list_layers, wait_until_idle,
+};
 use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success};
 
 /// Flips a bit as a failing medium does, without a change to the file's metadata.
@@ -138,6 +141,21 @@ fn the_last_changes_of_an_idle_world_are_copied_once() {
     backup.push_from(&cluster);
     assert_eq!(backup.push_from(&cluster)["snapshots"], Value::Array(Vec::new()));
     backup.assert_newest_copy_equals(&cluster);
+}
+
+#[test]
+fn the_age_of_an_idle_worlds_backup_starts_at_each_push_and_survives_a_restart() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    wait_until_idle(&cluster);
+    assert_eq!(get_leader_status(&cluster).backup_age_ms, None);
+    backup.push_from(&cluster);
+    let start = Instant::now();
+    backup.push_from(&cluster);
+    let age_ms = get_leader_status(&cluster).backup_age_ms.unwrap();
+    assert!(u128::from(age_ms) <= start.elapsed().as_millis(), "{age_ms}");
+    cluster.run_command("down");
+    cluster.run_command("up --detach");
+    assert!(get_leader_status(&cluster).backup_age_ms > Some(age_ms));
 }
 
 #[test]
