@@ -9,6 +9,7 @@ use crate::defect::Defects;
 use crate::ids::{Incarnation, NodeId};
 use crate::lineage::WorldId;
 use crate::protocol::Message;
+use crate::protocol::telemetry::HandlerUsage;
 use crate::settings::Settings;
 use crate::topology::Topology;
 
@@ -70,6 +71,11 @@ pub trait Node {
     /// Reports how long the node's messages now wait in the transport's queues. That excludes the
     /// network's own latency and any deliberate linger.
     fn set_transport_delay(&mut self, _delay: Duration) {}
+
+    /// Returns the counters of the game's handlers since the start of the process.
+    fn list_handler_usage(&self) -> Vec<HandlerUsage> {
+        Vec::new()
+    }
 
     /// Does a bounded amount of work, and returns the time of the next call. A time that is not
     /// after `now` asks for another call as soon as the driver has exchanged messages.

@@ -1,4 +1,4 @@
-//! A patch changes a component and a message in flight, and loses nothing.
+//! Patches of stored types and of code are checked, take effect, and lose nothing.
 //!
 //! This binary is both the test and the game. A copy of it runs the release that its file name
 //! gives, and has that name appended, so that each release is a distinct executable.
@@ -120,6 +120,20 @@ fn register_signed(game: &mut Game) {
     game.add_default_handler(pass_gold);
 }
 
+/// Releases that differ only in the code of a handler.
+fn register_code<const RELEASE: u32>(game: &mut Game) {
+    #[derive(Serialize, Deserialize, Message)]
+    #[worldcut(tag = 5)]
+    struct ExpectRelease {
+        release: u32,
+    }
+
+    game.add_operator_action("expect_release", |context, ExpectRelease { release }| {
+        assert_eq!(release, RELEASE);
+        context.reply(())
+    });
+}
+
 struct Release {
     executable: PathBuf,
     directory: PathBuf,
@@ -131,6 +145,10 @@ impl Release {
         std::fs::copy(std::env::current_exe()?, &executable)?;
         std::fs::File::options().append(true).open(&executable)?.write_all(name.as_bytes())?;
         Ok(Self { executable, directory: root.join("cluster") })
+    }
+
+    fn hash_executable(&self) -> Result<String> {
+        Ok(format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&std::fs::read(&self.executable)?)))
     }
 
     /// Returns the standard output, and the standard error if the command failed.
@@ -239,9 +257,47 @@ fn check_patch(root: &Path) -> Result<()> {
     check_upgraded_world(&new)
 }
 
-fn run_test() -> Result<()> {
+/// The supervisor, which restarts the nodes, keeps running the first release.
+fn check_rolling_patch(root: &Path) -> Result<()> {
+    let (first, second) = (Release::install(root, "first")?, Release::install(root, "second")?);
+    first.run_json("up --detach --set cluster.shards_per_server=1")?;
+    let (cluster, runtime) = (Cluster::open(&first.directory)?, tokio::runtime::Runtime::new()?);
+    let expect_release = |release: u32| {
+        runtime.block_on(
+            cluster.run_operator_action(json!({"kind": "expect_release", "release": release})),
+        )
+    };
+    // Returns once the machines below `patched_count` report the second build, and others the first.
+    let wait_for_builds = |patched_count: usize| {
+        let [old_build, new_build] = [first.hash_executable()?, second.hash_executable()?];
+        let first_unpatched = format!("machine-{patched_count}");
+        wait_until("every node reports the expected build", || {
+            let status = first.run_json("status")?;
+            Ok(status["nodes"].as_array().context("no nodes")?.iter().all(|node| {
+                let is_patched = node["machine"].as_str() < Some(&first_unpatched);
+                node["build"] == *if is_patched { &new_build } else { &old_build }
+            }))
+        })
+    };
+    ensure!(expect_release(2).is_err());
+    for machine in 0..3 {
+        second.run_json(&format!("machine restart machine-{machine}"))?;
+        wait_for_builds(machine + 1)?;
+    }
+    expect_release(2)?;
+    ensure!(first.run_json("status")?["generation"] == 1);
+
+    let gateway = "gateway-0".parse().map_err(anyhow::Error::msg)?;
+    cluster.kill_nodes(&[gateway])?;
+    wait_until("the gateway restarts", || Ok(cluster.get_pid(gateway)?.is_some()))?;
+    let pid = cluster.get_pid(gateway)?.context("the gateway exited")?;
+    ensure!(std::fs::read_link(format!("/proc/{pid}/exe"))?.ends_with("second"));
+    Ok(())
+}
+
+fn run_test(check: fn(&Path) -> Result<()>) -> Result<()> {
     let root = tempfile::tempdir()?;
-    let result = check_patch(root.path());
+    let result = check(root.path());
     Cluster::open(root.path().join("cluster")).and_then(|cluster| cluster.stop_all()).and(result)
 }
 
@@ -250,11 +306,22 @@ fn main() -> ExitCode {
         Some("old") => worldcut::run_cli(register_old),
         Some("new") => worldcut::run_cli(register_new),
         Some("signed") => worldcut::run_cli(register_signed),
+        Some("first") => worldcut::run_cli(register_code::<1>),
+        Some("second") => worldcut::run_cli(register_code::<2>),
         Some("broken") => worldcut::run_cli(register_broken),
         _ => {
-            let test = || run_test().map_err(|error| format!("{error:#}").into());
-            let trial = Trial::test("a_patch_is_checked_and_loses_nothing", test);
-            libtest_mimic::run(&Arguments::from_args(), vec![trial]).exit_code()
+            let build_trial = |name, check| {
+                Trial::test(name, move || {
+                    run_test(check).map_err(|error| format!("{error:#}").into())
+                })
+            };
+            let trials = vec![
+                build_trial("a_patch_is_checked_and_loses_nothing", check_patch),
+                build_trial("a_rolling_patch_replaces_every_node", check_rolling_patch),
+            ];
+            // A fork during another thread's copy of an executable would keep that file busy.
+            let arguments = Arguments { test_threads: Some(1), ..Arguments::from_args() };
+            libtest_mimic::run(&arguments, trials).exit_code()
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! This binary is both the test and, when a cluster starts it as a node, the faulty game.
 
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -149,6 +149,45 @@ async fn check_many_timers(
     Ok(())
 }
 
+fn run_command(cluster: &Cluster, arguments: &str) -> Result<serde_json::Value> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg("--dir").arg(cluster.get_directory()).arg("--json").args(arguments.split(' '));
+    let output = command.output()?;
+    ensure!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+async fn check_operator_commands(Fixture { cluster, client, .. }: Fixture<'_>) -> Result<()> {
+    const PANIC_COUNT: usize = 50;
+    for _ in 1..PANIC_COUNT {
+        drop(client.submit(&json!({"kind": "fail", "mode": "panic"})).await?);
+    }
+    ensure!(perform_action(&client, "fail", "panic").await? == "internal");
+    let get_summary = || run_command(cluster, "handler list").map(|handlers| handlers[0].clone());
+    while get_summary()?["error_count"] != PANIC_COUNT {
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
+    let summary = get_summary()?;
+    ensure!(summary["name"] == "Fail" && summary["busy_seconds"].as_f64() > Some(0.0), "{summary}");
+    let log = std::fs::read_to_string(cluster.get_log_path("server-0"))?;
+    for line in ["a deliberate panic", "a handler failed"] {
+        ensure!((1..PANIC_COUNT / 5).contains(&log.matches(line).count()), "{line}: {log}");
+    }
+
+    for (verb, name, code) in
+        [("quarantine", Some("Fail"), "quarantined"), ("release", None, "internal")]
+    {
+        run_command(cluster, &format!("handler {verb} fail"))?;
+        ensure!(
+            run_command(cluster, "status")?["quarantined_handlers"][0]["name"].as_str() == name
+        );
+        // The server gets the new placement just after the command returns.
+        while perform_action(&client, "fail", "panic").await? != code {}
+    }
+    ensure!(run_command(cluster, "handler quarantine Missing").is_err());
+    Ok(())
+}
+
 /// The action is in no snapshot, so no other server can run it and report the handler.
 async fn check_report_after_restart(Fixture { cluster, admin, client }: Fixture<'_>) -> Result<()> {
     ensure!(perform_action(&client, "fail", "panic").await? == "internal");
@@ -202,6 +241,9 @@ fn main() -> ExitCode {
             format!("a_timer_that_ends_in_{mode}_is_quarantined_on_all_objects"),
             move || run_test(LONG_FAILURE_TIMEOUT_MS, async |it| check_many_timers(it, mode).await),
         )
+    }));
+    trials.push(Trial::test("an_operator_sees_errors_and_sets_and_ends_a_quarantine", || {
+        run_test(LONG_FAILURE_TIMEOUT_MS, check_operator_commands)
     }));
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }

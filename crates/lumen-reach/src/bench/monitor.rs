@@ -282,6 +282,7 @@ mod tests {
             rollbacks: Vec::new(),
             nodes: BTreeMap::new(),
             foreign_peers: Vec::new(),
+            handlers: Vec::new(),
             split_zones: Vec::new(),
             warnings: Vec::new(),
         }

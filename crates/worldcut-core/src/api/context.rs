@@ -196,7 +196,7 @@ impl<'a> Context<'a> {
     ) -> Result<T> {
         self.executor.enter_handler(HandlerId { object: self.id, tag })?;
         let result = handler(self);
-        self.executor.probe.leave_handler();
+        self.executor.leave_handler(self.game, result.as_ref().err());
         result
     }
 

@@ -1,7 +1,7 @@
 //! The registry of a game's types and handlers.
 
 use std::any::{TypeId, type_name};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use foldhash::fast::FixedState;
 use serde_json::Value as Json;
@@ -60,6 +60,8 @@ pub struct Game {
     /// By kind, each with its [`HandlerId::tag`].
     tick_handlers: Map<&'static str, (u32, TickHandler)>,
     pub(crate) systems: Vec<System>,
+    /// What operators call each handler, by its [`HandlerId::tag`].
+    pub(crate) handler_names: BTreeMap<u32, String>,
     has_allowed_splits: bool,
     pub(crate) genesis: Option<ZoneFunction>,
     /// `None` turns the check of stored values off, as in a simulation.
@@ -81,6 +83,7 @@ impl Game {
             continuations: Map::default(),
             tick_handlers: Map::default(),
             systems: Vec::new(),
+            handler_names: BTreeMap::new(),
             has_allowed_splits: false,
             genesis: None,
             build: None,
@@ -135,6 +138,7 @@ impl Game {
         handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
     ) {
         self.check_tag::<M>();
+        self.name_handler::<M>();
         self.add_type::<M::Reply>();
         let handler: ActionHandler = Box::new(move |context, fields| {
             context.call_game(M::TAG, |context| {
@@ -195,6 +199,7 @@ impl Game {
     ) {
         self.add_type::<C>();
         self.add_type::<R>();
+        self.name_handler::<C>();
         let handler: Continuation = Box::new(move |context, continuation, reply| {
             context.call_game(C::TAG, |context| {
                 let reply = reply.and_then(|reply| reply.decode());
@@ -212,6 +217,7 @@ impl Game {
         handler: impl Fn(&mut Context) -> Result<()> + Send + Sync + 'static,
     ) {
         let tag = HandlerId::compute_tick_tag(kind);
+        self.handler_names.insert(tag, format!("tick:{kind}"));
         let is_new = self.tick_handlers.insert(kind, (tag, Box::new(handler))).is_none();
         assert!(is_new, "the tick handler of {kind} is registered twice");
     }
@@ -222,7 +228,7 @@ impl Game {
     /// No zone of a game with a system is split, unless it calls [`Game::allow_zone_splits`].
     /// If an earlier build split one, the system skips the shards with its cells until it is merged.
     pub fn add_system(&mut self, system: impl Fn(&mut Zone) + Send + Sync + 'static) {
-        self.systems.push(System { run: Box::new(system), is_from_game: true });
+        self.push_system(System { run: Box::new(system), is_from_game: true });
     }
 
     /// Lets the engine split crowded zones although this game has systems.
@@ -252,7 +258,7 @@ impl Game {
                 zone.refresh_views(radius, 64);
             }
         };
-        self.systems.push(System { run: Box::new(refresh_views), is_from_game: false });
+        self.push_system(System { run: Box::new(refresh_views), is_from_game: false });
     }
 
     /// Sets the function that populates each zone of a new world. It may take as long as it needs.
@@ -298,6 +304,17 @@ impl Game {
 
     pub(crate) fn has_continuation(&self, tag: u32) -> bool {
         self.continuations.contains_key(&tag)
+    }
+
+    fn name_handler<M: Message>(&mut self) {
+        self.handler_names.insert(M::TAG, super::shorten_type_name(type_name::<M>()).into());
+    }
+
+    fn push_system(&mut self, system: System) {
+        let index = self.systems.len() as u32;
+        let name = if system.is_from_game { format!("system:{index}") } else { "views".into() };
+        self.handler_names.insert(HandlerId::FIRST_SYSTEM_TAG + index, name);
+        self.systems.push(system);
     }
 
     fn claim_tag<T: 'static>(
@@ -351,6 +368,7 @@ impl Game {
         handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
     ) {
         self.add_type::<M>();
+        self.name_handler::<M>();
         self.add_type::<M::Reply>();
         let handlers = self.handlers.entry(M::TAG).or_default();
         let is_new = handlers.iter().all(|(other, _)| *other != kind);

@@ -179,6 +179,9 @@ impl<'a> Evaluator<'a> {
             AdminRequest::RecordBackup { id, unix_time_ms } => {
                 Ok(self.record_backup(key, *id, *unix_time_ms))
             }
+            AdminRequest::SetQuarantine { tag, is_quarantined } => {
+                Ok(self.set_quarantine(key, *tag, *is_quarantined))
+            }
             AdminRequest::ReportHandler(report) => self.await_quarantine(report.handler),
             // The catalog is authoritative again, so the recovery has finished.
             AdminRequest::FinishRecovery(_) => Ok(Step::Reply(AdminReply::Done)),
@@ -317,6 +320,16 @@ impl<'a> Evaluator<'a> {
         } else {
             Err(format!("{handler} stalls no other server"))
         }
+    }
+
+    fn set_quarantine(&self, key: RequestKey, tag: u32, is_quarantined: bool) -> Step {
+        let handler = HandlerId { object: HandlerId::ALL_OBJECTS_BY_OPERATOR, tag };
+        let change = edit_placement(self.view.placement, |next| match is_quarantined {
+            true => _ = next.quarantined.insert(handler),
+            false => next.quarantined.retain(|other| other.tag != tag),
+        });
+        // A repeat of the request must not release a handler that has been fatal again.
+        Step::Propose(vec![change, Change::SetOperation(key, Operation::Done)])
     }
 
     fn check_server(&self, server: NodeId) -> Result<(), String> {

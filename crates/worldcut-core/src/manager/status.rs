@@ -44,6 +44,7 @@ pub fn build_status(
             _ => health.is_up(node),
         },
         is_drained: catalog.drained.contains(&node),
+        build: None,
         server: health.servers.get(&node).and_then(|record| record.load.clone()),
         store: health.stores.get(&node).map(|record| record.status.clone()),
         gateway: health.gateways.get(&node).copied(),
@@ -78,6 +79,7 @@ pub fn build_status(
         rollbacks: catalog.rollbacks.iter().cloned().collect(),
         nodes,
         foreign_peers: Vec::new(),
+        handlers: Vec::new(),
         split_zones: observed.get_view(catalog).map(splitter::list_split_zones).unwrap_or_default(),
         warnings,
     }
@@ -196,10 +198,7 @@ fn list_archive_warnings(view: View) -> Vec<String> {
             fault.description
         ));
     }
-    if !placement.quarantined.is_empty() {
-        let handlers = join_names(&placement.quarantined);
-        warnings.push(format!("quarantined after a hang or an abort: {handlers}"));
-    }
+    warnings.extend(placement.quarantined.iter().map(|handler| format!("quarantined: {handler}")));
     let offset =
         get_serial_offset(placement.generation, placement.lineage.get_current().first_epoch);
     let used_percent = 100 * (offset + catalog.id_count) / SERIAL_COUNT;

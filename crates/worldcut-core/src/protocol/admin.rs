@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::control::{GatewayStatus, ServerLoad, StoreStatus};
+use super::telemetry::HandlerUsage;
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
 use crate::lineage::HistoryId;
 use crate::node::ForeignPeer;
@@ -56,9 +57,11 @@ pub enum AdminRequest {
     /// Like `RestoreSnapshot`, unless snapshot `id` has ever been restored. Then it changes
     /// nothing, and is answered by `Done` once that restore is durable.
     RestoreSnapshotOnce { id: Epoch },
-    /// From a server's watchdog. Answered by `Done` once the handler is quarantined, or by `Failed`
-    /// if it has only stalled this server.
+    /// From a watchdog or supervisor. Answered by `Done` once the handler is quarantined, or by
+    /// `Failed` if it is not known to be fatal.
     ReportHandler(HandlerReport),
+    /// Quarantines the handler with `tag` on all objects, or releases it on all. Answered by `Done`.
+    SetQuarantine { tag: u32, is_quarantined: bool },
     /// Ends a recovery that waits for an operator. Answered by `Done` once a generation has started.
     FinishRecovery(RecoveryChoice),
     /// Reports that a backup has snapshot `id`, which completed at `unix_time_ms`. Answered by `Done`.
@@ -135,6 +138,8 @@ pub struct ClusterStatus {
     pub foreign_peers: Vec<ForeignPeer>,
     /// The zones that are split, or are being split or merged.
     pub split_zones: Vec<ZoneLoad>,
+    /// The totals of all servers, which the leader's driver fills in.
+    pub handlers: Vec<HandlerUsage>,
     /// Conditions that need an operator, such as a failing disk or a missing replica.
     pub warnings: Vec<String>,
 }
@@ -144,6 +149,8 @@ pub struct NodeStatus {
     pub is_up: bool,
     /// An operator has drained this server, so it is given no shards.
     pub is_drained: bool,
+    /// A hash of its executable, which the leader's driver fills in.
+    pub build: Option<u64>,
     pub server: Option<ServerLoad>,
     pub store: Option<StoreStatus>,
     pub gateway: Option<GatewayStatus>,

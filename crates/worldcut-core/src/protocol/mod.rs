@@ -5,6 +5,7 @@ pub mod control;
 pub mod probe;
 pub mod session;
 pub mod storage;
+pub mod telemetry;
 pub mod traffic;
 
 use std::sync::Arc;
@@ -63,6 +64,8 @@ pub enum Message {
     Stop,
     /// From the leader, through a server and one of its peers, back to the leader.
     Probe(Box<probe::Probe>),
+    /// Any node's driver to a manager's driver.
+    Telemetry(Box<telemetry::Telemetry>),
 }
 
 /// A class of messages with its own connections, so that one class never queues behind another.

@@ -62,6 +62,7 @@ impl Server {
         work(&mut Zone { game: &self.game, shard: &mut owned.shard, executor: &mut self.executor });
         let cost = step.measure_cost();
         owned.usage.busy_time += cost;
+        self.executor.handler_meter.finish_task(cost);
         cost
     }
 

@@ -49,6 +49,7 @@ use crate::origin::OriginReader;
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::control::{Directive, Preload};
+use crate::protocol::telemetry::HandlerUsage;
 use crate::quarantine::{HandlerId, Probe};
 use crate::split::FencedOrder;
 use crate::world::Executor;
@@ -259,6 +260,10 @@ impl Node for Server {
 
     fn set_transport_delay(&mut self, delay: Duration) {
         self.transport_delay = delay;
+    }
+
+    fn list_handler_usage(&self) -> Vec<HandlerUsage> {
+        self.executor.handler_meter.list_usage(&self.game)
     }
 
     fn poll(&mut self, now: Time, effects: &mut Effects) -> Time {

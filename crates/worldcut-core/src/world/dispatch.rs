@@ -163,8 +163,9 @@ impl Zone<'_> {
         let (id, object) = shard.table.get_slot(slot);
         let mut context = Context { game, shard, executor, object, id, sender, origin };
         let value = catch_unwind(AssertUnwindSafe(|| step(&mut context))).map_err(|_| {
-            self.executor.probe.leave_handler();
-            Error::new(Error::INTERNAL, format!("a handler of object {id} panicked"))
+            let error = Error::new(Error::INTERNAL, format!("a handler of object {id} panicked"));
+            self.executor.leave_handler(game, Some(&error));
+            error
         })??;
         self.commit_staging(id);
         Ok(value)

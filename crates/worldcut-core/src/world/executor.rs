@@ -7,10 +7,11 @@ use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
 use super::directory::Hints;
+use super::handler_meter::HandlerMeter;
 use super::mail::Mail;
 use super::staging::Staging;
 use super::{BorderSet, PREFETCH_COUNT};
-use crate::api::{Error, Result};
+use crate::api::{Error, Game, Result};
 use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
 use crate::lineage::Lineage;
@@ -43,6 +44,7 @@ pub(crate) struct Executor {
     pub lineage: Lineage,
     pub quarantined: BTreeSet<HandlerId>,
     pub probe: Arc<Probe>,
+    pub handler_meter: HandlerMeter,
     pub pressure: Pressure,
     /// The servers that have lately reported an inbox above its limit.
     pub congested: BTreeMap<NodeId, Pressure>,
@@ -84,6 +86,7 @@ impl Executor {
             lineage: Lineage::default(),
             quarantined: BTreeSet::new(),
             probe: Arc::default(),
+            handler_meter: HandlerMeter::default(),
             pressure: Pressure::Normal,
             congested: BTreeMap::new(),
             congested_flows: BTreeMap::new(),
@@ -108,12 +111,21 @@ impl Executor {
     }
 
     /// Publishes that game code is about to run, unless it is quarantined.
-    pub fn enter_handler(&self, handler: HandlerId) -> Result<()> {
+    pub fn enter_handler(&mut self, handler: HandlerId) -> Result<()> {
         if handler.is_quarantined(&self.quarantined) {
             return Err(Error::new(Error::QUARANTINED, format!("{handler} is quarantined")));
         }
         self.probe.enter_handler(handler, self.tick);
+        self.handler_meter.record_run(handler);
         Ok(())
+    }
+
+    /// Publishes that the game code has ended, with `error` if it failed.
+    pub fn leave_handler(&mut self, game: &Game, error: Option<&Error>) {
+        self.probe.leave_handler();
+        if let Some(error) = error {
+            self.handler_meter.record_error(game, self.tick, error);
+        }
     }
 
     /// Queues an encoded envelope for the owner of `shard`. The caller has counted it as sent.

@@ -7,6 +7,7 @@ mod cells;
 mod directory;
 mod dispatch;
 mod executor;
+mod handler_meter;
 mod indexes;
 mod mail;
 mod object;

@@ -132,8 +132,9 @@ impl Zone<'_> {
                     && self.executor.enter_handler(handler).is_ok()
                 {
                     // The panic hook has logged it, and each handler so far was atomic.
-                    _ = catch_unwind(AssertUnwindSafe(|| (system.run)(self)));
-                    self.executor.probe.leave_handler();
+                    let result = catch_unwind(AssertUnwindSafe(|| (system.run)(self)));
+                    let error = result.err().map(|_| Error::new(Error::INTERNAL, "it panicked"));
+                    self.executor.leave_handler(game, error.as_ref());
                 }
             }
         }
@@ -162,8 +163,11 @@ impl Zone<'_> {
         if let Some(error) = result.err().filter(|error| !temporary_codes.contains(&&*error.code)) {
             // A timer has no caller, and these codes mean a mistake in the game, not a decision.
             let codes = [Error::UNREADABLE, Error::UNSUPPORTED, Error::LIMIT_EXCEEDED];
-            if codes.contains(&&*error.code) {
-                tracing::warn!(%object, tag = timer.message.tag, %error, "dropping a timer");
+            let (tag, tick) = (timer.message.tag, self.executor.tick);
+            if codes.contains(&&*error.code)
+                && self.executor.handler_meter.admit_log_line(tag, "dropped timer", tick)
+            {
+                tracing::warn!(%object, tag, %error, "dropping a timer");
             }
             self.shard.table.write_row(object, key, None);
         }

@@ -128,6 +128,11 @@ impl AdminClient {
         self.wait_until_done(AdminRequest::UndrainServer { server }).await
     }
 
+    /// Quarantines the handler with `tag` on all objects, or releases it on all.
+    pub async fn set_quarantine(&self, tag: u32, is_quarantined: bool) -> Result<()> {
+        self.wait_until_done(AdminRequest::SetQuarantine { tag, is_quarantined }).await
+    }
+
     /// Waits until `zone` has at least `cell_count` cells, and that is durable.
     pub async fn split_zone(&self, zone: ShardId, cell_count: usize) -> Result<()> {
         self.wait_until_done(AdminRequest::SplitZone { zone, cell_count }).await

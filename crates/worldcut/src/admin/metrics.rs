@@ -13,6 +13,7 @@ use worldcut_core::ids::NodeId;
 use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
 
 use super::overview::list_replica_health;
+use crate::cluster::HandlerSummary;
 
 const TICK_GAP_BOUNDS_MS: [u32; 8] = [52, 55, 60, 75, 100, 200, 500, 1000];
 
@@ -87,6 +88,18 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
         |node| Some(node.gateway?.connection_count.into())),
 ];
 
+#[rustfmt::skip]
+const HANDLER_METRICS: &[Metric<HandlerSummary>] = &[
+    Metric("handler_runs", Counter, "Runs of the handler on all servers",
+        |handler| Some(handler.run_count as f64)),
+    Metric("handler_errors", Counter, "Runs that returned an error or panicked",
+        |handler| Some(handler.error_count as f64)),
+    Metric("handler_busy_seconds", Counter, "The tick threads' time in the handler",
+        |handler| Some(handler.busy_seconds)),
+    Metric("handler_quarantined", Gauge, "Whether the handler is quarantined on any object",
+        |handler| Some(handler.is_quarantined().into())),
+];
+
 /// Returns the metrics that `manager` exports. `status` is `None` if no leader answers.
 pub(super) fn encode_metrics(
     manager: NodeId,
@@ -121,6 +134,14 @@ impl Collector for Scrape {
             let mut metric = encoder.encode_descriptor(name, help, None, *metric_type)?;
             get_value(status)
                 .map_or(Ok(()), |value| encode_value(&mut metric, *metric_type, value))?;
+        }
+        let handlers = HandlerSummary::list_from_status(status);
+        for Metric(name, metric_type, help, get_value) in HANDLER_METRICS {
+            let mut metric = encoder.encode_descriptor(name, help, None, *metric_type)?;
+            for (handler, value) in handlers.iter().filter_map(|it| Some((it, get_value(it)?))) {
+                let labels = [("handler", handler.name.clone()), ("tag", handler.tag.to_string())];
+                encode_value(&mut metric.encode_family(&labels)?, *metric_type, value)?;
+            }
         }
         for Metric(name, metric_type, help, get_value) in NODE_METRICS {
             let mut metric = encoder.encode_descriptor(name, help, None, *metric_type)?;

@@ -7,6 +7,7 @@ use worldcut_core::ids::{Epoch, NodeId, ObjectId};
 use worldcut_core::topology::MachineIndex;
 
 use super::backup::BackupCommand;
+use super::handlers::HandlerCommand;
 use super::nodes::SHUTDOWN_TIMEOUT;
 use super::repair::RepairCommand;
 use super::zones::ZoneCommand;
@@ -101,6 +102,9 @@ pub(super) enum AdminCommand {
     /// Split a crowded zone among servers, or merge it, without a rollback
     #[command(subcommand)]
     Zone(ZoneCommand),
+    /// List the game's handlers, or quarantine or release one
+    #[command(subcommand)]
+    Handler(HandlerCommand),
     /// Add or drain a server, without a rollback
     #[command(subcommand)]
     Server(ServerCommand),

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod backup;
+mod handlers;
 mod inspect;
 mod nodes;
 mod output;
@@ -10,11 +11,10 @@ mod snapshots;
 mod up;
 mod zones;
 
-use std::fs::File;
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use arguments::{Arguments, Command, Invocation, NodeCommand};
 pub use arguments::{DEFAULT_DIRECTORY, Options};
 use clap::{Parser, Subcommand};
@@ -23,10 +23,10 @@ use rustix::process::{Resource, Rlimit};
 use tracing_subscriber::EnvFilter;
 pub use up::{UpOptions, run_foreground};
 use worldcut_core::api::Game;
-use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::cluster::supervisor::{CHECK_PERIOD, Supervisor};
 use crate::cluster::{Cluster, Config};
+use crate::runtime::hash_executable;
 
 const DEFAULT_WORKLOAD: &str = "[cluster]\nmachines = 3\nservers = 3\n";
 
@@ -126,15 +126,9 @@ impl Cli {
         (self.validator)(&parameters)?;
         let mut game = Game::new(parameters);
         (self.register)(&mut game);
-        game.set_build(hash_executable().context("cannot read this program's executable")?);
+        game.set_build(hash_executable()?);
         Ok(game)
     }
-}
-
-fn hash_executable() -> io::Result<u64> {
-    let mut hasher = Xxh3Default::new();
-    io::copy(&mut File::open(std::env::current_exe()?)?, &mut hasher)?;
-    Ok(hasher.digest())
 }
 
 fn prepare_process(exit_on_eof: bool) -> Result<()> {

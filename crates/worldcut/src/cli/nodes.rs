@@ -15,7 +15,7 @@ use super::arguments::{
     AdminCommand, MachineCommand, ManagerCommand, ServerCommand, TokenArguments,
 };
 use super::output::{format_table, print_result, start_progress};
-use super::{Options, inspect, repair, snapshots, zones};
+use super::{Options, handlers, inspect, repair, snapshots, zones};
 use crate::admin::AdminClient;
 use crate::cluster::{Cluster, NodeDetails, NodeReport, Status, format_machine};
 
@@ -45,11 +45,14 @@ pub(super) async fn run_admin_command(
         }
         AdminCommand::Status => {
             let status = cluster.get_status(admin).await?;
-            let header = ["NAME", "MACHINE", "UP", "PID", "DETAILS"];
+            let header = ["NAME", "MACHINE", "UP", "PID", "BUILD", "DETAILS"];
             let table = format_table(header, status.nodes.iter().map(format_node));
             let mut sections = vec![format_summary(&status), table];
             let splits = Some(&status.split_zones).filter(|splits| !splits.is_empty());
             sections.extend(splits.map(|splits| zones::format_splits(splits)));
+            if !status.quarantined_handlers.is_empty() {
+                sections.push(handlers::format_handlers(&status.quarantined_handlers));
+            }
             print_result(options, &status, sections.join("\n\n"))
         }
         AdminCommand::Snapshot(command) => {
@@ -64,6 +67,7 @@ pub(super) async fn run_admin_command(
                 json!({"object": object, "server": to_server.to_string(), "snapshot": snapshot});
             print_result(options, value, format!("Migrated object {object} to {to_server}."))
         }
+        AdminCommand::Handler(command) => handlers::run_command(admin, options, command).await,
         AdminCommand::Zone(command) => zones::run_command(admin, options, command).await,
         AdminCommand::Server(command) => run_server_command(cluster, admin, options, command).await,
         AdminCommand::Machine(command) => {
@@ -282,7 +286,7 @@ fn format_summary(status: &Status) -> String {
     Vec::from_iter(lines.iter().map(|(key, value)| format!("{key:<11} {value}"))).join("\n")
 }
 
-fn format_node(node: &NodeReport) -> [String; 5] {
+fn format_node(node: &NodeReport) -> [String; 6] {
     let details = match &node.details {
         _ if !node.up => String::new(),
         NodeDetails::Manager { leader: true, .. } => "leader".into(),
@@ -312,5 +316,6 @@ fn format_node(node: &NodeReport) -> [String; 5] {
     };
     let up = if node.up { "yes" } else { "no" };
     let pid = node.pid.map_or("-".into(), |pid| pid.to_string());
-    [node.name.clone(), node.machine.clone(), up.into(), pid, details]
+    let build = node.build.clone().unwrap_or("-".into());
+    [node.name.clone(), node.machine.clone(), up.into(), pid, build, details]
 }

@@ -15,6 +15,7 @@
 mod config;
 pub(crate) mod config_file;
 mod config_keys;
+mod handlers;
 mod identity;
 mod lifecycle;
 mod lock;
@@ -42,6 +43,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub use config::{Config, Shape};
+pub use handlers::HandlerSummary;
 pub use lifecycle::Readiness;
 pub(crate) use node::NodeOptions;
 pub use rustix::process::Signal;

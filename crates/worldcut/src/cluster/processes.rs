@@ -69,8 +69,13 @@ impl Cluster {
         nodes.sort_by_key(|node| node.role != Role::Gateway);
         for node in nodes {
             self.check_node_exists(node)?;
+            let is_running = self.get_lock(node).is_held()?;
+            // A full disk must not keep a node from starting.
+            if !is_running && let Err(error) = self.link_executable(node) {
+                tracing::warn!("{error:#}");
+            }
             remove_if_present(&self.get_stop_marker(node))?;
-            if !self.get_lock(node).is_held()? {
+            if !is_running {
                 started.push((node.to_string(), self.spawn_node(node, arguments)?));
             }
         }
@@ -128,6 +133,18 @@ impl Cluster {
         exited
     }
 
+    /// Makes every later start of `node`, also by a supervisor, use this value's executable.
+    pub(super) fn link_executable(&self, node: NodeId) -> Result<()> {
+        let link = self.get_executable_link(node);
+        remove_if_present(&link)?;
+        std::os::unix::fs::symlink(&self.executable, &link)
+            .with_context(|| format!("cannot create {}", link.display()))
+    }
+
+    fn get_executable_link(&self, name: impl Display) -> PathBuf {
+        self.directory.join(format!("run/{name}.executable"))
+    }
+
     pub(super) fn spawn_node(&self, node: NodeId, arguments: &[String]) -> Result<Child> {
         let name = node.to_string();
         self.spawn_process(
@@ -141,14 +158,16 @@ impl Cluster {
         let log_path = self.get_log_path(name);
         let log = File::options().create(true).append(true).open(&log_path);
         let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
-        let mut command = Command::new(&self.executable);
+        let linked = fs::read_link(self.get_executable_link(name)).ok();
+        let executable = linked.as_ref().filter(|path| path.exists()).unwrap_or(&self.executable);
+        let mut command = Command::new(executable);
         command.arg("--dir").arg(&self.directory).args(arguments);
         command.stdout(log.try_clone()?).stderr(log).process_group(0);
         match self.children.parent_pipe.get() {
             Some((reader, _)) => command.arg("--exit-on-eof").stdin(reader.try_clone()?),
             None => command.stdin(Stdio::null()),
         };
-        command.spawn().with_context(|| format!("cannot run {}", self.executable.display()))
+        command.spawn().with_context(|| format!("cannot run {}", executable.display()))
     }
 
     /// Waits until the lock of each name has a holder, which may be a concurrently started process.

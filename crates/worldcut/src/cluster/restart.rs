@@ -13,6 +13,7 @@ use worldcut_core::topology::MachineIndex;
 
 use super::{Cluster, format_machine, read_file, remove_if_present, write_durably};
 use crate::admin::AdminClient;
+use crate::runtime::{format_build, hash_file};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 
@@ -37,8 +38,8 @@ impl Cluster {
         Ok(nodes.filter(|node| node.role == Role::Server).collect())
     }
 
-    /// Drains `machine`, restarts its nodes one role at a time, and undrains it. Before each step
-    /// and at the end, it waits up to `timeout` for every node and replica to be in service.
+    /// Drains `machine`, restarts its nodes with this executable, one role at a time, and undrains
+    /// it. Around each step, it waits up to `timeout` for every node and replica to be in service.
     pub async fn restart_machine(
         &self,
         admin: &AdminClient,
@@ -71,6 +72,7 @@ impl Cluster {
             for step in nodes.chunk_by(is_same_step) {
                 self.replace_processes(step).await?;
                 self.wait_until_healthy(admin, timeout).await?;
+                self.wait_for_build(admin, step, timeout).await?;
             }
             try_join_all(drained.iter().map(|server| admin.undrain_server(*server))).await
         };
@@ -84,6 +86,7 @@ impl Cluster {
     }
 
     async fn replace_processes(&self, nodes: &[NodeId]) -> Result<()> {
+        nodes.iter().try_for_each(|node| self.link_executable(*node))?;
         self.kill_nodes(nodes)?;
         self.start_supervised_nodes(nodes).await?;
         if nodes[0].role == Role::Manager {
@@ -91,6 +94,32 @@ impl Cluster {
             sleep(self.config.get_settings().failure.get_timeout()).await;
         }
         Ok(())
+    }
+
+    /// Fails unless `nodes` report this executable's build. A supervisor that cannot see its file, as
+    /// from another container, starts its own instead.
+    async fn wait_for_build(
+        &self,
+        admin: &AdminClient,
+        nodes: &[NodeId],
+        timeout: Duration,
+    ) -> Result<()> {
+        let (start, expected) = (Instant::now(), hash_file(&self.executable)?);
+        loop {
+            let reported = admin.get_status().await?.nodes;
+            let get_build = |node| reported.get(node).and_then(|status| status.build);
+            let others = join_names(nodes.iter().filter(|node| get_build(*node) != Some(expected)));
+            if others.is_empty() {
+                return Ok(());
+            }
+            ensure!(
+                start.elapsed() < timeout,
+                "{others} did not start with build {}; can the supervisor read {}?",
+                format_build(expected),
+                self.executable.display()
+            );
+            sleep(POLL_PERIOD).await;
+        }
     }
 
     async fn wait_until_healthy(&self, admin: &AdminClient, timeout: Duration) -> Result<()> {

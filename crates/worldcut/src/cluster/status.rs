@@ -12,8 +12,9 @@ use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
 use worldcut_core::topology::Topology;
 
 use super::node::get_incarnation_pid;
-use super::{Cluster, SplitReport, format_machine, format_public_url};
+use super::{Cluster, HandlerSummary, SplitReport, format_machine, format_public_url};
 use crate::admin::AdminClient;
+use crate::runtime::format_build;
 use crate::runtime::wait_for_manager_addresses;
 
 /// Longer than an election, so that a change of leader does not look like a lost quorum.
@@ -47,6 +48,7 @@ pub struct Status {
     pub warnings: Vec<String>,
     pub nodes: Vec<NodeReport>,
     pub split_zones: Vec<SplitReport>,
+    pub quarantined_handlers: Vec<HandlerSummary>,
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -57,6 +59,8 @@ pub struct NodeReport {
     pub up: bool,
     /// Known only on the node's own machine.
     pub pid: Option<u32>,
+    /// A hash of the node's executable, while the leader hears from it.
+    pub build: Option<String>,
     #[schema(value_type = String)]
     pub data_directory: PathBuf,
     #[serde(flatten)]
@@ -159,6 +163,11 @@ impl Cluster {
             dashboard: dashboards.into_iter().next().unwrap_or_default(),
             warnings: view.map(|view| view.warnings.clone()).unwrap_or_default(),
             nodes,
+            quarantined_handlers: view
+                .into_iter()
+                .flat_map(HandlerSummary::list_from_status)
+                .filter(HandlerSummary::is_quarantined)
+                .collect(),
             split_zones: view.map(SplitReport::list_from_status).unwrap_or_default(),
         })
     }
@@ -215,6 +224,10 @@ impl Cluster {
             machine: format_machine(topology.nodes[&node].machine),
             up,
             pid,
+            build: reported
+                .filter(|node| up && node.is_up)
+                .and_then(|node| node.build)
+                .map(format_build),
             data_directory: self.get_data_directory(node),
             details,
         })

@@ -13,7 +13,9 @@ use worldcut_core::ids::Role;
 use worldcut_core::node::{Effects, Job, JobClass, Node, NodeConfig};
 use worldcut_core::protocol::Message;
 
+use super::builds::hash_executable;
 use super::identity::WorldIdentity;
+use super::telemetry::TelemetryExchange;
 use super::threads::{abort_on_panic, block_on, spawn_background_job, spawn_urgent_job};
 use super::transport::{Delivery, Transport};
 use super::{Credentials, FaultHooks};
@@ -46,6 +48,7 @@ pub struct Driver<N: Node> {
     node: N,
     start: Instant,
     transport: Transport,
+    telemetry: TelemetryExchange,
     identity: Arc<WorldIdentity>,
     effects: Effects<N::Event>,
     event_sender: mpsc::Sender<N::Event>,
@@ -68,7 +71,8 @@ impl<N: Node> Driver<N> {
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let (start, effects) = (Instant::now(), Effects::default());
         let identity = credentials.identity.clone();
-        Ok(Self { node, start, transport, identity, effects, event_sender, events })
+        let telemetry = TelemetryExchange::new(config.id, config.incarnation, hash_executable()?);
+        Ok(Self { node, start, transport, telemetry, identity, effects, event_sender, events })
     }
 
     /// Returns the instant from which the node's times count.
@@ -129,6 +133,9 @@ impl<N: Node> Driver<N> {
             Delivery::Message { from, message: Message::Stop } if from.role == Role::Tool => {
                 flow = ControlFlow::Break(());
             }
+            Delivery::Message { from, message: Message::Telemetry(report) } => {
+                self.telemetry.record_report(from, *report);
+            }
             Delivery::Message { from, message } => {
                 self.node.handle_message(time, from, message, &mut self.effects);
             }
@@ -174,7 +181,13 @@ impl<N: Node> Driver<N> {
         }
         let now = Instant::now();
         self.transport.multicast_placements(now, &mut self.effects.sends);
-        for (to, message) in self.effects.sends.drain(..) {
+        for (to, mut message) in self.effects.sends.drain(..) {
+            if let Some(report) =
+                self.telemetry.take_report(now, to, || self.node.list_handler_usage())
+            {
+                self.transport.send(now, to, report);
+            }
+            self.telemetry.complete_status(&mut message);
             self.transport.send(now, to, message);
         }
         has_handled_event

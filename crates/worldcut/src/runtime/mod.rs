@@ -1,5 +1,6 @@
 //! Drives the state machines of `worldcut-core` with real time, sockets, threads and disks.
 
+mod builds;
 mod credentials;
 mod disk;
 mod driver;
@@ -9,6 +10,7 @@ mod identity;
 #[cfg(target_os = "linux")]
 mod priority;
 mod public_listener;
+mod telemetry;
 mod thread_monitor;
 mod threads;
 pub(crate) mod tls;
@@ -18,6 +20,7 @@ mod transport;
 pub(crate) mod tuning;
 mod watchdog;
 
+pub(crate) use builds::{format_build, hash_executable, hash_file};
 pub(crate) use credentials::AUTHORITY_FILE;
 pub use credentials::Credentials;
 pub use disk::FileDisk;

@@ -1,9 +1,10 @@
 //! Ends a server whose handler hangs, and reports a handler that hung or ended the process.
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
@@ -18,6 +19,9 @@ const CHECKS_PER_TIMEOUT: u32 = 8;
 
 /// How many timeouts a handler that uses no CPU may take.
 const BLOCKED_TIMEOUT_FACTOR: u32 = 10;
+
+/// The shortest time between the messages of two panics of one handler.
+const PANIC_LOG_PERIOD: Duration = Duration::from_secs(10);
 
 /// Linux's `si_code` of a signal to one thread, as from `abort`. An operator's `kill` has another,
 /// and says nothing about the handler that happens to be running.
@@ -60,6 +64,7 @@ pub(crate) fn start_watchdog(
     })?;
 
     IS_TICK_THREAD.set(true);
+    limit_panic_messages(probe.clone());
     EXIT_GUARD.with(|guard| {
         _ = guard.set(ExitGuard { probe: probe.clone(), reporter: reporter.clone() })
     });
@@ -89,6 +94,23 @@ pub(crate) fn start_watchdog(
     std::thread::Builder::new().name("watchdog".into()).spawn(watch)?;
 
     Ok(previous)
+}
+
+/// A player can make a handler panic thousands of times a second. The engine's panics all print.
+fn limit_panic_messages(probe: Arc<Probe>) {
+    let (print_panic, next_times) = (std::panic::take_hook(), Mutex::new(BTreeMap::new()));
+    std::panic::set_hook(Box::new(move |info| {
+        if IS_TICK_THREAD.get()
+            && let Some((_, handler)) = probe.get_running_handler()
+        {
+            let (now, mut next_times) = (Instant::now(), next_times.lock().unwrap());
+            if next_times.get(&handler.tag).is_some_and(|time| now < *time) {
+                return;
+            }
+            next_times.insert(handler.tag, now + PANIC_LOG_PERIOD);
+        }
+        print_panic(info);
+    }));
 }
 
 /// A starved process sits in one handler too, so the handler must also have used the CPU, or be

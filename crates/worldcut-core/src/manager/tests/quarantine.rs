@@ -107,3 +107,26 @@ fn a_handler_that_is_fatal_on_three_objects_is_quarantined_on_all() {
     assert_eq!(results, [false, false, false, true]);
     assert!(!HandlerId { tag: 2, ..HANDLER }.is_quarantined(&cluster.get_placement().quarantined));
 }
+
+#[test]
+fn an_operator_releases_a_fatal_handler_until_it_is_fatal_again() {
+    let mut cluster = Cluster::launch(3, 3);
+    for server_index in 0..2 {
+        assert!(report_handler(&mut cluster, server_index, Verdict::Fatal));
+        cluster
+            .run_request(AdminRequest::SetQuarantine { tag: HANDLER.tag, is_quarantined: false });
+        cluster.run_for(SECOND);
+        assert!(cluster.get_placement().quarantined.is_empty());
+    }
+}
+
+#[test]
+fn a_quarantine_by_an_operator_outlasts_a_new_build() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.run_request(AdminRequest::SetQuarantine { tag: HANDLER.tag, is_quarantined: true });
+    for index in 0..3 {
+        cluster.edit_server_status(to_server(index), |status| status.has_new_build = true);
+    }
+    cluster.run_for(SECOND);
+    assert!(HANDLER.is_quarantined(&cluster.get_placement().quarantined));
+}

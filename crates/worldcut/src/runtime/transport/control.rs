@@ -28,6 +28,7 @@ pub fn is_relayable(message: &Message) -> bool {
             | Message::BatchTotal(_)
             | Message::StoreStatus(_)
             | Message::GatewayStatus(_)
+            | Message::Telemetry(_)
     )
 }
 

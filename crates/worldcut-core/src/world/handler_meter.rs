@@ -1,0 +1,73 @@
+//! Counts the runs, errors and time of each handler, and logs its errors at a limited rate.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::api::{Error, Game};
+use crate::ids::Tick;
+use crate::protocol::telemetry::{HandlerCounters, HandlerUsage};
+use crate::quarantine::HandlerId;
+
+/// A minute: the shortest time between two lines for one handler and error code.
+const LOG_PERIOD_TICKS: Tick = 1_200;
+
+#[derive(Default)]
+pub(crate) struct HandlerMeter {
+    /// By tag.
+    counters: HashMap<u32, HandlerCounters, FixedState>,
+    /// The first handler of the current task, which is charged its time, and the latest one.
+    task_handlers: Option<(HandlerId, HandlerId)>,
+    /// By tag and a hash of the error code. One byte of it bounds the map, whatever codes occur.
+    last_log_ticks: HashMap<(u32, u8), Tick, FixedState>,
+}
+
+impl HandlerMeter {
+    pub fn record_run(&mut self, handler: HandlerId) {
+        self.counters.entry(handler.tag).or_default().run_count += 1;
+        self.task_handlers.get_or_insert((handler, handler)).1 = handler;
+    }
+
+    /// Counts and logs a failure of the latest handler.
+    pub fn record_error(&mut self, game: &Game, tick: Tick, error: &Error) {
+        let Some((_, HandlerId { object, tag })) = self.task_handlers else { return };
+        let counters = self.counters.entry(tag).or_default();
+        counters.error_count += 1;
+        let error_count = counters.error_count;
+        if self.admit_log_line(tag, &error.code, tick) {
+            let (handler, error) = (game.handler_names.get(&tag), error.truncate());
+            let (code, cause) = (&*error.code, &*error.message);
+            tracing::info!(handler, tag, %object, code, cause, error_count, "a handler failed");
+        }
+    }
+
+    /// Returns true at most once per period for each `tag` and `code`.
+    pub fn admit_log_line(&mut self, tag: u32, code: &str, tick: Tick) -> bool {
+        let key = (tag, xxh3_64(code.as_bytes()) as u8);
+        // A rollback or a restore lowers the tick.
+        let is_due = self
+            .last_log_ticks
+            .get(&key)
+            .is_none_or(|last| last.abs_diff(tick) >= LOG_PERIOD_TICKS);
+        if is_due {
+            self.last_log_ticks.insert(key, tick);
+        }
+        is_due
+    }
+
+    /// Takes the time of one action, message, timer, tick handler or system.
+    pub fn finish_task(&mut self, cost: Duration) {
+        if let Some((handler, _)) = self.task_handlers.take() {
+            self.counters.entry(handler.tag).or_default().busy_time += cost;
+        }
+    }
+
+    pub fn list_usage(&self, game: &Game) -> Vec<HandlerUsage> {
+        Vec::from_iter(game.handler_names.iter().map(|(&tag, name)| {
+            let counters = self.counters.get(&tag).copied().unwrap_or_default();
+            HandlerUsage { tag, name: name.clone(), counters }
+        }))
+    }
+}

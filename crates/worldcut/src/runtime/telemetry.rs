@@ -1,0 +1,96 @@
+//! Carries each node's build and handler counters to the leader's status.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use worldcut_core::ids::{Incarnation, NodeId, Role};
+use worldcut_core::protocol::Message;
+use worldcut_core::protocol::admin::AdminReply;
+use worldcut_core::protocol::telemetry::{HandlerCounters, HandlerUsage, Telemetry};
+
+/// A report may be lost, and a manager that restarts forgets it, so each one is complete.
+const REPORT_PERIOD: Duration = Duration::from_secs(2);
+
+pub(super) struct TelemetryExchange {
+    id: NodeId,
+    /// The newest report of each node, with this one's.
+    reports: BTreeMap<NodeId, Telemetry>,
+    /// By tag. They do not fall when a server restarts.
+    totals: BTreeMap<u32, HandlerUsage>,
+    /// By manager.
+    next_report_times: BTreeMap<NodeId, Instant>,
+}
+
+impl TelemetryExchange {
+    pub fn new(id: NodeId, incarnation: Incarnation, build: u64) -> Self {
+        let reports = [(id, Telemetry { incarnation, build, handlers: Vec::new() })].into();
+        Self { id, reports, totals: BTreeMap::new(), next_report_times: BTreeMap::new() }
+    }
+
+    /// Returns the report, if one is due, to send ahead of another message for `to`.
+    pub fn take_report(
+        &mut self,
+        now: Instant,
+        to: NodeId,
+        list_usage: impl FnOnce() -> Vec<HandlerUsage>,
+    ) -> Option<Message> {
+        let is_due = to.role == Role::Manager
+            && self.next_report_times.get(&to).is_none_or(|time| *time <= now);
+        is_due.then(|| {
+            self.next_report_times.insert(to, now + REPORT_PERIOD);
+            Message::Telemetry(Box::new(Telemetry {
+                handlers: list_usage(),
+                ..self.reports[&self.id]
+            }))
+        })
+    }
+
+    pub fn record_report(&mut self, node: NodeId, mut report: Telemetry) {
+        let last = self.reports.get(&node).filter(|last| last.incarnation == report.incarnation);
+        for (index, usage) in report.handlers.iter_mut().enumerate() {
+            let old = last.and_then(|last| last.handlers.get(index));
+            let old = old.map_or_else(HandlerCounters::default, |usage| usage.counters);
+            // The network may reorder reports.
+            usage.counters = usage.counters.max(old);
+            let total = self.totals.entry(usage.tag).or_insert_with(|| HandlerUsage {
+                counters: HandlerCounters::default(),
+                ..usage.clone()
+            });
+            total.name.clone_from(&usage.name);
+            total.counters.run_count += usage.counters.run_count - old.run_count;
+            total.counters.error_count += usage.counters.error_count - old.error_count;
+            total.counters.busy_time += usage.counters.busy_time - old.busy_time;
+        }
+        self.reports.insert(node, report);
+    }
+
+    /// Adds the reports to `message`, if it is the leader's status for a tool.
+    pub fn complete_status(&self, message: &mut Message) {
+        if let Message::AdminReply { reply: AdminReply::Status(status), .. } = message {
+            status.handlers = self.totals.values().cloned().collect();
+            for (id, node) in &mut status.nodes {
+                node.build = self.reports.get(id).map(|report| report.build);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn totals_count_each_run_once_across_reordered_reports_and_restarts() {
+        let mut exchange = TelemetryExchange::new(NodeId::new(Role::Manager, 0), 1, 1);
+        let reports = [(0, 1, 5), (1, 1, 10), (0, 1, 3), (0, 1, 6), (0, 2, 1)];
+        let totals = reports.map(|(index, incarnation, run_count)| {
+            let counters = HandlerCounters { run_count, ..HandlerCounters::default() };
+            let handlers = vec![HandlerUsage { tag: 7, name: "Pay".into(), counters }];
+            let report = Telemetry { incarnation, build: 1, handlers };
+            exchange.record_report(NodeId::new(Role::Server, index), report);
+            exchange.totals[&7].counters.run_count
+        });
+        assert_eq!(totals, [5, 15, 15, 16, 17]);
+    }
+}
