@@ -130,7 +130,7 @@ fn a_second_world_with_the_same_credentials_is_refused() {
     backup.push_from(&cluster);
     drop(cluster);
     twin.run_command("up --detach");
-    twin.expect_error(&format!("backup push {backup}"), "another location");
+    twin.expect_error(&format!("backup push {backup}"), "another cluster's");
 }
 
 #[test]
