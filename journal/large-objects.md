@@ -38,9 +38,10 @@ runs, on a machine whose load average was above its 32 cores.
 | Mint gold, per call | 83–100 | 87–107 | 37,913–39,917 | 71–79 |
 
 The first version edited a row through a closure that returned the new element. Moving gold in a small object took
-15 to 40% longer, in stalls on copies of the unaligned value. The list now returns an index and a reference. The
-fastest of nine runs of that case was still 563 ns against 430, with medians of 636 and 686, so whether small objects
-pay anything needs a quiet machine to settle.
+15 to 40% longer, in stalls on copies of the unaligned value. The list now returns an index and a reference. Reads
+also skip the stored rows for the attached pocket's balances. **Small objects still pay about 15%** in this benchmark,
+whose data is all in the cache: the medians of nine runs, twice, were 572–580 ns against 490–501 for moving gold, and
+290–303 against 252–263 for updating a row. The effect on a whole server was not measured.
 
 On a cluster of three servers (dev build, load average up to 130), `auction_house` with an action that lists 500 lots a
 second settled all 20,000 without a rollback. The longest reported tick gap was 89 ms.

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use super::object::{PocketIndex, get_row_bytes};
 use super::sorted_list::SortedList;
 use super::{Object, Value};
-use crate::rows::{PocketNumber, RowKey, tag};
+use crate::api::ATTACHED_POCKET;
+use crate::rows::{PocketNumber, RowKey, tag, unpack_balance_key};
 
 /// A search that passes fewer staged keys records no range, and so allocates nothing.
 const MIN_SKIPPED_COUNT: usize = 4;
@@ -46,7 +47,7 @@ impl StagedRows {
         removals.chain(self.writes.drain().map(|(key, value)| (key, Some(value))))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn write_row(&mut self, key: RowKey, value: Value) {
         let (index, old) = self.writes.search_mut(key);
         self.pockets.update_row(key, old.as_ref().map(|(_, old)| old), Some(&value));
@@ -62,7 +63,7 @@ impl StagedRows {
         if let (index, Some((_, old))) = self.writes.search_mut(key) {
             self.pockets.update_row(key, Some(old), None);
             self.writes.remove_at(index, key);
-            if object.get_row(key).is_none() {
+            if get_stored_row(object, key).is_none() {
                 return;
             }
         }
@@ -82,7 +83,7 @@ impl StagedRows {
         match self.writes.get(key) {
             Some((_, value)) => Some(value),
             None if self.removals.get(key).is_some() => None,
-            None => object.get_row(key).map(|value| &**value),
+            None => get_stored_row(object, key).map(|value| &**value),
         }
     }
 
@@ -188,6 +189,13 @@ impl StagedRows {
         }
         unstaged
     }
+}
+
+/// Most requests carry gold, and no balance of the attached pocket is ever committed, so the search
+/// for one is skipped.
+fn get_stored_row(object: &Object, key: RowKey) -> Option<&Value> {
+    let is_attached = key.tag == tag::BALANCE && unpack_balance_key(key.key).0 == ATTACHED_POCKET;
+    if is_attached { None } else { object.get_row(key) }
 }
 
 fn get_first_key(after: Option<u64>) -> Option<u64> {
