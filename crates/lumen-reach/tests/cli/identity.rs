@@ -91,6 +91,10 @@ fn handshakes_exclude_foreign_data_when_the_cluster_directory_names_no_world() {
     replace_data_directories(&cluster);
     fs::write(cluster.get_directory().join("world-created"), "").unwrap();
     check_cold_start(&cluster, &foreign_world, &characters);
+
+    cluster.kill_nodes(|node| node["name"] == "manager-1" || node["name"] == "manager-2");
+    cluster.run_command("manager recover");
+    assert_eq!(cluster.get_gold_gain(&characters[1]), 3);
 }
 
 #[test]

@@ -43,6 +43,11 @@ impl Cluster {
         write_durably(&self.directory.join(WORLD_MARKER_FILE), &format!("{line}{MARKER_TEXT}\n"))
     }
 
+    pub(super) fn has_foreign_data(&self, node: NodeId) -> Result<bool> {
+        let world = read_world_id(&self.get_data_directory(node).join(WORLD_ID_FILE))?;
+        Ok(world.zip(self.get_world_id()).is_some_and(|(world, expected)| world != expected))
+    }
+
     /// Gives this process the world of the data directory of `node`, or else gives that directory
     /// the world of this process, as soon as it has one.
     ///

@@ -50,7 +50,9 @@ impl Cluster {
         }
         if survivors.is_empty() {
             for manager in &managers {
-                survivors.extend(self.get_pid(*manager)?.map(|_| manager));
+                if self.get_pid(*manager)?.is_some() && !self.has_foreign_data(*manager)? {
+                    survivors.push(*manager);
+                }
             }
             ensure!(
                 !survivors.is_empty(),
@@ -59,6 +61,12 @@ impl Cluster {
         }
         let local: Vec<_> = survivors.iter().copied().filter(|node| self.is_local(*node)).collect();
         ensure!(!local.is_empty(), "no surviving manager runs from this directory");
+        for manager in &local {
+            ensure!(
+                !self.has_foreign_data(*manager)?,
+                "the data directory of {manager} belongs to another world; nothing was changed"
+            );
+        }
         self.wait_for_stores(admin, choice).await?;
         self.stop_nodes(&managers)?;
         let names: Vec<_> = survivors.iter().map(NodeId::to_string).collect();

@@ -30,7 +30,7 @@ impl WorldIdentity {
     /// Does nothing if the process has a world.
     pub fn adopt_world(&self, world: Option<WorldId>) {
         if world.is_some_and(|world| self.world.set(world).is_ok()) {
-            self.list_foreign_peers().iter().for_each(|peer| tracing::warn!("{peer}"));
+            self.list_foreign_peers().into_iter().for_each(log_refusal);
             self.adoption.notify_waiters();
         }
     }
@@ -60,7 +60,7 @@ impl WorldIdentity {
             return Ok(());
         };
         if previous != recorded {
-            tracing::warn!("{foreign}");
+            log_refusal(foreign);
         }
         Err(foreign)
     }
@@ -104,4 +104,9 @@ impl WorldIdentity {
         let expected_world = self.get_world().filter(|expected| *expected != world)?;
         Some(ForeignPeer { node, world, expected_world })
     }
+}
+
+/// Both ends log this, and neither can tell which of them has the wrong directory.
+fn log_refusal(ForeignPeer { node, world, expected_world }: ForeignPeer) {
+    tracing::warn!("refusing {node}: its world is {world}, and this process's is {expected_world}");
 }
