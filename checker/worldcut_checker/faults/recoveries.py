@@ -52,6 +52,8 @@ async def recover_on_lagging_machine(nemesis: Nemesis) -> None:
         tasks.create_task(cluster.try_command("manager", "recover"))
         await asyncio.sleep(LATE_MACHINE_DELAY_S)
         await nemesis.start_nodes(others)
+    # A recovery stops the managers that are not its survivors.
+    await nemesis.start_cluster()
 
 
 async def start_machines_in_turn(nemesis: Nemesis) -> None:

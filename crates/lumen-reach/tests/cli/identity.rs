@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde_json::Value;
+use worldcut::cluster::Cluster;
 
 use crate::support::{TestCluster, copy_directory, wait_until};
 
@@ -107,9 +108,9 @@ fn manager_recover_takes_the_id_from_the_stores_when_nothing_else_has_it() {
         fs::remove_dir_all(directory.join(format!("data/manager-{index}"))).unwrap();
     }
     fs::write(directory.join("world-created"), "").unwrap();
-    for node in cluster.list_nodes().iter().filter(|node| node["role"] != "manager") {
-        cluster.run_command(&format!("node start {}", node["name"].as_str().unwrap()));
-    }
+    let processes =
+        Cluster::open(directory).unwrap().with_executable(env!("CARGO_BIN_EXE_worldcut"));
+    processes.start_nodes(&processes.list_nodes(None).unwrap()).unwrap();
     cluster.run_command("manager recover --survivors manager-0");
     wait_until(|| cluster.run_json("status")["state"] == "running");
     assert_eq!(cluster.run_json("status")["world"], world);
