@@ -55,3 +55,23 @@ its CPU time, and can still stall several heirs.
 
 The price: a handler that blocks on something that both servers share, such as a stalled log service, is quarantined after about 4 s instead of 15 s.
 Both are far above a handler's documented limit.
+
+## Many objects, and other exits
+
+One aborting timer on 200 objects cost a rollback for each object, and one that called `process::exit` was never found. The third object now
+quarantines the handler on all. Tick handlers shared one tag, so that would have stopped every kind's; each kind now has its own.
+
+| Way to see an exit | Result |
+|---|---|
+| **A thread-local's destructor, which `exit` runs** | Chosen for `exit`. One rollback, as for an abort. |
+| Handlers for `SIGSEGV` and its relatives | Not built. They would replace the standard library's check for stack overflows, and miss `_exit` and `SIGKILL`. |
+| Map the probe to a file in the data directory | Not built. After each writeback the tick thread would fault into the file system. |
+| **Map it to a `memfd` that the supervisor holds open** | Chosen for all other exits. It leaves no file behind. |
+
+An outside kill also interrupts a handler, most likely a heavy system. So the leader blames one only if three processes end in it, on the
+same object and within 20 ticks: a rollback replays a fatal handler, while the world advances between outside kills.
+
+| 200 timers that are due together, 3 servers, one run each | Rollbacks | First to last |
+|---|---|---|
+| `abort` | 3 | 3.6 s |
+| `raise(SIGKILL)` | 9 | 11.0 s |

@@ -1,7 +1,7 @@
 //! The reference game, with actions that publish outbox events and handlers that fail on request.
 
 use serde::{Deserialize, Serialize};
-use worldcut::{Asset, Context, Currency, Game, Message, ObjectId, Outcome};
+use worldcut::{Asset, Component, Context, Currency, Game, Message, ObjectId, Outcome};
 
 /// Any effect of a failed handler shows as this much gold in an export.
 const MARKER_GOLD: u64 = 777;
@@ -44,8 +44,18 @@ struct FailInTimer {
     delay_ticks: u64,
 }
 
+/// As an action, it makes every later `Fail` on the actor succeed.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 1004)]
+struct DisableFailures;
+
+impl Component for DisableFailures {
+    type Key = ();
+}
+
 fn handle_fail(cx: &mut Context, Fail { failure }: Fail) -> Outcome<Fail> {
-    let Some(failure) = failure else { return cx.reply(()) };
+    let is_enabled = cx.find::<DisableFailures>(())?.is_none();
+    let Some(failure) = failure.filter(|_| is_enabled) else { return cx.reply(()) };
     cx.mint_currency(Currency::GOLD, MARKER_GOLD, MINT_REASON)?;
     match failure {
         Failure::Panic => panic!("the checker requested a panic"),
@@ -63,6 +73,11 @@ fn register(game: &mut Game) {
     lumen_reach::game::register(game);
     game.add_action("publish", |cx, event: Publish| {
         cx.publish_event(&event)?;
+        cx.reply(())
+    });
+    game.add_component::<DisableFailures>();
+    game.add_action("disable_failures", |cx, marker: DisableFailures| {
+        cx.set((), marker);
         cx.reply(())
     });
     game.add_default_handler(handle_fail);

@@ -57,9 +57,9 @@ async def restart_servers(nemesis: Nemesis, culprit: str, exited: list[Json]) ->
 
 
 async def provoke_quarantine(
-    nemesis: Nemesis, site: str, failure: str, exit_count: int = 1
+    nemesis: Nemesis, site: str, failure: str, exit_count: int = 1, has_cold_start: bool = False
 ) -> None:
-    """`exit_count` servers exit. The handler then fails on that object, and on no other."""
+    """`exit_count` servers exit. The handler then fails on that object only, until released."""
     cluster = nemesis.cluster
     sender, culprit = take_characters(nemesis)
     actor = sender if site == "request" else culprit
@@ -84,12 +84,17 @@ async def provoke_quarantine(
     cluster.history.record_observation("P6", subject, len(exited), [exit_count])
     await expect_answer(nemesis, sender, build_action("request", failure, culprit), "quarantined")
     await expect_answer(nemesis, sender, build_action("action", None, culprit), "ok")
+    if has_cold_start:
+        await kill_cluster(nemesis)
+        await nemesis.wait_until_healthy()
+    # Otherwise the third such fault would quarantine the handler on all objects.
+    await expect_answer(nemesis, culprit, {"kind": "disable_failures"}, "ok")
+    await cluster.run_command("handler", "release", "Fail")
 
 
 async def restart_with_quarantine(nemesis: Nemesis) -> None:
     """The timer is still due after a cold start of the same binary, and must not run again."""
-    await provoke_quarantine(nemesis, "timer", "abort")
-    await kill_cluster(nemesis)
+    await provoke_quarantine(nemesis, "timer", "abort", has_cold_start=True)
 
 
 FAULTS: dict[str, Fault] = {

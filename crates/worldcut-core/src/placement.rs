@@ -35,7 +35,7 @@ pub struct Placement {
     /// Complete snapshots that stores keep beside the newest one: retained snapshots, those being
     /// read, and [`Handoff::preload`]. A snapshot is only ever pinned while it is the newest.
     pub pinned: BTreeSet<Epoch>,
-    /// Handlers that have hung or aborted a server. A cold start clears them.
+    /// Handlers that must not run. See [`HandlerId::is_quarantined`].
     pub quarantined: BTreeSet<HandlerId>,
 }
 

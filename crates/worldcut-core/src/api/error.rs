@@ -40,7 +40,7 @@ impl Error {
     pub const LIMIT_EXCEEDED: &'static str = "limit_exceeded";
     /// A stored value cannot be read as the requested type.
     pub const UNREADABLE: &'static str = "unreadable";
-    /// The handler has hung or aborted a server, and does not run until a cold start.
+    /// The handler has hung or ended a server, or an operator has quarantined it.
     pub const QUARANTINED: &'static str = "quarantined";
     /// The handler panicked or misused the API.
     pub const INTERNAL: &'static str = "internal";

@@ -165,7 +165,10 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
     let backup = location.open_backup()?;
     let manifest = backup.find_manifest(snapshot).await?;
 
-    let mut config = Config::parse(&manifest.config)?;
+    // An earlier release copied `[cluster]` even after it was edited.
+    let config = Config::parse(&manifest.config)?;
+    let shape = config.get_shape().with_map(manifest.map);
+    let mut config = config.with_shape(shape)?;
     let next_step = if hosts.is_empty() { "up" } else { "up --machine NAME" };
     overrides.extend((!hosts.is_empty()).then(|| format!("cluster.machines={}", hosts.len())));
     config.apply_overrides(&overrides)?;
