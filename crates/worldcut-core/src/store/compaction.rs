@@ -14,6 +14,7 @@ use super::policy::{
     FoldBudget, Merge, Plan, count_draining_logs, is_draining, list_draining_blocks, select_merges,
 };
 use super::prefetch::Prefetch;
+use super::space::SHARED_RESERVE_BYTES;
 use super::view::View;
 use super::{Event, StoreEvent};
 use crate::archive::{Block, ImageError};
@@ -76,7 +77,7 @@ impl Compactor {
         self.pause_end = self.pause_end.max(time);
     }
 
-    /// Starts a plan if a file is draining. Merged layers get the key `variant`.
+    /// Starts a plan if a file is draining or space is low. Merged layers get the key `variant`.
     pub fn poll(
         &mut self,
         now: Time,
@@ -90,7 +91,7 @@ impl Compactor {
             return;
         }
         files.mark_sparse_files();
-        if !files.list_files().any(|file| is_draining(file, view)) {
+        if !view.is_low_on_space && !files.list_files().any(|file| is_draining(file, view)) {
             return;
         }
         let log_count = count_draining_logs(files, view);
@@ -102,7 +103,11 @@ impl Compactor {
             self.fold_budget.renew();
         }
         self.invalid_shards.retain(|_, retry_time| now < *retry_time);
-        let plan = self.build_plan(now, index, view);
+        // A plan frees nothing until all its output is written.
+        let free_bytes = files.space.get_free_bytes().unwrap_or(u64::MAX);
+        let max_bytes =
+            (free_bytes.saturating_sub(SHARED_RESERVE_BYTES) / 2).clamp(1, MAX_PLAN_BYTES);
+        let plan = self.build_plan(now, index, view, max_bytes);
         if plan.input_bytes == 0 {
             self.next_start = now + self.pass_delay;
             return;
@@ -119,14 +124,16 @@ impl Compactor {
         effects.spawn(JobClass::Background, || StoreEvent(Event::Compacted(writer.run_plan(plan))));
     }
 
-    fn build_plan(&mut self, now: Time, index: &mut Index, view: &View) -> Plan {
+    fn build_plan(&mut self, now: Time, index: &mut Index, view: &View, max_bytes: u64) -> Plan {
         let mut plan = Plan::default();
         for (shard, graph) in index.graphs.range_mut(self.next_shard.take().unwrap_or_default()..) {
-            if plan.input_bytes >= MAX_PLAN_BYTES {
+            if plan.input_bytes >= max_bytes {
                 self.next_shard = Some(*shard);
                 break;
             }
-            if list_draining_blocks(graph.list_layers(), view).next().is_some() {
+            if view.is_low_on_space
+                || list_draining_blocks(graph.list_layers(), view).next().is_some()
+            {
                 // The inputs of an earlier plan must not be mistaken for live blocks.
                 view.collect_garbage(now, graph);
                 let merges = match self.invalid_shards.contains_key(shard) {

@@ -2,6 +2,7 @@
 //!
 //! Work is driven by *draining* files: closed logs, and sparse or damaged files. Their deltas are
 //! merged where possible, and whatever else is live in them is moved, so that they can be removed.
+//! A store that is low on space may get no more logs, so it visits every shard.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,6 +25,9 @@ const MIN_PINNED_FAN_IN: usize = 4;
 /// The same afterwards, when released pins join segments. Pins are released oldest first, so such a
 /// segment grows with each release, and a lower value rewrites it repeatedly (`journal/archive.md`).
 const MIN_JOINED_FAN_IN: usize = 32;
+/// With little space left, all layers up to a pin are merged once the first is at most this many
+/// times the size of the rest. Until then, the release of the pins between them has freed nothing.
+const LOW_SPACE_TIER_RATIO: u64 = 4;
 const MAX_COVER_RANGES: usize = 32;
 /// At this multiple of `store.fold_percent` a shard gets its new base whatever the budget.
 const OVERDUE_FOLD_FACTOR: u64 = 2;
@@ -178,6 +182,10 @@ pub(super) fn select_merges<'a>(
         segment.reverse();
         let segment = keep_settled(segment);
         let is_head = Some(end) == head;
+        if view.is_low_on_space && !is_head && may_free_space(&segment) {
+            // There may not be the space for the output of a second merge.
+            return vec![segment];
+        }
         // The head gets a base of its own, even across pins, or restores would slow down with age.
         let fold = if is_head { keep_settled(paths.build_path(end)) } else { segment.clone() };
         if budget.admit_fold(&fold, is_head) {
@@ -213,6 +221,12 @@ fn find_boundaries(
         boundaries.extend(shared_step.map(|step| step.get_to()));
     }
     boundaries
+}
+
+fn may_free_space(segment: &[Step]) -> bool {
+    segment.split_first().is_some_and(|(first, rest)| {
+        first.layer.byte_count <= sum_merged_bytes(rest) * LOW_SPACE_TIER_RATIO
+    })
 }
 
 fn is_in_log(step: &Step) -> bool {

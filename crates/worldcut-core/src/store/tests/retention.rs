@@ -159,7 +159,9 @@ fn a_store_that_pins_have_filled_leaves_a_reserve_and_recovers_when_they_are_rel
     // The store's own list of pins is among the small files for which the reserve exists.
     assert!(cluster.disks[0].measure_free_bytes() > Some(SHARED_RESERVE_BYTES - 4096));
 
-    cluster.change_placement(|placement| placement.pinned.clear());
+    // The layers of the released pins lead to the remaining ones.
+    let kept = cluster.placement.pinned.iter().copied().rev().step_by(20).collect();
+    cluster.change_placement(|placement| placement.pinned = kept);
     cluster.assert_replicas_converge();
     let status = cluster.get_status(0);
     assert!(status.disk_error.is_none() && !status.is_low_on_space(), "{status:?}");
