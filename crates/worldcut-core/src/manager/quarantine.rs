@@ -28,7 +28,8 @@ pub struct Quarantine {
     stalls: BTreeMap<HandlerId, Stall>,
     /// Newest first, with one for each process.
     interruptions: VecDeque<(HandlerId, Tick, Incarnation)>,
-    /// The placement's list at the last review.
+    /// The last review's result. It is committed before the next, so an operator has released any
+    /// handler that the placement then lacks.
     last_quarantined: BTreeSet<HandlerId>,
 }
 
@@ -77,7 +78,6 @@ impl Quarantine {
         for released in self.last_quarantined.difference(&placement.quarantined) {
             self.fatal_handlers.remove(released);
         }
-        self.last_quarantined.clone_from(&placement.quarantined);
         self.fatal_handlers
             .extend(health.servers.values().filter_map(|it| it.status.fatal_handler));
 
@@ -99,6 +99,7 @@ impl Quarantine {
         for handler in quarantined.difference(&placement.quarantined) {
             tracing::error!("quarantining {handler}, which hung or ended a server");
         }
+        self.last_quarantined.clone_from(&quarantined);
         (quarantined != placement.quarantined)
             .then(|| edit_placement(placement, |next| next.quarantined = quarantined))
     }
