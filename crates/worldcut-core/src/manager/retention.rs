@@ -134,7 +134,10 @@ impl Retention {
             let oldest = &automatic[..(count as usize).min(automatic.len() - 1)];
             let ids = super::join_names(oldest.iter().map(|info| info.id));
             tracing::warn!("{excess}: removing snapshots {ids}");
-            self.next_reclaim_time = clock + RECLAIM_DELAY;
+            // With a short period, a small disk could fill again within the delay.
+            let period = Duration::from_secs(view.settings.retention.period_s);
+            let max_delay = if is_any_store_low_on_space(view) { period } else { Duration::MAX };
+            self.next_reclaim_time = clock + RECLAIM_DELAY.min(max_delay);
             expired.retain(|info| !oldest.contains(info));
             expired.extend(oldest);
         }

@@ -247,3 +247,20 @@ fn without_balancing_an_empty_server_is_still_refilled() {
     cluster.run_for(20 * SECOND);
     assert_eq!(cluster.get_placement().shards, before.shards);
 }
+
+#[test]
+fn a_retiring_store_stays_while_it_may_have_the_last_copy_of_a_snapshot() {
+    let mut cluster = Cluster::launch(6, 6);
+    for store in (1..6).map(to_store) {
+        cluster.edit_store_status(store, |status| {
+            let pins = status.unavailable_pins.entry(0).or_default();
+            pins.snapshots.insert(2);
+            pins.possible_sources.insert(to_store(0));
+        });
+    }
+    cluster.kill_node(to_store(0));
+    cluster.run_for(30 * SECOND);
+    let groups = &cluster.get_placement().groups;
+    assert_eq!(groups[0].retiring, [to_store(0)]);
+    assert!(groups[1..].iter().all(|group| group.retiring.is_empty()));
+}

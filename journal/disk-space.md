@@ -1,0 +1,31 @@
+# Disks that fill, and the snapshot that undoes a restore
+
+## Problem
+
+Retention knew only `retention.max_store_bytes`, so a smaller disk filled. The manager on that disk could then write no log, and so could
+not commit the `snapshot delete` that would have freed space. Separately, the world that a restore replaced was kept like a periodic
+snapshot, and either policy could remove it within seconds. It is now kept until an operator deletes it.
+
+## Design
+
+Users of a disk stop in order: periodic snapshots, new layers, compaction, and never the manager. The thresholds are relative to the archive's
+own size. A fraction of the file system was not built: it would stop a small world on a laptop whose large disk is mostly full.
+A ballast file for the manager was not built either, so a disk that another program fills still needs that program's files removed.
+
+## Steps
+
+Three machines had a 96 MiB tmpfs each, for a 5 MB world that was rewritten at 5 MB/s with `retention.period_s=1`. One run for each row.
+
+| Added | Result |
+|---|---|
+| Reserves, and removal of snapshots by free space | Stalled at 93 MB, and resumed after the runbook's remedies. |
+| No wait for an earlier leader's read leases | Still stalled. |
+| Merging the layers of released snapshots at once, in plans that fit the free space | Stalled at 33 s, resumed by itself at 47 s, and then mostly stalled. |
+| Removal as often as the period, if that is under 30 s | No stall in 57 s. A second run of 32 s peaked at 83 MB. |
+
+## Wrong guesses
+
+- *Releasing a snapshot frees its space.* Its layers still lead to the next retained one, and compaction ran only when a log closed. A full
+  store closes no log.
+- *A full store collects garbage.* It falls behind, and a store without the newest snapshot kept everything, so it could never catch up.
+- One experiment kept 75 MB with two retained snapshots. Its own `snapshot list` pinned a snapshot every second, for a minute each.
