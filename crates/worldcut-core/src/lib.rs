@@ -21,6 +21,7 @@ pub mod origin;
 pub mod placement;
 pub mod protocol;
 pub mod quarantine;
+pub mod router;
 pub mod rows;
 pub mod server;
 pub mod settings;

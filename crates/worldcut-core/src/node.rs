@@ -6,9 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::defect::Defects;
-use crate::ids::{Incarnation, NodeId};
+use crate::ids::{Generation, Incarnation, NodeId};
 use crate::lineage::WorldId;
 use crate::protocol::Message;
+use crate::protocol::control::BatchCounts;
 use crate::protocol::telemetry::HandlerUsage;
 use crate::settings::Settings;
 use crate::topology::Topology;
@@ -105,6 +106,8 @@ pub struct Effects<E> {
     pub sends: Vec<(NodeId, Message)>,
     /// The result of each job returns through [`Node::handle_event`].
     pub jobs: Vec<Job<E>>,
+    /// A server's counts for the markers of its router. A driver without routers drops them.
+    pub batch_counts: Vec<(Generation, BatchCounts)>,
     /// A new set of node addresses for the transport.
     pub topology: Option<Arc<Topology>>,
     /// The world of a manager's catalog. Other nodes' drivers read it from their first placement.
@@ -113,7 +116,13 @@ pub struct Effects<E> {
 
 impl<E> Default for Effects<E> {
     fn default() -> Self {
-        Self { sends: Vec::new(), jobs: Vec::new(), topology: None, world: None }
+        Self {
+            sends: Vec::new(),
+            jobs: Vec::new(),
+            batch_counts: Vec::new(),
+            topology: None,
+            world: None,
+        }
     }
 }
 

@@ -31,7 +31,7 @@ pub const TICK_PERIOD: Duration = Duration::from_millis(50);
 pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 
 /// How long a heartbeat that is due may wait for its node to wake for another reason. It is one
-/// tick, so a running server's heartbeats cost neither a wake-up nor, behind a relay, a packet.
+/// tick, so a running server's heartbeats cost neither a wake-up nor, behind a router, a packet.
 pub const HEARTBEAT_SLACK: Duration = TICK_PERIOD;
 
 /// The supported numbers of voting managers.
@@ -156,12 +156,12 @@ define_section!(GatewaySettings {
 define_section!(TransportSettings {
     /// How messages travel between servers and gateways.
     mode: TransportMode = TransportMode::Auto,
-    /// The number of gateways that relay, or 0 to derive it from the number of servers.
+    /// The number of gateways that run a router, or 0 for as many as each host needs.
     relay_count: u32 = 0,
-    /// Whether relays also carry statuses and directives. Unset, it depends on the topology.
+    /// Whether routers also carry statuses and directives. Unset, they do.
     relay_control: Option<bool> = None,
-    /// The shortest time between two writes of a relay to one peer. By default it grows with
-    /// the number of servers.
+    /// The shortest time between two writes of a router to a peer on another host, or in a
+    /// cluster on one host to a server. By default it follows the host's links and cores.
     linger_us: Option<u64> = None,
 });
 
@@ -173,6 +173,6 @@ pub enum TransportMode {
     Auto,
     /// One connection for each pair of nodes: the lowest latency, but a packet for each message.
     Direct,
-    /// Through relays, which put the messages of many pairs of nodes into each packet.
+    /// Through routers, which put the messages of many pairs of nodes into each packet.
     Relay,
 }

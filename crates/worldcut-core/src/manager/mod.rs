@@ -61,6 +61,8 @@ use self::consensus::Consensus;
 use self::leader::Leader;
 pub use self::queries::compute_max_query_delay;
 pub use self::reconstruction::check_recovery;
+#[cfg(test)]
+pub(crate) use self::recovery::build_initial_placement;
 use crate::disk::Disk;
 use crate::ids::{NodeId, Role};
 use crate::lineage::WorldId;

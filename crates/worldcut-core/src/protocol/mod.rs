@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod control;
+pub mod marker;
 pub mod probe;
 pub mod session;
 pub mod storage;
@@ -32,6 +33,8 @@ pub enum Message {
     ServerStatus(Box<control::ServerStatus>),
     /// Leader to a server whose status has batch counts, once it has those of every server.
     BatchTotal(control::BatchTotal),
+    /// Router to a server: the same total, summed on its way across the grid.
+    Marker(Box<marker::Marker>),
     /// Store to the leader, on each heartbeat.
     StoreStatus(Box<control::StoreStatus>),
     /// Gateway to the leader, on each heartbeat.
@@ -71,9 +74,9 @@ pub enum Message {
 /// A class of messages with its own connections, so that one class never queues behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
-    /// Small and urgent, on direct connections.
+    /// Small and urgent.
     Control,
-    /// Between any pair of servers and gateways, so a large cluster relays and aggregates it.
+    /// Between any pair of servers and gateways, so a large cluster aggregates it in routers.
     World,
     /// The deltas that a snapshot waits for.
     Archive,
@@ -82,6 +85,22 @@ pub enum Lane {
 }
 
 impl Message {
+    /// Returns whether the leader exchanges this kind of message with every node, so that routers
+    /// aggregate it.
+    pub fn is_routed_control(&self) -> bool {
+        matches!(
+            self,
+            Self::Directive(_)
+                | Self::Placement(_)
+                | Self::Preload(_)
+                | Self::ServerStatus(_)
+                | Self::BatchTotal(_)
+                | Self::StoreStatus(_)
+                | Self::GatewayStatus(_)
+                | Self::Telemetry(_)
+        )
+    }
+
     pub fn get_lane(&self) -> Lane {
         match self {
             Self::Traffic(_) | Self::SessionRequests(_) | Self::SessionEvents(_) => Lane::World,

@@ -1,17 +1,24 @@
 //! Counts batches by color, which tells a server when it has every message of a snapshot.
 //!
-//! At a cut each server reports how many batches it sent to each peer, and the leader answers with
-//! the total that was sent to it. That exchange runs while the last batches are still on their way.
+//! At a cut each server reports how many batches it sent to each peer, and gets back the total that
+//! was sent to it. Routers compute that in markers. The leader does where there are no routers, or
+//! while markers do not arrive.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::ids::{Epoch, NodeId};
+use crate::node::Time;
 use crate::protocol::control::{BatchCounts, BatchTotal};
+use crate::settings::HEARTBEAT_PERIOD;
 
 /// An epoch that this server has cut, and that is not known to be complete.
 struct EndedEpoch {
     sent: BatchCounts,
-    total: Option<BatchTotal>,
+    /// When `sent` went to the router.
+    report_time: Option<Time>,
+    total: Option<u64>,
+    /// The term of the last leader that sent the total.
+    answered_term: Option<u64>,
 }
 
 #[derive(Default)]
@@ -23,6 +30,8 @@ pub(super) struct BatchCounter {
     /// Oldest first.
     ended: VecDeque<EndedEpoch>,
     sealed: Epoch,
+    /// Markers have been arriving, so the leader needs only overdue counts.
+    has_markers: bool,
 }
 
 impl BatchCounter {
@@ -46,32 +55,63 @@ impl BatchCounter {
     pub fn end_epoch(&mut self, epoch: Epoch) {
         let sent = BatchCounts::new(epoch, &self.sent_counts);
         self.sent_counts.fill(0);
-        self.ended.push_back(EndedEpoch { sent, total: None });
+        self.ended.push_back(EndedEpoch {
+            sent,
+            report_time: None,
+            total: None,
+            answered_term: None,
+        });
+    }
+
+    /// Takes the counts that have not gone to the router.
+    pub fn take_new_counts(&mut self, now: Time) -> impl Iterator<Item = BatchCounts> {
+        self.ended.iter_mut().filter(|ended| ended.report_time.is_none()).map(move |ended| {
+            ended.report_time = Some(now);
+            ended.sent.clone()
+        })
     }
 
     pub fn record_total(&mut self, total: BatchTotal) {
         if let Some(ended) = self.ended.iter_mut().find(|ended| ended.sent.epoch == total.epoch) {
-            ended.total = Some(total);
+            self.has_markers &= ended.total.is_some();
+            (ended.total, ended.answered_term) = (Some(total.batch_count), Some(total.term));
+        }
+    }
+
+    pub fn record_marker(&mut self, epoch: Epoch, batch_count: u64) {
+        self.has_markers = true;
+        if let Some(ended) = self.ended.iter_mut().find(|ended| ended.sent.epoch == epoch) {
+            ended.total = Some(batch_count);
         }
     }
 
     /// Seals the epochs whose batches have all arrived, in order.
     pub fn seal_epochs(&mut self) {
         let start = self.ended.partition_point(|ended| ended.sent.epoch <= self.sealed);
-        for total in self.ended.range(start..).map_while(|ended| ended.total) {
-            if self.received_counts.get(&total.epoch).copied().unwrap_or(0) < total.batch_count {
+        for EndedEpoch { sent: BatchCounts { epoch, .. }, total, .. } in self.ended.range(start..) {
+            let received_count = self.received_counts.get(epoch).copied().unwrap_or(0);
+            if total.is_none_or(|total| received_count < total) {
                 return;
             }
-            self.received_counts.remove(&total.epoch);
-            self.sealed = total.epoch;
+            self.received_counts.remove(epoch);
+            self.sealed = *epoch;
         }
     }
 
-    /// Lists the counts that the leader of `term` has not answered. A new leader needs them even
-    /// if its predecessor answered, because another server may have missed its own total.
-    pub fn list_unanswered(&self, term: u64) -> Vec<BatchCounts> {
-        let is_unanswered = |ended: &&EndedEpoch| ended.total.is_none_or(|it| it.term != term);
-        self.ended.iter().filter(is_unanswered).map(|ended| ended.sent.clone()).collect()
+    /// Lists the counts that the leader of `term` needs and has not answered. It needs them even
+    /// if this server has its total, because another may lack its own until `sealed_everywhere`.
+    pub fn list_unanswered(
+        &self,
+        now: Time,
+        term: u64,
+        sealed_everywhere: Epoch,
+    ) -> Vec<BatchCounts> {
+        let is_needed = |ended: &&EndedEpoch| {
+            let is_overdue = ended.sent.epoch > sealed_everywhere
+                && ended.report_time.is_some_and(|time| now >= time + HEARTBEAT_PERIOD);
+            ended.answered_term != Some(term) && (is_overdue || !self.has_markers)
+        };
+        self.ended.iter().filter(is_needed).map(|ended| ended.sent.clone()).collect()
     }
 
     pub fn forget_epochs(&mut self, complete: Epoch) {
@@ -111,11 +151,32 @@ mod tests {
             counter.count_sent(to);
         });
         counter.end_epoch(1);
-        let counts: Vec<_> = counter.list_unanswered(1)[0].list_counts().collect();
+        let counts: Vec<_> = counter.list_unanswered(Time::ZERO, 1, 0)[0].list_counts().collect();
         assert_eq!(counts, [(2, 1), (300, 2)]);
         counter.record_total(build_total(1, 0));
-        assert_eq!((counter.list_unanswered(1).len(), counter.list_unanswered(2).len()), (0, 1));
+        assert_eq!(
+            (
+                counter.list_unanswered(Time::ZERO, 1, 0).len(),
+                counter.list_unanswered(Time::ZERO, 2, 0).len()
+            ),
+            (0, 1)
+        );
         counter.forget_epochs(1);
-        assert_eq!(counter.list_unanswered(2), []);
+        assert_eq!(counter.list_unanswered(Time::ZERO, 2, 0), []);
+    }
+
+    #[test]
+    fn while_markers_arrive_the_leader_gets_only_overdue_counts() {
+        let mut counter = BatchCounter::default();
+        counter.end_epoch(1);
+        assert_eq!(counter.take_new_counts(Time::ZERO).count(), 1);
+        counter.record_marker(1, 0);
+        let counts = [(Time::ZERO, 0), (HEARTBEAT_PERIOD, 1), (HEARTBEAT_PERIOD, 0)]
+            .map(|(now, sealed)| counter.list_unanswered(now, 1, sealed).len());
+        assert_eq!(counts, [0, 0, 1]);
+        counter.end_epoch(2);
+        counter.record_total(build_total(2, 0));
+        counter.end_epoch(3);
+        assert_eq!(counter.list_unanswered(Time::ZERO, 1, 0).last().unwrap().epoch, 3);
     }
 }

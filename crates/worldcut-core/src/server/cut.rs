@@ -11,6 +11,7 @@ use crate::archive::Tail;
 use crate::defect::{Defect, Defects};
 use crate::ids::Epoch;
 use crate::protocol::control::BatchTotal;
+use crate::protocol::marker::{Marker, ServerSet};
 use crate::world::{Journal, Replicas, Shard};
 
 /// A shard in memory, and the snapshots to which it can return without reading the archive.
@@ -83,6 +84,8 @@ pub(super) struct Cuts {
     open_parts: VecDeque<OpenPart>,
     is_encoding: bool,
     pub counter: BatchCounter,
+    /// Caches the owners for a placement version, before or after its handoff.
+    owners: ((u64, bool), ServerSet),
     /// See [`crate::protocol::control::Directive::sealed`].
     pub sealed_everywhere: Epoch,
     pub has_sent_messages: bool,
@@ -170,6 +173,24 @@ impl Server {
         if total.generation == self.executor.generation {
             self.run.cuts.counter.record_total(total);
             self.run.cuts.acknowledge_batches(total.sealed);
+        }
+    }
+
+    /// Takes this server's total from a marker that covers every owner of its epoch.
+    pub(super) fn handle_marker(&mut self, marker: &Marker) {
+        let Some(placement) = &self.placement else { return };
+        let is_after_handoff = (placement.handoff.as_ref().and_then(|handoff| handoff.last_epoch))
+            .is_some_and(|last_epoch| marker.epoch > last_epoch);
+        let (key, owners) = &mut self.run.cuts.owners;
+        if *key != (placement.version, is_after_handoff) {
+            *key = (placement.version, is_after_handoff);
+            *owners = ServerSet::from_owners(placement, marker.epoch);
+        }
+        if let [(receiver, batch_count)] = marker.counts[..]
+            && (marker.generation, receiver) == (self.executor.generation, self.config.id.index)
+            && marker.senders == *owners
+        {
+            self.run.cuts.counter.record_marker(marker.epoch, batch_count.into());
         }
     }
 

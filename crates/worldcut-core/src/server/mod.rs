@@ -229,6 +229,7 @@ impl Node for Server {
             Message::Directive(directive) => self.handle_directive(now, from, directive, effects),
             Message::Placement(placement) => self.handle_placement(placement, effects),
             Message::BatchTotal(total) => self.handle_batch_total(total),
+            Message::Marker(marker) => self.handle_marker(&marker),
             Message::Preload(preload) => self.handle_preload(now, preload, effects),
             Message::SplitOrder(order) => self.handle_split_order(&order),
             Message::Traffic(traffic) => self.handle_traffic(from, traffic, effects),
@@ -277,6 +278,8 @@ impl Node for Server {
             let sealed = self.run.cuts.sealed_everywhere;
             self.run.channels.is_transport_congested = self.is_transport_congested();
             deadline = deadline.min(self.run.channels.poll(now, sealed, &mut effects.sends));
+            let counts = self.run.cuts.counter.take_new_counts(now);
+            effects.batch_counts.extend(counts.map(|counts| (placement.generation, counts)));
             self.start_encoding(effects);
             deadline = deadline.min(self.poll_uploads(now, &placement, effects));
             deadline = deadline.min(self.poll_rewrite(now, &placement, effects));

@@ -123,7 +123,11 @@ impl Server {
             load_error: self.loaders.values().find_map(|loader| loader.blockage.clone()),
             has_changes: self.has_changes(),
             needs_cut: self.needs_cut(),
-            batch_counts: self.run.cuts.counter.list_unanswered(term),
+            batch_counts: self.run.cuts.counter.list_unanswered(
+                now,
+                term,
+                self.run.cuts.sealed_everywhere,
+            ),
             sealed: self.run.cuts.counter.get_sealed(),
             parts: self.run.uploader.list_durable_parts(),
             finished_rewrite_id: self.run.rewrite.finished_id,

@@ -9,15 +9,16 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use worldcut_core::node::NodeConfig;
+use worldcut_core::router::Port;
 
-use crate::runtime::find_relay_linger;
+use crate::runtime::count_cores;
 
 /// With fewer clients a pass would have about one frame, so pacing would only add latency.
 const UNPACED_CONNECTION_COUNT: u32 = 500;
 const PERIOD_PER_FURTHER_CONNECTION: Duration = Duration::from_micros(6);
 
 pub(super) struct Pacer {
-    /// Behind relays, a pass that is short beside their linger adds little latency.
+    /// Behind a router, passes that are shorter than its steps would gain nothing.
     min_period: Duration,
     max_period: Duration,
     /// Only one thread uses it, but the runtime's hooks must be `Sync`.
@@ -30,8 +31,9 @@ struct State {
 }
 
 impl Pacer {
-    pub fn new(NodeConfig { topology, settings, .. }: &NodeConfig) -> Self {
-        let min_period = find_relay_linger(topology, &settings.transport).unwrap_or_default() / 4;
+    pub fn new(NodeConfig { id, topology, settings, .. }: &NodeConfig) -> Self {
+        let port = Port::new(*id, count_cores(), topology, settings);
+        let min_period = port.map_or(Duration::ZERO, |port| port.periods.step);
         let state = Mutex::new(State { period: Duration::ZERO, pass_start: Instant::now() });
         Self {
             min_period,

@@ -26,9 +26,6 @@ const EVENT_QUEUE_CAPACITY: usize = 4096;
 /// How long a busy node is polled before its sockets are. A tick has dozens of short slices.
 const YIELD_PERIOD: Duration = Duration::from_micros(500);
 
-/// A relay reports only whether its queue delay is above this.
-const CONGESTED_RELAY_DELAY: Duration = Duration::from_millis(50);
-
 /// Runs `node` on the calling thread until a tool sends it [`Message::Stop`].
 pub fn run_node<N: Node + 'static>(
     node: N,
@@ -101,7 +98,7 @@ impl<N: Node> Driver<N> {
             after_poll(&mut self.node);
             let has_handled_event = self.perform_effects();
             let is_busy = has_handled_event || next_poll <= now;
-            self.transport.flush_relayed(is_busy);
+            let transport_deadline = self.transport.flush_port(is_busy);
             if is_busy {
                 if last_yield.elapsed() >= YIELD_PERIOD {
                     // This runs the ready tasks and polls the sockets.
@@ -110,7 +107,8 @@ impl<N: Node> Driver<N> {
                 }
                 continue;
             }
-            let deadline = self.transport.limit_deadline(self.start.checked_add(next_poll));
+            let deadline =
+                self.start.checked_add(next_poll).into_iter().chain(transport_deadline).min();
             if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
                 timer.as_mut().reset(deadline);
             }
@@ -145,7 +143,7 @@ impl<N: Node> Driver<N> {
         if let Some(world) = self.identity.get_world() {
             self.node.set_world(world);
         }
-        self.node.set_transport_delay(CONGESTED_RELAY_DELAY * self.transport.is_congested().into());
+        self.node.set_transport_delay(self.transport.get_queue_delay());
         for _ in 0..self.events.len() {
             let Ok(event) = self.events.try_recv() else { break };
             self.node.handle_event(time, event, &mut self.effects);
@@ -179,17 +177,15 @@ impl<N: Node> Driver<N> {
         if let Some(topology) = self.effects.topology.take() {
             self.transport.set_topology(topology);
         }
-        let now = Instant::now();
-        self.transport.multicast_placements(now, &mut self.effects.sends);
-        for (to, mut message) in self.effects.sends.drain(..) {
-            if let Some(report) =
-                self.telemetry.take_report(now, to, || self.node.list_handler_usage())
-            {
-                self.transport.send(now, to, report);
-            }
-            self.telemetry.complete_status(&mut message);
-            self.transport.send(now, to, message);
+        let (now, mut reports) = (Instant::now(), Vec::new());
+        for (to, message) in &mut self.effects.sends {
+            let report = self.telemetry.take_report(now, *to, || self.node.list_handler_usage());
+            reports.extend(report.map(|report| (*to, report)));
+            self.telemetry.complete_status(message);
         }
+        self.effects.sends.append(&mut reports);
+        self.transport.send_messages(now, &mut self.effects.sends);
+        self.effects.batch_counts.drain(..).for_each(|counts| self.transport.send_counts(&counts));
         has_handled_event
     }
 }

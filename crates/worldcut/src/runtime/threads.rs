@@ -74,7 +74,7 @@ pub(super) fn abort_on_panic<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// Returns the first result of [`read_core_count`].
-pub(super) fn count_cores() -> usize {
+pub(crate) fn count_cores() -> usize {
     static COUNT: LazyLock<usize> = LazyLock::new(read_core_count);
     *COUNT
 }

@@ -29,7 +29,7 @@ impl ToolClient {
 
     /// Queues `message`. It may be lost, so the caller sends it again after a timeout.
     pub fn send(&mut self, to: NodeId, message: Message) {
-        self.transport.send(Instant::now(), to, message);
+        self.transport.send_messages(Instant::now(), &mut vec![(to, message)]);
     }
 
     /// Waits for the next message or refusal. Cancelling the call loses nothing.

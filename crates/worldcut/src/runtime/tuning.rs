@@ -23,7 +23,7 @@ const CROWDED_MANAGER_NICE_VALUE: i32 = -15;
 /// On a saturated host, a server's turn comes after a time that is proportional to its slice.
 const CROWDED_SERVER_SLICE: Duration = Duration::from_millis(1);
 
-/// The time slice of gateways, relays, stores and managers. A thread that wakes with a shorter slice
+/// The time slice of gateways, routers, stores and managers. A thread that wakes with a shorter slice
 /// than the running one's preempts it, and gets no more processor time for that. So a message does
 /// not wait for a tick at each hop (`journal/real-machines.md`). Linux ignores it before 6.12.
 const FORWARDING_SLICE: Duration = Duration::from_micros(500);
@@ -65,7 +65,7 @@ pub(crate) fn tune_process(id: NodeId, topology: &Topology) -> io::Result<()> {
     if node_count as u64 * HUGE_PAGE_OVERHEAD_BYTES > memory_bytes / 4 {
         rustix::thread::disable_transparent_huge_pages(true)?;
     }
-    // A manager or a relay does work for many servers, so with an equal share of a busy host it
+    // A manager or a router does work for many servers, so with an equal share of a busy host it
     // would be the first to fall behind.
     let is_crowded = node_count > MAX_NODES_PER_CORE * count_cores();
     if id.role == Role::Server && is_crowded {

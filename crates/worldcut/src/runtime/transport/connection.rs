@@ -1,5 +1,6 @@
 //! Opens connections: TCP, then mutual TLS, then a greeting in each direction.
 
+use std::fmt::Debug;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -8,8 +9,8 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use worldcut_core::codec;
@@ -18,6 +19,7 @@ use worldcut_core::lineage::WorldId;
 use worldcut_core::protocol::{Lane, PROTOCOL_VERSION};
 
 use super::link::{Endpoint, LinkId};
+use super::local::{LocalStream, end_encryption, is_same_user};
 use crate::runtime::credentials::{Credentials, MEMBER_NAME};
 
 /// Generous, since a manager may have a thousand handshakes queued.
@@ -37,8 +39,35 @@ const KEEPALIVE_PERIOD: Duration = Duration::from_secs(30);
 /// Every client of a lost gateway arrives at once. The kernel may apply a lower limit.
 const LISTEN_BACKLOG: u32 = 16_384;
 
-/// rustls reads 4 KiB at a time, so the socket has a buffer of its own.
-pub type Stream = TlsStream<BufReader<TcpStream>>;
+pub trait Socket: Debug + AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<S: Debug + AsyncRead + AsyncWrite + Send + Unpin> Socket for S {}
+
+pub type ActiveStream = Box<dyn Socket>;
+
+/// A connection whose handshake has finished.
+pub enum Stream {
+    /// rustls reads 4 KiB at a time, so the socket has a buffer of its own.
+    Tls(Box<TlsStream<BufReader<TcpStream>>>),
+    Local(std::os::unix::net::UnixStream),
+}
+
+impl Stream {
+    /// Registers the stream with the current runtime instead of the one that performed its
+    /// handshake.
+    pub fn activate(self, buffer_bytes: usize) -> io::Result<ActiveStream> {
+        match self {
+            Self::Local(socket) => Ok(Box::new(LocalStream::new(socket)?)),
+            Self::Tls(mut stream) => {
+                let socket = stream.get_mut().0;
+                let descriptor = socket.get_ref().as_fd().try_clone_to_owned()?;
+                *socket =
+                    BufReader::with_capacity(buffer_bytes, TcpStream::from_std(descriptor.into())?);
+                Ok(stream)
+            }
+        }
+    }
+}
 
 /// The dialer's greeting. The listener's is its `NodeId` and its world.
 #[derive(Serialize, Deserialize)]
@@ -62,61 +91,90 @@ pub async fn bind_listener(host: &str, port: u16) -> io::Result<TcpListener> {
 
 /// Performs the dialer's half of the handshake. An error of kind `InvalidData` means that the
 /// peer is of another cluster or version. For another world, the error wraps a `ForeignPeer`.
+async fn send_hello<S: Socket>(
+    socket: S,
+    credentials: &Credentials,
+    from: Endpoint,
+    link: LinkId,
+) -> io::Result<TlsStream<S>> {
+    let name = MEMBER_NAME.try_into().expect("MEMBER_NAME is a DNS name");
+    let stream = TlsConnector::from(credentials.client.clone()).connect(name, socket).await;
+    let mut stream = TlsStream::from(stream.map_err(explain_tls_error)?);
+    let world = credentials.identity.get_world();
+    write_greeting(&mut stream, &Hello { from, to: link.peer, lane: link.lane, world }).await?;
+    let (peer, peer_world) = read_greeting(&mut stream).await?;
+    check_node(link.peer.get_node(), peer)?;
+    credentials.identity.check_greeting(peer, peer_world).map_err(io::Error::other)?;
+    Ok(stream)
+}
+
+/// Performs the listener's half of the handshake.
+async fn receive_hello<S: Socket>(
+    socket: S,
+    credentials: &Credentials,
+    node: NodeId,
+) -> io::Result<(Hello, TlsStream<S>)> {
+    let stream = TlsAcceptor::from(credentials.server.clone()).accept(socket).await;
+    let mut stream = TlsStream::from(stream.map_err(explain_tls_error)?);
+    write_greeting(&mut stream, &(node, credentials.identity.get_world())).await?;
+    let hello: Hello = read_greeting(&mut stream).await?;
+    check_node(hello.to.get_node(), node)?;
+    let peer = hello.from.get_node();
+    credentials.identity.check_greeting(peer, hello.world).map_err(io::Error::other)?;
+    Ok((hello, stream))
+}
+
 pub async fn connect_link(
     socket: TcpStream,
     credentials: &Credentials,
     from: Endpoint,
     link: LinkId,
 ) -> io::Result<Stream> {
-    let handshake = async {
-        let name = MEMBER_NAME.try_into().expect("MEMBER_NAME is a DNS name");
-        let connector = TlsConnector::from(credentials.client.clone());
-        let stream = connector.connect(name, configure_socket(socket)?).await;
-        let mut stream = Stream::from(stream.map_err(explain_tls_error)?);
-        let world = credentials.identity.get_world();
-        write_greeting(&mut stream, &Hello { from, to: link.peer, lane: link.lane, world }).await?;
-        let (peer, peer_world) = read_greeting(&mut stream).await?;
-        check_node(link.peer.get_node(), peer)?;
-        credentials.identity.check_greeting(peer, peer_world).map_err(io::Error::other)?;
-        Ok(stream)
-    };
-    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    let handshake = send_hello(configure_socket(socket)?, credentials, from, link);
+    Ok(Stream::Tls(Box::new(timeout(HANDSHAKE_TIMEOUT, handshake).await??)))
 }
 
-/// Performs the listener's half of the handshake.
+pub async fn connect_local_link(
+    socket: UnixStream,
+    credentials: &Credentials,
+    from: Endpoint,
+    link: LinkId,
+) -> io::Result<Stream> {
+    let handshake =
+        async { end_encryption(send_hello(socket, credentials, from, link).await?).await };
+    Ok(Stream::Local(timeout(HANDSHAKE_TIMEOUT, handshake).await??))
+}
+
 pub async fn accept_link(
     socket: TcpStream,
     credentials: &Credentials,
     node: NodeId,
 ) -> io::Result<(Hello, Stream)> {
-    let handshake = async {
-        let acceptor = TlsAcceptor::from(credentials.server.clone());
-        let stream = acceptor.accept(configure_socket(socket)?).await;
-        let mut stream = Stream::from(stream.map_err(explain_tls_error)?);
-        write_greeting(&mut stream, &(node, credentials.identity.get_world())).await?;
-        let hello: Hello = read_greeting(&mut stream).await?;
-        check_node(hello.to.get_node(), node)?;
-        let peer = hello.from.get_node();
-        credentials.identity.check_greeting(peer, hello.world).map_err(io::Error::other)?;
-        Ok((hello, stream))
-    };
-    timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    let handshake = receive_hello(configure_socket(socket)?, credentials, node);
+    let (hello, stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    Ok((hello, Stream::Tls(Box::new(stream))))
 }
 
-/// Registers `stream` with the current runtime instead of the one that performed its handshake,
-/// and gives it a read buffer.
-pub fn adopt_stream(mut stream: Stream, buffer_bytes: usize) -> io::Result<Stream> {
-    let socket = stream.get_mut().0;
-    let descriptor = socket.get_ref().as_fd().try_clone_to_owned()?;
-    *socket = BufReader::with_capacity(buffer_bytes, TcpStream::from_std(descriptor.into())?);
-    Ok(stream)
+pub async fn accept_local_link(
+    socket: UnixStream,
+    credentials: &Credentials,
+    node: NodeId,
+) -> io::Result<(Hello, Stream)> {
+    if !is_same_user(&socket) {
+        return Err(create_rejection("the peer is a process of another user".into()));
+    }
+    let handshake = async {
+        let (hello, stream) = receive_hello(socket, credentials, node).await?;
+        Ok((hello, Stream::Local(end_encryption(stream).await?)))
+    };
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
 
 fn create_rejection(reason: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason)
 }
 
-/// Every read bypasses the one-byte buffer, so [`adopt_stream`] can replace it without data loss.
+/// Every read bypasses the one-byte buffer, so [`Stream::activate`] can replace it without data loss.
 fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
     let options = SockRef::from(&socket);
@@ -143,14 +201,14 @@ fn shorten_retransmission_timeout(socket: &TcpStream) {
 }
 
 /// Writes the protocol version, and then `value`, whose encoding may depend on the version.
-async fn write_greeting(stream: &mut Stream, value: &impl Serialize) -> io::Result<()> {
+async fn write_greeting(stream: &mut impl Socket, value: &impl Serialize) -> io::Result<()> {
     let value = codec::encode(value);
     let greeting = [&PROTOCOL_VERSION.to_be_bytes()[..], &[value.len() as u8], &value].concat();
     stream.write_all(&greeting).await?;
     stream.flush().await
 }
 
-async fn read_greeting<T: DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
+async fn read_greeting<T: DeserializeOwned>(stream: &mut impl Socket) -> io::Result<T> {
     let version = stream.read_u32().await.map_err(explain_tls_error)?;
     if version != PROTOCOL_VERSION {
         return Err(create_rejection(format!(

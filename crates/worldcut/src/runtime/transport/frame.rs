@@ -1,14 +1,11 @@
 //! The bytes on a connection: frames, each a little-endian `u32` length and then a body.
 //!
-//! Between two nodes the body is a `Message`. To or from a relay it is a [`RelayFrame`].
+//! Between two nodes the body is a `Message`. [`worldcut_core::router`] has its own.
 
 use std::io;
 
 use bytes::BytesMut;
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
-
-use worldcut_core::ids::NodeId;
 
 /// The largest body of a frame. The last block of a layer can hold a backlog of messages.
 pub const MAX_BODY_BYTES: usize = 1 << 30;
@@ -29,19 +26,7 @@ pub fn append_frame(buffer: &mut Vec<u8>, write_body: impl FnOnce(&mut Vec<u8>))
 }
 
 /// Consecutive whole frames.
-pub struct Frames(BytesMut);
-
-impl Frames {
-    pub fn list_bodies(&self) -> impl Iterator<Item = &[u8]> {
-        let mut remaining = &self.0[..];
-        std::iter::from_fn(move || {
-            let (prefix, rest) = remaining.split_first_chunk()?;
-            let body;
-            (body, remaining) = rest.split_at(u32::from_le_bytes(*prefix) as usize);
-            Some(body)
-        })
-    }
-}
+pub type Frames = BytesMut;
 
 /// Splits a byte stream at frame boundaries.
 pub struct FrameReader<R> {
@@ -61,7 +46,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         loop {
             let (whole_bytes, missing_bytes) = scan_frames(&self.buffer)?;
             if whole_bytes > 0 {
-                let frames = Frames(self.buffer.split_to(whole_bytes));
+                let frames = self.buffer.split_to(whole_bytes);
                 if whole_bytes > 4 * self.allocation_bytes {
                     // Otherwise each connection would retain a buffer for its largest frame.
                     self.buffer = BytesMut::from(&self.buffer[..]);
@@ -95,25 +80,6 @@ fn scan_frames(bytes: &[u8]) -> io::Result<(usize, usize)> {
     Ok((whole_bytes, PREFIX_BYTES))
 }
 
-/// The start of each frame to or from a relay.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum RelayFrame {
-    /// An encoded `Message` follows, which relays do not decode. `is_rerouted` says that a relay
-    /// has passed it from one relay to another, which happens at most once.
-    Data { from: NodeId, to: NodeId, is_rerouted: bool },
-    /// Manager to relay: like one `Data` for each node in `to`.
-    Multicast { from: NodeId, to: Vec<NodeId> },
-    /// Node to relay, on each heartbeat: deliver my messages, and send a `Reply`.
-    Attach,
-    /// Node to relay: only send a `Reply`.
-    Probe,
-    /// Relay to node: whether the relay is falling behind, so that the node should send less.
-    Reply { is_congested: bool },
-    /// Relay to relay, on each heartbeat: the nodes that are attached to the sender, and whether
-    /// it receives the addressee's advertisements.
-    Advertisement { attached: Vec<NodeId>, is_receiving: bool },
-}
-
 #[cfg(test)]
 mod tests {
     use rand::{RngExt, SeedableRng};
@@ -121,6 +87,7 @@ mod tests {
     use tokio::io::AsyncWriteExt;
     use worldcut_core::codec;
     use worldcut_core::protocol::Message;
+    use worldcut_core::router::split_frames;
 
     use super::*;
 
@@ -131,7 +98,7 @@ mod tests {
         let (mut reader, mut bodies) = (FrameReader::new(reader, 16), Vec::new());
         loop {
             match reader.read_frames().await {
-                Ok(frames) => bodies.extend(frames.list_bodies().map(Vec::from)),
+                Ok(frames) => bodies.extend(split_frames(&frames).map(Vec::from)),
                 Err(error) => return (bodies, error.kind()),
             }
         }
@@ -174,7 +141,7 @@ mod tests {
             for body in bodies {
                 append_frame(&mut parsed, |buffer| buffer.extend(&body));
                 // Either outcome is valid, but a panic is not.
-                _ = (codec::decode::<Message>(&body), codec::decode::<RelayFrame>(&body));
+                _ = codec::decode::<Message>(&body);
             }
             assert!(bytes.starts_with(&parsed), "seed {seed}");
         }

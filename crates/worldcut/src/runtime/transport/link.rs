@@ -2,13 +2,12 @@
 
 use std::convert::Infallible;
 use std::future::pending;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fmt, io};
 
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -17,12 +16,14 @@ use worldcut_core::codec;
 use worldcut_core::ids::NodeId;
 use worldcut_core::node::ForeignPeer;
 use worldcut_core::protocol::{Lane, Message};
+pub use worldcut_core::router::Endpoint;
+use worldcut_core::router::split_frames;
 
-use super::connection::{Stream, adopt_stream, connect_link};
+use super::connection::{ActiveStream, Stream, connect_link, connect_local_link};
 use super::dialer::SYSTEM_DIALER;
 use super::frame::{FrameReader, Frames, append_frame};
 use super::outbox::{Batch, Outbox};
-use super::{Host, decode_message};
+use super::{Host, decode_message, local};
 use crate::runtime::threads::{Task, get_io_runtime, run_on_io_thread};
 
 /// The timeouts of consecutive connection attempts. Short ones find a healed network sooner than
@@ -48,29 +49,6 @@ const MAX_RETAINED_BUFFER_BYTES: usize = 256 << 10;
 /// The most bytes of messages that the owner's thread encodes and encrypts in one batch.
 const MAX_INLINE_BATCH_BYTES: usize = 256 << 10;
 
-/// One end of a link. A relay shares the listener of its gateway.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Endpoint {
-    Node(NodeId),
-    Relay(NodeId),
-}
-
-impl Endpoint {
-    pub fn get_node(self) -> NodeId {
-        let (Self::Node(node) | Self::Relay(node)) = self;
-        node
-    }
-}
-
-impl fmt::Display for Endpoint {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Node(node) => write!(formatter, "{node}"),
-            Self::Relay(node) => write!(formatter, "the relay of {node}"),
-        }
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct LinkId {
     pub peer: Endpoint,
@@ -78,8 +56,8 @@ pub struct LinkId {
 }
 
 impl LinkId {
-    pub fn from_relay(gateway: NodeId) -> Self {
-        Self { peer: Endpoint::Relay(gateway), lane: Lane::World }
+    pub fn from_router(gateway: NodeId) -> Self {
+        Self { peer: Endpoint::Router(gateway), lane: Lane::World }
     }
 
     /// Returns the sizes of the link's outbox and read buffer.
@@ -102,7 +80,7 @@ pub enum Input {
     Refusal(Endpoint),
     ForeignPeer(ForeignPeer),
     /// The listener accepted a connection. Pass it to [`Links::add_stream`].
-    Accepted(LinkId, Box<Stream>),
+    Accepted(LinkId, Stream),
     /// A link to a peer without an address closed. Pass it to [`Links::remove_link`].
     Closed(LinkId),
 }
@@ -119,7 +97,7 @@ pub struct Links {
 
 struct Link {
     outbox: Arc<Outbox>,
-    streams: mpsc::Sender<Box<Stream>>,
+    streams: mpsc::Sender<Stream>,
     _task: Task,
 }
 
@@ -141,7 +119,7 @@ impl Links {
         &self.get_link(id).outbox
     }
 
-    pub fn add_stream(&mut self, id: LinkId, stream: Box<Stream>) {
+    pub fn add_stream(&mut self, id: LinkId, stream: Stream) {
         // If the queue is full, the stream closes and its peer dials again.
         _ = self.get_link(id).streams.try_send(stream);
     }
@@ -176,11 +154,11 @@ struct Worker {
     endpoint: Endpoint,
     outbox: Arc<Outbox>,
     inputs: mpsc::Sender<Input>,
-    streams: mpsc::Sender<Box<Stream>>,
+    streams: mpsc::Sender<Stream>,
 }
 
 impl Worker {
-    async fn run(self, mut streams: mpsc::Receiver<Box<Stream>>) {
+    async fn run(self, mut streams: mpsc::Receiver<Stream>) {
         let mut probe_count = 0;
         loop {
             // An accepted stream does not cancel a handshake: if both ends dialled at once, each
@@ -202,10 +180,10 @@ impl Worker {
     /// peer that dialled at the same time may regard that one as the newest.
     async fn serve_streams(
         &self,
-        stream: Box<Stream>,
-        streams: &mut mpsc::Receiver<Box<Stream>>,
+        stream: Stream,
+        streams: &mut mpsc::Receiver<Stream>,
     ) -> io::Result<()> {
-        let (mut reader, mut writer) = self.start_reader(*stream)?;
+        let (mut reader, mut writer) = self.start_reader(stream)?;
         let mut _previous_reader = None;
         let mut buffer = Vec::new();
         loop {
@@ -213,7 +191,7 @@ impl Worker {
                 biased;
                 Some(stream) = streams.recv() => {
                     let new_reader;
-                    (new_reader, writer) = self.start_reader(*stream)?;
+                    (new_reader, writer) = self.start_reader(stream)?;
                     _previous_reader = Some(std::mem::replace(&mut reader, new_reader));
                     continue;
                 }
@@ -232,13 +210,13 @@ impl Worker {
         }
     }
 
-    fn start_reader(&self, stream: Stream) -> io::Result<(Task, WriteHalf<Stream>)> {
-        let stream = adopt_stream(stream, self.id.get_buffer_bytes().1)?;
+    fn start_reader(&self, stream: Stream) -> io::Result<(Task, WriteHalf<ActiveStream>)> {
+        let stream = stream.activate(self.id.get_buffer_bytes().1)?;
         let (reader, writer) = tokio::io::split(stream);
         Ok((Task::spawn(&Handle::current(), self.clone().read_stream(reader)), writer))
     }
 
-    async fn read_stream(self, reader: ReadHalf<Stream>) {
+    async fn read_stream(self, reader: ReadHalf<ActiveStream>) {
         let LinkId { peer, lane } = self.id;
         let mut reader = FrameReader::new(reader, self.id.get_buffer_bytes().1);
         let identity = &self.host.credentials.identity;
@@ -255,7 +233,7 @@ impl Worker {
                     let decode = |body| decode_message(peer.get_node(), body);
                     Input::Messages(
                         peer.get_node(),
-                        frames.list_bodies().filter_map(decode).collect(),
+                        split_frames(&frames).filter_map(decode).collect(),
                     )
                 }
                 Ok(frames) => Input::Frames(peer, frames),
@@ -290,7 +268,7 @@ impl Worker {
         let error = match self.host.find_address(peer.get_node()) {
             Some(address) => match self.connect(address, connect_timeout).await {
                 Ok(stream) => {
-                    _ = self.streams.send(Box::new(stream)).await;
+                    _ = self.streams.send(stream).await;
                     // If the attempt ended, `dial` could start another before the link takes this
                     // stream. With three streams, one end may close the one that the other writes.
                     return pending().await;
@@ -327,6 +305,12 @@ impl Worker {
     }
 
     async fn connect(&self, address: (String, u16), limit: Duration) -> io::Result<Stream> {
+        if matches!(self.id.peer, Endpoint::Router(_))
+            && let Some(socket) = local::connect_socket(&address).await
+        {
+            return connect_local_link(socket, &self.host.credentials, self.endpoint, self.id)
+                .await;
+        }
         let socket = SYSTEM_DIALER.connect_socket(address, limit).await?;
         connect_link(socket, &self.host.credentials, self.endpoint, self.id).await
     }
@@ -338,9 +322,9 @@ impl Worker {
 
 /// Returns `writer`, and an empty buffer for reuse.
 async fn write_batch(
-    mut writer: WriteHalf<Stream>,
+    mut writer: WriteHalf<ActiveStream>,
     batch: Batch,
-) -> io::Result<(WriteHalf<Stream>, Vec<u8>)> {
+) -> io::Result<(WriteHalf<ActiveStream>, Vec<u8>)> {
     let Batch { frames: mut buffer, messages, .. } = batch;
     for message in messages {
         append_frame(&mut buffer, |body| codec::encode_into(&message, body));

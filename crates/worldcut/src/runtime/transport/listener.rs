@@ -1,16 +1,19 @@
-//! Accepts connections for a node and for its relay.
+//! Accepts connections for a node and for its router.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tokio::net::{TcpListener, TcpStream};
+use futures_util::future::OptionFuture;
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::sync::mpsc;
+use worldcut_core::ids::Role;
 
-use super::Host;
-use super::connection::accept_link;
+use super::connection::{accept_link, accept_local_link};
 use super::link::{Endpoint, Input, LinkId};
-use super::relay::RelayThread;
+use super::router_thread::RouterThread;
+use super::{Host, local};
 use crate::runtime::public_listener::get_descriptor_limit;
 use crate::runtime::threads::{Task, get_io_runtime};
 
@@ -24,22 +27,30 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 struct Acceptor {
     host: Arc<Host>,
     node_inputs: mpsc::Sender<Input>,
-    /// Started by its first connection, so that nodes need not agree on which gateways relay.
-    relay: OnceLock<RelayThread>,
+    /// Started by its first connection, so that nodes need not agree on which gateways route.
+    router: OnceLock<RouterThread>,
 }
 
-/// Passes each authenticated connection to `node_inputs` or to the relay.
+/// Passes each authenticated connection to `node_inputs` or to the router.
 pub async fn run_listener(
     listener: TcpListener,
     host: Arc<Host>,
     node_inputs: mpsc::Sender<Input>,
 ) {
-    let acceptor = Arc::new(Acceptor { host, node_inputs, relay: OnceLock::new() });
-    let max_handshake_count = MAX_HANDSHAKE_COUNT.min(get_descriptor_limit() / 4);
+    // Without a Unix socket, as on other systems than Linux, local nodes use TCP.
+    let address = host.find_address(host.id).filter(|_| host.id.role == Role::Gateway);
+    let local_listener = address.and_then(|address| local::bind_listener(&address).ok());
+    let acceptor = Arc::new(Acceptor { host, node_inputs, router: OnceLock::new() });
     let mut handshakes = Vec::<Task>::new();
+    let max_handshake_count = MAX_HANDSHAKE_COUNT.min(get_descriptor_limit() / 4);
     loop {
-        let (socket, address) = match listener.accept().await {
-            Ok(connection) => connection,
+        let accept_local = OptionFuture::from(local_listener.as_ref().map(UnixListener::accept));
+        let accepted = tokio::select! {
+            result = listener.accept() => result.map(|(socket, address)| Socket::Tcp(socket, address)),
+            Some(result) = accept_local => result.map(|(socket, _)| Socket::Local(socket)),
+        };
+        let socket = match accepted {
+            Ok(socket) => socket,
             Err(error) => {
                 tracing::error!("cannot accept a connection: {error}");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -50,30 +61,40 @@ pub async fn run_listener(
         if handshakes.len() == max_handshake_count {
             handshakes.remove(0);
         }
-        let acceptor = acceptor.clone();
-        handshakes.push(Task::spawn(get_io_runtime(), async move {
-            match acceptor.accept_socket(socket).await {
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    tracing::warn!("rejected a connection from {address}: {error}");
-                }
-                Err(error) => tracing::debug!("the handshake with {address} failed: {error}"),
-                Ok(()) => {}
-            }
-        }));
+        handshakes.push(Task::spawn(get_io_runtime(), acceptor.clone().accept_socket(socket)));
     }
 }
 
+enum Socket {
+    Tcp(TcpStream, SocketAddr),
+    Local(UnixStream),
+}
+
 impl Acceptor {
-    async fn accept_socket(&self, socket: TcpStream) -> io::Result<()> {
-        let (hello, stream) = accept_link(socket, &self.host.credentials, self.host.id).await?;
+    async fn accept_socket(self: Arc<Self>, socket: Socket) {
+        let Host { id, credentials, .. } = &*self.host;
+        let (result, source) = match socket {
+            Socket::Tcp(socket, address) => {
+                (accept_link(socket, credentials, *id).await, address.to_string())
+            }
+            Socket::Local(socket) => {
+                (accept_local_link(socket, credentials, *id).await, "this host".into())
+            }
+        };
+        let (hello, stream) = match result {
+            Ok(accepted) => accepted,
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                return tracing::warn!("rejected a connection from {source}: {error}");
+            }
+            Err(error) => return tracing::debug!("the handshake with {source} failed: {error}"),
+        };
         let inputs = match hello.to {
             Endpoint::Node(_) => &self.node_inputs,
-            Endpoint::Relay(_) => {
-                &self.relay.get_or_init(|| RelayThread::spawn(self.host.clone())).inputs
+            Endpoint::Router(_) => {
+                &self.router.get_or_init(|| RouterThread::spawn(self.host.clone())).inputs
             }
         };
         let link = LinkId { peer: hello.from, lane: hello.lane };
-        _ = inputs.send(Input::Accepted(link, Box::new(stream))).await;
-        Ok(())
+        _ = inputs.send(Input::Accepted(link, stream)).await;
     }
 }

@@ -1,47 +1,39 @@
 //! Lossy delivery of messages between nodes, over TCP with mutual TLS.
 //!
 //! Each pair of nodes has one [`link`] for each lane, except that a large cluster sends the world
-//! lane, and most [`control`] messages, through [`relay`]s.
+//! lane, and most control messages, through [routers](worldcut_core::router).
 
 mod connection;
-mod control;
-mod detour;
 mod dialer;
 mod frame;
-mod layout;
 mod link;
 mod listener;
+mod local;
 mod outbox;
-mod pending;
-mod relay;
-mod schedule;
+mod router_thread;
 #[cfg(test)]
 mod tests;
-mod uplink;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, RwLock};
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use tokio::net::TcpListener;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use worldcut_core::codec;
-use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::node::{ForeignPeer, NodeConfig};
+use worldcut_core::ids::{Generation, NodeId};
+use worldcut_core::node::{ForeignPeer, NodeConfig, Time};
+use worldcut_core::placement::Placement;
+use worldcut_core::protocol::control::BatchCounts;
 use worldcut_core::protocol::{Lane, Message};
-use worldcut_core::settings::{HEARTBEAT_SLACK, Settings, TransportSettings};
+use worldcut_core::router::{Port, split_frames};
+use worldcut_core::settings::Settings;
 use worldcut_core::topology::Topology;
 
-use self::control::{ControlPaths, is_relayable};
-use self::detour::Detours;
 pub(crate) use self::dialer::wait_for_manager_addresses;
-use self::frame::{Frames, RelayFrame, append_frame};
-pub(crate) use self::layout::find_relay_linger;
 use self::link::{Endpoint, Input, LinkId, Links};
-use self::schedule::WritePeriods;
-use self::uplink::Uplink;
 use super::faults::convert_delay;
 use super::threads::{Task, count_cores, get_io_runtime, run_on_io_thread};
 use super::{Credentials, FaultHooks};
@@ -68,38 +60,34 @@ pub enum Delivery {
 /// What the threads of one node share.
 struct Host {
     id: NodeId,
-    settings: TransportSettings,
+    settings: Settings,
     credentials: Credentials,
     hooks: FaultHooks,
-    topology: RwLock<Arc<Topology>>,
-    relays: RwLock<Vec<NodeId>>,
+    topology: watch::Sender<Arc<Topology>>,
+    /// The newest that the node has received.
+    placement: watch::Sender<Option<Arc<Placement>>>,
 }
 
 impl Host {
     fn find_address(&self, node: NodeId) -> Option<(String, u16)> {
-        let topology = self.topology.read().unwrap();
+        let topology = self.topology.borrow();
         let address = topology.nodes.get(&node)?;
         Some((topology.machines.get(&address.machine)?.host.clone(), address.port))
     }
 
-    fn get_relays(&self) -> Vec<NodeId> {
-        self.relays.read().unwrap().clone()
+    /// Returns whether to deliver `message`, and shows a new placement to the router.
+    fn admit_message(&self, message: &Message) -> bool {
+        let is_admitted = self.credentials.identity.admit_message(message);
+        if let (true, Message::Placement(new)) = (is_admitted, message)
+            && self.placement.borrow().as_ref().is_none_or(|old| old.version < new.version)
+        {
+            self.placement.send_replace(Some(new.clone()));
+        }
+        is_admitted
     }
 
     fn is_partitioned_from(&self, peer: NodeId) -> bool {
         peer != self.id && self.hooks.is_partitioned_from(peer)
-    }
-
-    fn get_linger(&self) -> Duration {
-        layout::choose_linger(&self.topology.read().unwrap(), &self.settings)
-    }
-
-    fn build_write_periods(&self) -> WritePeriods {
-        let (linger, topology) = (self.get_linger(), self.topology.read().unwrap());
-        match topology.count_hosts() {
-            1 => WritePeriods::for_one_host(&topology, self.relays.read().unwrap().len(), linger),
-            _ => WritePeriods::for_several_hosts(&topology, self.id, linger, count_cores()),
-        }
     }
 }
 
@@ -115,15 +103,9 @@ pub(super) struct Transport {
     loopback: Vec<Message>,
     /// Messages that the `slow_net` fault holds back, and when each is due.
     delayed: VecDeque<(Instant, NodeId, Message)>,
-    /// Present if the world lane is relayed.
-    uplink: Option<Uplink>,
-    /// Frames for the relay, and the time at which the first was sent.
-    relayed_frames: Vec<u8>,
-    relayed_since: Instant,
-    linger: Duration,
-    is_control_relayed: bool,
-    detours: Detours,
-    control_paths: ControlPaths,
+    /// Present if the cluster has routers. Its times count from `start`.
+    port: Option<Port>,
+    start: Instant,
     listener: Option<Task>,
 }
 
@@ -138,32 +120,25 @@ impl Transport {
     ) -> Self {
         let host = Arc::new(Host {
             id,
-            settings: settings.transport.clone(),
+            settings: settings.clone(),
             credentials: credentials.clone(),
             hooks: hooks.clone(),
-            topology: RwLock::new(topology.clone()),
-            relays: RwLock::default(),
+            topology: watch::Sender::new(topology.clone()),
+            placement: watch::Sender::default(),
         });
         let (input_sender, input_receiver) = mpsc::channel(INPUT_QUEUE_CAPACITY);
-        let mut transport = Self {
+        Self {
             links: Links::new(host.clone(), Endpoint::Node(id), input_sender.clone()),
-            linger: host.get_linger(),
-            is_control_relayed: layout::is_control_relayed(&topology, &host.settings),
             host,
             input_sender,
             input_receiver,
             inputs: Vec::new(),
             loopback: Vec::new(),
             delayed: VecDeque::new(),
-            uplink: None,
-            relayed_frames: Vec::new(),
-            relayed_since: Instant::now(),
-            detours: Detours::new(topology.map.get_initial_server_count()),
-            control_paths: ControlPaths::new(settings.failure.get_timeout()),
+            port: Port::new(id, count_cores(), &topology, settings),
+            start: Instant::now(),
             listener: None,
-        };
-        transport.set_topology(topology);
-        transport
+        }
     }
 
     /// Accepts connections at the node's address in the topology.
@@ -180,131 +155,63 @@ impl Transport {
     }
 
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
-        if matches!(self.host.id.role, Role::Server | Role::Gateway | Role::Store) {
-            let relays = layout::list_relays(&topology, &self.host.settings);
-            let relays = uplink::sort_relays(relays, &topology, self.host.id);
-            if relays != self.uplink.as_ref().map_or(&[][..], Uplink::get_relays) {
-                self.uplink = (!relays.is_empty()).then(|| Uplink::new(relays.clone()));
-            }
-            if let Some(uplink) = &mut self.uplink {
-                uplink.allows_mesh = layout::allows_mesh(&topology);
-            }
-            *self.host.relays.write().unwrap() = relays;
+        if topology != *self.host.topology.borrow() {
+            self.flush_port(false);
+            self.port = Port::new(self.host.id, count_cores(), &topology, &self.host.settings);
+            self.host.topology.send_replace(topology);
         }
-        *self.host.topology.write().unwrap() = topology;
     }
 
-    /// Queues `message`. Its link writes it once the caller yields to the runtime, and a relayed
-    /// one after [`Transport::flush_relayed`].
-    pub fn send(&mut self, now: Instant, to: NodeId, message: Message) {
-        if to == self.host.id {
-            return self.loopback.push(message);
-        }
-        let fault = self.host.hooks.read_faults(|faults| faults.slow_net);
-        match fault.filter(|fault| !fault.is_world_only || message.get_lane() == Lane::World) {
-            None => self.route_message(now, to, message),
-            Some(fault) if rand::random::<f64>() < fault.loss_fraction => {}
-            Some(_) if self.delayed.len() == MAX_DELAYED_MESSAGE_COUNT => {}
-            Some(fault) => {
-                self.delayed.push_back((now + convert_delay(fault.delay_ms), to, message))
+    /// Queues the messages of `sends`, and leaves it empty. A link writes once the caller yields to
+    /// the runtime, and the one to a router only after [`Transport::flush_port`].
+    pub fn send_messages(&mut self, now: Instant, sends: &mut Vec<(NodeId, Message)>) {
+        if let Some(fault) = self.host.hooks.read_faults(|faults| faults.slow_net) {
+            let is_affected = |(to, message): &mut (NodeId, Message)| {
+                *to != self.host.id && (!fault.is_world_only || message.get_lane() == Lane::World)
+            };
+            for (to, message) in sends.extract_if(.., is_affected) {
+                let is_lost = rand::random::<f64>() < fault.loss_fraction;
+                if !is_lost && self.delayed.len() < MAX_DELAYED_MESSAGE_COUNT {
+                    self.delayed.push_back((now + convert_delay(fault.delay_ms), to, message));
+                }
             }
         }
-    }
-
-    fn route_message(&mut self, now: Instant, to: NodeId, message: Message) {
-        if self.host.is_partitioned_from(to) {
-            return;
+        while let Some((_, to, message)) = self.delayed.pop_front_if(|(due, ..)| *due <= now) {
+            sends.push((to, message));
         }
-        if message.get_lane() == Lane::World && self.get_relay_link().is_some() {
-            self.queue_relayed(now, to, &message);
-            if !self.detours.record_send(now, to, &message) {
-                return;
+        if self.host.hooks.read_faults(|faults| faults.partition.is_some()) {
+            sends.retain(|(to, _)| !self.host.is_partitioned_from(*to));
+        }
+        if let Some(port) = &mut self.port {
+            port.route_messages(now - self.start, sends);
+        }
+        for (to, message) in sends.drain(..) {
+            match to == self.host.id {
+                true => self.loopback.push(message),
+                false => self.links.send_message(to, message),
             }
-        } else if self.is_control_relayed
-            && is_relayable(&message)
-            && self.relay_control_message(now, to, &message)
-        {
-            return;
-        }
-        self.links.send_message(to, message);
-    }
-
-    fn queue_relayed(&mut self, now: Instant, to: NodeId, message: &Message) {
-        if self.relayed_frames.is_empty() {
-            self.relayed_since = now;
-        }
-        let frame = (RelayFrame::Data { from: self.host.id, to, is_rerouted: false }, message);
-        append_frame(&mut self.relayed_frames, |body| codec::encode_into(&frame, body));
-    }
-
-    fn get_relay_link(&self) -> Option<LinkId> {
-        self.uplink.as_ref()?.get_link()
-    }
-
-    pub fn is_congested(&self) -> bool {
-        self.uplink.as_ref().is_some_and(Uplink::is_congested)
-    }
-
-    /// Passes the relayed messages to their link. A busy node's messages wait for a part of the
-    /// linger, so that a short tick costs one packet and no timer.
-    pub fn flush_relayed(&mut self, is_busy: bool) {
-        if self.relayed_frames.is_empty()
-            || is_busy && self.relayed_since.elapsed() < self.linger / 3
-        {
-            return;
-        }
-        match self.get_relay_link() {
-            Some(link) => self.links.get_outbox(link).push_frames(&mut self.relayed_frames),
-            None => self.relayed_frames.clear(),
         }
     }
 
-    /// Sends `message` through a relay if there is one, and returns whether that is enough.
-    fn relay_control_message(&mut self, now: Instant, to: NodeId, message: &Message) -> bool {
-        if self.get_relay_link().is_some() {
-            self.queue_relayed(now, to, message);
-        } else if self.host.id.role == Role::Manager
-            && let Some(relay) = self.control_paths.find_relay(now, to)
-        {
-            let header = RelayFrame::Data { from: self.host.id, to, is_rerouted: false };
-            self.links.get_outbox(LinkId::from_relay(relay)).push_frame(&(header, message));
-        } else {
-            return false;
-        }
-        !self.control_paths.needs_direct_copy(now, to)
-    }
-
-    /// Takes the placements that relays can deliver out of `sends`, and sends each relay one copy.
-    /// A placement grows with the cluster, so a copy for each node would grow with its square.
-    pub fn multicast_placements(&mut self, now: Instant, sends: &mut Vec<(NodeId, Message)>) {
-        if self.host.id.role != Role::Manager
-            || self.host.hooks.read_faults(|faults| faults.slow_net.is_some())
-        {
-            return;
-        }
-        let mut multicasts = BTreeMap::new();
-        sends.retain(|(to, message)| {
-            let Message::Placement(placement) = message else { return true };
-            let Some(relay) = self.control_paths.find_relay(now, *to) else { return true };
-            if self.control_paths.needs_direct_copy(now, *to) || self.host.is_partitioned_from(*to)
-            {
-                return true;
-            }
-            let multicast = multicasts.entry((placement.version, relay));
-            multicast.or_insert_with(|| (message.clone(), Vec::new())).1.push(*to);
-            false
-        });
-        for ((_, relay), (message, to)) in multicasts {
-            let header = RelayFrame::Multicast { from: self.host.id, to };
-            self.links.get_outbox(LinkId::from_relay(relay)).push_frame(&(header, message));
+    pub fn send_counts(&mut self, counts: &(Generation, BatchCounts)) {
+        if let Some(port) = &mut self.port {
+            port.send_counts(self.start.elapsed(), counts);
         }
     }
 
-    /// Returns `deadline`, or the earlier time at which [`Transport::receive_all`] has work.
-    pub fn limit_deadline(&self, deadline: Option<Instant>) -> Option<Instant> {
-        let heartbeat = self.uplink.as_ref().map(|uplink| uplink.next_heartbeat + HEARTBEAT_SLACK);
+    /// Passes the routed messages that are due to their link, and returns when the transport next
+    /// needs a call of this and of [`Transport::send_messages`].
+    pub fn flush_port(&mut self, is_busy: bool) -> Option<Instant> {
+        let write = |router, frames: &mut Vec<u8>| {
+            self.links.get_outbox(LinkId::from_router(router)).push_frames(frames);
+        };
+        let time = self.port.as_mut().map(|port| port.poll(self.start.elapsed(), is_busy, write));
         let delayed = self.delayed.front().map(|(due, ..)| *due);
-        [deadline, heartbeat, delayed].into_iter().flatten().min()
+        time.map(|time| self.start + time).into_iter().chain(delayed).min()
+    }
+
+    pub fn get_queue_delay(&self) -> Duration {
+        self.port.as_ref().map_or(Duration::ZERO, Port::get_queue_delay)
     }
 
     /// Waits until [`Transport::receive_all`] has input. Cancelling the call loses nothing.
@@ -324,40 +231,37 @@ impl Transport {
         let mut inputs = std::mem::take(&mut self.inputs);
         let queued_count = self.input_receiver.len();
         inputs.extend((0..queued_count).map_while(|_| self.input_receiver.try_recv().ok()));
-        let identity = self.host.credentials.identity.clone();
+        let host = self.host.clone();
         let mut deliver = |delivery| match &delivery {
-            Delivery::Message { message, .. } if !identity.admit_message(message) => {}
+            Delivery::Message { message, .. } if !host.admit_message(message) => {}
             _ => deliver(delivery),
         };
         for input in inputs.drain(..) {
-            self.handle_input(now, input, &mut deliver);
+            self.handle_input(now - self.start, input, &mut deliver);
         }
         self.inputs = inputs;
-
-        if let Some(uplink) = self.uplink.as_mut().filter(|uplink| uplink.next_heartbeat <= now) {
-            uplink.send_heartbeat(now, &mut self.links);
-            self.detours.remove_expired(now);
-        }
-        while let Some((_, to, message)) = self.delayed.pop_front_if(|(due, ..)| *due <= now) {
-            self.route_message(now, to, message);
-        }
     }
 
-    fn handle_input(&mut self, now: Instant, input: Input, deliver: &mut impl FnMut(Delivery)) {
+    fn handle_input(&mut self, now: Time, input: Input, deliver: &mut impl FnMut(Delivery)) {
         match input {
             Input::Frames(Endpoint::Node(from), frames) => {
-                for message in frames.list_bodies().filter_map(|body| decode_message(from, body)) {
-                    if self.uplink.is_some() {
-                        self.detours.record_direct_arrival(now, from, &message);
-                    }
-                    if is_relayable(&message) {
-                        self.control_paths.record_direct_arrival(now, from);
+                for message in split_frames(&frames).filter_map(|body| decode_message(from, body)) {
+                    if let Some(port) = &mut self.port {
+                        port.observe_direct_message(now, from, &message);
                     }
                     deliver(Delivery::Message { from, message });
                 }
             }
-            Input::Frames(Endpoint::Relay(relay), frames) => {
-                self.handle_relay_frames(now, relay, &frames, deliver);
+            Input::Frames(router @ Endpoint::Router(_), frames) => {
+                let Some(port) = &mut self.port else { return };
+                let result = port.handle_packet(now, &frames, |from, message| {
+                    if !self.host.is_partitioned_from(from) {
+                        deliver(Delivery::Message { from, message });
+                    }
+                });
+                if let Err(error) = result {
+                    tracing::error!("dropping frames from {router}: {error}");
+                }
             }
             Input::Messages(from, messages) => {
                 for message in messages {
@@ -365,9 +269,9 @@ impl Transport {
                 }
             }
             Input::Refusal(Endpoint::Node(peer)) => deliver(Delivery::Refusal(peer)),
-            Input::Refusal(Endpoint::Relay(relay)) => {
-                if let Some(uplink) = &mut self.uplink {
-                    uplink.handle_refusal(relay, &mut self.links);
+            Input::Refusal(Endpoint::Router(router)) => {
+                if let Some(port) = &mut self.port {
+                    port.handle_refusal(now, router);
                 }
             }
             Input::ForeignPeer(peer) => deliver(Delivery::ForeignPeer(peer)),
@@ -375,47 +279,11 @@ impl Transport {
             Input::Closed(link) => self.links.remove_link(link),
         }
     }
-
-    fn handle_relay_frames(
-        &mut self,
-        now: Instant,
-        relay: NodeId,
-        frames: &Frames,
-        deliver: &mut impl FnMut(Delivery),
-    ) {
-        if let Some(uplink) = &mut self.uplink {
-            uplink.handle_frames(relay);
-        }
-        for body in frames.list_bodies() {
-            let Some((frame, message)) = decode_relay_frame(Endpoint::Relay(relay), body) else {
-                continue;
-            };
-            if let (RelayFrame::Reply { is_congested }, Some(uplink)) = (&frame, &mut self.uplink) {
-                uplink.handle_reply(relay, *is_congested);
-            } else if let RelayFrame::Data { from, .. } = frame
-                && !self.host.is_partitioned_from(from)
-                && let Some(message) = decode_message(from, message)
-            {
-                self.detours.record_relayed_arrival(from, &message);
-                if is_relayable(&message) {
-                    self.control_paths.record_relayed_arrival(now, from, relay);
-                }
-                deliver(Delivery::Message { from, message });
-            }
-        }
-    }
 }
 
 fn decode_message(from: NodeId, body: &[u8]) -> Option<Message> {
     let message = codec::decode(body);
     message.inspect_err(|error| tracing::error!("dropping a frame from {from}: {error}")).ok()
-}
-
-/// Returns the start of the frame, and the rest of `body`.
-fn decode_relay_frame(from: Endpoint, mut body: &[u8]) -> Option<(RelayFrame, &[u8])> {
-    let frame = codec::decode_next(&mut body);
-    let frame = frame.inspect_err(|error| tracing::error!("dropping a frame from {from}: {error}"));
-    Some((frame.ok()?, body))
 }
 
 /// Opens a gateway's WebSocket port or a manager's HTTP port.

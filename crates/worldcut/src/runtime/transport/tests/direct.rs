@@ -13,7 +13,7 @@ use worldcut_core::settings::TransportMode;
 
 use super::harness::*;
 use crate::runtime::credentials::MEMBER_NAME;
-use crate::runtime::transport::connection::{Stream, connect_link};
+use crate::runtime::transport::connection::{ActiveStream, connect_link};
 use crate::runtime::transport::frame::append_frame;
 use crate::runtime::transport::link::{Endpoint, LinkId};
 use crate::runtime::{Credentials, Delivery, Faults, SlowNet, ToolClient, block_on};
@@ -30,9 +30,11 @@ async fn connect_as_tool(
     address: (String, u16),
     credentials: &Credentials,
     peer: NodeId,
-) -> std::io::Result<Stream> {
+) -> std::io::Result<ActiveStream> {
     let link = LinkId { peer: Endpoint::Node(peer), lane: Lane::Control };
-    connect_link(TcpStream::connect(address).await?, credentials, Endpoint::Node(TOOL), link).await
+    connect_link(TcpStream::connect(address).await?, credentials, Endpoint::Node(TOOL), link)
+        .await?
+        .activate(1)
 }
 
 #[test]

@@ -70,7 +70,7 @@ pub struct TestCluster {
 }
 
 impl TestCluster {
-    /// Lays out a server and a gateway on each machine. In relay mode every gateway relays.
+    /// Lays out a server and a gateway on each machine. In relay mode every gateway routes.
     pub fn new(machine_count: u32, mode: TransportMode) -> Self {
         // With an address of its own, no other test can take a port while its node is stopped.
         let host = allocate_host();

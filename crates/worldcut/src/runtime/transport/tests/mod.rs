@@ -1,3 +1,3 @@
 mod direct;
 pub mod harness;
-mod relayed;
+mod routed;

@@ -4,13 +4,11 @@ use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::control::{Directive, ServerStatus};
 use worldcut_core::settings::TransportMode;
-use worldcut_core::topology::{Machine, Topology, WorldMap};
 
 use super::harness::*;
-use crate::runtime::transport::layout::{allows_mesh, list_relays};
 use crate::runtime::{Delivery, Faults, Partition};
 
-/// Starts three machines. Server `k` attaches to the relay of gateway `k`.
+/// Starts three machines. Server `k` attaches to the router of gateway `k`.
 fn start_cluster() -> (TestCluster, [TestNode; 3], [TestNode; 3]) {
     let cluster = TestCluster::new(3, TransportMode::Relay);
     let (gateways, servers) =
@@ -40,45 +38,12 @@ fn start_servers_without_direct_routes(cluster: &TestCluster) -> [TestNode; 3] {
 }
 
 #[test]
-fn relays_on_several_hosts_carry_messages_between_servers_and_to_the_leader() {
+fn routers_on_several_hosts_carry_messages_between_servers_and_to_the_leader() {
     let cluster = TestCluster::new(3, TransportMode::Relay).with_separate_hosts();
     let _gateways: [_; 3] = cluster.start_nodes(Role::Gateway);
     let [manager] = cluster.start_nodes(Role::Manager);
     let servers = start_servers_without_direct_routes(&cluster);
     assert_control_contact(&manager, &servers[2]);
-}
-
-#[test]
-fn auto_mode_relays_only_in_a_large_cluster() {
-    let count_relays = |machine_count| {
-        let cluster = TestCluster::new(machine_count, TransportMode::Auto);
-        list_relays(&cluster.topology, &Default::default()).len()
-    };
-    assert_eq!(count_relays(8), 0);
-    assert_eq!(count_relays(32), 3);
-}
-
-#[test]
-fn every_gateway_relays_on_a_few_hosts_with_many_servers() {
-    let count_relays = |machine_count, format_host: fn(u32) -> String| {
-        let machines = (0..machine_count).map(|rack| Machine { host: format_host(rack), rack });
-        let topology = Topology::new(machines.collect(), WorldMap::new(250, 1), |_| 0);
-        list_relays(&topology, &Default::default()).len()
-    };
-    assert_eq!(count_relays(32, |index| format!("host-{index}")), 32);
-    assert_eq!(count_relays(250, |index| format!("host-{index}")), 22);
-    assert_eq!(count_relays(32, |_| "127.0.0.1".to_owned()), 6);
-}
-
-#[test]
-fn a_mesh_may_replace_the_relays_unless_a_host_would_have_too_many_sockets() {
-    let results =
-        [(1, 250), (1, 1_000), (4, 1_000), (50, 1_000)].map(|(host_count, server_count)| {
-            let machines =
-                (0..host_count).map(|rack| Machine { host: format!("host-{rack}"), rack });
-            allows_mesh(&Topology::new(machines.collect(), WorldMap::new(server_count, 1), |_| 0))
-        });
-    assert_eq!(results, [true, false, false, true]);
 }
 
 /// Exchanges statuses and directives until one of each has arrived.
@@ -123,7 +88,7 @@ fn statuses_and_directives_need_no_direct_route() {
 }
 
 #[test]
-fn statuses_and_directives_bypass_relays_that_cannot_reach_the_manager() {
+fn statuses_and_directives_bypass_routers_that_cannot_reach_the_manager() {
     let (cluster, servers, gateways) = start_cluster();
     let [manager] = cluster.start_nodes(Role::Manager);
     assert_control_contact(&manager, &servers[1]);
@@ -132,7 +97,7 @@ fn statuses_and_directives_bypass_relays_that_cannot_reach_the_manager() {
 }
 
 #[test]
-fn servers_and_gateways_reach_each_other_through_relays() {
+fn servers_and_gateways_reach_each_other_through_routers() {
     let (_cluster, servers, gateways) = start_cluster_without_direct_routes();
     for server in &servers {
         for peer in servers.iter().chain(&gateways) {
@@ -142,7 +107,7 @@ fn servers_and_gateways_reach_each_other_through_relays() {
 }
 
 #[test]
-fn nodes_fail_over_from_a_stopped_relay_and_return_to_it() {
+fn nodes_fail_over_from_a_stopped_router_and_return_to_it() {
     let (cluster, servers, [first, second, third]) = start_cluster_without_direct_routes();
     let id = first.id;
     drop(first);
@@ -155,7 +120,7 @@ fn nodes_fail_over_from_a_stopped_relay_and_return_to_it() {
 }
 
 #[test]
-fn nodes_fail_over_from_a_silent_relay() {
+fn nodes_fail_over_from_a_silent_router() {
     let (_cluster, servers, gateways) = start_cluster_without_direct_routes();
     gateways[0].hooks.set_faults(Faults { partition: Some(Partition::All), ..Faults::default() });
     servers[0].assert_connected(&servers[1]);
@@ -164,25 +129,21 @@ fn nodes_fail_over_from_a_silent_relay() {
 }
 
 #[test]
-fn two_relays_that_cannot_reach_each_other_use_a_third() {
+fn two_routers_that_cannot_reach_each_other_use_a_third() {
     let (_cluster, servers, gateways) = start_cluster_without_direct_routes();
     gateways[0].set_partition(&[gateways[1].id]);
     servers[0].assert_connected(&servers[1]);
 }
 
 #[test]
-fn retransmissions_and_their_answers_bypass_an_isolated_relay() {
+fn a_router_that_reaches_no_other_connects_to_the_receiver() {
     let (_cluster, [a, b, _], gateways) = start_cluster();
-    // Neither server can fail over to a relay that reaches the other.
-    gateways[0].set_partition(&[gateways[1].id, gateways[2].id, b.id]);
-    a.set_partition(&[gateways[1].id, gateways[2].id]);
-    assert!(!a.try_reach(&b, false, Duration::from_millis(100)));
-    assert!(a.try_reach(&b, true, TIMEOUT));
-    assert!(b.try_reach(&a, false, TIMEOUT));
+    gateways[0].set_partition(&[gateways[1].id, gateways[2].id]);
+    a.assert_connected(&b);
 }
 
 #[test]
-fn servers_connect_directly_when_no_relay_is_left() {
+fn servers_connect_directly_when_no_router_is_left() {
     let (_cluster, servers, gateways) = start_cluster();
     drop(gateways);
     servers[0].assert_connected(&servers[2]);

@@ -1,0 +1,83 @@
+//! The cost model of the transport (`journal/routers.md`).
+//!
+//! A write costs the same whatever it carries, so each kind of link may use a fixed share of its
+//! host's cores, and its period follows from how many such links the host has.
+
+use std::time::Duration;
+
+use super::Grid;
+use crate::ids::{NodeId, Role};
+use crate::settings::{TICK_PERIOD, TransportSettings};
+use crate::topology::Topology;
+
+/// The CPU time that one host spends on a write and a read, with their wake-ups.
+const WRITE_COST: Duration = Duration::from_micros(120);
+/// Links to other hosts, and links to local servers, each get one core in this many.
+const CORES_PER_TRANSPORT_CORE: u32 = 8;
+/// Polling more often costs CPU time, and timers are not more precise.
+const MIN_STEP: Duration = Duration::from_micros(500);
+/// Up to here, the longer linger of a full mesh of routers costs less time than a second hop.
+const MAX_ROW_ROUTER_COUNT: usize = 12;
+/// Up to here, a full mesh on one host takes about a core at one write for each link and tick.
+const MAX_MESH_SERVER_COUNT: usize = 24;
+/// A host runs out of memory and CPU time while it opens more sockets (`journal/overload.md`).
+const MAX_HOST_SOCKET_COUNT: usize = 1 << 16;
+
+/// Returns whether direct connections are cheap enough to be the default.
+pub(super) fn is_mesh_affordable(topology: &Topology) -> bool {
+    topology.count_hosts() == 1 && topology.count_colocated_servers() <= MAX_MESH_SERVER_COUNT
+}
+
+/// Returns whether direct connections can replace the routers when none is left.
+pub(super) fn is_mesh_possible(topology: &Topology) -> bool {
+    let server_count = topology.list_nodes(Role::Server).count();
+    server_count * topology.count_colocated_servers() <= MAX_HOST_SOCKET_COUNT
+}
+
+/// The links among the routers of a host are then a ninth of those to its servers.
+pub(super) fn count_host_routers(server_count: usize) -> usize {
+    server_count.isqrt() / 3 + 1
+}
+
+pub(super) fn choose_grid_width(router_count: usize) -> usize {
+    match router_count {
+        ..=MAX_ROW_ROUTER_COUNT => router_count,
+        _ => (router_count - 1).isqrt() + 1,
+    }
+}
+
+/// The shortest times between two writes of a router to one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Periods {
+    /// To a peer on another host: the *linger*.
+    pub remote: Duration,
+    /// To a server or a store of the router's host.
+    pub server: Duration,
+    /// To any other peer. It is also how often a busy router reads its links.
+    pub step: Duration,
+}
+
+impl Periods {
+    /// Returns the periods on the host of `node`, which has `core_count` cores.
+    pub fn new(
+        node: NodeId,
+        core_count: usize,
+        (topology, grid): (&Topology, &Grid),
+        settings: &TransportSettings,
+    ) -> Self {
+        let local_nodes = Vec::from_iter(topology.list_host_nodes(node));
+        let routers = local_nodes.iter().filter_map(|node| grid.find_router(*node));
+        let neighbors = routers.flat_map(|router| grid.list_neighbors(router));
+        let is_remote = |it: &usize| local_nodes.binary_search(&grid.list_routers()[*it]).is_err();
+        let compute_period = |link_count: usize| {
+            let cost = WRITE_COST * link_count as u32 * CORES_PER_TRANSPORT_CORE;
+            (cost / core_count.max(1) as u32).min(TICK_PERIOD)
+        };
+        let mut remote = compute_period(neighbors.filter(is_remote).count());
+        let mut server = compute_period(local_nodes.len());
+        if let Some(linger) = settings.linger_us.map(Duration::from_micros) {
+            *(if topology.count_hosts() == 1 { &mut server } else { &mut remote }) = linger;
+        }
+        Self { remote, server, step: MIN_STEP.max(server / 4).max(remote / 8) }
+    }
+}

@@ -1,0 +1,229 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::*;
+use crate::ids::Role;
+use crate::manager::build_initial_placement;
+use crate::protocol::control::{BatchCounts, Directive};
+use crate::protocol::marker::ServerSet;
+use crate::protocol::session::SessionEvents;
+use crate::settings::Settings;
+use crate::topology::{Machine, WorldMap};
+
+const STEP: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn to_server(index: u32) -> NodeId {
+    NodeId::new(Role::Server, index)
+}
+
+fn to_router(index: u32) -> Endpoint {
+    Endpoint::Router(NodeId::new(Role::Gateway, index))
+}
+
+fn build_topology(host_count: u32, machine_count: u32, server_count: u32) -> Arc<Topology> {
+    let build_machine = |rack| Machine { host: format!("host-{}", rack % host_count), rack };
+    let machines = (0..machine_count).map(build_machine).collect();
+    Arc::new(Topology::new(machines, WorldMap::new(server_count, 1), |_| 0))
+}
+
+/// Routers, and the ports of two servers on each host. Server `k` is on host `k % host_count`.
+struct Network {
+    now: Time,
+    topology: Arc<Topology>,
+    routers: BTreeMap<NodeId, Router>,
+    ports: BTreeMap<NodeId, Port>,
+    packets: Vec<(Time, Endpoint, Endpoint, Vec<u8>)>,
+    /// Returns the delay of a link, or `None` if it is broken.
+    get_delay: Box<dyn Fn([Endpoint; 2]) -> Option<Duration>>,
+    deliveries: Vec<(NodeId, Message)>,
+    /// How many messages each router has received from another.
+    message_counts: BTreeMap<NodeId, usize>,
+}
+
+impl Network {
+    fn new(host_count: u32) -> Self {
+        let topology = build_topology(host_count, host_count, 2 * host_count);
+        let settings = Settings::default();
+        let build_router = |id| (id, Router::new(id, 4, &topology, &settings.transport).unwrap());
+        let build_port = |id| (id, Port::new(id, 4, &topology, &settings).unwrap());
+        Self {
+            now: SECOND,
+            routers: topology.list_nodes(Role::Gateway).map(build_router).collect(),
+            ports: topology.list_nodes(Role::Server).map(build_port).collect(),
+            packets: Vec::new(),
+            get_delay: Box::new(|_| Some(STEP)),
+            deliveries: Vec::new(),
+            message_counts: BTreeMap::new(),
+            topology,
+        }
+    }
+
+    fn break_links(&mut self, is_broken: impl Fn([Endpoint; 2]) -> bool + 'static) {
+        self.get_delay = Box::new(move |ends| (!is_broken(ends)).then_some(STEP));
+        self.run_for(2 * SECOND);
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        (0..duration.as_millis()).for_each(|_| self.run_step());
+    }
+
+    fn run_step(&mut self) {
+        self.now += STEP;
+        let now = self.now;
+        for (_, from, to, packet) in Vec::from_iter(self.packets.extract_if(.., |it| it.0 <= now)) {
+            let id = to.get_node();
+            if let Endpoint::Router(_) = to {
+                let frames = split_frames(&packet).filter_map(Header::parse);
+                let forwarded =
+                    frames.filter(|it| it.0.kind == Kind::Message && it.0.hop_count > 0);
+                *self.message_counts.entry(id).or_default() += forwarded.count();
+                self.routers.get_mut(&id).unwrap().handle_packet(now, from, &packet);
+            } else if let Some(port) = self.ports.get_mut(&id) {
+                port.handle_packet(now, &packet, |_, it| self.deliveries.push((id, it))).unwrap();
+            }
+        }
+        let mut send = |from, to, packet: &mut Vec<u8>| {
+            let delay = (self.get_delay)([from, to]);
+            self.packets.extend(delay.map(|delay| (now + delay, from, to, packet.clone())));
+        };
+        for (id, router) in &mut self.routers {
+            router.poll(now, |to, packet| send(Endpoint::Router(*id), to, packet));
+        }
+        for (id, port) in &mut self.ports {
+            port.poll(now, false, |to, packet| {
+                send(Endpoint::Node(*id), Endpoint::Router(to), packet)
+            });
+        }
+    }
+
+    /// Sends a message between each pair of `servers`, and checks that all arrive within 30 ms.
+    #[track_caller]
+    fn assert_connected(&mut self, servers: impl IntoIterator<Item = u32>) {
+        let servers = Vec::from_iter(servers.into_iter().map(to_server));
+        let message =
+            Message::SessionEvents(SessionEvents { generation: 1, color: 1, events: Vec::new() });
+        for from in &servers {
+            let mut sends = Vec::from_iter(servers.iter().map(|to| (*to, message.clone())));
+            self.ports.get_mut(from).unwrap().route_messages(self.now, &mut sends);
+        }
+        self.run_for(30 * STEP);
+        assert_eq!(self.deliveries.drain(..).count(), servers.len() * (servers.len() - 1));
+    }
+}
+
+#[test]
+fn a_message_crosses_at_most_two_links_and_every_router_forwards_an_equal_share() {
+    let mut network = Network::new(16);
+    network.run_for(SECOND);
+    network.assert_connected(0..16);
+    // 15 messages for its own server, and 3 × 3 from its row to its column.
+    assert!(network.message_counts.values().all(|count| *count == 15 + 9));
+}
+
+#[test]
+fn grids_of_any_size_connect_every_pair() {
+    for host_count in [2, 3, 12, 13, 17, 23] {
+        Network::new(host_count).assert_connected(0..2 * host_count);
+    }
+}
+
+#[test]
+fn the_nodes_of_a_lost_router_stay_connected_and_return_to_it() {
+    for host_count in [2, 16] {
+        let mut network = Network::new(host_count);
+        network.break_links(|ends| ends.contains(&to_router(1)));
+        network.assert_connected(0..2 * host_count);
+        network.break_links(|_| false);
+        network.message_counts.clear();
+        network.assert_connected([1, 1 + host_count]);
+        assert_eq!(network.message_counts.values().sum::<usize>(), 0);
+    }
+}
+
+#[test]
+fn two_hosts_exchange_messages_when_both_forwarders_are_gone() {
+    let mut network = Network::new(16);
+    network.break_links(|ends| ends.iter().any(|end| [1, 4].map(to_router).contains(end)));
+    network.assert_connected([0, 5]);
+}
+
+#[test]
+fn a_single_broken_link_separates_nobody() {
+    for link in [[to_router(0), to_router(1)], [to_router(5), Endpoint::Node(to_server(5))]] {
+        let mut network = Network::new(16);
+        network.break_links(move |ends| link.iter().all(|end| ends.contains(end)));
+        network.assert_connected(0..32);
+    }
+}
+
+#[test]
+fn a_slow_forwarder_delays_nobody_else() {
+    let mut network = Network::new(16);
+    network.run_for(SECOND);
+    network.get_delay =
+        Box::new(|[from, _]| Some(STEP * if from == to_router(5) { 150 } else { 1 }));
+    network.run_for(SECOND / 4);
+    network.assert_connected((0..16).filter(|index| *index != 5));
+}
+
+#[test]
+fn a_directive_reaches_each_receiver_once_and_needs_no_copy_once_they_answer() {
+    let mut network = Network::new(17);
+    let send_directives = |network: &mut Network, from, receivers: std::ops::Range<u32>| {
+        let directive = Message::Directive(Directive::default());
+        let mut sends = Vec::from_iter(receivers.map(|to| (to_server(to), directive.clone())));
+        network.ports.get_mut(&to_server(from)).unwrap().route_messages(network.now, &mut sends);
+        network.run_for(10 * STEP);
+        sends.len()
+    };
+    assert_eq!(send_directives(&mut network, 0, 1..34), 33);
+    let receivers = Vec::from_iter(network.deliveries.iter().map(|(to, _)| to));
+    assert_eq!((receivers.len(), BTreeSet::from_iter(&receivers).len()), (33, 33));
+    assert_eq!(send_directives(&mut network, 7, 0..1), 0);
+    network.run_for(SECOND / 2);
+    assert_eq!(send_directives(&mut network, 7, 0..1), 1);
+}
+
+#[test]
+fn markers_give_each_owner_its_total_without_the_hosts_that_own_nothing() {
+    for host_count in [3, 18] {
+        let mut network = Network::new(host_count);
+        let mut placement = build_initial_placement(&network.topology, &Settings::default());
+        let lost = placement.shards.iter_mut().filter(|it| it.server.index % host_count == 1);
+        lost.for_each(|shard| shard.server = to_server(0));
+        let (owners, placement) = (ServerSet::from_owners(&placement, 9), Arc::new(placement));
+        network.routers.values_mut().for_each(|router| router.set_placement(&placement));
+        network.break_links(|ends| ends.contains(&to_router(1)));
+        for sender in owners.list_indices() {
+            assert!(network.deliveries.is_empty());
+            let counts = Vec::from_iter((0..2 * host_count).map(|receiver| sender * receiver));
+            let port = network.ports.get_mut(&to_server(sender)).unwrap();
+            (0..2).for_each(|_| port.send_counts(network.now, &(1, BatchCounts::new(9, &counts))));
+            network.run_for(10 * STEP);
+        }
+        assert_eq!(network.deliveries.len(), owners.count_servers());
+        for (server, message) in network.deliveries {
+            let Message::Marker(marker) = message else { panic!("unexpected {message:?}") };
+            let expected = server.index * owners.list_indices().sum::<u32>();
+            assert_eq!(
+                (&marker.senders, &marker.counts[..]),
+                (&owners, &[(server.index, expected)][..])
+            );
+        }
+    }
+}
+
+#[test]
+fn periods_and_router_counts_follow_each_hosts_cores_links_and_nodes() {
+    let describe = |host_count, machine_count, server_count, core_count| {
+        let topology = build_topology(host_count, machine_count, server_count);
+        let settings = TransportSettings::default();
+        let grid = Grid::new(&topology, &settings)?;
+        let periods = Periods::new(to_server(0), core_count, (&topology, &grid), &settings);
+        Some((grid.list_routers().len(), periods.remote.as_millis(), periods.server.as_millis()))
+    };
+    assert_eq!(describe(1, 4, 8, 32), None);
+    assert_eq!(describe(1, 32, 250, 32), Some((6, 0, 9)));
+    assert_eq!(describe(64, 64, 250, 4), Some((64, 3, 1)));
+    assert_eq!(describe(250, 250, 250, 2), Some((250, 14, 1)));
+}

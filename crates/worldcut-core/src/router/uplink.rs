@@ -1,0 +1,113 @@
+//! A node's choice of router, and the failover to another.
+
+use super::MAX_SILENT_PERIOD_COUNT;
+use super::grid::Grid;
+use crate::ids::NodeId;
+
+/// A node returns to its own router once that has answered for this many periods in a row.
+const FAILBACK_PERIOD_COUNT: u32 = 5;
+
+/// No router is left after this many periods without a frame from any. It is long because overload
+/// also silences routers, and a full mesh would make that worse.
+const MAX_OUTAGE_PERIOD_COUNT: u32 = 100;
+
+pub(super) struct Uplink {
+    /// Every router, in this node's order of preference. The first is its own.
+    routers: Vec<NodeId>,
+    current_index: usize,
+    /// The periods since a current router last sent a frame.
+    silent_period_count: u32,
+    /// The value of `silent_period_count` at which the node tries the next router.
+    failover_period_count: u32,
+    /// The number of routers in a row that refused a connection.
+    refusal_count: usize,
+    has_home_answered: bool,
+    home_answer_count: u32,
+}
+
+impl Uplink {
+    pub fn new(grid: &Grid, node: NodeId) -> Self {
+        let mut routers = grid.list_routers().to_vec();
+        routers.rotate_left(grid.find_home(node).unwrap_or(0));
+        // The nodes of a lost router spread over the others.
+        let offset = (node.index as usize).checked_rem(routers.len() - 1).unwrap_or(0);
+        routers[1..].rotate_left(offset);
+        Self {
+            routers,
+            current_index: 0,
+            silent_period_count: 0,
+            failover_period_count: MAX_SILENT_PERIOD_COUNT,
+            refusal_count: 0,
+            has_home_answered: false,
+            home_answer_count: 0,
+        }
+    }
+
+    pub fn get_home(&self) -> NodeId {
+        self.routers[0]
+    }
+
+    pub fn get_router(&self) -> NodeId {
+        self.routers[self.current_index]
+    }
+
+    pub fn has_router(&self) -> bool {
+        self.refusal_count < self.routers.len()
+            && self.silent_period_count < MAX_OUTAGE_PERIOD_COUNT
+    }
+
+    /// Returns whether a failover has not ended the silence.
+    pub fn is_searching(&self) -> bool {
+        self.silent_period_count > 3 * MAX_SILENT_PERIOD_COUNT
+    }
+
+    /// Records that `router` has answered a ping.
+    pub fn handle_pong(&mut self, router: NodeId) {
+        // A router that answers late is better than one that has yet to answer.
+        if self.silent_period_count > MAX_SILENT_PERIOD_COUNT
+            && let Some(index) = self.routers.iter().position(|candidate| *candidate == router)
+        {
+            self.current_index = index;
+        }
+        if router == self.get_router() {
+            (self.silent_period_count, self.refusal_count) = (0, 0);
+            self.failover_period_count = MAX_SILENT_PERIOD_COUNT;
+        }
+        self.has_home_answered |= router == self.get_home();
+    }
+
+    /// Returns whether there is another router to try at once.
+    pub fn handle_refusal(&mut self, router: NodeId) -> bool {
+        let is_current = router == self.get_router();
+        if is_current {
+            self.refusal_count += 1;
+            self.fail_over();
+        }
+        is_current && self.refusal_count < self.routers.len()
+    }
+
+    pub fn start_period(&mut self) {
+        self.home_answer_count = match std::mem::take(&mut self.has_home_answered) {
+            true => self.home_answer_count.saturating_add(1),
+            false => 0,
+        };
+        if self.silent_period_count >= self.failover_period_count {
+            self.refusal_count = 0;
+            self.fail_over();
+        } else if self.home_answer_count >= FAILBACK_PERIOD_COUNT {
+            self.current_index = 0;
+        }
+        self.silent_period_count = self.silent_period_count.saturating_add(1);
+    }
+
+    /// Each failover costs a handshake and loses messages, which slows overloaded routers further.
+    /// So a router gets as long to answer as the silence has lasted.
+    fn fail_over(&mut self) {
+        tracing::debug!("the router of {} does not answer", self.get_router());
+        self.current_index = (self.current_index + 1) % self.routers.len();
+        self.home_answer_count = 0;
+        let count = self.silent_period_count;
+        let timeout = count.clamp(MAX_SILENT_PERIOD_COUNT, 8 * MAX_SILENT_PERIOD_COUNT);
+        self.failover_period_count = count.saturating_add(timeout);
+    }
+}

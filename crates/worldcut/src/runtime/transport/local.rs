@@ -1,0 +1,124 @@
+//! Unix sockets between a node and a router of its own host.
+//!
+//! They are authenticated like any link, by a TLS handshake, and then carry frames unencrypted.
+//! Both ends must run as one user, who could read the other's memory anyway.
+
+use std::io::{self, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
+use tokio::net::UnixListener;
+use tokio_rustls::TlsStream;
+
+/// Returns the name, in Linux's abstract namespace, that stands for a TCP address.
+fn format_name((host, port): &(String, u16)) -> String {
+    format!("\0worldcut-{:x}-{port}", xxhash_rust::xxh3::xxh3_64(host.as_bytes()))
+}
+
+pub fn bind_listener(address: &(String, u16)) -> io::Result<UnixListener> {
+    UnixListener::bind(format_name(address))
+}
+
+/// Returns `None` unless a process of this user listens for `address` on this host.
+pub async fn connect_socket(address: &(String, u16)) -> Option<tokio::net::UnixStream> {
+    tokio::net::UnixStream::connect(format_name(address)).await.ok().filter(is_same_user)
+}
+
+pub fn is_same_user(socket: &tokio::net::UnixStream) -> bool {
+    socket.peer_cred().is_ok_and(|peer| peer.uid() == rustix::process::geteuid().as_raw())
+}
+
+/// Ends TLS. The dialer's last record and the listener's first plain byte each prove that the
+/// other end's TLS reader, which reads ahead, will take no more.
+pub async fn end_encryption(
+    mut stream: TlsStream<tokio::net::UnixStream>,
+) -> io::Result<UnixStream> {
+    if let TlsStream::Client(_) = stream {
+        stream.write_u8(0).await?;
+        stream.flush().await?;
+        stream.get_mut().0.read_u8().await?;
+    } else {
+        stream.read_u8().await?;
+        stream.get_mut().0.write_u8(0).await?;
+    }
+    match stream {
+        TlsStream::Client(stream) => stream.into_inner().0.into_std(),
+        TlsStream::Server(stream) => stream.into_inner().0.into_std(),
+    }
+}
+
+/// Tokio's own stream watches for writability all the time, so every read of the peer would wake
+/// this process. This one watches for it only while the socket is full.
+#[derive(Debug)]
+pub struct LocalStream {
+    socket: AsyncFd<UnixStream>,
+    full_socket: Option<AsyncFd<UnixStream>>,
+}
+
+fn register_socket(socket: UnixStream, interest: Interest) -> io::Result<AsyncFd<UnixStream>> {
+    // SAFETY: a `UnixStream` owns its descriptor, and nothing here replaces the stream.
+    #[expect(unsafe_code, reason = "tokio has no safe way to choose a socket's interest")]
+    Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
+}
+
+impl LocalStream {
+    /// Registers `socket` with the current runtime.
+    pub fn new(socket: UnixStream) -> io::Result<Self> {
+        Ok(Self { socket: register_socket(socket, Interest::READABLE)?, full_socket: None })
+    }
+}
+
+impl AsyncRead for LocalStream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        loop {
+            let mut guard = ready!(self.socket.poll_read_ready(context))?;
+            let Ok(count) = guard.try_io(|it| it.get_ref().read(buffer.initialize_unfilled()))
+            else {
+                continue;
+            };
+            buffer.advance(count?);
+            // A short read has emptied the socket, which saves the call that would find it so.
+            if buffer.remaining() > 0 {
+                guard.clear_ready();
+            }
+            return Poll::Ready(Ok(()));
+        }
+    }
+}
+
+impl AsyncWrite for LocalStream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            if let Some(socket) = &self.full_socket {
+                ready!(socket.poll_write_ready(context))?.clear_ready();
+                self.full_socket = None;
+            }
+            match self.socket.get_ref().write(bytes) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    let socket = self.socket.get_ref().try_clone()?;
+                    self.full_socket = Some(register_socket(socket, Interest::WRITABLE)?);
+                }
+                result => return Poll::Ready(result),
+            }
+        }
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(self.socket.get_ref().shutdown(std::net::Shutdown::Write))
+    }
+}

@@ -1,0 +1,87 @@
+//! Drives a [`Router`], on a thread of a gateway's process.
+
+use std::sync::Arc;
+
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::yield_now;
+use tokio::time::{Instant, timeout_at};
+use worldcut_core::protocol::Lane;
+use worldcut_core::router::Router;
+use worldcut_core::settings::HEARTBEAT_PERIOD;
+
+use super::Host;
+use super::link::{Endpoint, Input, LinkId, Links};
+use crate::runtime::threads::{Task, block_on, count_cores};
+
+/// The most reads, of about 16 KiB each, that a router takes in one step.
+const INPUT_QUEUE_CAPACITY: usize = 2048;
+
+/// A running router, which stops when this value is dropped.
+pub struct RouterThread {
+    pub inputs: mpsc::Sender<Input>,
+    _stop: oneshot::Sender<()>,
+}
+
+impl RouterThread {
+    pub fn spawn(host: Arc<Host>) -> Self {
+        let (inputs, receiver) = mpsc::channel(INPUT_QUEUE_CAPACITY);
+        let (stop, stopped) = oneshot::channel();
+        let sender = inputs.clone();
+        let run = move || {
+            block_on(async {
+                let links = Links::new(host.clone(), Endpoint::Router(host.id), sender);
+                let _task = Task::spawn(&Handle::current(), run_router(host, links, receiver));
+                _ = stopped.await;
+            });
+        };
+        let thread = std::thread::Builder::new().name("router".into()).spawn(run);
+        thread.expect("the process can create a thread");
+        Self { inputs, _stop: stop }
+    }
+}
+
+async fn run_router(host: Arc<Host>, mut links: Links, mut inputs: mpsc::Receiver<Input>) {
+    let (mut topology, mut placement) = (host.topology.subscribe(), host.placement.subscribe());
+    topology.mark_changed();
+    let (start, mut router, mut first_input) = (Instant::now(), None, None);
+    loop {
+        if topology.has_changed().unwrap_or(false) {
+            let settings = &host.settings.transport;
+            router = Router::new(host.id, count_cores(), &topology.borrow_and_update(), settings);
+            placement.mark_changed();
+        }
+        if placement.has_changed().unwrap_or(false)
+            && let (Some(router), Some(placement)) = (&mut router, &*placement.borrow_and_update())
+        {
+            router.set_placement(placement);
+        }
+        // This polls the sockets and runs the readers.
+        yield_now().await;
+        let now = start.elapsed();
+        while let Some(input) = first_input.take().or_else(|| inputs.try_recv().ok()) {
+            match (input, &mut router) {
+                (Input::Frames(peer, frames), Some(router)) => {
+                    router.handle_packet(now, peer, &frames);
+                }
+                (Input::Refusal(peer @ Endpoint::Router(_)), Some(router)) => {
+                    router.handle_refusal(peer);
+                }
+                (Input::Accepted(link, stream), _) => links.add_stream(link, stream),
+                (Input::Closed(link), _) => links.remove_link(link),
+                _ => {}
+            }
+        }
+        let write = |peer, frames: &mut Vec<u8>| {
+            links.get_outbox(LinkId { peer, lane: Lane::World }).push_frames(frames);
+        };
+        let deadline = router.as_mut().map_or(now + HEARTBEAT_PERIOD, |it| it.poll(now, write));
+        if router.as_ref().is_none_or(Router::is_idle) {
+            first_input = timeout_at(start + deadline, inputs.recv()).await.ok().flatten();
+        } else {
+            // This runs the writers.
+            yield_now().await;
+            std::thread::sleep(deadline.saturating_sub(start.elapsed()));
+        }
+    }
+}
