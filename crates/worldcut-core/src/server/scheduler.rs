@@ -1,6 +1,6 @@
 //! Divides the tick thread's time (`journal/scheduler.md`).
 //!
-//! One poll runs a step of the current tick, and a step of the queued work. The four [`Class`]es of
+//! Polls alternate between a step of the tick and one of the queued work. The four [`Class`]es of
 //! that work share its time equally, and so do the flows within a class. A handler cannot be
 //! interrupted, so one that is expected to be slow starts only where the next tick can wait for it.
 
@@ -39,45 +39,57 @@ pub(super) struct Scheduler {
     /// The virtual time up to which each class has been served, and that of the last turn's start.
     finish_times: [Duration; CLASSES.len()],
     virtual_time: Duration,
-    /// The `max_cost` of a step that stopped before a slow handler. The next poll continues it.
-    suspended_step: Option<Duration>,
+    /// Set if the next poll runs queued work even though a tick is due or under way: the cost of
+    /// the slowest handler that it may start.
+    next_max_cost: Option<Duration>,
+    /// The last step stopped before a slow handler, so that its outputs do not wait for that.
+    is_flushing: bool,
     /// When the last handler that was expected to be slow ended.
     pub slow_handler_end: Time,
 }
 
 impl Server {
-    /// Runs handlers for about two steps.
+    /// Runs handlers for one step.
     pub(super) fn run_world(&mut self, now: Time) {
         if !self.run.is_running {
             return;
         }
         self.update_pressure();
         let mut step = Step::new(self.clock.clone(), now);
-        let suspended_step = self.run.scheduler.suspended_step.take();
-        if let Some(max_cost) = suspended_step.or_else(|| self.advance_tick(&mut step)) {
-            step.renew_budget();
-            while step.has_time()
-                && let Some((class, turn, estimate)) = self.choose_turn(max_cost)
-            {
-                // What this poll has produced must not wait for a slow handler.
-                if estimate > STEP_TIME && step.now > now && suspended_step.is_none() {
-                    self.run.scheduler.suspended_step = Some(max_cost);
-                    break;
-                }
-                self.run_turn(class, turn, estimate, &mut step);
-            }
+        let max_cost = self.run.scheduler.next_max_cost.take();
+        match max_cost.or_else(|| self.advance_tick(&mut step)) {
+            Some(max_cost) if step.now == now => self.run_queued_work(max_cost, &mut step),
+            // The driver first delivers what has arrived during the tick's step.
+            max_cost => self.run.scheduler.next_max_cost = max_cost,
         }
         self.run.inbox.update_delay(now);
     }
 
+    fn run_queued_work(&mut self, max_cost: Duration, step: &mut Step) {
+        let (start, has_flushed) = (step.now, std::mem::take(&mut self.run.scheduler.is_flushing));
+        while step.has_time()
+            && let Some((class, turn, estimate)) = self.choose_turn(max_cost)
+        {
+            if estimate > STEP_TIME && step.now > start && !has_flushed {
+                self.run.scheduler.next_max_cost = Some(max_cost);
+                self.run.scheduler.is_flushing = true;
+                return;
+            }
+            self.run_turn(class, turn, estimate, step);
+        }
+    }
+
     /// Returns the time of the next poll that has handlers to run.
     pub(super) fn get_work_deadline(&self, now: Time) -> Time {
-        let ticker = &self.run.ticker;
+        let (ticker, scheduler) = (&self.run.ticker, &self.run.scheduler);
         if !self.run.is_running {
             Time::MAX
-        } else if self.run.scheduler.suspended_step.is_some() {
+        } else if scheduler.is_flushing {
             now + FLUSH_DELAY
-        } else if ticker.is_in_tick() || self.choose_turn(ticker.get_gap_slack(now)).is_some() {
+        } else if ticker.is_in_tick()
+            || scheduler.next_max_cost.is_some()
+            || self.choose_turn(ticker.get_gap_slack(now)).is_some()
+        {
             now
         } else {
             ticker.get_due_time()

@@ -28,10 +28,6 @@ impl Step {
         Self { last_reading: clock(), clock, now, end: now + STEP_TIME }
     }
 
-    pub fn renew_budget(&mut self) {
-        self.end = self.now + STEP_TIME;
-    }
-
     pub fn has_time(&self) -> bool {
         self.now < self.end
     }
