@@ -12,6 +12,9 @@ use crate::node::Time;
 use crate::protocol::session::ConnectionId;
 use crate::protocol::traffic::Flow;
 
+/// A handler with an estimate up to this starts at any time. Brief preemptions cause such estimates.
+pub(super) const MAX_UNPLANNED_COST: Duration = Duration::from_millis(10);
+
 /// Any deadline in the future makes the driver write to its sockets before the next poll.
 const FLUSH_DELAY: Duration = Duration::from_micros(1);
 
@@ -70,7 +73,7 @@ impl Server {
         while step.has_time()
             && let Some((class, turn, estimate)) = self.choose_turn(max_cost)
         {
-            if estimate > STEP_TIME && step.now > start && !has_flushed {
+            if estimate > MAX_UNPLANNED_COST && step.now > start && !has_flushed {
                 self.run.scheduler.next_max_cost = Some(max_cost);
                 self.run.scheduler.is_flushing = true;
                 return;
@@ -127,6 +130,7 @@ impl Server {
             Turn::DeferredMessage(flow) => self.apply_deferred_message(flow, step),
             Turn::DeferredTask(flow) => self.run_deferred_task(flow, step),
         }
+        self.run.ticker.queued_work_time += step.now - start;
         let scheduler = &mut self.run.scheduler;
         let finish_time = &mut scheduler.finish_times[class as usize];
         scheduler.virtual_time = scheduler.virtual_time.max(*finish_time);

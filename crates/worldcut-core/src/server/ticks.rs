@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Server;
+use super::scheduler::MAX_UNPLANNED_COST;
 use super::step::{STEP_TIME, Step};
 use crate::api::Zone;
 use crate::ids::ShardId;
@@ -40,6 +41,8 @@ pub(super) struct Ticker {
     work_time: Duration,
     handler_time: Duration,
     previous_work_time: Duration,
+    /// The time that queued work has taken since the tick started.
+    pub queued_work_time: Duration,
     /// The memory that journals held at the start of the tick.
     pub journal_bytes: usize,
 }
@@ -55,14 +58,16 @@ impl Ticker {
 
     /// Returns the cost of the slowest handler that may start at `now`, between two ticks.
     pub fn get_gap_slack(&self, now: Time) -> Duration {
-        (self.last_start.unwrap_or(now) + MAX_PLANNED_GAP).saturating_sub(now).max(STEP_TIME)
+        (self.last_start.unwrap_or(now) + MAX_PLANNED_GAP)
+            .saturating_sub(now)
+            .max(MAX_UNPLANNED_COST)
     }
 
-    /// The same during a tick. Other work gets at most as much time as the tick has had, and only
-    /// within [`MAX_PLANNED_GAP`]. A slow handler must also let the tick end within its period.
+    /// The same during a tick. Queued work gets at most as much time as the tick has had, and an
+    /// eighth of that beyond [`MAX_PLANNED_GAP`]. A slow handler must let the tick end in its period.
     fn get_tick_slack(&self, now: Time) -> Option<Duration> {
         let elapsed = now.saturating_sub(self.last_start?);
-        if elapsed > self.work_time * 2 {
+        if self.queued_work_time > self.work_time {
             None
         } else if self.previous_work_time > 2 * TICK_PERIOD {
             // No schedule keeps the gaps of such ticks short.
@@ -70,8 +75,9 @@ impl Ticker {
         } else {
             let remaining_work = self.previous_work_time.saturating_sub(self.work_time);
             let expected = elapsed + remaining_work;
-            let slack = TICK_PERIOD.saturating_sub(expected).max(STEP_TIME);
-            (expected < MAX_PLANNED_GAP).then_some(slack)
+            let slack = TICK_PERIOD.saturating_sub(expected).max(MAX_UNPLANNED_COST);
+            (expected < MAX_PLANNED_GAP || self.queued_work_time <= self.work_time / 8)
+                .then_some(slack)
         }
     }
 }
@@ -127,7 +133,7 @@ impl Server {
         ticker.pending_shards.extend(self.shards.keys().rev());
         ticker.progress.retain(|shard, _| self.shards.contains_key(shard));
         ticker.previous_work_time = std::mem::take(&mut ticker.work_time);
-        ticker.handler_time = Duration::ZERO;
+        (ticker.handler_time, ticker.queued_work_time) = Default::default();
         run.requests.queues.decay_costs();
         run.inbox.deferred.decay_costs();
         run.agenda.deferred.decay_costs();
