@@ -15,7 +15,8 @@ const EVENT_QUEUE_CAPACITY: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
-    /// `ws://` or `wss://` URLs. The client starts at a random one and tries them in turn.
+    /// `ws://` or `wss://` URLs. The client starts at a random one and tries them in turn. It moves
+    /// to the one on its actor's machine, if that is among them.
     pub gateways: Vec<String>,
     pub token: String,
     /// Whether a lost action is sent again instead of finishing as [`Outcome::Lost`].

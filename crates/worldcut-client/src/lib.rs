@@ -29,6 +29,8 @@ mod client;
 pub mod protocol;
 mod session;
 #[cfg(feature = "async")]
+pub mod tcp;
+#[cfg(feature = "async")]
 mod worker;
 
 #[cfg(feature = "async")]

@@ -63,7 +63,7 @@ pub enum ClientFrame {
 }
 
 /// The first frame of every connection.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
     pub token: String,
     /// The client's own id for this run of actions, the same across reconnects.
@@ -74,6 +74,12 @@ pub struct Hello {
     /// The `resume` of the last [`SyncFrame`], if there was one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub resume: Option<String>,
+    /// Asks for [`GatewayFrame::Affinity`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub affinity: bool,
+    /// The `location` of the [`AffinityHint`] that this connection follows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub location: Option<u16>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -94,11 +100,28 @@ pub enum GatewayFrame {
     Result(ResultFrame),
     Durable(Durable),
     Error(GatewayError),
+    Affinity(AffinityHint),
     /// The gateway is running and in contact with the cluster.
     Pong,
     /// A whole `update` frame, as the server encoded it.
     #[serde(skip)]
     Update(Bytes),
+}
+
+/// Names the gateway on the actor's machine, whose results arrive sooner. A client may ignore it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AffinityHint {
+    pub url: String,
+    /// An opaque value for [`Hello::location`], with which that gateway finds the actor at once.
+    pub location: u16,
+}
+
+impl AffinityHint {
+    /// Returns whether the hint names `trusted_url`. A client connects only to a URL of its own
+    /// configuration, so that no hint can redirect its token or remove TLS.
+    pub fn matches_url(&self, trusted_url: &str) -> bool {
+        self.url.trim_end_matches('/').eq_ignore_ascii_case(trusted_url.trim_end_matches('/'))
+    }
 }
 
 /// Sent after `hello` and after each rollback.
@@ -172,6 +195,8 @@ pub enum ErrorCode {
     SessionExpired,
     /// The actor has a newer connection.
     Replaced,
+    /// The gateway has too many connections to take one that follows an [`AffinityHint`].
+    Declined,
     /// A code that a later version added.
     #[serde(other)]
     Other,
@@ -218,6 +243,13 @@ impl GatewayFrame {
         matches!(self, Self::Sync(_) | Self::Durable(_) | Self::Pong)
     }
 
+    /// Returns whether the frame, as the first answer to the `hello` of a move, shows that the
+    /// previous connection is still the actor's.
+    pub fn refuses_move(&self) -> bool {
+        let Self::Error(error) = self else { return false };
+        matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Declined)
+    }
+
     /// Ignores unknown fields, and returns `None` for an unknown type.
     pub fn decode(frame: Bytes) -> serde_json::Result<Option<Self>> {
         // Most frames are updates, which are passed on without being parsed.
@@ -229,6 +261,7 @@ impl GatewayFrame {
             "result" => Self::Result(serde_json::from_slice(&frame)?),
             "durable" => Self::Durable(serde_json::from_slice(&frame)?),
             "error" => Self::Error(serde_json::from_slice(&frame)?),
+            "affinity" => Self::Affinity(serde_json::from_slice(&frame)?),
             "pong" => Self::Pong,
             "update" => Self::Update(frame.clone()),
             _ => return Ok(None),
@@ -310,6 +343,7 @@ mod tests {
             r#"{"type":"hello","token":"t","session":"abc","ack_seq":0}"#,
             r#"{"type":"hello","token":"t","session":"abc","ack_seq":3,"resume":"r"}"#,
             r#"{"type":"action","generation":1,"seq":1,"ack_seq":0,"action":{"kind":"inspect"}}"#,
+            r#"{"type":"hello","token":"t","session":"a","ack_seq":0,"affinity":true,"location":7}"#,
             r#"{"type":"ping"}"#,
         ] {
             assert_eq!(ClientFrame::decode(text).unwrap().encode(), text);
@@ -322,6 +356,7 @@ mod tests {
             r#"{"type":"result","seq":1,"epoch":17,"ok":false,"error":{"code":"c","message":"m"}}"#,
             r#"{"type":"durable","snapshot":17,"seqs":[1]}"#,
             r#"{"type":"error","code":"session_expired","message":"m"}"#,
+            r#"{"type":"affinity","url":"wss://a.example:7410","location":7}"#,
             r#"{"type":"pong"}"#,
             r#"{"tick":3,"type":"update"}"#,
         ] {

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use crate::protocol::{
-    Action, ActionResult, ClientFrame, Durable, ErrorCode, GatewayError, GatewayFrame, Hello, Json,
-    ResultFrame, SyncFrame,
+    Action, ActionResult, AffinityHint, ClientFrame, Durable, ErrorCode, GatewayError,
+    GatewayFrame, Hello, Json, ResultFrame, SyncFrame,
 };
 
 /// The most actions that a session sends ahead of its acknowledgement: half the gateway's limit.
@@ -108,6 +108,9 @@ pub struct Session {
     resume: Option<String>,
     /// The generation of the last `sync`, while its connection is usable.
     generation: Option<u32>,
+    /// The generation in which a move started, until the next `sync`.
+    move_generation: Option<u32>,
+    is_affinity_enabled: bool,
     ack_seq: u64,
     /// The lowest epoch that the cluster can be in, given the frames so far.
     earliest_epoch: u64,
@@ -125,6 +128,8 @@ impl Session {
             restart_count: 0,
             resume: None,
             generation: None,
+            move_generation: None,
+            is_affinity_enabled: false,
             ack_seq: 0,
             earliest_epoch: 0,
             next_id: 0,
@@ -137,6 +142,11 @@ impl Session {
     /// Replaces the token for later connections.
     pub fn set_token(&mut self, token: String) {
         self.options.token = token;
+    }
+
+    /// Asks later connections for [`GatewayFrame::Affinity`]; see [`Session::start_move`].
+    pub fn enable_affinity(&mut self) {
+        self.is_affinity_enabled = true;
     }
 
     /// Queues an action. The caller bounds the queue, with [`Session::get_unfinished_count`].
@@ -158,11 +168,30 @@ impl Session {
     /// Abandons the previous connection, and returns the `hello` for a new one.
     pub fn start_connection(&mut self) -> ClientFrame {
         self.handle_disconnect();
+        self.build_hello(None)
+    }
+
+    /// Returns the `hello` for an open WebSocket to the gateway of `hint`. Keep the previous
+    /// connection open and unread until the first answer. If [`GatewayFrame::refuses_move`], call
+    /// [`Session::cancel_move`]; otherwise continue on the new connection, with that answer.
+    pub fn start_move(&mut self, hint: &AffinityHint) -> ClientFrame {
+        self.move_generation = self.generation.take();
+        self.build_hello(Some(hint.location))
+    }
+
+    /// Continues on the connection from before [`Session::start_move`].
+    pub fn cancel_move(&mut self) {
+        self.generation = self.move_generation.take();
+    }
+
+    fn build_hello(&self, location: Option<u16>) -> ClientFrame {
         ClientFrame::Hello(Hello {
             token: self.options.token.clone(),
             session: format!("{}.{}", self.options.session_id, self.restart_count),
             ack_seq: self.ack_seq,
             resume: self.resume.clone(),
+            affinity: self.is_affinity_enabled,
+            location,
         })
     }
 
@@ -213,14 +242,18 @@ impl Session {
             GatewayFrame::Durable(durable) => self.handle_durable(durable)?,
             GatewayFrame::Error(error) => self.handle_error(error),
             GatewayFrame::Update(frame) => self.events.push_back(Event::Update(frame)),
-            GatewayFrame::Pong => {}
+            GatewayFrame::Pong | GatewayFrame::Affinity(_) => {}
         }
         Ok(())
     }
 
     fn handle_sync(&mut self, sync: SyncFrame) -> Result<(), ProtocolError> {
         let SyncFrame { generation, next_seq, restored, resume, .. } = sync;
-        self.void_results();
+        if self.move_generation.take() == Some(generation) && restored.is_none() {
+            self.requeue_overtaken(next_seq);
+        } else {
+            self.void_results();
+        }
         if let Some(snapshot) = restored {
             self.finish_sent(|action| match action.earliest_epoch > snapshot {
                 true => Outcome::Revoked,
@@ -231,6 +264,16 @@ impl Session {
         (self.generation, self.resume) = (Some(generation), Some(resume));
         self.events.push_back(Event::Synced { generation, restored });
         Ok(())
+    }
+
+    /// Queues the actions again that a move overtook on their way to the server. Without a
+    /// rollback, they have never started, and the results of the earlier ones still hold.
+    fn requeue_overtaken(&mut self, next_seq: u64) {
+        while self.get_next_seq() > next_seq
+            && let Some(sent) = self.sent.pop_back_if(|it| matches!(it.progress, Progress::Pending))
+        {
+            self.unsent.push_front((sent.id, sent.action));
+        }
     }
 
     fn void_results(&mut self) {
@@ -267,7 +310,9 @@ impl Session {
     fn handle_result(&mut self, frame: ResultFrame) -> Result<(), ProtocolError> {
         let ResultFrame { seq, result } = frame;
         self.earliest_epoch = self.earliest_epoch.max(result.epoch);
-        if let Some(action) = self.find_unfinished(seq)? {
+        if let Some(action) = self.find_unfinished(seq)?
+            && !matches!(&action.progress, Progress::Provisional(known) if *known == result)
+        {
             let id = action.id;
             action.progress = Progress::Provisional(result.clone());
             self.events.push_back(Event::Provisional { id, result });
@@ -324,6 +369,6 @@ impl Session {
     fn restart(&mut self) {
         self.finish_sent(|_| Outcome::Unknown);
         self.restart_count += 1;
-        (self.generation, self.resume) = (None, None);
+        (self.generation, self.move_generation, self.resume) = (None, None, None);
     }
 }

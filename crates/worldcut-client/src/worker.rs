@@ -2,20 +2,19 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::{SinkExt, StreamExt};
-use tokio::net::TcpStream;
+use futures_util::future::Fuse;
+use futures_util::{FutureExt, SinkExt, StreamExt};
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_tungstenite::Connector;
 use tokio_tungstenite::tungstenite::Message;
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use tokio_tungstenite::{
-    Connector, MaybeTlsStream, WebSocketStream, connect_async_tls_with_config,
-};
 
-use crate::protocol::{ClientFrame, GatewayFrame};
+use crate::protocol::{AffinityHint, ClientFrame, GatewayFrame};
+use crate::tcp::{WebSocket, connect_websocket};
 use crate::{
     ActionId, ActionResult, ClientError, ClientOptions, Event, Json, Outcome, Session,
     SessionOptions,
@@ -27,8 +26,9 @@ const FIRST_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const MAX_SILENCE_FACTOR: u32 = 32;
 const READ_BUFFER_BYTES: usize = 8 << 10;
-
-type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
+/// How long affinity hints are ignored after a move, and after the start of one that fails.
+const MOVE_INTERVAL: Duration = Duration::from_secs(1);
+const FAILED_MOVE_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct Submission {
     pub action: Json,
@@ -74,6 +74,7 @@ pub(crate) struct Worker {
     reconnect_delay: Duration,
     /// Doubles after each silent connection, so that a large frame can cross a slow link.
     silence_factor: u32,
+    next_move_at: Instant,
 }
 
 impl Worker {
@@ -83,11 +84,14 @@ impl Worker {
         submissions: mpsc::Receiver<Submission>,
         events: broadcast::Sender<Event>,
     ) -> Self {
-        let session = Session::new(SessionOptions {
+        let mut session = Session::new(SessionOptions {
             token: options.token.clone(),
             session_id: format!("{:032x}", rand::random::<u128>()),
             resubmit_lost: options.resubmit_lost,
         });
+        if options.gateways.len() > 1 {
+            session.enable_affinity();
+        }
         let last_failure = "the cluster is not taking actions".to_owned();
         Self {
             options,
@@ -99,6 +103,7 @@ impl Worker {
             status: watch::Sender::new(Status::Connecting { last_failure }),
             reconnect_delay: FIRST_RECONNECT_DELAY,
             silence_factor: 1,
+            next_move_at: Instant::now(),
         }
     }
 
@@ -139,11 +144,8 @@ impl Worker {
     }
 
     async fn run_connection(&mut self, url: &str) -> Result<Infallible, Interruption> {
-        let silence_timeout = self.options.silence_timeout;
-        let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
-        let connector = self.options.tls_config.clone().map(Connector::Rustls);
-        let connect = connect_async_tls_with_config(url, Some(config), true, connector);
-        let (mut socket, _) = timeout(silence_timeout, connect).await??;
+        let mut socket = self.open_socket(url.to_owned()).await?;
+        let mut move_handshake = pin!(Fuse::terminated());
         self.session.set_token(self.token.borrow().clone());
         let mut control_frame = Some(self.session.start_connection());
         let mut timer = pin!(sleep(self.get_ping_delay()));
@@ -153,14 +155,24 @@ impl Worker {
             let has_capacity = self.session.get_unfinished_count() < MAX_UNFINISHED_ACTIONS;
             tokio::select! {
                 biased;
-                message = socket.next() => {
-                    let Some(frame) = decode_message(message.transpose()?)? else { continue };
+                (Ok(target), hint) = &mut move_handshake => {
+                    self.move_session(&mut socket, target, &hint).await?;
+                    is_ping_unanswered = false;
+                    timer.as_mut().reset(Instant::now() + self.get_ping_delay());
+                }
+                frame = receive_frame(&mut socket) => {
+                    let frame = frame?;
                     if matches!(frame, GatewayFrame::Durable(_) | GatewayFrame::Pong) {
                         self.silence_factor = 1;
                     }
                     if frame.proves_liveness() {
                         is_ping_unanswered = false;
                         timer.as_mut().reset(Instant::now() + self.get_ping_delay());
+                    }
+                    if let GatewayFrame::Affinity(hint) = &frame
+                        && let Some(handshake) = self.follow_hint(hint.clone())
+                    {
+                        move_handshake.set(handshake.fuse());
                     }
                     self.handle_frame(frame)?;
                 }
@@ -179,6 +191,46 @@ impl Worker {
         }
     }
 
+    fn open_socket(&self, url: String) -> impl Future<Output = io::Result<WebSocket>> + use<> {
+        let silence_timeout = self.options.silence_timeout;
+        let connector = self.options.tls_config.clone().map(Connector::Rustls);
+        async move {
+            timeout(silence_timeout, connect_websocket(&url, READ_BUFFER_BYTES, connector)).await?
+        }
+    }
+
+    /// Returns the handshake with the gateway of `hint`, unless the hint is ignored.
+    fn follow_hint(
+        &mut self,
+        hint: AffinityHint,
+    ) -> Option<impl Future<Output = (io::Result<WebSocket>, AffinityHint)> + use<>> {
+        let url = self.options.gateways.iter().find(|url| hint.matches_url(url));
+        let url = url.filter(|_| Instant::now() >= self.next_move_at)?.clone();
+        self.next_move_at = Instant::now() + FAILED_MOVE_INTERVAL;
+        Some(self.open_socket(url).map(|socket| (socket, hint)))
+    }
+
+    /// Replaces `socket` with `target`, unless the gateway of `target` refuses the move.
+    async fn move_session(
+        &mut self,
+        socket: &mut WebSocket,
+        mut target: WebSocket,
+        hint: &AffinityHint,
+    ) -> Result<(), Interruption> {
+        self.session.set_token(self.token.borrow().clone());
+        let hello = self.session.start_move(hint);
+        self.send_frames(&mut target, Some(hello)).await?;
+        let answer = timeout(self.options.silence_timeout, receive_frame(&mut target)).await??;
+        if answer.refuses_move() {
+            self.session.cancel_move();
+            return Ok(());
+        }
+        *socket = target;
+        self.handle_frame(answer)?;
+        self.next_move_at = Instant::now() + MOVE_INTERVAL;
+        Ok(())
+    }
+
     /// Returns the silence after which a ping is sent, and the time for its answer.
     fn get_ping_delay(&self) -> Duration {
         self.options.silence_timeout * self.silence_factor / 2
@@ -187,7 +239,7 @@ impl Worker {
     /// Writes everything that is ready, in as few packets as possible.
     async fn send_frames(
         &mut self,
-        socket: &mut Socket,
+        socket: &mut WebSocket,
         control_frame: Option<ClientFrame>,
     ) -> Result<(), Interruption> {
         while self.session.get_unfinished_count() < MAX_UNFINISHED_ACTIONS
@@ -249,11 +301,14 @@ impl Worker {
     }
 }
 
-/// Returns `None` for a message that the client ignores.
-fn decode_message(message: Option<Message>) -> Result<Option<GatewayFrame>, Interruption> {
-    match message {
-        Some(Message::Text(text)) => Ok(GatewayFrame::decode(text.into())?),
-        Some(_) => Ok(None),
-        None => Err(Interruption::Retry("the gateway closed the connection".into())),
+/// Skips messages that the client ignores. Cancelling it loses no frame.
+async fn receive_frame(socket: &mut WebSocket) -> Result<GatewayFrame, Interruption> {
+    while let Some(message) = socket.next().await {
+        if let Message::Text(text) = message?
+            && let Some(frame) = GatewayFrame::decode(text.into())?
+        {
+            return Ok(frame);
+        }
     }
+    Err(Interruption::Retry("the gateway closed the connection".into()))
 }

@@ -1,7 +1,7 @@
 //! The outcomes that a [`Session`] derives from each sequence of frames.
 
 use serde_json::{Value, json};
-use worldcut_client::protocol::{ClientFrame, GatewayFrame};
+use worldcut_client::protocol::{AffinityHint, ClientFrame, GatewayFrame};
 use worldcut_client::{ActionId, Event, Outcome, ProtocolError, Session, SessionOptions};
 
 /// Returns a session in generation 1 that has sent actions with ids `0..action_count`.
@@ -141,4 +141,37 @@ fn actions_beyond_the_window_wait_for_an_acknowledgement() {
     let mut session = start_session(false, 9_000);
     receive_durable_result(&mut session, 1, 5);
     assert_eq!(take_sent_actions(&mut session), [(1, 8_193, 1, 8_192)]);
+}
+
+fn start_move(session: &mut Session) {
+    session.start_move(&AffinityHint { url: "ws://b".into(), location: 3 });
+    session.submit_action(json!(3).into());
+    assert_eq!(take_sent_actions(session), []);
+}
+
+#[test]
+fn a_move_voids_nothing_and_repeats_only_the_actions_that_it_overtook() {
+    let mut session = start_session(false, 3);
+    receive_result(&mut session, 1, 5);
+    start_move(&mut session);
+    receive_frame(&mut session, build_sync(1, 3)).unwrap();
+    assert_eq!(take_events(&mut session), [""; 0]);
+    assert_eq!(take_sent_actions(&mut session), [(1, 3, 0, 2), (1, 4, 0, 3)]);
+}
+
+#[test]
+fn a_rollback_during_a_move_loses_actions_as_usual() {
+    let mut session = start_session(false, 3);
+    receive_result(&mut session, 1, 5);
+    start_move(&mut session);
+    receive_frame(&mut session, build_sync(2, 3)).unwrap();
+    assert_eq!(take_events(&mut session), ["0 Voided", "2 Lost"]);
+}
+
+#[test]
+fn a_cancelled_move_continues_without_a_sync() {
+    let mut session = start_session(false, 3);
+    start_move(&mut session);
+    session.cancel_move();
+    assert_eq!(take_sent_actions(&mut session), [(1, 4, 0, 3)]);
 }

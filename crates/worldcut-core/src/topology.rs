@@ -90,6 +90,17 @@ impl Topology {
         self.nodes.get(&node).map(|address| address.machine)
     }
 
+    /// Returns the URL of the public port of `node`, which must be in this topology.
+    pub fn format_public_url(&self, node: NodeId, scheme: &str) -> String {
+        let address = &self.nodes[&node];
+        let (host, port) =
+            (&self.machines[&address.machine].host, address.public_port.unwrap_or(0));
+        match host.contains(':') {
+            true => format!("{scheme}://[{host}]:{port}"),
+            false => format!("{scheme}://{host}:{port}"),
+        }
+    }
+
     pub fn list_hosts(&self) -> Hosts {
         self.machines.iter().map(|(index, machine)| (*index, machine.host.clone())).collect()
     }

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use worldcut_client::protocol::{
-    Action, ActionError, ActionResult, Durable, ErrorCode, GatewayError, GatewayFrame, Hello,
-    ResultFrame, SyncFrame,
+    Action, ActionError, ActionResult, AffinityHint, Durable, ErrorCode, GatewayError,
+    GatewayFrame, Hello, ResultFrame, SyncFrame,
 };
 
+use super::affinity::{Affinity, HintTimer};
 use super::outbox::Outbox;
 use super::resume::{decode_resume, encode_resume};
 use super::retry::{AnswerDelay, RetryTimer};
@@ -83,6 +84,8 @@ struct Session {
     /// The bytes of results sent since the last [`super::Input::Flushed`].
     unflushed_byte_count: usize,
     timer: RetryTimer,
+    /// Present if the client asked for affinity hints.
+    hint_timer: Option<HintTimer>,
 }
 
 impl Connection {
@@ -192,6 +195,20 @@ impl Connection {
         }
     }
 
+    pub fn poll_hint(
+        &mut self,
+        now: Time,
+        view: &ClusterView,
+        affinity: &Affinity,
+    ) -> Option<AffinityHint> {
+        let session = self.session.as_mut().filter(|session| session.window.is_some())?;
+        let (timer, server) = (session.hint_timer.as_mut()?, view.find_server(session.shard)?);
+        Some(AffinityHint {
+            url: affinity.poll_hint(now, timer, server)?,
+            location: session.shard.0,
+        })
+    }
+
     pub fn has_unsent_requests(&self) -> bool {
         self.session.as_ref().is_some_and(|session| {
             session.is_attach_due
@@ -230,17 +247,19 @@ impl Session {
             decode_resume(&text)
                 .ok_or_else(|| build_malformed_error("`resume` is not from a `sync`"))
         });
+        let hinted_shard = hello.location.map(ShardId).filter(|shard| view.has_shard(*shard));
         Ok(Self {
             identity,
             name: hello.session,
             resume: resume.transpose()?,
             ack_seq: hello.ack_seq,
-            shard,
+            shard: hinted_shard.unwrap_or(shard),
             is_attach_due: false,
             window: None,
             durable_results: Vec::new(),
             unflushed_byte_count: 0,
             timer: RetryTimer::default(),
+            hint_timer: hello.affinity.then(HintTimer::default),
         })
     }
 

@@ -11,7 +11,9 @@
 //! 3. **Actions.** Each is repeated until it has a result, and is durable once the leader
 //!    announces a complete snapshot of the same generation that reaches the result's epoch.
 //!    Results are sent no faster than the socket takes them; see [`Output::Flush`].
+//! 4. **Affinity.** If the actor is on another machine, a hint names that machine's gateway.
 
+mod affinity;
 mod connection;
 mod outbox;
 mod resume;
@@ -28,6 +30,8 @@ use foldhash::fast::FixedState;
 use indexmap::{IndexMap, IndexSet};
 use worldcut_client::protocol::{Action, ErrorCode, GatewayError, GatewayFrame, Hello};
 
+pub use self::affinity::format_gateway_url;
+use self::affinity::{Affinity, MAX_HINTS_PER_HEARTBEAT, MAX_SCANNED_PER_HEARTBEAT};
 use self::connection::{Connection, Context};
 use self::outbox::Outbox;
 use self::retry::AnswerDelay;
@@ -97,6 +101,9 @@ pub struct Gateway {
     answer_delay: AnswerDelay,
     outbox: Outbox,
     next_heartbeat: Time,
+    /// The index in `connections` at which the last search for due affinity hints ended.
+    hint_cursor: usize,
+    affinity: Affinity,
 }
 
 impl Gateway {
@@ -104,6 +111,8 @@ impl Gateway {
         Self {
             incarnation: config.incarnation,
             tickets: TicketQueue::new(config.incarnation),
+            hint_cursor: 0,
+            affinity: Affinity::new(&config),
             view: ClusterView::new(config),
             connections: IndexMap::default(),
             sockets_by_connection: IndexMap::default(),
@@ -241,6 +250,22 @@ impl Gateway {
         }
     }
 
+    fn send_affinity_hints(&mut self, now: Time) {
+        let (connection_count, mut hint_count) = (self.connections.len(), 0);
+        for _ in 0..connection_count.min(MAX_SCANNED_PER_HEARTBEAT) {
+            self.hint_cursor = (self.hint_cursor + 1) % connection_count;
+            let entry = self.connections.get_index_mut(self.hint_cursor);
+            let (&socket, connection) = entry.expect("hint_cursor is below connection_count");
+            if let Some(hint) = connection.poll_hint(now, &self.view, &self.affinity) {
+                self.outbox.send_frame(socket, GatewayFrame::Affinity(hint));
+                hint_count += 1;
+            }
+            if hint_count == MAX_HINTS_PER_HEARTBEAT {
+                return;
+            }
+        }
+    }
+
     /// Without a leader nothing becomes durable, so pings wait for one. The client's own timeout
     /// then outlasts an election, and moves it off a gateway that is partitioned.
     fn answer_pings(&mut self) {
@@ -299,6 +324,9 @@ impl Node for Gateway {
             }
             Message::Placement(placement) => {
                 self.update_view(now, |view| view.apply_placement(placement, effects));
+                if let Some(topology) = &effects.topology {
+                    self.affinity.set_topology(topology);
+                }
             }
             Message::Tickets { request_id, first } => self.handle_tickets(now, request_id, first),
             Message::SessionEvents(batch) => self.handle_session_events(now, batch),
@@ -314,8 +342,9 @@ impl Node for Gateway {
                 self.tickets.add_socket(socket);
             }
             Input::Hello(identity, hello) => {
+                let capacity = self.affinity.check_capacity(&hello, self.get_connection_count());
                 self.update_connection(now, socket, |connection, context| {
-                    connection.handle_hello(identity, hello, context)
+                    capacity.and_then(|()| connection.handle_hello(identity, hello, context))
                 });
             }
             Input::Action(action) => self.update_connection(now, socket, |connection, context| {
@@ -333,6 +362,7 @@ impl Node for Gateway {
     fn poll(&mut self, now: Time, effects: &mut Effects<Self::Event>) -> Time {
         if now >= self.next_heartbeat {
             self.send_heartbeat(now, effects);
+            self.send_affinity_hints(now);
         }
         if let Some(request) = self.tickets.poll_request(now) {
             self.view.send_to_leader(request, effects);

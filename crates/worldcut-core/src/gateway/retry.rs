@@ -120,6 +120,6 @@ fn compute_timeout(timeout_count: u32) -> Duration {
     compute_backoff(FIRST_TIMEOUT, timeout_count, MAX_TIMEOUT)
 }
 
-fn compute_backoff(first: Duration, attempt_count: u32, max: Duration) -> Duration {
+pub(super) fn compute_backoff(first: Duration, attempt_count: u32, max: Duration) -> Duration {
     first.saturating_mul(2u32.saturating_pow(attempt_count)).min(max)
 }

@@ -19,7 +19,7 @@ const SOCKET: SocketId = SocketId(0);
 const CONNECTION: ConnectionId = ConnectionId { term: 1, counter: 10 };
 const NOTHING: [&str; 0] = [];
 
-/// A world of two servers with one shard each. The actor's home is shard 0.
+/// A world of two machines with one shard each. The gateway and the actor's home are on the first.
 struct Fixture {
     gateway: Gateway,
     topology: Arc<Topology>,
@@ -33,7 +33,7 @@ struct Fixture {
 impl Fixture {
     /// Starts in epoch 5 of generation 1.
     fn new() -> Self {
-        let machines = vec![Machine { host: "localhost".into(), rack: 0 }];
+        let machines = vec![Machine { host: "localhost".into(), rack: 0 }; 2];
         let topology = Arc::new(Topology::new(machines, WorldMap::new(2, 1), |_| 0));
         let gateway = Gateway::new(NodeConfig {
             id: NodeId::new(Role::Gateway, 0),
@@ -98,12 +98,39 @@ impl Fixture {
 
     /// Opens [`SOCKET`], and sends `hello` without waiting for the ticket.
     fn open_socket(&mut self, resume: Option<Resume>) {
-        let actor = ObjectId::from_genesis(ShardId(0), 0);
-        let resume = resume.map(encode_resume);
-        let hello = Hello { token: String::new(), session: "s".into(), ack_seq: 0, resume };
-        self.deliver_input(Input::Opened);
-        self.deliver_input(Input::Hello(Identity { actor, principal: Principal::Player }, hello));
+        self.send_hello(SOCKET, Hello { resume: resume.map(encode_resume), ..Hello::default() });
         assert_eq!(self.take_requests(), ["1 tickets"]);
+    }
+
+    fn send_hello(&mut self, socket: SocketId, hello: Hello) {
+        let actor = ObjectId::from_genesis(ShardId(0), 0);
+        let identity = Identity { actor, principal: Principal::Player };
+        for input in [Input::Opened, Input::Hello(identity, Hello { session: "s".into(), ..hello })]
+        {
+            self.gateway.handle_event(self.now, (socket, input), &mut self.effects);
+        }
+    }
+
+    /// Connects `count` sockets, whose actor is in `shard`.
+    fn attach_sockets(&mut self, count: u64, shard: ShardId, affinity: bool) {
+        for index in 0..count {
+            self.send_hello(SocketId(index), Hello { affinity, ..Hello::default() });
+        }
+        self.take_requests();
+        self.grant_ticket(CONNECTION, 5);
+        let build_event = |index| {
+            let connection = ConnectionId { counter: CONNECTION.counter + index, ..CONNECTION };
+            let resume = Resume { created: connection, connection, generation: 1, history: None };
+            let kind = EventKind::Attached { next_seq: 1, ack_seq: 0, resume, restored: None };
+            SessionEvent { connection, shard, kind }
+        };
+        let events = (0..count).map(build_event).collect();
+        self.deliver_message(Message::SessionEvents(SessionEvents {
+            generation: 1,
+            color: 5,
+            events,
+        }));
+        self.take_outputs();
     }
 
     fn grant_ticket(&mut self, connection: ConnectionId, epoch: Epoch) {
@@ -187,6 +214,7 @@ fn describe_output(output: Output) -> String {
         GatewayFrame::Result(frame) => format!("result {} in {}", frame.seq, frame.result.epoch),
         GatewayFrame::Durable(frame) => format!("durable {:?} in {}", frame.seqs, frame.snapshot),
         GatewayFrame::Error(error) => format!("{:?}", error.code),
+        GatewayFrame::Affinity(hint) => format!("hint {} at {}", hint.url, hint.location),
         other => format!("{other:?}"),
     }
 }
@@ -438,4 +466,52 @@ fn large_results_and_later_actions_wait_until_the_socket_is_flushed() {
     fixture.deliver_input(Input::Flushed);
     let expected = ["result 2 in 5", "result 3 in 5", "flush", "durable [2, 3] in 5"];
     assert_eq!(fixture.take_outputs(), expected);
+}
+
+#[test]
+fn a_hint_follows_an_actor_that_stays_on_another_machine_and_repeats_with_backoff() {
+    let mut fixture = Fixture::new();
+    fixture.attach_sockets(1, ShardId(0), true);
+    for shard in [0, 0, 0, 1, 0, 1, 0, 1] {
+        fixture.deliver_event(1, 5, shard, EventKind::Moved);
+        fixture.advance_time(400);
+    }
+    assert_eq!(fixture.take_outputs(), NOTHING);
+    fixture.advance_time(10_000);
+    assert_eq!(fixture.take_outputs(), ["hint ws://localhost:0 at 1"; 4]);
+}
+
+#[test]
+fn hints_have_a_rate_limit_and_go_only_to_clients_that_ask() {
+    for (affinity, expected_count) in [(false, 0), (true, 90)] {
+        let mut fixture = Fixture::new();
+        fixture.attach_sockets(90, ShardId(1), affinity);
+        let hint_counts = [(); 12].map(|()| {
+            fixture.advance_time(100);
+            fixture.take_outputs().len()
+        });
+        assert!(hint_counts.iter().all(|count| *count <= MAX_HINTS_PER_HEARTBEAT));
+        assert_eq!(hint_counts.iter().sum::<usize>(), expected_count);
+    }
+}
+
+#[test]
+fn a_move_attaches_at_its_location_if_that_is_a_shard() {
+    for (location, expected) in [(1, "1@5 attach ack 0"), (2, "0@5 attach ack 0")] {
+        let mut fixture = Fixture::new();
+        fixture.send_hello(SOCKET, Hello { location: Some(location), ..Hello::default() });
+        fixture.take_requests();
+        fixture.grant_ticket(CONNECTION, 5);
+        assert_eq!(fixture.take_requests(), [expected]);
+    }
+}
+
+#[test]
+fn a_gateway_with_many_connections_declines_moves_but_not_logins() {
+    let mut fixture = Fixture::new();
+    fixture.attach_sockets(4_096, ShardId(0), true);
+    fixture.send_hello(SocketId(5_000), Hello::default());
+    assert_eq!(fixture.take_outputs(), NOTHING);
+    fixture.send_hello(SocketId(5_001), Hello { location: Some(0), ..Hello::default() });
+    assert_eq!(fixture.take_outputs(), ["Declined"]);
 }

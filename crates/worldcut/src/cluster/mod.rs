@@ -50,6 +50,7 @@ pub use rustix::process::Signal;
 pub use splits::{CellReport, SplitReport};
 pub use status::{NodeDetails, NodeReport, State, Status};
 use worldcut_client::ClientOptions;
+use worldcut_core::gateway::format_gateway_url;
 use worldcut_core::ids::{NodeId, ObjectId, Role};
 use worldcut_core::protocol::session::Principal;
 use worldcut_core::topology::{Machine, MachineIndex, Topology, WorldMap};
@@ -282,7 +283,7 @@ impl Cluster {
     /// Returns the URL of each gateway, in index order.
     pub fn list_gateway_urls(&self) -> Vec<String> {
         let topology = self.get_topology();
-        let format_url = |node| format_public_url(&topology, node, self.get_gateway_scheme());
+        let format_url = |node| self.format_gateway_url(&topology, node);
         topology.list_nodes(Role::Gateway).map(format_url).collect()
     }
 
@@ -295,8 +296,8 @@ impl Cluster {
         Ok(ClientOptions { tls_config, ..ClientOptions::new(self.list_gateway_urls(), token) })
     }
 
-    fn get_gateway_scheme(&self) -> &'static str {
-        if self.config.get_settings().gateway.tls_certificate.is_some() { "wss" } else { "ws" }
+    fn format_gateway_url(&self, topology: &Topology, gateway: NodeId) -> String {
+        format_gateway_url(topology, &self.config.get_settings().gateway, gateway)
     }
 
     pub async fn connect_admin(&self) -> Result<AdminClient> {
@@ -306,16 +307,6 @@ impl Cluster {
 
 pub fn format_machine(machine: MachineIndex) -> String {
     format!("machine-{machine}")
-}
-
-fn format_public_url(topology: &Topology, node: NodeId, scheme: &str) -> String {
-    let address = &topology.nodes[&node];
-    let (host, port) =
-        (&topology.machines[&address.machine].host, address.public_port.unwrap_or(0));
-    match host.contains(':') {
-        true => format!("{scheme}://[{host}]:{port}"),
-        false => format!("{scheme}://{host}:{port}"),
-    }
 }
 
 fn check_host(host: &str) -> Result<()> {

@@ -12,7 +12,7 @@ use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
 use worldcut_core::topology::Topology;
 
 use super::node::get_incarnation_pid;
-use super::{Cluster, HandlerSummary, SplitReport, format_machine, format_public_url};
+use super::{Cluster, HandlerSummary, SplitReport, format_machine};
 use crate::admin::AdminClient;
 use crate::runtime::format_build;
 use crate::runtime::wait_for_manager_addresses;
@@ -141,17 +141,17 @@ impl Cluster {
             Ok(ClusterState::Blocked { reason }) => (State::Blocked, Some(reason.clone())),
             Err(error) => (State::Blocked, Some(format!("{error:#}"))),
         };
-        let list_urls = |role, scheme| {
+        let list_nodes = |role| {
             let mut listed: Vec<_> = reports().filter(|(node, _)| node.role == role).collect();
             listed.sort_by_key(|(_, report)| !report.up);
-            listed
-                .into_iter()
-                .map(|(node, _)| format_public_url(&topology, *node, scheme))
-                .collect()
+            listed.into_iter().map(|(node, _)| *node)
         };
         let has_tls = self.get_config().get_settings().manager.tls_certificate.is_some();
-        let dashboards: Vec<String> =
-            list_urls(Role::Manager, if has_tls { "https" } else { "http" });
+        let scheme = if has_tls { "https" } else { "http" };
+        let dashboard =
+            list_nodes(Role::Manager).next().map(|node| topology.format_public_url(node, scheme));
+        let gateways =
+            list_nodes(Role::Gateway).map(|node| self.format_gateway_url(&topology, node));
         Ok(Status {
             state,
             reason: reason.map(|reason| self.explain_blockage(&reason, view)),
@@ -159,8 +159,8 @@ impl Cluster {
             generation: placement.map_or(0, |placement| placement.generation),
             newest_complete_snapshot: view.map_or(0, |view| view.newest_complete_snapshot),
             milliseconds_since_snapshot: view.map(|view| view.milliseconds_since_snapshot),
-            gateways: list_urls(Role::Gateway, self.get_gateway_scheme()),
-            dashboard: dashboards.into_iter().next().unwrap_or_default(),
+            gateways: gateways.collect(),
+            dashboard: dashboard.unwrap_or_default(),
             warnings: view.map(|view| view.warnings.clone()).unwrap_or_default(),
             nodes,
             quarantined_handlers: view
@@ -193,7 +193,7 @@ impl Cluster {
                 NodeDetails::Store { disk_bytes: store.disk_bytes, disk_error: store.disk_error }
             }
             Role::Gateway => NodeDetails::Gateway {
-                url: format_public_url(topology, node, self.get_gateway_scheme()),
+                url: self.format_gateway_url(topology, node),
                 connection_count: gateway.unwrap_or_default().connection_count,
             },
             Role::Server | Role::Tool => {

@@ -20,6 +20,7 @@ use tokio::time::timeout;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
+use worldcut_client::tcp::shorten_retransmission_timeout;
 use worldcut_core::gateway::{Input, SocketId};
 
 use super::Shared;
@@ -44,6 +45,7 @@ pub(super) async fn accept_websocket(
     mailbox: &Mailbox,
     shared: &Shared,
 ) -> Result<Option<WebSocket>> {
+    shorten_retransmission_timeout(&tcp);
     let is_peer_allowed = shared.tls.is_some()
         || shared.settings.allow_plain_ws
         || is_private_peer(tcp.peer_addr()?.ip(), tcp.local_addr()?.ip());

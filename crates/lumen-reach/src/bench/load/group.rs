@@ -1,5 +1,7 @@
 //! The players of one worker, and their connections.
 
+mod moves;
+
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
@@ -9,9 +11,10 @@ use rand_pcg::Pcg64Mcg;
 use worldcut_client::protocol::{ClientFrame, GatewayFrame};
 use worldcut_core::ids::{NodeId, ObjectId, Role};
 
+use self::moves::Move;
 use super::Share;
 use super::bot::{self, Chooser};
-use super::link::{Delivery, GatewayAction, Gateways, Link};
+use super::link::{Delivery, GatewayAction, Gateways, Link, LinkEvent};
 use super::player::{FollowUp, Player, Purpose, Request};
 use super::recorder::Recorder;
 use super::schedule::{Arrival, ArrivalKind};
@@ -31,6 +34,7 @@ const MAX_EVENT_PROBES: u32 = 1_000;
 struct PlayerSlot {
     player: Player,
     link: Option<Link>,
+    pending_move: Option<Box<Move>>,
     /// Without a link: the earliest time of the next connection.
     connect_at: Instant,
 }
@@ -65,7 +69,8 @@ impl PlayerGroup {
         recorder: Recorder,
     ) -> Self {
         let now = Instant::now();
-        let create_slot = |player| PlayerSlot { player, link: None, connect_at: now };
+        let create_slot =
+            |player| PlayerSlot { player, link: None, pending_move: None, connect_at: now };
         Self {
             recorder,
             share,
@@ -208,19 +213,28 @@ impl PlayerGroup {
 
     pub fn handle_delivery(&mut self, delivery: Delivery, now: Instant) -> Result<()> {
         let index = delivery.player_index;
+        let Some(delivery) = self.advance_move(delivery, now)? else { return Ok(()) };
         let PlayerSlot { player, link, .. } = &mut self.slots[index];
         let Some(link) = link.as_ref().filter(|link| link.id == delivery.link_id) else {
             return Ok(());
         };
-        let Some(text) = delivery.frame else {
-            self.handle_failure(index, now);
-            return Ok(());
+        let text = match delivery.event {
+            LinkEvent::Frame(text) => text,
+            LinkEvent::Opened => return Ok(()),
+            LinkEvent::Closed => {
+                self.handle_failure(index, now);
+                return Ok(());
+            }
         };
         let describe = || format!("cannot handle the frame {}", String::from_utf8_lossy(&text));
         let Some(frame) = GatewayFrame::decode(text.clone()).with_context(describe)? else {
             return Ok(());
         };
         self.gateways.record_frame(link, &frame, now);
+        if let GatewayFrame::Affinity(hint) = frame {
+            self.follow_hint(index, hint);
+            return Ok(());
+        }
         let mut follow_ups = Vec::new();
         player.handle_frame(frame, &mut self.recorder, &mut follow_ups).with_context(describe)?;
         for follow_up in follow_ups {
@@ -258,15 +272,16 @@ impl PlayerGroup {
 
     fn connect(&mut self, index: usize) {
         let link = self.gateways.open_link(index, &mut self.generator);
-        link.send_frame(self.slots[index].player.start_connection());
-        self.slots[index].link = Some(link);
+        let slot = &mut self.slots[index];
+        link.send_frame(slot.player.start_connection());
+        (slot.link, slot.pending_move) = (Some(link), None);
     }
 
     fn disconnect(&mut self, index: usize, max_delay: Duration) {
         let connect_at = self.draw_deadline(max_delay);
         let slot = &mut self.slots[index];
         slot.player.handle_disconnect();
-        (slot.link, slot.connect_at) = (None, connect_at);
+        (slot.link, slot.pending_move, slot.connect_at) = (None, None, connect_at);
     }
 
     /// Logs players in and out, and moves them off silent gateways.
@@ -275,13 +290,13 @@ impl PlayerGroup {
         let mut gateway_actions = self.gateways.assess_gateways(links, now);
         let (online_count, mut synced_count) = (self.get_online_count(), 0);
         for index in 0..self.slots.len() {
-            let PlayerSlot { player, link, connect_at } = &mut self.slots[index];
+            let PlayerSlot { player, link, pending_move, connect_at } = &mut self.slots[index];
             synced_count += u32::from(player.is_synced());
             let is_idle = player.get_unfinished_count() == 0;
             match link {
                 _ if index >= online_count && is_idle && player.pending_reconnects_s.is_empty() => {
                     player.log_out();
-                    *link = None;
+                    (*link, *pending_move) = (None, None);
                 }
                 None if *connect_at <= now => self.connect(index),
                 None => {}

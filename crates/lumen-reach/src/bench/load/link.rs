@@ -11,8 +11,8 @@ use rand::{Rng, RngExt};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinHandle;
 use tokio_tungstenite::tungstenite::Message;
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use worldcut_client::protocol::GatewayFrame;
+use worldcut_client::protocol::{AffinityHint, GatewayFrame};
+use worldcut_client::tcp::connect_websocket;
 use worldcut_core::ids::NodeId;
 
 /// The library's default of 128 KiB would be cleared before every read of every connection.
@@ -27,11 +27,17 @@ const MAJORITY_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const AVOID_AFTER_SILENCE: Duration = Duration::from_secs(10);
 const AVOID_AFTER_CLOSE: Duration = Duration::from_secs(1);
 
-/// A frame from a connection, or `None` when it has closed.
+pub enum LinkEvent {
+    /// The WebSocket handshake has succeeded.
+    Opened,
+    Frame(Bytes),
+    Closed,
+}
+
 pub struct Delivery {
     pub player_index: usize,
     pub link_id: u64,
-    pub frame: Option<Bytes>,
+    pub event: LinkEvent,
 }
 
 /// One connection. Dropping it closes the socket.
@@ -101,18 +107,29 @@ impl Gateways {
         let usable = indices.clone().filter(|index| self.gateways[*index].avoided_until <= now);
         let usable = usable.choose(generator);
         let gateway_index = usable.unwrap_or_else(|| generator.random_range(indices));
+        self.connect_gateway(player_index, gateway_index)
+    }
+
+    /// Connects to the gateway of `hint`, unless it is unknown or has failed recently.
+    pub fn open_hinted_link(&mut self, player_index: usize, hint: &AffinityHint) -> Option<Link> {
+        let index = self.gateways.iter().position(|gateway| hint.matches_url(&gateway.url))?;
+        let is_usable = self.gateways[index].avoided_until <= Instant::now();
+        is_usable.then(|| self.connect_gateway(player_index, index))
+    }
+
+    fn connect_gateway(&mut self, player_index: usize, gateway_index: usize) -> Link {
         let Gateway { url, handshakes, .. } = &self.gateways[gateway_index];
         let (url, handshakes, inbox) = (url.clone(), handshakes.clone(), self.inbox.clone());
         self.link_count += 1;
         let link_id = self.link_count;
         let (outbox, frames) = mpsc::channel(MAX_QUEUED_FRAMES);
         let task = tokio::spawn(async move {
-            let deliver = |frame| inbox.send(Delivery { player_index, link_id, frame });
+            let deliver = |event| inbox.send(Delivery { player_index, link_id, event });
             // Every failure has the same remedy: another connection.
-            _ = exchange_frames(&url, &handshakes, frames, |frame| deliver(Some(frame))).await;
-            _ = deliver(None).await;
+            _ = exchange_frames(&url, &handshakes, frames, deliver).await;
+            _ = deliver(LinkEvent::Closed).await;
         });
-        Link { id: link_id, gateway_index, opened_at: now, outbox, task }
+        Link { id: link_id, gateway_index, opened_at: Instant::now(), outbox, task }
     }
 
     pub fn get_node(&self, link: &Link) -> NodeId {
@@ -168,17 +185,16 @@ async fn exchange_frames<F: Future>(
     url: &str,
     handshakes: &Semaphore,
     mut frames: mpsc::Receiver<String>,
-    deliver: impl Fn(Bytes) -> F,
+    deliver: impl Fn(LinkEvent) -> F,
 ) -> Result<()> {
-    let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
     let permit = handshakes.acquire().await?;
-    let (mut socket, _) =
-        tokio_tungstenite::connect_async_with_config(url, Some(config), true).await?;
+    let mut socket = connect_websocket(url, READ_BUFFER_BYTES, None).await?;
     drop(permit);
+    deliver(LinkEvent::Opened).await;
     loop {
         tokio::select! {
             message = socket.next() => match message.transpose()? {
-                Some(Message::Text(text)) => drop(deliver(text.into()).await),
+                Some(Message::Text(text)) => drop(deliver(LinkEvent::Frame(text.into())).await),
                 Some(_) => {}
                 None => return Ok(()),
             },

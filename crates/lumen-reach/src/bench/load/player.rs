@@ -6,7 +6,7 @@ use std::hash::BuildHasher;
 use anyhow::Result;
 
 use foldhash::quality::FixedState;
-use worldcut_client::protocol::{ClientFrame, GatewayFrame, ResultFrame};
+use worldcut_client::protocol::{AffinityHint, ClientFrame, GatewayFrame, ResultFrame};
 use worldcut_client::{ActionId, ActionResult, ErrorCode, Event, Json, Outcome, Session};
 use worldcut_core::ids::{Epoch, Generation, ObjectId};
 use worldcut_core::topology::WorldMap;
@@ -89,7 +89,8 @@ pub struct Player {
 }
 
 impl Player {
-    pub fn new(character: Character, session: Session, map: WorldMap) -> Self {
+    pub fn new(character: Character, mut session: Session, map: WorldMap) -> Self {
+        session.enable_affinity();
         Self {
             character,
             sync_count: 0,
@@ -134,6 +135,14 @@ impl Player {
         self.session.start_connection().encode()
     }
 
+    pub fn start_move(&mut self, hint: &AffinityHint) -> String {
+        self.session.start_move(hint).encode()
+    }
+
+    pub fn cancel_move(&mut self) {
+        self.session.cancel_move();
+    }
+
     pub fn handle_disconnect(&mut self) {
         self.session.handle_disconnect();
     }
@@ -147,8 +156,16 @@ impl Player {
         self.backlog.push_back(request);
     }
 
-    /// Submits the next queued request, and returns its frame.
+    /// Returns the frame of an action that a move overtook, or else of the next queued request.
     pub fn poll_frame(&mut self, recorder: &Recorder) -> Option<String> {
+        let frame = self.session.poll_frame().or_else(|| self.submit_request(recorder))?;
+        if let ClientFrame::Action(action) = &frame {
+            self.checker.observe_submission(action.seq);
+        }
+        Some(frame.encode())
+    }
+
+    fn submit_request(&mut self, recorder: &Recorder) -> Option<ClientFrame> {
         let has_room = self.session.get_unfinished_count() < MAX_UNFINISHED_ACTIONS;
         let generation = self.generation.filter(|_| has_room && self.is_synced())?;
         let request = self.backlog.pop_front()?;
@@ -156,11 +173,7 @@ impl Player {
         let (floor, sent_s) = (recorder.get_newest_durable(), recorder.time_s);
         let submission = Submission { request, generation, floor, sent_s, result: None };
         self.submissions.insert(self.session.submit_action(action), submission);
-        let frame = self.session.poll_frame()?;
-        if let ClientFrame::Action(action) = &frame {
-            self.checker.observe_submission(action.seq);
-        }
-        Some(frame.encode())
+        self.session.poll_frame()
     }
 
     pub fn handle_frame(

@@ -1,0 +1,50 @@
+//! TCP options for connections that carry few, small packets.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream};
+
+/// No later packet reveals the loss of a single one, so it waits for this timeout. The kernel's
+/// default is 200 ms.
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
+
+/// Linux's number of the option, which `libc` and `socket2` do not have.
+const TCP_RTO_MIN_US: i32 = 45;
+
+pub type WebSocket = WebSocketStream<MaybeTlsStream<TcpStream>>;
+
+/// Opens a WebSocket to the gateway at `url`, with a short retransmission timeout.
+pub async fn connect_websocket(
+    url: &str,
+    read_buffer_bytes: usize,
+    connector: Option<Connector>,
+) -> io::Result<WebSocket> {
+    let config = WebSocketConfig::default().read_buffer_size(read_buffer_bytes);
+    let connect = tokio_tungstenite::connect_async_tls_with_config;
+    let (socket, _) =
+        connect(url, Some(config), true, connector).await.map_err(io::Error::other)?;
+    shorten_retransmission_timeout(socket.get_ref().get_ref());
+    Ok(socket)
+}
+
+/// Has an effect only on Linux 6.15 and later.
+pub fn shorten_retransmission_timeout(socket: &TcpStream) {
+    set_duration_option(socket, TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT);
+}
+
+#[cfg(target_os = "linux")]
+fn set_duration_option(socket: &TcpStream, option: i32, duration: Duration) {
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(socket);
+    let microseconds = duration.as_micros() as libc::c_int;
+    let value = std::ptr::from_ref(&microseconds).cast();
+    let length = size_of_val(&microseconds) as libc::socklen_t;
+    // SAFETY: `socket` keeps the descriptor open, and `value` points to `length` readable bytes.
+    #[expect(unsafe_code, reason = "socket2 does not have these options")]
+    let _result = unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, option, value, length) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_duration_option(_: &TcpStream, _: i32, _: Duration) {}
