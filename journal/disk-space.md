@@ -21,7 +21,7 @@ Three machines had a 96 MiB tmpfs each, for a 5 MB world that was rewritten at 5
 | Reserves, and removal of snapshots by free space | Stalled at 93 MB, and resumed after the runbook's remedies. |
 | No wait for an earlier leader's read leases | Still stalled. |
 | Merging the layers of released snapshots at once, in plans that fit the free space | Stalled at 33 s, resumed by itself at 47 s, and then mostly stalled. |
-| Removal as often as the period, if that is under 30 s | No stall in 57 s. A second run of 32 s peaked at 83 MB. |
+| Removal as often as the period, if that is under 30 s | No stall in 71 s. A second run of 32 s peaked at 83 MB. |
 
 ## Wrong guesses
 
