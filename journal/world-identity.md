@@ -22,5 +22,5 @@ it adopts another. The first log line told the peer to replace its directory, an
 ## The checker's overlapping faults
 
 On the binary of `0d98a56`, with one run each, the new scenarios caught the durable actions that `manager recover` loses, the events that an
-undone restore drops, and the foreign directory. They missed the wrong `restored` after a redo and the backup that joins two histories.
-The second needs a return to old disks everywhere, which loses durable actions by definition, so the checker's model cannot judge it.
+undone restore drops, and the foreign directory. They caught the wrong `restored` after a redo only once the check kept a client's results across restores.
+They miss the backup that joins two histories: that needs a return to old disks everywhere, which loses durable actions by definition, so the checker's model cannot judge it.

@@ -233,6 +233,12 @@ def miss_restores(run: Run, snapshot_ids: list[int], restored: int) -> None:
     run.insert_events("settled", *events, sync)
 
 
+def redo_after_seen_undo(run: Run) -> None:
+    """B reconnects after the undoing, so its theft stands until the restore is redone."""
+    miss_restores(run, [8, 10], restored=10)
+    run.events["inserted 2"] = receive_sync(2, 4, 1, restored=8)
+
+
 def publish_events(run: Run, *deliveries: list[Json], acknowledged: str | None = None) -> None:
     """A publishes the numbers 1 and 2 in epochs 8 and 9. B reads each of `deliveries`."""
     events = []
@@ -310,6 +316,7 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("gives a wrong outcome", lambda run: run.edit_frame("restored B", restored=3)),
     ("gives a wrong outcome", lambda run: miss_restores(run, [8], restored=7)),
     ("gives a wrong outcome", lambda run: miss_restores(run, [8, 10], restored=10)),
+    ("gives a wrong outcome", redo_after_seen_undo),
     ("precedes `sync`", lambda run: run.remove_events("sync A")),
     ("names another actor", lambda run: run.edit_frame("sync A", actor="B")),
     ("a frame has the wrong shape", lambda run: run.edit_frame("sync A", actor=7)),

@@ -74,6 +74,8 @@ class SessionReplay:
     actions: dict[int, Action] = field(default_factory=dict)
     # The seqs with a `result` since the last `sync`.
     answered_seqs: set[int] = field(default_factory=set)
+    # The epochs of the durable results that no `sync` has revoked.
+    durable_epochs: set[int] = field(default_factory=set)
 
     def handle_action(self, frame: Json, time: float) -> None:
         if (frame["generation"], frame["seq"]) != (self.generation, self.next_seq):
@@ -133,14 +135,11 @@ class SessionReplay:
         branch = self.tree.find_by_generation(sync["generation"])
         if branch == self.tree.find_by_generation(self.generation) and "restored" not in sync:
             return
-        wrong = [
-            str(action)
-            for action in self.actions.values()
-            if action.outcome == "durable" and action.result
-            if (action.result["epoch"] <= sync.get("restored", math.inf))
-            != self.tree.contains_epoch(branch, action.result["epoch"])
-        ]
-        self.report.require(not wrong, "P5", f"{subject} gives a wrong outcome to {wrong[:1]}")
+        claimed = {e for e in self.durable_epochs if e <= sync.get("restored", math.inf)}
+        expected = {e for e in self.durable_epochs if self.tree.contains_epoch(branch, e)}
+        description = f"{subject} gives a wrong outcome to epochs {sorted(claimed ^ expected)[:5]}"
+        self.report.require(claimed == expected, "P5", description)
+        self.durable_epochs = claimed
 
     def _mark_lost(self, action: Action, generation: int, time: float) -> None:
         require = self.report.require
@@ -187,6 +186,7 @@ class SessionReplay:
         )
         if action.outcome == "open":
             action.outcome, action.outcome_time = "durable", time
+            self.durable_epochs.add(snapshot_id)
 
 
 def replay_sessions(events: list[Json], tree: BranchTree, report: Report) -> list[Action]:
