@@ -1,6 +1,9 @@
 //! Recoveries and forks: no durable action is lost unless an operator has chosen that.
 
+use std::net::TcpListener;
+
 use serde_json::Value;
+use worldcut::cluster::Cluster;
 
 use crate::support::{TestCluster, copy_directory, wait_until};
 
@@ -40,6 +43,23 @@ fn a_recovery_without_enough_stores_changes_nothing() {
     let (cluster, payee) = start_outdated_machine();
     cluster.expect_error("manager recover", "may be only on store-0, store-1");
     cluster.run_command("up --detach --no-restart");
+    assert_eq!(cluster.get_gold_gain(&payee), 4);
+}
+
+#[test]
+fn a_recovery_changes_nothing_if_the_quorum_returns_while_it_waits_for_stores() {
+    let (cluster, payee) = start_outdated_machine();
+    let topology = Cluster::open(cluster.get_directory()).unwrap().get_topology();
+    let port = topology.nodes[&"store-0".parse().unwrap()].port;
+    std::thread::scope(|scope| {
+        // Without a leader only the command dials a store, once it has found no quorum.
+        let listener = TcpListener::bind(("127.0.0.1", port)).unwrap();
+        listener.set_nonblocking(true).unwrap();
+        scope.spawn(|| cluster.expect_error("manager recover", "nothing was changed"));
+        wait_until(|| listener.accept().is_ok());
+        drop(listener);
+        cluster.run_command("up --detach --no-restart");
+    });
     assert_eq!(cluster.get_gold_gain(&payee), 4);
 }
 

@@ -98,6 +98,10 @@ fn get_state(observed: &Observations, recovery: &Recovery, catalog: &Catalog) ->
     });
     match find_blockage(observed, recovery, catalog) {
         Some(reason) => ClusterState::Blocked { reason },
+        // Its generation and newest snapshot may be older than the world's.
+        None if catalog.is_recovered => ClusterState::Blocked {
+            reason: "`manager recover` waits for nodes, to rebuild the catalog".into(),
+        },
         None if is_running && observed.is_authoritative(catalog) => ClusterState::Running,
         None if catalog.highest_epoch == 0 => ClusterState::Starting,
         None => ClusterState::Recovering,

@@ -25,12 +25,8 @@ impl Cluster {
         survivors: &[NodeId],
         choice: Option<RecoveryChoice>,
     ) -> Result<()> {
-        match admin.with_timeout(QUORUM_PROBE_TIMEOUT).get_status().await {
-            Ok(status) if status.is_recovery_pending => {}
-            Ok(status) if !status.is_catalog_stale => {
-                bail!("the managers have a quorum, led by {}; nothing was changed", status.leader)
-            }
-            _ => self.force_quorum(admin, survivors.to_vec(), choice).await?,
+        if needs_forced_quorum(admin).await? {
+            self.force_quorum(admin, survivors.to_vec(), choice).await?;
         }
         match choice {
             Some(choice) => admin.finish_recovery(choice).await,
@@ -67,27 +63,46 @@ impl Cluster {
                 "the data directory of {manager} belongs to another world; nothing was changed"
             );
         }
-        self.wait_for_stores(admin, choice).await?;
+        // The machines of late stores may have brought their managers back too.
+        let has_waited = self.wait_for_stores(admin, choice).await?;
+        if has_waited && !needs_forced_quorum(admin).await? {
+            return Ok(());
+        }
         self.stop_nodes(&managers)?;
         let names: Vec<_> = survivors.iter().map(NodeId::to_string).collect();
         self.start_nodes_with(&local, &[format!("--forced-voters={}", names.join(","))])
     }
 
+    /// Returns whether the stores that answered the first poll did not suffice.
     async fn wait_for_stores(
         &self,
         admin: &AdminClient,
         choice: Option<RecoveryChoice>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (topology, settings) = (self.get_topology(), self.config.get_settings());
         let (start, mut statuses) = (Instant::now(), BTreeMap::new());
+        let mut has_waited = false;
         loop {
             let stores = topology.list_nodes(Role::Store);
             let missing = Vec::from_iter(stores.filter(|store| !statuses.contains_key(store)));
             statuses.extend(admin.poll_stores(&missing).await);
             let result = check_recovery(&topology, settings, &statuses, choice);
             if result.is_ok() || missing.is_empty() || start.elapsed() > STORE_TIMEOUT {
-                return result.map_err(|reason| anyhow!("nothing was changed: {reason}"));
+                result.map_err(|reason| anyhow!("nothing was changed: {reason}"))?;
+                return Ok(has_waited);
             }
+            has_waited = true;
         }
+    }
+}
+
+/// Returns false if a recovery has already forced a quorum, and fails if an intact one exists.
+async fn needs_forced_quorum(admin: &AdminClient) -> Result<bool> {
+    match admin.with_timeout(QUORUM_PROBE_TIMEOUT).get_status().await {
+        Ok(status) if status.is_recovery_pending => Ok(false),
+        Ok(status) if !status.is_catalog_stale => {
+            bail!("the managers have a quorum, led by {}; nothing was changed", status.leader)
+        }
+        _ => Ok(true),
     }
 }
