@@ -36,10 +36,62 @@ then produced two leaders of one term. With three voters every peer must reply, 
 | Wait for every peer's reply | Not built. One dead and one restarted manager would block five voters as they do three. |
 | Let votes expire, and make a restart wait that long | Not built. Safety would depend on clocks, and an election on slow disks takes seconds. |
 | Votes carry the restarts that each voter has seen | Not built. That set must itself survive restarts, and needs a bound. |
-| The candidate waits for a majority of votes, then asks each voter again, and counts only those that remember | **Chosen.** One more round trip and no write, with five voters only. |
+| The candidate waits for a majority of votes, then asks each voter again, and counts only those that remember | **Chosen.** One more round trip and no write, from four voters up. |
 
 A voter that confirms does so when a majority has the term, so its later restart hears the term from one of
 them. The argument assumes that only one voter loses its disk during one election.
+
+## Restarting without a voter
+
+At `0d98a56` a restarted manager needed the leader or every voter, and the default was three voters. That was safe, but two
+ordinary failures blocked the world until `manager recover`: a machine's loss with a crash of the leader a second later,
+and a site power failure from which one manager's machine did not return.
+
+| Option | Verdict |
+|---|---|
+| Start cold from a majority | Not built. It shares one voter with the majority that committed an entry, and that one may have the stale disk. |
+| Let the stores vouch for a majority's catalog | Not built. They learn of a completion after clients may have, and never of some entries. |
+| `n - majority + 2` replies | Shares two voters with any majority, but is not enough. A paused leader holds the stale voter's forgotten acknowledgement, and commits with one more. It remains as the defect `SkipTermFence`, with which the simulator loses a committed rollback. |
+| The same, after that many have synced a higher term | **Chosen.** One write on each voter, and only when a voter is missing and no leader replies. |
+
+The fence has no timer. A reply says whether its sender hears a leader, and while one does, the restarted manager waits.
+So a manager that merely cannot reach the leader deposes nobody.
+
+Two cases use less than the rule allows. An empty log's voters are only a guess from the topology, so it needs all of them.
+An empty disk is known to be stale, so a second one does not count toward the quorum.
+
+### How many voters
+
+| Machines | Option | Verdict |
+|---|---|---|
+| 4 | Three voters and a standby | A restart needs all three, so both failures above still block. |
+| 4 | Four voters | **Chosen.** Both resume. A commit needs three disks, and a partition into two and two blocks both sides, where one side used to continue. |
+| 5 or more | Five voters | **Chosen.** |
+
+With three machines, one lost and a cold start, two disks remain and either may be stale. That still needs `manager recover`.
+
+Demotion down to three has a price, which seed 49 of the first 400 with `--machine-losses` showed. A partition had two of five
+voters demoted, one of the other three was destroyed, and the site lost power. Four managers returned and stayed blocked, although five
+unchanged voters would have resumed. Stopping at four would instead block a running world at its next loss. The rule stays, and
+the simulator now starts its random faults at the loss instead of before it.
+
+### Replenishing standbys
+
+| Option | Verdict |
+|---|---|
+| A manager on every machine | Not built. 250 idle processes and listeners, and an existing world would still need them added. |
+| Each supervisor polls `status` and volunteers | Not built. Every host would poll the leader, and the simulator would not run the rule. |
+| The leader adds one to the placement's topology | **Chosen.** Only the choice of ports is outside the state machine. |
+
+It reacts to a lost machine, not to a lost manager. Otherwise a manager that cannot start, such as one without its
+TLS key, would be added to one machine after another.
+
+### When the old voters stop mattering
+
+The checkpoint that drops the old voters used to be taken at the membership change itself. `raft` applies a change only once
+it is committed, so a candidate that has not heard of the commit can still win among the old voters. Three of five old voters share only
+one with three of four new ones. That did no harm while a restart needed every voter. The checkpoint now follows the next
+committed proposal, which such a candidate lacks. This came from reasoning; no seed has shown it.
 
 ## Other decisions
 
@@ -49,8 +101,8 @@ them. The argument assumes that only one voter loses its disk during one electio
 - **Entries apply at the commit index.** The library waits for the local disk as well, which would put the
   leader's slow disk on every action's path. With 500 ms added to the leader's `fsync`, the next `durable`
   came after 88 ms.
-- **Demote, then promote.** Promoting the standby first gives four voters with one dead, where any restart
-  blocks. Two live voters survive a restart of either.
+- **Demote, then promote.** A dead voter uses up the one absence that a restart tolerates, so it goes first.
+  Two live voters survive a restart of either.
 - **Tickets use ReadIndex**, since a deposed leader's ticket would carry an old epoch.
 
 ## What went wrong

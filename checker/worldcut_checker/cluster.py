@@ -18,7 +18,6 @@ from .history import History, Json, get_export_path
 WORKLOAD_PATH = Path(__file__).parent.parent / "workload.toml"
 # The liveness bound of every command and every recovery. It is not a speed target.
 TIMEOUT_S = 60.0
-DEFAULT_VOTER_COUNT = 3
 
 
 class RunError(Exception):
@@ -120,7 +119,7 @@ class Cluster:
 
     def read_voter_count(self) -> int:
         settings = tomllib.loads((self.directory / "worldcut.toml").read_text())
-        return int(settings.get("manager", {}).get("voter_count", DEFAULT_VOTER_COUNT))
+        return int(settings["manager"]["voter_count"])
 
     def fetch_http_status(self, url: str, headers: Mapping[str, str] | None = None) -> int:
         handlers = (ProxyHandler({}), HTTPSHandler(context=self.tls_context))

@@ -88,8 +88,8 @@ define_section!(ServerSettings {
 define_section!(ManagerSettings {
     /// Whether the manager moves shards and splits zones to even out the servers' load.
     balance: bool = true,
-    /// The number of managers that vote: 3, or 5 to outlast two simultaneous failures.
-    voter_count: usize = 3,
+    /// The number of managers that vote. See [`ManagerSettings::get_voter_count`].
+    voter_count: Option<usize> = None,
     /// The bytes of Raft entries above which a manager compacts its log, if they also exceed the
     /// size of its catalog.
     max_log_bytes: usize = 128 << 10,
@@ -102,6 +102,13 @@ define_section!(ManagerSettings {
     /// encrypted or trusted (`journal/monitoring.md`).
     allow_plain_http: bool = false,
 });
+
+impl ManagerSettings {
+    /// Returns `voter_count`, or by default one voter for each machine, within [`VOTER_COUNTS`].
+    pub fn get_voter_count(&self, machine_count: usize) -> usize {
+        self.voter_count.unwrap_or(machine_count.clamp(*VOTER_COUNTS.start(), *VOTER_COUNTS.end()))
+    }
+}
 
 define_section!(RetentionSettings {
     /// The time between two retained snapshots.

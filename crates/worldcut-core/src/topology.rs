@@ -5,6 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{NodeId, Role, ShardId};
+use crate::settings::ManagerSettings;
+
+/// The managers that a cluster with enough machines runs beside its voters.
+pub const STANDBY_COUNT: usize = 1;
 
 /// A failure domain. Its name is `machine-{index}`.
 pub type MachineIndex = u32;
@@ -40,21 +44,22 @@ pub struct Topology {
 
 impl Topology {
     /// Lays out a new cluster. Server `k` runs on machine `k % machines.len()`, and every machine
-    /// has a store and a gateway. There are three voting managers, and a standby if a fourth
-    /// machine exists. `allocate_port` returns an unused port of the given machine.
+    /// has a store and a gateway. There is the default number of voting managers, and a standby if
+    /// a further machine exists. `allocate_port` returns an unused port of the given machine.
     pub fn new(
         machines: Vec<Machine>,
         map: WorldMap,
         allocate_port: impl FnMut(MachineIndex) -> u16,
     ) -> Self {
-        Self::with_voter_count(machines, map, 3, allocate_port)
+        let voter_count = ManagerSettings::default().get_voter_count(machines.len());
+        Self::with_voter_count(machines, map, voter_count, allocate_port)
     }
 
     /// Like [`Topology::new`], with `voter_count` voting managers.
     pub fn with_voter_count(
         machines: Vec<Machine>,
         map: WorldMap,
-        voter_count: u32,
+        voter_count: usize,
         mut allocate_port: impl FnMut(MachineIndex) -> u16,
     ) -> Self {
         let machine_count = machines.len() as u32;
@@ -62,7 +67,7 @@ impl Topology {
         let manager_machines = order_by_rack(&machines);
         let mut nodes = BTreeMap::new();
         for (role, count) in [
-            (Role::Manager, machine_count.clamp(voter_count, voter_count + 1)),
+            (Role::Manager, machines.len().clamp(voter_count, voter_count + STANDBY_COUNT) as u32),
             (Role::Gateway, machine_count),
             (Role::Store, machine_count),
             (Role::Server, map.get_initial_server_count()),

@@ -18,6 +18,7 @@ use worldcut_core::server::Server;
 use worldcut_core::store::Store;
 use worldcut_core::topology::Topology;
 
+use crate::faults::SequentialAllocator;
 use crate::game;
 use crate::network::Network;
 use crate::plan::Plan;
@@ -378,6 +379,10 @@ impl Cluster {
                     unix_time_ms: self.random.draw_between(0, 10_000) + now.as_millis() as u64,
                     forced_voters: None,
                     origin: None,
+                    node_allocator: self
+                        .plan
+                        .has_machine_losses
+                        .then(|| Arc::new(SequentialAllocator) as _),
                 };
                 build_program(Manager::open(config, disk.clone(), options)?)
             }

@@ -24,14 +24,18 @@ struct Arguments {
     /// Injects only these kinds of faults, instead of the mix that each seed chooses.
     #[arg(long, global = true, value_delimiter = ',')]
     faults: Option<Vec<FaultKind>>,
+    /// Loses machines for good until three remain, with cold starts and stale disks in between.
+    #[arg(long, global = true)]
+    machine_losses: bool,
 }
 
 impl Arguments {
     fn build_plan(&self, seed: u64) -> Plan {
-        match &self.faults {
+        let plan = match &self.faults {
             Some(kinds) => Plan::from_seed(seed).with_faults(kinds),
             None => Plan::from_seed(seed),
-        }
+        };
+        if self.machine_losses { plan.with_machine_losses() } else { plan }
     }
 }
 

@@ -41,6 +41,8 @@ pub struct Plan {
     pub has_early_faults: bool,
     /// Whether a machine is lost for good, once the cluster has recovered from the other faults.
     pub loses_a_machine: bool,
+    /// See [`Self::with_machine_losses`]. Only then does the leader add standbys.
+    pub has_machine_losses: bool,
     /// After the first load has finished, zones are split and merged under more load and faults.
     pub has_splits: bool,
     /// Whether the trace hash covers the contents of messages, which costs their encoding.
@@ -75,6 +77,7 @@ impl Plan {
             fault_weights: Vec::new(),
             has_early_faults: false,
             loses_a_machine: false,
+            has_machine_losses: false,
             has_splits: false,
             hashes_messages: false,
         }
@@ -110,6 +113,7 @@ impl Plan {
             fault_weights: draw_weights(&FaultKind::ALL, 0.4, random),
             has_early_faults: random.draw_bool(0.1),
             loses_a_machine: random.draw_bool(0.05),
+            has_machine_losses: false,
             has_splits: random.draw_bool(0.05),
             hashes_messages: false,
         }
@@ -153,7 +157,7 @@ impl Plan {
         Topology::with_voter_count(
             machines,
             self.get_map(),
-            self.settings.manager.voter_count as u32,
+            self.settings.manager.get_voter_count(self.machine_count as usize),
             |_| 0,
         )
     }
@@ -190,7 +194,7 @@ fn draw_settings(random: &mut Random) -> Settings {
     settings.server.max_queue_bytes = random.choose_one(&[64 << 20, 64 << 20, 1_000]);
     settings.server.max_journal_bytes = random.choose_one(&[1 << 30, 1 << 30, 20_000]);
     settings.manager.balance = random.draw_bool(0.5);
-    settings.manager.voter_count = if random.draw_bool(0.1) { 5 } else { 3 };
+    settings.manager.voter_count = Some(if random.draw_bool(0.1) { 5 } else { 3 });
     settings.manager.max_log_bytes = random.choose_one(&[500, 128 << 10]);
     settings.retention.period_s = random.choose_one(&[1, 300]);
     settings.store.segment_bytes = random.choose_one(&[2_000, 20_000, 64 << 20]);

@@ -14,6 +14,7 @@ pub(crate) enum Stream {
     Faults,
     Clients,
     Workload,
+    MachineLosses,
 }
 
 pub(crate) struct Random(Pcg64Mcg);

@@ -111,6 +111,9 @@ impl Simulation {
         for _ in 0..if self.plan.has_splits { SPLIT_CHANGE_COUNT } else { 0 } {
             statistics = self.change_split()?;
         }
+        if self.plan.has_machine_losses {
+            return self.lose_machines();
+        }
         let machine = self.faults.choose_expendable_machine(&self.cluster.topology);
         match machine.filter(|_| self.plan.loses_a_machine) {
             Some(nodes) => self.lose_machine(nodes),
@@ -154,7 +157,7 @@ impl Simulation {
         self.cluster.queue.schedule_event(self.get_time(), Event::ActionTimer);
     }
 
-    fn start_faults(&mut self) {
+    pub(crate) fn start_faults(&mut self) {
         self.has_faults = true;
         self.faults.handle_timer(&mut self.cluster);
     }
@@ -418,6 +421,9 @@ impl Simulation {
             self.send_admin_request(AdminRequest::GetStatus);
         }
         self.cluster.may_create_world = self.checker.catalog.get_newest_epoch() == 0;
+        if let Message::Placement(placement) = &message {
+            self.start_added_managers(&placement.topology);
+        }
         self.faults.observe_send([from, to], &message, &mut self.cluster);
         match self.filter.as_mut().is_some_and(|filter| filter(from, to, &message)) {
             true => self.held_messages.push((from, to, message)),

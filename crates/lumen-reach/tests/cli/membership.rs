@@ -4,6 +4,8 @@ use std::process::Stdio;
 
 use serde_json::Value;
 
+use worldcut::cluster::Cluster;
+
 use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success, wait_until};
 
 #[test]
@@ -35,6 +37,29 @@ fn machines_are_added_replaced_and_removed_without_a_rollback() {
     cluster.run_command("up --detach");
     let is_removed = |machine| ["machine-0", "machine-1"].iter().any(|name| machine == name);
     assert!(cluster.list_nodes().iter().all(|node| !is_removed(&node["machine"])));
+    assert_eq!(cluster.get_gold_gain(&payee), 3);
+}
+
+#[test]
+fn a_cluster_with_three_voters_reaches_five_and_then_starts_without_a_machine() {
+    let cluster = TestCluster::start("--set cluster.machines=5 --set manager.voter_count=3");
+    let [payer, payee] = cluster.find_characters();
+    cluster.run_command("down");
+    let generation =
+        cluster.run_json("up --detach --set manager.voter_count=5")["generation"].take();
+    wait_until(|| cluster.list_nodes().iter().filter(|node| node["voter"] == true).count() == 5);
+    cluster.connect_player(&payer).pay_durably(&payee, 3);
+    assert_eq!(cluster.run_json("status")["generation"], generation);
+
+    cluster.run_command("up --detach --no-restart");
+    let nodes = cluster.list_nodes();
+    cluster.kill_nodes(|_| true);
+    let survivors = nodes.iter().filter(|node| node["machine"] != "machine-0");
+    let survivors = survivors.map(|node| node["name"].as_str().unwrap().parse().unwrap());
+    let directory = Cluster::open(cluster.get_directory()).unwrap();
+    let directory = directory.with_executable(env!("CARGO_BIN_EXE_worldcut"));
+    directory.start_nodes(&Vec::from_iter(survivors)).unwrap();
+    wait_until(|| cluster.run_json("status")["state"] == "running");
     assert_eq!(cluster.get_gold_gain(&payee), 3);
 }
 

@@ -24,6 +24,7 @@ use crate::node::Effects;
 use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
 use crate::quarantine::HandlerId;
+use crate::settings::{ManagerSettings, VOTER_COUNTS};
 use crate::split::MAX_CELL_COUNT;
 use crate::topology::Topology;
 
@@ -393,7 +394,7 @@ impl<'a> Evaluator<'a> {
             target if current != expected && target.as_ref() != Some(expected) => {
                 return Err("the topology has changed since it was read; try again".into());
             }
-            _ => check_topology(current, topology, self.view.settings.manager.voter_count)?,
+            _ => check_topology(current, topology, &self.view.settings.manager)?,
         }
         let mut union = Topology::clone(current);
         union.machines.extend(topology.machines.clone());
@@ -405,7 +406,12 @@ impl<'a> Evaluator<'a> {
     }
 }
 
-fn check_topology(current: &Topology, new: &Topology, voter_count: usize) -> Result<(), String> {
+fn check_topology(
+    current: &Topology,
+    new: &Topology,
+    settings: &ManagerSettings,
+) -> Result<(), String> {
+    let voter_count = settings.voter_count.unwrap_or(*VOTER_COUNTS.start());
     if new.map != current.map {
         return Err("the world's map cannot change".into());
     }

@@ -18,7 +18,7 @@ const REPLICA_COUNT: usize = 3;
 
 /// A store is replaced after an outage of this many failure timeouts. Copying its data costs more
 /// than waiting for a restart.
-const REPLACEMENT_TIMEOUTS: u32 = 5;
+pub const REPLACEMENT_TIMEOUTS: u32 = 5;
 
 /// Makes one group for each machine: its store, and those of the next machines in rack order. So
 /// every store is in the same number of groups, and neighbors are in different racks.

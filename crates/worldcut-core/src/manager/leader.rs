@@ -18,6 +18,7 @@ use super::recovery::{self, Recovery};
 use super::retention::{self, Retention};
 use super::rounds::Rounds;
 use super::splitter::{self, Splitter};
+use super::standbys::Standbys;
 use super::tickets::Tickets;
 use super::{Event, ManagerOptions, reconstruction, status};
 use crate::ids::{Epoch, Generation, NodeId, Role};
@@ -89,6 +90,11 @@ impl Observations {
         self.rounds.as_ref().map_or(&self.config.topology, |rounds| &rounds.placement.topology)
     }
 
+    /// Returns the number of managers that should vote.
+    pub fn get_voter_count(&self) -> usize {
+        self.config.settings.manager.get_voter_count(self.get_topology().machines.len())
+    }
+
     /// Returns whether the leader may act on `catalog` as the newest one.
     pub fn is_authoritative(&self, catalog: &Catalog) -> bool {
         self.staleness.is_none() && !self.has_found_fork && !catalog.is_recovered
@@ -114,6 +120,7 @@ pub struct Leader {
     groups: GroupMaintenance,
     handoffs: Handoffs,
     splitter: Splitter,
+    standbys: Standbys,
     retention: Retention,
     admin: Admin,
     queries: Queries,
@@ -160,6 +167,7 @@ impl Leader {
             groups: GroupMaintenance::default(),
             handoffs: Handoffs::default(),
             splitter: Splitter::default(),
+            standbys: Standbys::default(),
             retention: Retention::default(),
             admin: Admin::default(),
             queries: Queries::default(),
@@ -486,7 +494,9 @@ impl Leader {
                     effects,
                 )
             })
-            .or_else(|| is_review_due.then(|| self.plan_maintenance(replica, effects)).flatten())
+            .or_else(|| {
+                is_review_due.then(|| self.plan_maintenance(now, replica, effects)).flatten()
+            })
             .or_else(|| self.plan_completion(&replica.catalog));
         if let Some(mut changes) = changes {
             self.identity.assign_world(self.observed.config.incarnation, &mut changes);
@@ -506,8 +516,7 @@ impl Leader {
         let managers = self.observed.get_topology().list_nodes(Role::Manager);
         let managers: BTreeSet<_> =
             managers.filter(|manager| !replica.catalog.is_departing(*manager)).collect();
-        let voter_count = self.observed.config.settings.manager.voter_count;
-        replica.update_membership(now, health, &managers, voter_count);
+        replica.update_membership(now, health, &managers, self.observed.get_voter_count());
     }
 
     fn plan_recovery(&mut self, now: Time, catalog: &Catalog) -> Option<Vec<Change>> {
@@ -526,6 +535,7 @@ impl Leader {
 
     fn plan_maintenance(
         &mut self,
+        now: Time,
         replica: &Replica,
         effects: &mut Effects<Event>,
     ) -> Option<Vec<Change>> {
@@ -544,6 +554,10 @@ impl Leader {
             .or_else(|| is_steady.then(|| self.handoffs.plan_changes(view, splitting)).flatten())
             .or_else(|| is_steady.then(|| admin::finish_rewrite(view)).flatten())
             .or_else(|| admin::finish_topology_change(view, &replica.list_members()))
+            .or_else(|| {
+                let allocator = self.options.node_allocator.as_deref().filter(|_| is_steady)?;
+                self.standbys.plan_changes(view, allocator, |peer| replica.is_in_contact(now, peer))
+            })
             .or_else(|| self.retention.plan_changes(view))
     }
 

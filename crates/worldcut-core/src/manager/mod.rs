@@ -17,6 +17,7 @@
 //! | `groups` | Chooses the stores that replicate each shard. |
 //! | `handoff`, `balancer` | Move shards between servers without a rollback. |
 //! | `splitter` | Divides crowded zones among shards, and merges them. |
+//! | `standbys` | Adds managers on healthy machines. |
 //! | `retention` | Chooses the snapshots to keep. |
 //! | `broadcast`, `tickets`, `admin`, `queries`, `status` | Talk to the other nodes and to tools. |
 
@@ -47,6 +48,7 @@ mod recovery;
 mod retention;
 mod rounds;
 mod splitter;
+mod standbys;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -63,6 +65,7 @@ pub use self::queries::compute_max_query_delay;
 pub use self::reconstruction::check_recovery;
 #[cfg(test)]
 pub(crate) use self::recovery::build_initial_placement;
+pub use self::standbys::NodeAllocator;
 use crate::disk::Disk;
 use crate::ids::{NodeId, Role};
 use crate::lineage::WorldId;
@@ -73,7 +76,7 @@ use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest};
 
 /// What a manager needs beside its [`NodeConfig`].
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct ManagerOptions {
     /// Whether an empty catalog means a new cluster. Otherwise it means lost state, and blocks.
     pub may_create_world: bool,
@@ -85,6 +88,8 @@ pub struct ManagerOptions {
     pub forced_voters: Option<BTreeSet<NodeId>>,
     /// The snapshot of another cluster that this one continues.
     pub origin: Option<Origin>,
+    /// Without it, the leader adds no standbys.
+    pub node_allocator: Option<Arc<dyn NodeAllocator>>,
     /// For `machine readdress`: the hosts of [`NodeConfig::topology`] replace the catalog's.
     pub has_new_hosts: bool,
 }

@@ -169,7 +169,7 @@ fn list_node_warnings(
     }
     let voter_count =
         voters.iter().filter(|voter| nodes.get(voter).is_some_and(|status| status.is_up)).count();
-    if voter_count < observed.config.settings.manager.voter_count {
+    if voter_count < observed.get_voter_count() {
         warnings.push(format!("only {voter_count} voting managers are in service"));
     }
     for (node, status) in nodes {

@@ -1,11 +1,13 @@
 //! Faults, and their effect on a simulation.
 
 mod generator;
+mod machine_losses;
 
 use std::time::Duration;
 
 pub(crate) use generator::FaultGenerator;
 pub use generator::FaultKind;
+pub(crate) use machine_losses::SequentialAllocator;
 use worldcut_core::disk::MemoryDisk;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::admin::AdminRequest;

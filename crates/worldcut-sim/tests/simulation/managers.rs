@@ -11,7 +11,6 @@ fn start_machines(machine_count: u32) -> Result<Simulation> {
     let (server_count, mean_action_gap) = (machine_count, milliseconds(200));
     let mut plan = Plan { machine_count, server_count, mean_action_gap, ..Plan::without_faults(1) };
     plan.has_views = false;
-    plan.settings.manager.voter_count = machine_count.min(5) as usize;
     let mut simulation = start_cluster(plan)?;
     simulation.inject_fault(Fault::BackUpDisks, Duration::ZERO);
     simulation.start_load();
@@ -64,6 +63,12 @@ fn a_cold_start_tolerates_a_lost_machine_and_a_stale_or_empty_disk() -> Result {
     Ok(())
 }
 
+#[test]
+fn the_world_outlasts_one_machine_loss_after_another() {
+    let total = run_seeds(0..10, |seed| Plan::from_seed(seed).with_machine_losses());
+    assert!(total.rollback_count >= 30, "{total:?}");
+}
+
 fn cut_links(simulation: &mut Simulation, sides: [&[NodeId]; 2], duration: Duration) {
     let [senders, receivers] = sides.map(Vec::from);
     let outage = Outage { senders, receivers, is_two_way: true, lane: None, is_buffered: false };
@@ -72,8 +77,7 @@ fn cut_links(simulation: &mut Simulation, sides: [&[NodeId]; 2], duration: Durat
 
 /// Of five voters, one acknowledges a rollback, forgets it, and restarts while the leader is
 /// paused. The leader then reaches one more voter, while the other three elect its successor.
-pub fn forget_an_acknowledgement_of_a_paused_leader(mut plan: Plan) -> Result {
-    plan.settings.manager.voter_count = 5;
+pub fn forget_an_acknowledgement_of_a_paused_leader(plan: Plan) -> Result {
     let mut simulation = start_cluster(Plan { machine_count: 5, ..plan })?;
     let (leader, followers) = get_voters(&mut simulation)?;
     let (late, stale, majority) = (followers[0], followers[3], &followers[1..]);

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 use worldcut_core::ids::MAX_SHARD_COUNT;
-use worldcut_core::settings::{HEARTBEAT_PERIOD, Settings};
+use worldcut_core::settings::{HEARTBEAT_PERIOD, Settings, VOTER_COUNTS};
 use worldcut_core::topology::WorldMap;
 
 use super::config_keys::normalize_keys;
@@ -123,11 +123,13 @@ impl Config {
             "failure.timeout_ms is {}; expected at least two of the leader's heartbeat periods, {min_timeout_ms}",
             settings.failure.timeout_ms
         );
-        let voter_count = settings.manager.voter_count;
-        ensure!(
-            matches!(voter_count, 3 | 5),
-            "manager.voter_count is {voter_count}; expected 3 or 5"
-        );
+        if let Some(voter_count) = settings.manager.voter_count {
+            let (min, max) = VOTER_COUNTS.into_inner();
+            ensure!(
+                VOTER_COUNTS.contains(&voter_count),
+                "manager.voter_count is {voter_count}; expected {min} to {max}"
+            );
+        }
         Ok(Self { table, shape, settings })
     }
 
@@ -270,7 +272,7 @@ mod tests {
             ("cluster.serverless_machines=2", "cluster.serverless_machines"),
             ("cluster.servers.count=1", "type integer"),
             ("failure.timeout_ms=0", "failure.timeout_ms"),
-            ("manager.voter_count=4", "manager.voter_count"),
+            ("manager.voter_count=6", "manager.voter_count"),
             ("event.1.at_s=1", "index below 1"),
             ("seed", "KEY=VALUE"),
         ] {

@@ -1,5 +1,6 @@
 //! Adds and removes nodes, and moves objects, while the world runs.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use tokio::time::{sleep, timeout};
 use worldcut_client::protocol::ErrorCode;
 use worldcut_client::{ActionResult, Client, ClientError, Outcome};
 use worldcut_core::ids::{Epoch, NodeId, ObjectId, Role, ShardId};
+use worldcut_core::manager::NodeAllocator;
 use worldcut_core::names::join_names;
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::session::Principal;
@@ -33,6 +35,17 @@ fn is_interruption(error: &anyhow::Error) -> bool {
     match error.downcast_ref() {
         Some(ClientError::Refused(refusal)) => refusal.code == ErrorCode::Replaced,
         _ => error.is::<SessionEnded>(),
+    }
+}
+
+impl NodeAllocator for Cluster {
+    fn add_node(
+        &self,
+        topology: &mut Topology,
+        role: Role,
+        machine: MachineIndex,
+    ) -> io::Result<NodeId> {
+        Ok(self.allocate_nodes(topology, machine, &[role]).map_err(io::Error::other)?[0])
     }
 }
 
@@ -95,8 +108,22 @@ impl Cluster {
         machine: MachineIndex,
         roles: &[Role],
     ) -> Result<Vec<NodeId>> {
+        let nodes = self.allocate_nodes(&mut topology, machine, roles)?;
+        let topology = Arc::new(topology);
+        admin.set_topology(self.get_topology(), topology.clone()).await?;
+        self.save_topology(topology)?;
+        Ok(nodes)
+    }
+
+    /// Adds to `topology` one node on `machine` for each of `roles`, with an unused name and ports.
+    fn allocate_nodes(
+        &self,
+        topology: &mut Topology,
+        machine: MachineIndex,
+        roles: &[Role],
+    ) -> Result<Vec<NodeId>> {
         let mut ports = PortAllocator::new(&self.directory);
-        ports.exclude_topology(&topology);
+        ports.exclude_topology(topology);
         let host = topology.machines[&machine].host.clone();
         let mut nodes = Vec::new();
         for &role in roles {
@@ -112,9 +139,6 @@ impl Cluster {
             topology.nodes.insert(node, NodeAddress { machine, port, public_port });
             nodes.push(node);
         }
-        let topology = Arc::new(topology);
-        admin.set_topology(self.get_topology(), topology.clone()).await?;
-        self.save_topology(topology)?;
         Ok(nodes)
     }
 

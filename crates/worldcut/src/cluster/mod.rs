@@ -323,13 +323,14 @@ fn build_topology(
     server_count: u32,
     hosts: &[String],
 ) -> Result<Topology> {
-    let (shape, voter_count) = (config.get_shape(), config.get_settings().manager.voter_count);
+    let shape = config.get_shape();
+    let voter_count = config.get_settings().manager.get_voter_count(hosts.len());
     let build_machine =
         |(index, host): (_, &String)| Machine { host: host.clone(), rack: shape.get_rack(index) };
     let machines = (0..).zip(hosts).map(build_machine).collect();
     // A world from a backup has the map of a cluster with another number of servers.
     let layout = WorldMap::new(server_count, 1);
-    let mut topology = Topology::with_voter_count(machines, layout, voter_count as u32, |_| 0);
+    let mut topology = Topology::with_voter_count(machines, layout, voter_count, |_| 0);
     topology.map = shape.get_map();
     let mut ports = PortAllocator::new(directory);
     for (node, address) in &mut topology.nodes {

@@ -131,6 +131,7 @@ impl Cluster {
                 as u64,
             forced_voters: options.forced_voters.map(FromIterator::from_iter),
             origin: self.read_origin()?,
+            node_allocator: Some(Arc::new(self.clone())),
             has_new_hosts: super::load_topology(&self.directory)?.has_new_hosts,
         };
         Manager::open(config, disk, options).context("cannot open the catalog")

@@ -147,11 +147,14 @@ impl Cluster {
             let reported = status.nodes.get(store).and_then(|node| node.store.as_ref());
             reported.is_none_or(|reported| !reported.whole_groups.contains(index))
         });
+        let machine_count = self.get_topology().machines.len();
+        let voter_count = self.config.get_settings().manager.get_voter_count(machine_count);
+        let voter_count = voter_count.min(self.list_role(Role::Manager).len());
         Ok(if status.state != ClusterState::Running {
             Some(format!("the cluster is {:?}", status.state))
         } else if !down.is_empty() {
             Some(format!("these nodes are down: {down}"))
-        } else if status.voters.len() < self.config.get_settings().manager.voter_count {
+        } else if status.voters.len() < voter_count {
             Some(format!("only {} managers vote", status.voters.len()))
         } else if !self.has_every_node_joined(status)? {
             Some("a restarted node has not joined".into())

@@ -113,8 +113,8 @@ impl Consensus {
         }
         let image = Image::read_file(&*disk)?;
         let managers = config.topology.list_nodes(Role::Manager);
-        let mut image =
-            image.unwrap_or_else(|| Image::new(managers, config.settings.manager.voter_count));
+        let voter_count = config.settings.manager.get_voter_count(config.topology.machines.len());
+        let mut image = image.unwrap_or_else(|| Image::new(managers, voter_count));
         if survivors.as_ref().is_some_and(|survivors| survivors.first() == Some(&config.id)) {
             // Running nodes ignore a term below one that they have seen, and an empty log has none.
             let term = &mut image.hard_state.0.term;

@@ -101,10 +101,11 @@ impl Cluster {
         Self::new(1, machine_count, server_count).create_world()
     }
 
-    pub fn with_five_voters(mut self) -> Self {
+    pub fn with_voter_count(mut self, voter_count: usize) -> Self {
         let machines = self.topology.machines.values().cloned().collect();
-        self.topology = Arc::new(Topology::with_voter_count(machines, self.topology.map, 5, |_| 0));
-        self.settings.manager.voter_count = 5;
+        self.topology =
+            Arc::new(Topology::with_voter_count(machines, self.topology.map, voter_count, |_| 0));
+        self.settings.manager.voter_count = Some(voter_count);
         self
     }
 

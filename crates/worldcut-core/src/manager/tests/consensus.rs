@@ -170,7 +170,7 @@ fn the_log_file_does_not_grow_with_uptime() {
 
 #[test]
 fn a_standby_replaces_a_dead_voter_which_returns_as_the_standby() {
-    let mut cluster = Cluster::launch(4, 4);
+    let mut cluster = Cluster::new(1, 4, 4).with_voter_count(3).create_world();
     cluster.kill_node(to_manager(0));
     cluster.run_for(4 * SECOND);
     assert_eq!(cluster.get_status().voters, [1, 2, 3].map(to_manager));
@@ -191,13 +191,51 @@ fn a_standby_replaces_a_dead_voter_which_returns_as_the_standby() {
 
 #[test]
 fn five_voters_outlast_a_dead_manager_and_a_restarted_one() {
-    let mut cluster = Cluster::new(1, 5, 2).with_five_voters().create_world();
+    let mut cluster = Cluster::launch(5, 2);
     cluster.kill_node(to_manager(0));
     cluster.start_node(to_manager(1));
     cluster.run_for(2 * SECOND);
     cluster.kill_node(to_manager(2));
     cluster.expect_progress(SECOND);
     assert_eq!(cluster.newest.generation, 1);
+}
+
+#[test]
+fn dead_voters_are_demoted_down_to_three_and_their_old_logs_decide_nothing() {
+    let mut cluster = Cluster::launch(6, 2);
+    let old_disk = cluster.copy_disk(to_manager(3));
+    for index in 0..3 {
+        cluster.kill_node(to_manager(index));
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.get_status().voters, Vec::from_iter((index + 1..6).map(to_manager)));
+    }
+    cluster.kill_node(to_manager(5));
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_status().voters, [3, 4, 5].map(to_manager));
+
+    // Four of the five original voters start, and the only current one has a stale disk.
+    cluster.kill_all();
+    cluster.disks.insert(to_manager(3), old_disk);
+    cluster.start_all();
+    (4..6).for_each(|index| cluster.kill_node(to_manager(index)));
+    let term = cluster.newest.term;
+    cluster.expect_no_progress(3 * SECOND);
+    assert_eq!(cluster.newest.term, term);
+    cluster.start_all();
+    cluster.expect_progress(3 * SECOND);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_status().voters.len(), 5);
+}
+
+#[test]
+fn a_restarted_manager_that_cannot_reach_the_leader_does_not_depose_it() {
+    let mut cluster = Cluster::launch(5, 2);
+    let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
+    let term = cluster.newest.term;
+    cluster.disconnect(follower, |peer| peer == leader);
+    cluster.start_node(follower);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.newest.term, term);
 }
 
 fn force_quorum(cluster: &mut Cluster, survivors: &[NodeId]) {
@@ -336,12 +374,16 @@ fn heal_faults(cluster: &mut Cluster) {
 
 #[test]
 fn random_faults_of_managers_lose_nothing_and_cause_no_rollback() {
-    for seed in 0..40 {
+    for seed in 0..52 {
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
             let machine_count = 3 + seed as u32 % 4;
+            let voter_count = match (seed, machine_count) {
+                (40.., _) => 4,
+                (_, ..5) => 3,
+                _ => 5,
+            };
             let cluster = Cluster::new(seed, machine_count, 2);
-            let mut cluster =
-                if machine_count < 5 { cluster } else { cluster.with_five_voters() }.create_world();
+            let mut cluster = cluster.with_voter_count(voter_count).create_world();
             cluster.loss_probability = 0.02;
             for _ in 0..25 {
                 inject_manager_fault(&mut cluster);

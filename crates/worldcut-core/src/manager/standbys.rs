@@ -1,0 +1,85 @@
+//! Adds managers on healthy machines, until there are enough for the voters and a standby.
+//!
+//! A manager is replaced only when its machine is lost. One that is down on a healthy machine is its
+//! supervisor's to restart, so a manager that cannot start adds no further ones.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::catalog::{Change, edit_placement};
+use super::groups::REPLACEMENT_TIMEOUTS;
+use super::leader::View;
+use crate::ids::{NodeId, Role};
+use crate::topology::{MachineIndex, STANDBY_COUNT, Topology};
+
+/// Chooses the names and ports of new nodes, which depend on the host.
+pub trait NodeAllocator: Send + Sync {
+    /// Adds a node with `role` on `machine` to `topology`.
+    fn add_node(
+        &self,
+        topology: &mut Topology,
+        role: Role,
+        machine: MachineIndex,
+    ) -> io::Result<NodeId>;
+}
+
+#[derive(Default)]
+pub struct Standbys {
+    /// When the managers were last counted, or an operator was last changing the topology.
+    last_review_time: Duration,
+}
+
+impl Standbys {
+    /// Returns a placement with one more manager, if one is needed and a machine can take it.
+    pub fn plan_changes(
+        &mut self,
+        view: View,
+        allocator: &dyn NodeAllocator,
+        is_in_contact: impl Fn(NodeId) -> bool,
+    ) -> Option<Vec<Change>> {
+        let View { catalog, placement, health, .. } = view;
+        if catalog.target_topology.is_some() {
+            self.last_review_time = health.clock;
+        }
+        if health.clock < self.last_review_time + health.timeout {
+            return None;
+        }
+        self.last_review_time = health.clock;
+        let machine = choose_machine(view, is_in_contact)?;
+        let mut topology = Topology::clone(&placement.topology);
+        let added = allocator.add_node(&mut topology, Role::Manager, machine);
+        let log_error =
+            |error: &_| tracing::error!("cannot add a manager to machine-{machine}: {error}");
+        let manager = added.inspect_err(log_error).ok()?;
+        tracing::info!("adding {manager} to machine-{machine}");
+        Some(vec![edit_placement(placement, |next| next.topology = Arc::new(topology))])
+    }
+}
+
+/// Returns a healthy machine without a manager, in a rack with the fewest, if too few managers remain.
+fn choose_machine(view: View, is_in_contact: impl Fn(NodeId) -> bool) -> Option<MachineIndex> {
+    let View { placement, health, settings, .. } = view;
+    let topology = &placement.topology;
+    let get_machine = |node: NodeId| topology.nodes[&node].machine;
+    let has_live_machine = |manager: NodeId| {
+        topology.list_nodes(Role::Store).any(|store| {
+            get_machine(store) == get_machine(manager)
+                && health.get_store_outage(store) <= health.timeout * REPLACEMENT_TIMEOUTS
+        })
+    };
+    let managers = || topology.list_nodes(Role::Manager);
+    let remaining =
+        managers().filter(|manager| is_in_contact(*manager) || has_live_machine(*manager));
+    let get_rack = |machine: MachineIndex| topology.machines[&machine].rack;
+    let racks: Vec<_> = remaining.map(get_machine).map(get_rack).collect();
+    if racks.len() >= settings.manager.get_voter_count(topology.machines.len()) + STANDBY_COUNT {
+        return None;
+    }
+    topology
+        .list_nodes(Role::Store)
+        .filter(|store| health.is_writable(*store) && health.is_responsive(*store))
+        .map(get_machine)
+        .filter(|machine| managers().all(|manager| get_machine(manager) != *machine))
+        .min_by_key(|machine| racks.iter().filter(|rack| **rack == get_rack(*machine)).count())
+}
