@@ -10,10 +10,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tokio::sync::watch;
 use tokio::task::{spawn_blocking, spawn_local};
+use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::node::NodeConfig;
 use worldcut_core::store::Store;
 use worldcut_core::topology::Topology;
 
+use super::supervisor::CHECK_PERIOD;
 use super::topology_file::{StoredTopology, decode_topology, encode_topology};
 use super::{Cluster, TOPOLOGY_FILE, check_host, read_file, write_durably};
 use crate::admin::AdminClient;
@@ -86,19 +88,46 @@ impl Cluster {
         };
         block_on(async {
             let driver = Driver::bind(store, config, credentials, hooks).await?;
-            spawn_local(self.clone().follow_topology(receiver));
+            spawn_local(self.clone().follow_topology(config.id, receiver));
             Ok(spawn_local(driver.run(publish_topology)).await?)
         })
     }
 
-    async fn follow_topology(self, mut receiver: watch::Receiver<Option<Arc<Topology>>>) {
+    async fn follow_topology(
+        self,
+        store: NodeId,
+        mut receiver: watch::Receiver<Option<Arc<Topology>>>,
+    ) {
+        let mut previous = self.get_topology();
         while receiver.changed().await.is_ok() {
             let Some(topology) = receiver.borrow_and_update().clone() else { continue };
-            if let Err(error) = self.synchronize_topology(topology).await {
+            if let Err(error) = self.synchronize_topology(topology.clone()).await {
                 tracing::warn!("cannot update {TOPOLOGY_FILE}: {error:#}");
                 tokio::time::sleep(RETRY_DELAY).await;
                 receiver.mark_changed();
+                continue;
             }
+            for manager in topology.list_nodes(Role::Manager) {
+                let is_colocated = topology.get_machine(manager) == topology.get_machine(store);
+                if is_colocated && !previous.nodes.contains_key(&manager) {
+                    let cluster = self.clone();
+                    std::thread::spawn(move || cluster.run_added_manager(manager));
+                }
+            }
+            previous = topology;
+        }
+    }
+
+    /// Runs a `manager` that the leader has added to this machine, unless a supervisor starts it. It
+    /// would outlive nodes that are [tied to a process](Self::tie_nodes_to_process), so those get none.
+    fn run_added_manager(&self, manager: NodeId) {
+        std::thread::sleep(CHECK_PERIOD * 5);
+        if self.is_local(manager) || std::env::args_os().any(|argument| argument == "--exit-on-eof")
+        {
+            return;
+        }
+        if let Err(error) = self.spawn_node(manager, &[]).and_then(|mut child| Ok(child.wait()?)) {
+            tracing::error!(node = %manager, "{error:#}");
         }
     }
 
