@@ -133,3 +133,19 @@ One run, before the staggering: `small.toml` at 1,000 simulation messages/s with
 A kill is fast because a follower pings a late leader, and campaigns when the connection is refused. With
 about 700 runnable threads on that machine, the managers got 0.01 core each and kept re-electing. Nothing
 here adapts to that.
+
+### Machine losses
+
+One run each of real processes on one overloaded host, in a development build, with players paying. None lost a durable payment.
+
+| Run | Result |
+|---|---|
+| 6 machines lose power; the leader's stays down | Durable again 2.6 s after `up` |
+| The same with 4 machines, and one voter's disk stale | 3.4 s |
+| 8 machines lose the leader's, five times, and then start cold | 5, 5, 5, 4 and 3 voters, about 2 s after each loss; 2.3 s |
+| A world of `0d98a56` on 6 machines | Five voters after about 3 s, with no rollback |
+
+The first attempt at the last two failed: after `up --no-restart` no supervisor started the added manager. Its machine's store now does.
+
+Of seeds 0 to 1,499 with `--machine-losses`, 1068 and 1366 fail `Liveness`. In both the cluster is running, `server.max_queue_bytes`
+is 1,000, and a player's backlog drains at about four actions a second, which outlasts the 60 s timeout. That rate was not traced.
