@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::catalog::{Catalog, Change};
-use super::pacing::Pacer;
+use super::pacing::{Pacer, find_median};
 use crate::audit::Audit;
 use crate::ids::{Currency, Epoch, NodeId, Tick};
 use crate::node::Time;
@@ -18,22 +18,24 @@ use crate::protocol::control::{
     BatchCounts, BatchTotal, MAX_OPEN_SNAPSHOTS, PartReport, ServerStatus,
 };
 
-/// The most snapshots that are open while no server needs a cut. More would add work to stores that
-/// are already behind.
-const USUAL_OPEN_SNAPSHOTS: u64 = 3;
+/// The most snapshots that are open while no server needs a cut. The rest are reserved for those.
+pub const USUAL_OPEN_SNAPSHOTS: u64 = MAX_OPEN_SNAPSHOTS - 4;
+
+/// Cuts are at least the age of the oldest open snapshot, divided by this, apart. Slow rounds so get
+/// evenly spaced cuts, and not a burst up to [`USUAL_OPEN_SNAPSHOTS`] and then none.
+const CUTS_PER_ROUND: u32 = 5;
 
 /// [`Catalog::id_count`] rises in steps of this size, so that few completions have to change it.
 const ID_COUNT_STEP: u64 = 1 << 24;
 
 struct OpenSnapshot {
     cut_time: Time,
-    owner_count: usize,
     /// The owners whose batch counts have not arrived, and the sum of the others' counts for each
     /// receiver, indexed by server.
     uncounted: BTreeSet<NodeId>,
     batch_totals: Vec<u64>,
-    /// From the cut until the last counts.
-    counting_duration: Duration,
+    /// For each reported part: the time that the cut and the report were under way.
+    round_trips: Vec<Duration>,
     /// The owners that may still be waiting for a batch.
     unsealed: BTreeSet<NodeId>,
     /// The owners whose parts are not durable yet.
@@ -66,7 +68,8 @@ pub struct Rounds {
     unfenced: BTreeSet<NodeId>,
     /// The members that do not know the handoff's last epoch.
     uninformed: BTreeSet<NodeId>,
-    /// The owners that have not loaded the current epoch's shards.
+    /// The owners that have not reported their shards as loaded since this leader took over the
+    /// generation, or since a handoff's last cut. Other cuts wait for no status.
     unloaded: BTreeSet<NodeId>,
     open: BTreeMap<Epoch, OpenSnapshot>,
     /// The servers that are due the total of an epoch, and that total.
@@ -177,7 +180,7 @@ impl Rounds {
             self.handle_current_status(server, status);
         }
         for counts in &status.batch_counts {
-            self.record_counts(now, server, counts);
+            self.record_counts(server, counts);
         }
         self.record_seal(server, status.sealed);
         for part in &status.parts {
@@ -196,7 +199,7 @@ impl Rounds {
     }
 
     /// The last owner's counts make every total due. A later repeat shows that one was lost.
-    fn record_counts(&mut self, now: Time, server: NodeId, counts: &BatchCounts) {
+    fn record_counts(&mut self, server: NodeId, counts: &BatchCounts) {
         let Some(snapshot) = self.open.get_mut(&counts.epoch) else { return };
         let is_repeat = !snapshot.uncounted.remove(&server);
         for (index, count) in counts.list_counts().filter(|_| !is_repeat) {
@@ -205,14 +208,8 @@ impl Rounds {
                 *total += u64::from(count);
             }
         }
-        if !is_repeat && snapshot.uncounted.len() == snapshot.owner_count / 2 {
-            self.pacer.record_round_trip(now - snapshot.cut_time);
-        }
         if !snapshot.uncounted.is_empty() {
             return;
-        }
-        if !is_repeat {
-            snapshot.counting_duration = now - snapshot.cut_time;
         }
         let receivers = if is_repeat { &BTreeSet::from([server]) } else { &snapshot.unreported };
         self.due_totals.extend(receivers.iter().filter_map(|receiver| {
@@ -246,19 +243,14 @@ impl Rounds {
         if !snapshot.unreported.remove(&server) {
             return;
         }
+        snapshot.round_trips.push((now - snapshot.cut_time).saturating_sub(part.age));
         snapshot.audit.add_audit(&part.audit);
         snapshot.change_count += part.change_count;
         snapshot.info.byte_count += part.byte_count;
         if !snapshot.unreported.is_empty() {
             return;
         }
-        tracing::debug!(
-            epoch = part.epoch,
-            round_trip_ms = self.pacer.get_round_trip().as_millis(),
-            counted_ms = snapshot.counting_duration.as_millis(),
-            durable_ms = (now - snapshot.cut_time).as_millis(),
-            "every part is durable"
-        );
+        self.pacer.record_round_trip(find_median(snapshot.round_trips.iter().copied()));
         let audit = &snapshot.audit;
         if let Err(violation) = audit.check(self.placement.shards.len()) {
             return self.report_fault(part.epoch, violation);
@@ -311,7 +303,11 @@ impl Rounds {
             _ if is_urgent || is_handoff || requested_epoch > self.cut => Some(Time::ZERO),
             None => Some(Time::ZERO),
             Some(_) if self.is_idle && !self.has_changes => None,
-            Some(time) => Some(time.saturating_add(interval.max(self.pacer.get_min_interval()))),
+            Some(time) => {
+                let oldest_time = self.open.values().next().map_or(time, |oldest| oldest.cut_time);
+                let spacing = time.saturating_sub(oldest_time) / CUTS_PER_ROUND;
+                Some(time.saturating_add(interval.max(spacing).max(self.pacer.get_min_interval())))
+            }
         }
     }
 
@@ -325,15 +321,16 @@ impl Rounds {
         self.cut += 1;
         let owners = self.get_owners(self.cut).clone();
         let server_count = owners.last().map_or(0, |owner| owner.index as usize + 1);
-        self.unloaded = self.get_owners(self.cut + 1).clone();
+        if self.get_last_epoch() == Some(self.cut) {
+            self.unloaded = self.get_owners(self.cut + 1).clone();
+        }
         (self.needs_cut, self.has_changes, self.is_idle) = (false, false, false);
         let (id, generation, tick) = (self.cut, self.placement.generation, self.tick);
         let snapshot = OpenSnapshot {
             cut_time: now,
-            owner_count: owners.len(),
             uncounted: owners.clone(),
             batch_totals: vec![0; server_count],
-            counting_duration: Duration::ZERO,
+            round_trips: Vec::new(),
             unsealed: owners.clone(),
             unreported: owners,
             audit: Audit::default(),

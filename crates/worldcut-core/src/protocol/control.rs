@@ -10,6 +10,7 @@
 //!    Raft and announces `complete = e`. That also supersedes any earlier open snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -160,6 +161,8 @@ pub struct BatchTotal {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PartReport {
     pub epoch: Epoch,
+    /// The time from the server's own cut until it sent this report.
+    pub age: Duration,
     pub audit: Audit,
     pub change_count: u64,
     pub byte_count: u64,

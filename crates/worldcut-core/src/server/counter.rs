@@ -31,13 +31,18 @@ pub(super) struct BatchCounter {
     ended: VecDeque<EndedEpoch>,
     sealed: Epoch,
     /// Markers have been arriving, so the leader needs only overdue counts.
-    has_markers: bool,
+    pub has_markers: bool,
 }
 
 impl BatchCounter {
     /// Returns the newest epoch such that every batch up to its color has arrived here.
     pub fn get_sealed(&self) -> Epoch {
         self.sealed
+    }
+
+    /// Returns when this server cut `epoch`, if that is not known to be complete.
+    pub fn find_cut_time(&self, epoch: Epoch) -> Option<Time> {
+        self.ended.iter().find(|ended| ended.sent.epoch == epoch)?.report_time
     }
 
     pub fn count_sent(&mut self, to: NodeId) {

@@ -149,7 +149,10 @@ impl Server {
             cuts.counter.end_epoch(epoch);
             cuts.open_parts.push_back(part);
         }
-        self.reporter.request_status();
+        // With markers, the leader needs nothing from this server before its part.
+        if !cuts.counter.has_markers {
+            self.reporter.request_status();
+        }
     }
 
     /// Logs a batch as in flight in every snapshot that was cut between its sending and now.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::{Effects, Server};
 use crate::ids::{NodeId, Role, ShardId};
 use crate::node::Time;
-use crate::protocol::control::ServerStatus;
+use crate::protocol::control::{PartReport, ServerStatus};
 use crate::protocol::{Lane, Message};
 use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK};
 
@@ -96,6 +96,15 @@ impl Server {
             unwritten.chain(unread.map(|store| (*store, Lane::Bulk))).collect();
     }
 
+    fn take_part_reports(&mut self, now: Time, term: u64) -> Vec<PartReport> {
+        let period = self.config.settings.failure.get_heartbeat_period();
+        let mut reports = self.run.uploader.take_due_reports(now, term, period);
+        for report in &mut reports {
+            report.age = now - self.run.cuts.counter.find_cut_time(report.epoch).unwrap_or(now);
+        }
+        reports
+    }
+
     fn build_status(&mut self, now: Time, term: u64) -> ServerStatus {
         self.reporter.sequence += 1;
         let is_load_due = now >= self.meter.get_last_report() + LOAD_PERIOD;
@@ -129,7 +138,7 @@ impl Server {
                 self.run.cuts.sealed_everywhere,
             ),
             sealed: self.run.cuts.counter.get_sealed(),
-            parts: self.run.uploader.list_durable_parts(),
+            parts: self.take_part_reports(now, term),
             finished_rewrite_id: self.run.rewrite.finished_id,
             heartbeat_delay_ms: self.reporter.mean_delay.as_millis() as u32,
             is_relay_congested: self.is_transport_congested(),

@@ -122,6 +122,8 @@ struct PartUpload {
     report: PartReport,
     groups: BTreeMap<u32, GroupUpload>,
     is_durable: bool,
+    /// The leader's term and the time of the last status that had `report`.
+    last_report: Option<(u64, Time)>,
 }
 
 /// The parts that are not known to be complete.
@@ -155,7 +157,12 @@ impl Uploader {
             }
         }
         if !groups.is_empty() {
-            self.parts.push_back(PartUpload { report: part.report, groups, is_durable: false });
+            self.parts.push_back(PartUpload {
+                report: part.report,
+                groups,
+                is_durable: false,
+                last_report: None,
+            });
         }
     }
 
@@ -197,8 +204,16 @@ impl Uploader {
             .collect()
     }
 
-    pub fn list_durable_parts(&self) -> Vec<PartReport> {
-        self.parts.iter().filter(|part| part.is_durable).map(|part| part.report.clone()).collect()
+    /// Takes the reports that have not gone to the leader of `term` within `period`.
+    pub fn take_due_reports(&mut self, now: Time, term: u64, period: Duration) -> Vec<PartReport> {
+        let is_due = |part: &&mut PartUpload| {
+            part.is_durable
+                && part.last_report.is_none_or(|last| last.0 != term || now >= last.1 + period)
+        };
+        Vec::from_iter(self.parts.iter_mut().filter(is_due).map(|part| {
+            part.last_report = Some((term, now));
+            part.report.clone()
+        }))
     }
 }
 

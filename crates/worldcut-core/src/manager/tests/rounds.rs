@@ -2,6 +2,7 @@
 
 use super::{Cluster, SECOND, to_server};
 use crate::audit::Tally;
+use crate::manager::rounds::USUAL_OPEN_SNAPSHOTS;
 use crate::protocol::admin::ClusterState;
 use crate::protocol::control::{BatchCounts, MAX_OPEN_SNAPSHOTS, ServerStatus};
 
@@ -100,7 +101,7 @@ fn open_snapshots_are_bounded_and_their_epochs_are_never_reused() {
     let mut cluster = Cluster::launch(3, 3);
     cluster.edit_server_status(to_server(0), |status| status.parts.clear());
     cluster.run_for(2 * SECOND);
-    assert_eq!(cluster.newest.cut, cluster.newest.complete + 3);
+    assert_eq!(cluster.newest.cut, cluster.newest.complete + USUAL_OPEN_SNAPSHOTS);
     cluster.edit_server_status(to_server(0), |status| {
         status.parts.clear();
         status.needs_cut = true;
@@ -112,6 +113,18 @@ fn open_snapshots_are_bounded_and_their_epochs_are_never_reused() {
     cluster.kill_node(to_server(0));
     cluster.expect_progress(SECOND);
     assert!(cluster.get_placement().first_epoch > cut);
+}
+
+#[test]
+fn cuts_wait_for_no_status_and_grow_further_apart_while_none_completes() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.settings.snapshot.interval_ms = 50;
+    cluster.start_all();
+    cluster.run_for(2 * SECOND);
+    cluster.edit_server_status(to_server(0), |status| status.sequence = 0);
+    cluster.run_for(SECOND / 20 * USUAL_OPEN_SNAPSHOTS as u32);
+    let open_count = cluster.newest.cut - cluster.newest.complete;
+    assert!((8..USUAL_OPEN_SNAPSHOTS).contains(&open_count), "open_count = {open_count}");
 }
 
 #[test]
