@@ -23,9 +23,11 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
+
+from websockets.sync.server import ServerConnection, serve
 
 TIMEOUT_S = 60
 SDK_DIRECTORY = Path(__file__).resolve().parent.parent
@@ -44,6 +46,12 @@ def wait_until(condition: Callable[[], bool]) -> None:
     while not condition():
         assert time.monotonic() < deadline, f"the condition was false for {TIMEOUT_S} s"
         time.sleep(0.02)
+
+
+def start_mock_gateway(handler: Callable[[ServerConnection], None], cleanup: ExitStack) -> str:
+    server = cleanup.enter_context(serve(handler, "127.0.0.1", 0))
+    threading.Thread(target=server.serve_forever).start()
+    return f"ws://127.0.0.1:{server.socket.getsockname()[1]}"
 
 
 class Cluster:
@@ -163,6 +171,12 @@ class Driver:
             if expected <= self._events[index].items():
                 return self._events.pop(index)
             index += 1
+
+    def count_events(self, event: str) -> int:
+        """Counts the events that have arrived and have not been taken."""
+        while not self._lines.empty():
+            self._events.append(json.loads(self._lines.get()))
+        return sum(it["event"] == event for it in self._events)
 
     def wait_for_result(self, action_id: int) -> Any:
         return self.wait_for_event("result", id=action_id)["result"]

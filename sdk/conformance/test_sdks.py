@@ -1,9 +1,8 @@
 """What every SDK must do, checked against a real cluster."""
 
 import json
-import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -12,9 +11,9 @@ from typing import Any
 import pytest
 import trustme
 from websockets.sync.client import connect
-from websockets.sync.server import ServerConnection, serve
+from websockets.sync.server import ServerConnection
 
-from harness import DRIVER_COMMANDS, TIMEOUT_S, Cluster, Driver, wait_until
+from harness import DRIVER_COMMANDS, TIMEOUT_S, Cluster, Driver, start_mock_gateway, wait_until
 
 # The number of newer sessions of an actor that evict its oldest one.
 EVICTING_SESSION_COUNT = 8
@@ -39,7 +38,9 @@ class Player:
     def start_on_first_gateway(self, **overrides: Any) -> Driver:
         """Returns a driver that is connected to gateway-0, and also knows gateway-1."""
         self._cluster.kill_nodes("gateway-1")
-        driver = self.start_driver(gateways=self._cluster.gateways[:2], **overrides)
+        # No affinity hint names a URL with this path, so the driver stays on gateway-0.
+        gateways = [f"{url}/play" for url in self._cluster.gateways[:2]]
+        driver = self.start_driver(gateways=gateways, **overrides)
         driver.wait_for_event("sync")
         self._cluster.start_nodes()
         return driver
@@ -80,6 +81,22 @@ def test_pipelined_actions_take_effect_once(player: Player) -> None:
     assert driver.wait_for_event("update")["update"]["type"] == "update"
 
 
+def test_moves_between_gateways_lose_and_repeat_no_action(player: Player) -> None:
+    driver = player.start_driver()
+    gold = driver.inspect_gold()
+    action_ids = []
+
+    def pay_until_moved() -> bool:
+        action_ids.append(driver.submit_action(kind="pay", to=player.payee, amount=1))
+        return driver.count_events("sync") >= 2
+
+    wait_until(pay_until_moved)
+    outcomes = [driver.wait_for_event("outcome", id=action_id) for action_id in action_ids]
+    assert {outcome["status"] for outcome in outcomes} == {"durable"}
+    paid = sum(outcome["result"]["error"] is None for outcome in outcomes)
+    assert driver.inspect_gold() == gold - paid
+
+
 def test_a_failure_is_a_durable_result(player: Player) -> None:
     driver = player.start_driver()
     action_id = driver.submit_action(kind="pay", to=player.payee, amount=10**15)
@@ -93,12 +110,6 @@ def test_any_json_can_be_submitted(player: Player) -> None:
     note: object = {"0": None, "a b": [[], {}, "", " ", None, -1.5e-9, True], text: text}
     action_id = driver.submit_action(kind="no_such_action", note=note)
     assert driver.wait_for_result(action_id)["error"] == "invalid_action"
-
-
-def start_mock_gateway(handler: Callable[[ServerConnection], None], cleanup: ExitStack) -> str:
-    server = cleanup.enter_context(serve(handler, "127.0.0.1", 0))
-    threading.Thread(target=server.serve_forever).start()
-    return f"ws://127.0.0.1:{server.socket.getsockname()[1]}"
 
 
 def connect_driver(language: str, url: str, cleanup: ExitStack) -> Driver:
@@ -153,9 +164,7 @@ def test_text_that_is_not_json_is_rejected_before_it_is_sent(player: Player) -> 
 
 
 @pytest.mark.parametrize("player", ["csharp"], indirect=True)
-def test_only_callbacks_wait_for_the_frame_loop(
-    cluster: Cluster, player: Player
-) -> None:
+def test_only_callbacks_wait_for_the_frame_loop(cluster: Cluster, player: Player) -> None:
     driver = player.start_on_first_gateway(frame_period_ms=16)
     driver.submit_line("pause")
     gold = driver.inspect_gold()

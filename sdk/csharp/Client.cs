@@ -1,8 +1,9 @@
 #nullable enable
 using System;
+using System.Diagnostics;
 using System.IO;
+using System.Linq;
 using System.Net.WebSockets;
-using System.Text;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -18,16 +19,22 @@ namespace Worldcut
         private const double FirstReconnectDelayMs = 20;
         private const double MaxReconnectDelayMs = 1_000;
         private const int MaxSilenceFactor = 32;
+        /// <summary>How long hints are ignored after a move, and after the start of one that fails.</summary>
+        private const long MoveIntervalMs = 1_000;
+        private const long FailedMoveIntervalMs = 30_000;
 
         private readonly ClientOptions options;
-        /// <summary>Also the lock for itself, stopReason, isPingDue and releasing hasOutput.</summary>
+        /// <summary>Also the lock for itself, socket, stopReason, isPingDue and releasing hasOutput.</summary>
         private readonly Session session;
         private readonly Callbacks callbacks;
         private readonly SemaphoreSlim hasOutput = new(0);
         private readonly CancellationTokenSource stopping = new();
         private readonly TaskCompletionSource<bool> started =
             new(TaskCreationOptions.RunContinuationsAsynchronously);
-        private readonly ArraySegment<byte> receiveBuffer = new(new byte[8 << 10]);
+        private readonly Stopwatch clock = Stopwatch.StartNew();
+        private GatewaySocket socket = null!;
+        private (GatewaySocket Target, Task Handshake, int Location)? pendingMove;
+        private long nextMoveTimeMs;
         private double reconnectDelayMs = FirstReconnectDelayMs;
         /// <summary>Doubles after each silent connection, so that a large frame can cross a slow link.</summary>
         private int silenceFactor = 1;
@@ -40,7 +47,7 @@ namespace Worldcut
         private Client(ClientOptions options)
         {
             this.options = options;
-            session = new Session(options.ResubmitLost);
+            session = new Session(options.ResubmitLost, affinity: options.Gateways.Count > 1);
             callbacks = new Callbacks(options, error => Stop(new("closed", error.Message, error)));
             Closed = Task.Run(RunAsync);
         }
@@ -125,50 +132,56 @@ namespace Worldcut
 
         private async Task RunConnectionAsync(Uri gateway)
         {
-            using var socket = new ClientWebSocket();
             using var ending = CancellationTokenSource.CreateLinkedTokenSource(stopping.Token);
-            ending.CancelAfter(options.SilenceTimeout);
-            await socket.ConnectAsync(gateway, ending.Token);
-            ending.CancelAfter(Timeout.Infinite);
-            var writer = WriteFramesAsync(socket, ending.Token);
+            var writer = Task.CompletedTask;
+            socket = new GatewaySocket();
             try
             {
-                while (true) await WaitForLivenessAsync(socket, ending.Token);
+                await socket.ConnectAsync(gateway, options.SilenceTimeout, ending.Token);
+                writer = WriteFramesAsync(ending.Token);
+                while (true) await WaitForLivenessAsync(ending);
             }
             finally
             {
                 ending.Cancel();
                 // Waits for the writer, and ignores its failure.
                 await Task.WhenAny(writer);
+                socket.Dispose();
+                pendingMove?.Target.Dispose();
+                pendingMove = null;
             }
         }
 
-        private async Task WriteFramesAsync(WebSocket socket, CancellationToken token)
+        private async Task WriteFramesAsync(CancellationToken token)
         {
             string? frame;
+            var destination = socket;
             lock (session) frame = session.StartConnection(options.Token);
             while (true)
             {
-                if (frame == null) await hasOutput.WaitAsync(token);
-                else await socket.SendAsync(Encode(frame), WebSocketMessageType.Text, true, token);
+                try
+                {
+                    if (frame == null) await hasOutput.WaitAsync(token);
+                    else await destination.SendTextAsync(frame, token);
+                }
+                // A move has closed destination. The sync says which actions arrived.
+                catch (Exception) when (destination != Volatile.Read(ref socket) && !token.IsCancellationRequested) { }
                 lock (session)
                 {
                     frame = isPingDue ? "{\"type\":\"ping\"}" : session.PollFrame();
-                    isPingDue = false;
+                    (destination, isPingDue) = (socket, false);
                 }
             }
         }
-
-        private static ArraySegment<byte> Encode(string text) => new(Encoding.UTF8.GetBytes(text));
 
         private void SignalOutput()
         {
             if (hasOutput.CurrentCount == 0) hasOutput.Release();
         }
 
-        private async Task WaitForLivenessAsync(WebSocket socket, CancellationToken token)
+        private async Task WaitForLivenessAsync(CancellationTokenSource ending)
         {
-            var reader = ReadUntilLivenessAsync(socket, token);
+            var reader = ReadUntilLivenessAsync(ending.Token);
             var halfTimeout = TimeSpan.FromTicks(options.SilenceTimeout.Ticks * silenceFactor / 2);
             if (!await WaitForAsync(reader, halfTimeout))
             {
@@ -181,34 +194,73 @@ namespace Worldcut
                 if (!await WaitForAsync(reader, halfTimeout))
                 {
                     silenceFactor = Math.Min(silenceFactor * 2, MaxSilenceFactor);
-                    socket.Abort();
+                    ending.Cancel();
                 }
             }
             await reader;
         }
 
         /// <summary>A gateway that lost the archive manager may still send other frames.</summary>
-        private async Task ReadUntilLivenessAsync(WebSocket socket, CancellationToken token)
+        private async Task ReadUntilLivenessAsync(CancellationToken token)
         {
             while (true)
             {
-                var type = HandleFrame(await ReceiveTextAsync(socket, token));
+                var type = HandleFrame(await ReceiveFrameAsync(token), token);
                 if (type is "durable" or "pong") silenceFactor = 1;
                 if (type is "sync" or "durable" or "pong") return;
             }
         }
 
-        private async Task<string> ReceiveTextAsync(WebSocket socket, CancellationToken token)
+        /// <summary>Moves the session if the handshake of pendingMove succeeds meanwhile.</summary>
+        private async Task<string> ReceiveFrameAsync(CancellationToken token)
         {
-            using var message = new MemoryStream();
-            WebSocketReceiveResult part;
-            do
+            var frame = socket.ReceiveTextAsync(token);
+            if (pendingMove is var (target, handshake, location)
+                && await Task.WhenAny(handshake, frame) == handshake)
             {
-                part = await socket.ReceiveAsync(receiveBuffer, token);
-                if (part.CloseStatus != null) throw new IOException("the gateway closed the socket");
-                message.Write(receiveBuffer.Array!, 0, part.Count);
-            } while (!part.EndOfMessage);
-            return Encoding.UTF8.GetString(message.ToArray());
+                var isOpen = handshake.Exception == null && !handshake.IsCanceled;
+                var answer = isOpen ? await RequestMoveAsync(target, location, token) : null;
+                pendingMove = null;
+                if (answer != null)
+                {
+                    Interlocked.Exchange(ref socket, target).Dispose();
+                    // Observes the failure of the abandoned read.
+                    _ = frame.ContinueWith(task => task.Exception, TaskScheduler.Default);
+                    return answer;
+                }
+                target.Dispose();
+            }
+            return await frame;
+        }
+
+        /// <summary>Connects only to a URL of Gateways, so no hint can redirect the token or remove TLS.</summary>
+        private void FollowHint(string hintedUrl, int location, CancellationToken token)
+        {
+            if (pendingMove != null || clock.ElapsedMilliseconds < nextMoveTimeMs) return;
+            Uri.TryCreate(hintedUrl, UriKind.Absolute, out var hinted);
+            if (options.Gateways.FirstOrDefault(url => url == hinted) is not { } gateway) return;
+            nextMoveTimeMs = clock.ElapsedMilliseconds + FailedMoveIntervalMs;
+            var target = new GatewaySocket();
+            pendingMove = (target, target.ConnectAsync(gateway, options.SilenceTimeout, token), location);
+        }
+
+        /// <summary>Returns the first frame from target, or null if that refuses the move.</summary>
+        private async Task<string?> RequestMoveAsync(GatewaySocket target, int location, CancellationToken token)
+        {
+            string hello;
+            lock (session) hello = session.StartMove(options.Token, location);
+            await target.SendTextAsync(hello, token);
+            var text = await target.ReceiveTextAsync(token);
+            var answer = Json.ParseFrame(text);
+            if ((string?)answer["type"] == "sync") nextMoveTimeMs = clock.ElapsedMilliseconds + MoveIntervalMs;
+            // After these errors, the previous connection is still the actor's.
+            if ((string?)answer["code"] is not ("unauthorized" or "declined")) return text;
+            lock (session)
+            {
+                session.CancelMove();
+                SignalOutput();
+            }
+            return null;
         }
 
         /// <summary>Returns whether the task completed within the timeout.</summary>
@@ -221,7 +273,7 @@ namespace Worldcut
         }
 
         /// <summary>Returns the frame's type.</summary>
-        private string? HandleFrame(string text)
+        private string? HandleFrame(string text, CancellationToken token)
         {
             var frame = Json.ParseFrame(text);
             var type = (string?)frame["type"];
@@ -255,6 +307,7 @@ namespace Worldcut
                 started.TrySetResult(true);
             }
             if (type == "update") callbacks.PostUpdate(text);
+            if (type == "affinity") FollowHint((string)frame["url"]!, (int)frame["location"]!, token);
             return type;
         }
     }

@@ -17,6 +17,7 @@ namespace Worldcut
         private const int MaxUnfinishedActions = 16_384;
 
         private readonly bool resubmitLost;
+        private readonly bool affinity;
         /// <summary>By seq, from ackSeq + 1 on.</summary>
         private readonly Dictionary<long, ActionHandle> sent = new();
         private readonly LinkedList<ActionHandle> unsent = new();
@@ -24,11 +25,14 @@ namespace Worldcut
         private string? resume;
         /// <summary>The generation of the last sync, while its connection is usable.</summary>
         private long? generation;
+        /// <summary>The generation in which a move started, until the next sync.</summary>
+        private long? moveGeneration;
         private long ackSeq;
         /// <summary>The lowest epoch that the cluster can be in, given the frames so far.</summary>
         private long earliestEpoch;
 
-        public Session(bool resubmitLost) => this.resubmitLost = resubmitLost;
+        public Session(bool resubmitLost, bool affinity) =>
+            (this.resubmitLost, this.affinity) = (resubmitLost, affinity);
 
         public ActionHandle Submit(string json)
         {
@@ -41,13 +45,25 @@ namespace Worldcut
         }
 
         /// <summary>Holds actions back until the next sync, and returns the hello frame.</summary>
-        public string StartConnection(string token)
+        public string StartConnection(string token, int? location = null)
         {
             generation = null;
             var resumeField = resume == null ? "" : $",\"resume\":{Json.Quote(resume)}";
+            var affinityField = affinity ? ",\"affinity\":true" : "";
+            var locationField = location == null ? "" : $",\"location\":{location}";
             return $"{{\"type\":\"hello\",\"token\":{Json.Quote(token)},\"session\":\"{id}\","
-                + $"\"ack_seq\":{ackSeq}{resumeField}}}";
+                + $"\"ack_seq\":{ackSeq}{resumeField}{affinityField}{locationField}}}";
         }
+
+        /// <summary>Like StartConnection, for the gateway that a hint named.</summary>
+        public string StartMove(string token, int location)
+        {
+            moveGeneration = generation;
+            return StartConnection(token, location);
+        }
+
+        /// <summary>Continues on the connection from before StartMove.</summary>
+        public void CancelMove() => (generation, moveGeneration) = (moveGeneration, null);
 
         /// <summary>Returns the next action frame, if one may be sent now.</summary>
         public string? PollFrame()
@@ -66,9 +82,12 @@ namespace Worldcut
             var restored = (long?)frame["restored"];
             if (restored != null) FinishSent(action => action.EarliestEpoch > restored);
             var nextSeq = (long)frame["next_seq"]!;
+            // Without a rollback, later actions were only overtaken by the move, and never started.
+            var isOvertaken = moveGeneration == (long)frame["generation"]!;
+            moveGeneration = null;
             for (var seq = ackSeq + sent.Count; seq >= nextSeq; seq--)
             {
-                if (resubmitLost) unsent.AddFirst(sent[seq]);
+                if (resubmitLost || isOvertaken) unsent.AddFirst(sent[seq]);
                 else sent[seq].Finish(Status.Lost);
                 sent.Remove(seq);
             }
@@ -111,7 +130,9 @@ namespace Worldcut
         public void Restart()
         {
             FinishSent(_ => false);
-            (id, generation, resume) = (Guid.NewGuid(), null, null);
+            (id, generation, moveGeneration, resume) = (Guid.NewGuid(), null, null, null);
+            // The cluster may now be in another history, whose epochs are lower.
+            earliestEpoch = 0;
         }
 
         /// <summary>Finishes the sent actions as unknown, and the others as lost.</summary>

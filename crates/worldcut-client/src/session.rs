@@ -369,6 +369,8 @@ impl Session {
     fn restart(&mut self) {
         self.finish_sent(|_| Outcome::Unknown);
         self.restart_count += 1;
+        // The cluster may now be in another history, whose epochs are lower.
+        self.earliest_epoch = 0;
         (self.generation, self.move_generation, self.resume) = (None, None, None);
     }
 }

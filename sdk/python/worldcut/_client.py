@@ -5,8 +5,9 @@ import itertools
 import json
 import logging
 import random
+import time
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any, Self
+from typing import Any, NoReturn, Self
 
 from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import WebSocketException
@@ -21,6 +22,11 @@ MAX_SILENCE_FACTOR = 32
 FATAL_CODES = frozenset({"unauthorized", "malformed", "replaced"})
 # A gateway that has lost the archive manager may still send results and updates.
 LIVENESS_TYPES = frozenset({"sync", "durable", "pong"})
+# After these answers to the `hello` of a move, the previous connection is still the actor's.
+MOVE_REFUSAL_CODES = frozenset({"unauthorized", "declined"})
+# How long affinity hints are ignored after a move, and after the start of one that fails.
+MOVE_INTERVAL_S = 1.0
+FAILED_MOVE_INTERVAL_S = 30.0
 
 logger = logging.getLogger("worldcut")
 
@@ -67,7 +73,10 @@ class Client:
         self._connect_timeout_s = connect_timeout_s
         self._on_sync = on_sync
         self._on_update = on_update
-        self._session = Session(resubmit_lost)
+        self._session = Session(resubmit_lost, affinity=len(gateways) > 1)
+        # The URL and `location` of each hint to follow.
+        self._hints: asyncio.Queue[tuple[str, int]] = asyncio.Queue()
+        self._next_move_time_s = 0.0
         self._reconnect_delay_s = FIRST_RECONNECT_DELAY_S
         # Doubles after each silent connection, so that a large frame can cross a slow link.
         self._silence_factor = 1
@@ -137,22 +146,74 @@ class Client:
             await asyncio.sleep(self._reconnect_delay_s * random.uniform(0.5, 1))
             self._reconnect_delay_s = min(self._reconnect_delay_s * 2, MAX_RECONNECT_DELAY_S)
 
-    async def _run_connection(self, url: str) -> None:
-        socket = await connect(
+    async def _open_socket(self, url: str) -> ClientConnection:
+        return await connect(
             url, open_timeout=self._silence_timeout_s, ping_interval=None, max_size=None
         )
-        writer = asyncio.create_task(self._write_frames(socket))
+
+    async def _run_connection(self, url: str) -> None:
+        # The first is in use, and a second is the target of a move.
+        sockets = [await self._open_socket(url)]
         try:
+            await sockets[0].send(self._session.start_connection(self.token))
             while True:
-                await self._wait_for_liveness(socket)
+                location = await self._exchange_frames(sockets)
+                has_moved = await self._move_session(sockets[1], location)
+                sockets.pop(0 if has_moved else 1).transport.abort()
         finally:
-            writer.cancel()
             # A closing handshake would wait for a silent gateway.
-            socket.transport.abort()
-            await asyncio.gather(writer, return_exceptions=True)
+            for socket in sockets:
+                socket.transport.abort()
+
+    async def _exchange_frames(self, sockets: list[ClientConnection]) -> int:
+        """Uses `sockets[0]` until `_open_move_target` returns."""
+        reader = asyncio.create_task(self._read_frames(sockets[0]))
+        handshake = asyncio.create_task(self._open_move_target(sockets))
+        writer = asyncio.create_task(self._write_frames(sockets[0]))
+        try:
+            await asyncio.wait([reader, handshake], return_when=asyncio.FIRST_COMPLETED)
+            return (reader if reader.done() else handshake).result()
+        finally:
+            for task in (reader, handshake, writer):
+                task.cancel()
+            await asyncio.gather(reader, handshake, writer, return_exceptions=True)
+
+    async def _open_move_target(self, sockets: list[ClientConnection]) -> int:
+        """Appends a socket to the gateway of a hint, and returns the hint's `location`."""
+        while True:
+            url, location = await self._hints.get()
+            try:
+                sockets.append(await self._open_socket(url))
+                return location
+            except (OSError, WebSocketException) as error:
+                logger.info("cannot move to %s: %r", url, error)
+
+    async def _move_session(self, target: ClientConnection, location: int) -> bool:
+        """Returns whether the gateway of `target` has accepted the move."""
+        async with asyncio.timeout(self._silence_timeout_s):
+            await target.send(self._session.start_move(self.token, location))
+            answer = json.loads(await target.recv())
+        if answer["type"] == "error" and answer["code"] in MOVE_REFUSAL_CODES:
+            self._session.cancel_move()
+            return False
+        self._handle_frame(answer)
+        self._next_move_time_s = time.monotonic() + MOVE_INTERVAL_S
+        return True
+
+    def _handle_hint(self, hinted_url: str, location: int) -> None:
+        """Accepts only a URL of `gateways`, so no hint can redirect the token or remove TLS."""
+        for url in self._gateways:
+            is_match = url.rstrip("/").lower() == hinted_url.rstrip("/").lower()
+            if is_match and time.monotonic() >= self._next_move_time_s:
+                self._next_move_time_s = time.monotonic() + FAILED_MOVE_INTERVAL_S
+                self._hints.put_nowait((url, location))
+
+    async def _read_frames(self, socket: ClientConnection) -> NoReturn:
+        while True:
+            await self._wait_for_liveness(socket)
 
     async def _write_frames(self, socket: ClientConnection) -> None:
-        await socket.send(self._session.start_connection(self.token))
+        self._has_output.set()
         while await self._has_output.wait():
             self._has_output.clear()
             if self._is_ping_due:
@@ -203,6 +264,8 @@ class Client:
                 self._silence_factor = 1
             case "update" if self._on_update:
                 call_soon(self._on_update, frame)
+            case "affinity":
+                self._handle_hint(frame["url"], frame["location"])
             case "error":
                 if frame["code"] == "session_expired":
                     self._session.restart()

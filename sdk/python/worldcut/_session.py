@@ -98,12 +98,15 @@ class ActionHandle:
 class Session:
     """Numbers one actor's actions and tracks each to its outcome, across connections."""
 
-    def __init__(self, resubmit_lost: bool) -> None:
+    def __init__(self, resubmit_lost: bool, affinity: bool) -> None:
+        self._affinity = affinity
         self._resubmit_lost = resubmit_lost
         self._id = uuid.uuid4().hex
         self._resume: str | None = None
         # The generation of the last `sync`, while its connection is usable.
         self._generation: int | None = None
+        # The generation in which a move started, until the next `sync`.
+        self._move_generation: int | None = None
         self._ack_seq = 0
         # The lowest epoch that the cluster can be in, given the frames so far.
         self._earliest_epoch = 0
@@ -117,11 +120,21 @@ class Session:
         self._unsent.append(_Action(json.dumps(dict(action), allow_nan=False)))
         return ActionHandle(self._unsent[-1])
 
-    def start_connection(self, token: str) -> str:
+    def start_connection(self, token: str, location: int | None = None) -> str:
         """Holds actions back until the next `sync`, and returns the `hello` frame."""
         self._generation = None
         hello = {"type": "hello", "token": token, "session": self._id, "ack_seq": self._ack_seq}
-        return json.dumps(hello | ({"resume": self._resume} if self._resume else {}))
+        options = {"resume": self._resume, "affinity": self._affinity, "location": location}
+        return json.dumps(hello | {key: it for key, it in options.items() if it is not None})
+
+    def start_move(self, token: str, location: int) -> str:
+        """Like `start_connection`, for the gateway that a hint named."""
+        self._move_generation = self._generation
+        return self.start_connection(token, location)
+
+    def cancel_move(self) -> None:
+        """Continues on the connection from before `start_move`."""
+        self._generation, self._move_generation = self._move_generation, None
 
     def poll_frame(self) -> str | None:
         """Returns the next action frame, if one may be sent now."""
@@ -138,7 +151,10 @@ class Session:
         if restored is not None:
             self._finish_sent(lambda action: action.earliest_epoch > restored)
         lost = [self._sent.pop(seq) for seq in list(self._sent) if seq >= frame["next_seq"]]
-        if self._resubmit_lost:
+        # Without a rollback, these actions were only overtaken by the move, and have never started.
+        is_overtaken = self._move_generation == frame["generation"]
+        self._move_generation = None
+        if self._resubmit_lost or is_overtaken:
             self._unsent.extendleft(reversed(lost))
         else:
             for action in lost:
@@ -167,7 +183,9 @@ class Session:
         """Continues under a new id, because the cluster has evicted the session."""
         self._finish_sent(lambda _: False)
         self._id = uuid.uuid4().hex
-        self._generation = self._resume = None
+        self._generation = self._move_generation = self._resume = None
+        # The cluster may now be in another history, whose epochs are lower.
+        self._earliest_epoch = 0
 
     def close(self) -> None:
         """Finishes every action: the sent ones as unknown, and the others as lost."""

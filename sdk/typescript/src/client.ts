@@ -11,6 +11,11 @@ const MAX_SILENCE_FACTOR = 32;
 const FATAL_CODES = ["unauthorized", "malformed", "replaced"];
 /** A gateway that has lost the archive manager may still send results and updates. */
 const LIVENESS_TYPES = ["sync", "durable", "pong"];
+/** After these answers to the `hello` of a move, the previous connection is still the actor's. */
+const MOVE_REFUSAL_CODES = ["unauthorized", "declined"];
+/** How long affinity hints are ignored after a move, and after the start of one that fails. */
+const MOVE_INTERVAL_MS = 1_000;
+const FAILED_MOVE_INTERVAL_MS = 30_000;
 
 export interface ClientOptions {
   /** `ws://` or `wss://` URLs. The client starts at a random one and tries them in turn. */
@@ -44,6 +49,7 @@ type Frame =
   | ({ type: "result"; seq: number } & ActionResult)
   | { type: "durable"; snapshot: number; seqs: number[] }
   | { type: "update" | "pong" }
+  | { type: "affinity"; url: string; location: number }
   | { type: "error"; code: string; message: string };
 
 /** A session of one actor. It reconnects by itself until it is closed or refused. */
@@ -59,6 +65,9 @@ export class Client {
   #resolveStarted: (() => void) | undefined;
   #error: ClientError | undefined;
   #socket: WebSocket | undefined;
+  /** The socket of a move that has no answer yet. */
+  #moveTarget: WebSocket | undefined;
+  #nextMoveTimeMs = 0;
   #gatewayIndex: number;
   #reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
   /** Doubles after each silent connection, so that a large frame can cross a slow link. */
@@ -86,7 +95,7 @@ export class Client {
     this.token = options.token;
     this.closed = new Promise((resolve) => (this.#resolveClosed = resolve));
     this.#options = options;
-    this.#session = new Session(options.resubmitLost ?? false);
+    this.#session = new Session(options.resubmitLost ?? false, options.gateways.length > 1);
     this.#gatewayIndex = Math.floor(Math.random() * options.gateways.length);
   }
 
@@ -115,11 +124,15 @@ export class Client {
     const socket = new WebSocket(gateways[this.#gatewayIndex++ % gateways.length]!);
     this.#socket = socket;
     this.#setTimer(this.#silenceTimeoutMs, () => this.#reconnect());
-    socket.onerror = socket.onclose = () => this.#reconnect();
     socket.onopen = () => {
       socket.send(this.#session.buildHello(this.token));
       this.#restartSilenceTimer(socket);
     };
+    this.#readFrames(socket);
+  }
+
+  #readFrames(socket: WebSocket): void {
+    socket.onerror = socket.onclose = () => this.#reconnect();
     socket.onmessage = (message: MessageEvent<string>) => {
       const frame = JSON.parse(message.data) as Frame;
       if (frame.type === "durable" || frame.type === "pong") this.#silenceFactor = 1;
@@ -154,11 +167,49 @@ export class Client {
         return this.#sendActions();
       case "update":
         return this.#options.onUpdate?.(frame);
+      case "affinity":
+        return this.#followHint(frame.url, frame.location);
       case "error":
         if (FATAL_CODES.includes(frame.code)) return this.#stop(frame.code, frame.message);
         if (frame.code === "session_expired") this.#session.restart();
         return this.#reconnect();
     }
+  }
+
+  /** Connects only to a URL of `gateways`, so that no hint can redirect the token or remove TLS. */
+  #followHint(hintedUrl: string, location: number): void {
+    const url = this.#options.gateways.find((url) => normalizeUrl(url) === normalizeUrl(hintedUrl));
+    if (url === undefined || performance.now() < this.#nextMoveTimeMs) return;
+    this.#nextMoveTimeMs = performance.now() + FAILED_MOVE_INTERVAL_MS;
+    discardSocket(this.#moveTarget);
+    const target = new WebSocket(url);
+    this.#moveTarget = target;
+    target.onopen = () => this.#moveSession(this.#socket!, target, location);
+  }
+
+  /** Replaces `source` with `target`, unless the gateway of `target` refuses the move. */
+  #moveSession(source: WebSocket, target: WebSocket, location: number): void {
+    const deferred: MessageEvent[] = [];
+    source.onmessage = (message) => deferred.push(message);
+    source.onerror = source.onclose = null;
+    target.send(this.#session.startMove(this.token, location));
+    this.#setTimer(this.#silenceTimeoutMs, () => this.#reconnect());
+    target.onerror = target.onclose = () => this.#reconnect();
+    target.onmessage = (answer: MessageEvent<string>) => {
+      const frame = JSON.parse(answer.data) as Frame;
+      const isRefused = frame.type === "error" && MOVE_REFUSAL_CODES.includes(frame.code);
+      if (isRefused) this.#session.cancelMove();
+      if (frame.type === "sync") this.#nextMoveTimeMs = performance.now() + MOVE_INTERVAL_MS;
+      const socket = isRefused ? source : target;
+      discardSocket(isRefused ? target : source);
+      [this.#socket, this.#moveTarget] = [socket, undefined];
+      this.#readFrames(socket);
+      this.#restartSilenceTimer(socket);
+      this.#sendActions();
+      for (const { data } of isRefused ? deferred : [answer]) {
+        socket.dispatchEvent(new MessageEvent("message", { data }));
+      }
+    };
   }
 
   #sendActions(): void {
@@ -181,16 +232,24 @@ export class Client {
   }
 
   #closeSocket(): void {
-    const socket = this.#socket;
-    this.#socket = undefined;
+    discardSocket(this.#socket);
+    discardSocket(this.#moveTarget);
+    this.#socket = this.#moveTarget = undefined;
     this.#session.handleDisconnect();
-    if (socket === undefined) return;
-    socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
-    socket.close();
   }
 
   #setTimer(delayMs: number, callback: () => void): void {
     clearTimeout(this.#timer);
     this.#timer = setTimeout(callback, delayMs);
   }
+}
+
+function discardSocket(socket: WebSocket | undefined): void {
+  if (socket === undefined) return;
+  socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
+  socket.close();
+}
+
+function normalizeUrl(url: string): string {
+  return url.replace(/\/$/, "").toLowerCase();
 }

@@ -65,6 +65,8 @@ export class Session {
   #resume: string | undefined;
   /** The generation of the last `sync`, while its connection is usable. */
   #generation: number | undefined;
+  /** The generation in which a move started, until the next `sync`. */
+  #moveGeneration: number | undefined;
   #ackSeq = 0;
   /** The lowest epoch that the cluster can be in, given the frames so far. */
   #earliestEpoch = 0;
@@ -72,7 +74,10 @@ export class Session {
   #sent: Action[] = [];
   #unsent: Action[] = [];
 
-  constructor(private readonly resubmitLost: boolean) {}
+  constructor(
+    private readonly resubmitLost: boolean,
+    private readonly affinity: boolean,
+  ) {}
 
   submit(action: object): ActionHandle {
     if (this.#sent.length + this.#unsent.length >= MAX_UNFINISHED_ACTIONS) {
@@ -83,9 +88,20 @@ export class Session {
     return entry;
   }
 
-  buildHello(token: string): string {
+  buildHello(token: string, location?: number): string {
     const hello = { token, session: this.#id, ack_seq: this.#ackSeq, resume: this.#resume };
-    return JSON.stringify({ type: "hello", ...hello });
+    return JSON.stringify({ type: "hello", ...hello, affinity: this.affinity, location });
+  }
+
+  /** Holds actions back, and returns the `hello` for the gateway that a hint named. */
+  startMove(token: string, location: number): string {
+    [this.#moveGeneration, this.#generation] = [this.#generation, undefined];
+    return this.buildHello(token, location);
+  }
+
+  /** Continues on the connection from before `startMove`. */
+  cancelMove(): void {
+    [this.#generation, this.#moveGeneration] = [this.#moveGeneration, undefined];
   }
 
   /** Returns the action frames that may be sent now. */
@@ -104,7 +120,10 @@ export class Session {
       this.#finishSent((action) => (action.earliestEpoch > restored ? "revoked" : "unknown"));
     }
     const lost = this.#sent.splice(next_seq - this.#ackSeq - 1);
-    if (this.resubmitLost) this.#unsent.unshift(...lost);
+    // Without a rollback, these actions were only overtaken by the move, and have never started.
+    const isOvertaken = this.#moveGeneration === generation;
+    this.#moveGeneration = undefined;
+    if (this.resubmitLost || isOvertaken) this.#unsent.unshift(...lost);
     else for (const action of lost) action.finish({ status: "lost" });
     this.#generation = generation;
     this.#resume = resume;
@@ -139,7 +158,9 @@ export class Session {
   restart(): void {
     this.#finishSent(() => "unknown");
     this.#id = generateSessionId();
-    this.#generation = this.#resume = undefined;
+    this.#generation = this.#moveGeneration = this.#resume = undefined;
+    // The cluster may now be in another history, whose epochs are lower.
+    this.#earliestEpoch = 0;
   }
 
   /** Finishes every action: the sent ones as unknown, and the others as lost. */

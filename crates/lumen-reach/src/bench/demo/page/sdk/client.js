@@ -7,6 +7,11 @@ const MAX_SILENCE_FACTOR = 32;
 const FATAL_CODES = ["unauthorized", "malformed", "replaced"];
 /** A gateway that has lost the archive manager may still send results and updates. */
 const LIVENESS_TYPES = ["sync", "durable", "pong"];
+/** After these answers to the `hello` of a move, the previous connection is still the actor's. */
+const MOVE_REFUSAL_CODES = ["unauthorized", "declined"];
+/** How long affinity hints are ignored after a move, and after the start of one that fails. */
+const MOVE_INTERVAL_MS = 1_000;
+const FAILED_MOVE_INTERVAL_MS = 30_000;
 /** Why a client stopped. `code` is the gateway's, or `unreachable`, or `closed`. */
 export class ClientError extends Error {
     code;
@@ -28,6 +33,9 @@ export class Client {
     #resolveStarted;
     #error;
     #socket;
+    /** The socket of a move that has no answer yet. */
+    #moveTarget;
+    #nextMoveTimeMs = 0;
     #gatewayIndex;
     #reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
     /** Doubles after each silent connection, so that a large frame can cross a slow link. */
@@ -56,7 +64,7 @@ export class Client {
         this.token = options.token;
         this.closed = new Promise((resolve) => (this.#resolveClosed = resolve));
         this.#options = options;
-        this.#session = new Session(options.resubmitLost ?? false);
+        this.#session = new Session(options.resubmitLost ?? false, options.gateways.length > 1);
         this.#gatewayIndex = Math.floor(Math.random() * options.gateways.length);
     }
     /**
@@ -82,11 +90,14 @@ export class Client {
         const socket = new WebSocket(gateways[this.#gatewayIndex++ % gateways.length]);
         this.#socket = socket;
         this.#setTimer(this.#silenceTimeoutMs, () => this.#reconnect());
-        socket.onerror = socket.onclose = () => this.#reconnect();
         socket.onopen = () => {
             socket.send(this.#session.buildHello(this.token));
             this.#restartSilenceTimer(socket);
         };
+        this.#readFrames(socket);
+    }
+    #readFrames(socket) {
+        socket.onerror = socket.onclose = () => this.#reconnect();
         socket.onmessage = (message) => {
             const frame = JSON.parse(message.data);
             if (frame.type === "durable" || frame.type === "pong")
@@ -121,6 +132,8 @@ export class Client {
                 return this.#sendActions();
             case "update":
                 return this.#options.onUpdate?.(frame);
+            case "affinity":
+                return this.#followHint(frame.url, frame.location);
             case "error":
                 if (FATAL_CODES.includes(frame.code))
                     return this.#stop(frame.code, frame.message);
@@ -128,6 +141,43 @@ export class Client {
                     this.#session.restart();
                 return this.#reconnect();
         }
+    }
+    /** Connects only to a URL of `gateways`, so that no hint can redirect the token or remove TLS. */
+    #followHint(hintedUrl, location) {
+        const url = this.#options.gateways.find((url) => normalizeUrl(url) === normalizeUrl(hintedUrl));
+        if (url === undefined || performance.now() < this.#nextMoveTimeMs)
+            return;
+        this.#nextMoveTimeMs = performance.now() + FAILED_MOVE_INTERVAL_MS;
+        discardSocket(this.#moveTarget);
+        const target = new WebSocket(url);
+        this.#moveTarget = target;
+        target.onopen = () => this.#moveSession(this.#socket, target, location);
+    }
+    /** Replaces `source` with `target`, unless the gateway of `target` refuses the move. */
+    #moveSession(source, target, location) {
+        const deferred = [];
+        source.onmessage = (message) => deferred.push(message);
+        source.onerror = source.onclose = null;
+        target.send(this.#session.startMove(this.token, location));
+        this.#setTimer(this.#silenceTimeoutMs, () => this.#reconnect());
+        target.onerror = target.onclose = () => this.#reconnect();
+        target.onmessage = (answer) => {
+            const frame = JSON.parse(answer.data);
+            const isRefused = frame.type === "error" && MOVE_REFUSAL_CODES.includes(frame.code);
+            if (isRefused)
+                this.#session.cancelMove();
+            if (frame.type === "sync")
+                this.#nextMoveTimeMs = performance.now() + MOVE_INTERVAL_MS;
+            const socket = isRefused ? source : target;
+            discardSocket(isRefused ? target : source);
+            [this.#socket, this.#moveTarget] = [socket, undefined];
+            this.#readFrames(socket);
+            this.#restartSilenceTimer(socket);
+            this.#sendActions();
+            for (const { data } of isRefused ? deferred : [answer]) {
+                socket.dispatchEvent(new MessageEvent("message", { data }));
+            }
+        };
     }
     #sendActions() {
         for (const frame of this.#session.takeFrames())
@@ -147,16 +197,22 @@ export class Client {
         this.#resolveClosed(this.#error);
     }
     #closeSocket() {
-        const socket = this.#socket;
-        this.#socket = undefined;
+        discardSocket(this.#socket);
+        discardSocket(this.#moveTarget);
+        this.#socket = this.#moveTarget = undefined;
         this.#session.handleDisconnect();
-        if (socket === undefined)
-            return;
-        socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
-        socket.close();
     }
     #setTimer(delayMs, callback) {
         clearTimeout(this.#timer);
         this.#timer = setTimeout(callback, delayMs);
     }
+}
+function discardSocket(socket) {
+    if (socket === undefined)
+        return;
+    socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
+    socket.close();
+}
+function normalizeUrl(url) {
+    return url.replace(/\/$/, "").toLowerCase();
 }

@@ -27,18 +27,22 @@ class Action {
 /** Numbers one actor's actions and tracks each to its outcome, across connections. */
 export class Session {
     resubmitLost;
+    affinity;
     #id = generateSessionId();
     #resume;
     /** The generation of the last `sync`, while its connection is usable. */
     #generation;
+    /** The generation in which a move started, until the next `sync`. */
+    #moveGeneration;
     #ackSeq = 0;
     /** The lowest epoch that the cluster can be in, given the frames so far. */
     #earliestEpoch = 0;
     /** The actions from `ackSeq + 1` on. */
     #sent = [];
     #unsent = [];
-    constructor(resubmitLost) {
+    constructor(resubmitLost, affinity) {
         this.resubmitLost = resubmitLost;
+        this.affinity = affinity;
     }
     submit(action) {
         if (this.#sent.length + this.#unsent.length >= MAX_UNFINISHED_ACTIONS) {
@@ -48,9 +52,18 @@ export class Session {
         this.#unsent.push(entry);
         return entry;
     }
-    buildHello(token) {
+    buildHello(token, location) {
         const hello = { token, session: this.#id, ack_seq: this.#ackSeq, resume: this.#resume };
-        return JSON.stringify({ type: "hello", ...hello });
+        return JSON.stringify({ type: "hello", ...hello, affinity: this.affinity, location });
+    }
+    /** Holds actions back, and returns the `hello` for the gateway that a hint named. */
+    startMove(token, location) {
+        [this.#moveGeneration, this.#generation] = [this.#generation, undefined];
+        return this.buildHello(token, location);
+    }
+    /** Continues on the connection from before `startMove`. */
+    cancelMove() {
+        [this.#generation, this.#moveGeneration] = [this.#moveGeneration, undefined];
     }
     /** Returns the action frames that may be sent now. */
     takeFrames() {
@@ -68,7 +81,10 @@ export class Session {
             this.#finishSent((action) => (action.earliestEpoch > restored ? "revoked" : "unknown"));
         }
         const lost = this.#sent.splice(next_seq - this.#ackSeq - 1);
-        if (this.resubmitLost)
+        // Without a rollback, these actions were only overtaken by the move, and have never started.
+        const isOvertaken = this.#moveGeneration === generation;
+        this.#moveGeneration = undefined;
+        if (this.resubmitLost || isOvertaken)
             this.#unsent.unshift(...lost);
         else
             for (const action of lost)
@@ -104,7 +120,9 @@ export class Session {
     restart() {
         this.#finishSent(() => "unknown");
         this.#id = generateSessionId();
-        this.#generation = this.#resume = undefined;
+        this.#generation = this.#moveGeneration = this.#resume = undefined;
+        // The cluster may now be in another history, whose epochs are lower.
+        this.#earliestEpoch = 0;
     }
     /** Finishes every action: the sent ones as unknown, and the others as lost. */
     close() {

@@ -1,0 +1,45 @@
+#nullable enable
+using System;
+using System.IO;
+using System.Net.WebSockets;
+using System.Text;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Worldcut
+{
+    /// <summary>A WebSocket that carries whole text frames. Cancelling an operation aborts it.</summary>
+    internal sealed class GatewaySocket : IDisposable
+    {
+        private readonly ClientWebSocket socket = new();
+        private readonly ArraySegment<byte> receiveBuffer = new(new byte[8 << 10]);
+
+        public async Task ConnectAsync(Uri gateway, TimeSpan timeout, CancellationToken token)
+        {
+            using var timer = CancellationTokenSource.CreateLinkedTokenSource(token);
+            timer.CancelAfter(timeout);
+            await socket.ConnectAsync(gateway, timer.Token);
+        }
+
+        public Task SendTextAsync(string text, CancellationToken token)
+        {
+            var bytes = new ArraySegment<byte>(Encoding.UTF8.GetBytes(text));
+            return socket.SendAsync(bytes, WebSocketMessageType.Text, true, token);
+        }
+
+        public async Task<string> ReceiveTextAsync(CancellationToken token)
+        {
+            using var message = new MemoryStream();
+            WebSocketReceiveResult part;
+            do
+            {
+                part = await socket.ReceiveAsync(receiveBuffer, token);
+                if (part.CloseStatus != null) throw new IOException("the gateway closed the socket");
+                message.Write(receiveBuffer.Array!, 0, part.Count);
+            } while (!part.EndOfMessage);
+            return Encoding.UTF8.GetString(message.ToArray());
+        }
+
+        public void Dispose() => socket.Dispose();
+    }
+}
