@@ -33,6 +33,10 @@ pub enum Defect {
     SkipFsync,
     /// A store counts as a replica although its chain has a gap.
     CountBrokenChain,
+    /// A store reports a snapshot to the leader although its chain has a gap.
+    ReportBrokenChain,
+    /// The leader takes the report of one store for a quorum.
+    SkipReportQuorum,
     /// A restarted manager votes before it has caught up.
     SkipRestartRule,
     /// A restarted manager joins without the leader's reply, and without a higher term.
@@ -40,7 +44,7 @@ pub enum Defect {
 }
 
 impl Defect {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 18] = [
         Self::SkipColorCheck,
         Self::SkipInFlightLog,
         Self::SkipLateMessages,
@@ -55,6 +59,8 @@ impl Defect {
         Self::EarlyDurable,
         Self::SkipFsync,
         Self::CountBrokenChain,
+        Self::ReportBrokenChain,
+        Self::SkipReportQuorum,
         Self::SkipRestartRule,
         Self::SkipTermFence,
     ];

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId};
-use crate::lineage::{Lineage, WorldId};
+use crate::lineage::{HistoryId, Lineage, WorldId};
 use crate::quarantine::HandlerId;
 use crate::topology::Topology;
 
@@ -99,6 +99,11 @@ pub struct Pins {
 }
 
 impl Placement {
+    /// Returns what identifies this placement, even among forked histories.
+    pub fn get_id(&self) -> (HistoryId, u64) {
+        (self.lineage.get_current().id, self.version)
+    }
+
     pub fn get_pins(&self) -> Pins {
         Pins { source: (self.generation, self.version), snapshots: self.pinned.clone() }
     }

@@ -73,6 +73,12 @@ impl FailureSettings {
     pub fn get_heartbeat_period(&self) -> Duration {
         HEARTBEAT_PERIOD.min(self.get_timeout() / 10)
     }
+
+    /// Returns how long after its arrival a store acknowledges a delta that it reports to the
+    /// leader. By then a heartbeat has usually said that the snapshot is complete.
+    pub fn get_acknowledgement_delay(&self) -> Duration {
+        self.get_heartbeat_period() * 3 / 2
+    }
 }
 
 define_section!(ServerSettings {

@@ -199,6 +199,12 @@ impl Leader {
                 self.observed.health.record_store(from, *status);
                 version
             }
+            (Role::Store, Message::StoreReport(report)) => {
+                if let Some(rounds) = &mut self.observed.rounds {
+                    rounds.handle_store_report(now, from, &report, self.observed.config.defects);
+                }
+                return;
+            }
             (Role::Gateway, Message::GatewayStatus(status)) if is_known => {
                 self.observed.health.record_gateway(from, status);
                 status.placement_version
@@ -456,11 +462,13 @@ impl Leader {
         let interval = Duration::from_millis(self.observed.config.settings.snapshot.interval_ms);
         let awaited_epoch = self.admin.awaited_epoch.max(self.groups.awaited_epoch);
         match rounds.get_next_cut_time(interval, self.requested_epoch.max(awaited_epoch)) {
-            Some(time) if time > now => return time,
-            Some(_) => rounds.announce_cut(now),
-            None => {}
+            Some(time) if time <= now => {
+                rounds.announce_cut(now);
+                rounds.get_next_cut_time(interval, 0)
+            }
+            time => time,
         }
-        Time::MAX
+        .unwrap_or(Time::MAX)
     }
 
     /// Completions come last, because at a short interval one is nearly always ready.

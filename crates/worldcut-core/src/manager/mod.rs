@@ -40,6 +40,7 @@ mod histories;
 mod identity;
 mod leader;
 mod links;
+mod open_snapshot;
 mod pacing;
 mod quarantine;
 mod queries;

@@ -1,22 +1,20 @@
 //! The snapshot rounds of one generation: cut, seal, complete. See [`crate::protocol::control`].
 //!
-//! Each step waits for a set of servers, and a status removes its sender from those sets. So a
-//! status costs one lookup per set, and only a cut does work for every server.
+//! A status costs a few lookups for each open snapshot, and only a cut does work for every server.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::catalog::{Catalog, Change};
+use super::open_snapshot::{OpenSnapshot, Ownership};
 use super::pacing::{Pacer, find_median};
-use crate::audit::Audit;
+use crate::defect::{Defect, Defects};
 use crate::ids::{Currency, Epoch, NodeId, Tick};
 use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::admin::SnapshotInfo;
-use crate::protocol::control::{
-    BatchCounts, BatchTotal, MAX_OPEN_SNAPSHOTS, PartReport, ServerStatus,
-};
+use crate::protocol::control::{BatchTotal, MAX_OPEN_SNAPSHOTS, ServerStatus, StoreReport};
 
 /// The most snapshots that are open while no server needs a cut. The rest are reserved for those.
 pub const USUAL_OPEN_SNAPSHOTS: u64 = MAX_OPEN_SNAPSHOTS - 4;
@@ -28,27 +26,10 @@ const CUTS_PER_ROUND: u32 = 5;
 /// [`Catalog::id_count`] rises in steps of this size, so that few completions have to change it.
 const ID_COUNT_STEP: u64 = 1 << 24;
 
-struct OpenSnapshot {
-    cut_time: Time,
-    /// The owners whose batch counts have not arrived, and the sum of the others' counts for each
-    /// receiver, indexed by server.
-    uncounted: BTreeSet<NodeId>,
-    batch_totals: Vec<u64>,
-    /// For each reported part: the time that the cut and the report were under way.
-    round_trips: Vec<Duration>,
-    /// The owners that may still be waiting for a batch.
-    unsealed: BTreeSet<NodeId>,
-    /// The owners whose parts are not durable yet.
-    unreported: BTreeSet<NodeId>,
-    audit: Audit,
-    change_count: u64,
-    info: SnapshotInfo,
-}
-
 pub struct Rounds {
     pub placement: Arc<Placement>,
     /// The servers that own shards up to the handoff's last epoch, and after it.
-    owners: [BTreeSet<NodeId>; 2],
+    owners: [Arc<Ownership>; 2],
     /// `cut`, `sealed` and `complete` start at the epoch before the generation's first.
     pub cut: Epoch,
     pub sealed: Epoch,
@@ -78,7 +59,7 @@ pub struct Rounds {
     audited: Option<SnapshotInfo>,
     /// The newest snapshot that has been audited, whether or not it has been proposed.
     audited_epoch: Epoch,
-    /// The highest [`Audit::max_id_count`] of an audited snapshot.
+    /// The highest [`crate::audit::Audit::max_id_count`] of an audited snapshot.
     max_id_count: u64,
     /// The first violation of this generation. Nothing completes after it.
     pub fault: Option<String>,
@@ -121,10 +102,7 @@ impl Rounds {
 
     /// Adopts another placement of the same generation.
     pub fn set_placement(&mut self, placement: Arc<Placement>) {
-        self.owners = [0, Epoch::MAX].map(|epoch| {
-            let shards = placement.topology.map.list_shards();
-            shards.map(|shard| placement.get_owner(shard, epoch)).collect()
-        });
+        self.owners = [0, Epoch::MAX].map(|epoch| Arc::new(Ownership::new(&placement, epoch)));
         self.unfenced.retain(|server| placement.members.contains_key(server));
         self.pacer.set_topology(&placement.topology);
         self.placement = placement;
@@ -147,12 +125,16 @@ impl Rounds {
     }
 
     pub fn get_owners(&self, epoch: Epoch) -> &BTreeSet<NodeId> {
+        &self.get_ownership(epoch).owners
+    }
+
+    fn get_ownership(&self, epoch: Epoch) -> &Arc<Ownership> {
         &self.owners[usize::from(self.get_last_epoch().is_some_and(|last| epoch > last))]
     }
 
     /// Returns whether the loss of `server` needs a rollback.
     pub fn is_essential(&self, server: NodeId) -> bool {
-        self.owners.iter().any(|owners| owners.contains(&server))
+        self.owners.iter().any(|ownership| ownership.owners.contains(&server))
     }
 
     pub fn is_fenced(&self) -> bool {
@@ -180,11 +162,40 @@ impl Rounds {
             self.handle_current_status(server, status);
         }
         for counts in &status.batch_counts {
-            self.record_counts(server, counts);
+            let Some(snapshot) = self.open.get_mut(&counts.epoch) else { continue };
+            let totals = snapshot.record_counts(server, counts).into_iter();
+            self.due_totals.extend(totals.map(|(receiver, total)| (receiver, counts.epoch, total)));
         }
         self.record_seal(server, status.sealed);
         for part in &status.parts {
-            self.record_part(now, server, part);
+            if self.open.get_mut(&part.epoch).is_some_and(|it| it.record_part(now, server, part)) {
+                self.audit_snapshot(part.epoch);
+            }
+        }
+    }
+
+    pub fn handle_store_report(
+        &mut self,
+        now: Time,
+        store: NodeId,
+        report: &StoreReport,
+        defects: Defects,
+    ) {
+        let placement = self.placement.clone();
+        if report.placement != placement.get_id() {
+            return;
+        }
+        for (epoch, index) in report.synced.iter().map(|(epoch, index)| (*epoch, *index as usize)) {
+            let (Some(snapshot), Some(group)) =
+                (self.open.get_mut(&epoch), placement.groups.get(index))
+            else {
+                continue;
+            };
+            let quorum =
+                if defects.contains(Defect::SkipReportQuorum) { 1 } else { group.get_quorum() };
+            if snapshot.record_replica(now, store, index, (&group.stores, quorum)) {
+                self.audit_snapshot(epoch);
+            }
         }
     }
 
@@ -198,25 +209,6 @@ impl Rounds {
         }
     }
 
-    /// The last owner's counts make every total due. A later repeat shows that one was lost.
-    fn record_counts(&mut self, server: NodeId, counts: &BatchCounts) {
-        let Some(snapshot) = self.open.get_mut(&counts.epoch) else { return };
-        let is_repeat = !snapshot.uncounted.remove(&server);
-        for (index, count) in counts.list_counts().filter(|_| !is_repeat) {
-            // A batch for a server that owns no shard is never logged, and fails the audit.
-            if let Some(total) = snapshot.batch_totals.get_mut(index) {
-                *total += u64::from(count);
-            }
-        }
-        if !snapshot.uncounted.is_empty() {
-            return;
-        }
-        let receivers = if is_repeat { &BTreeSet::from([server]) } else { &snapshot.unreported };
-        self.due_totals.extend(receivers.iter().filter_map(|receiver| {
-            Some((*receiver, counts.epoch, *snapshot.batch_totals.get(receiver.index as usize)?))
-        }));
-    }
-
     /// Takes the totals that the leader of `term` has to send, with their receivers.
     pub fn drain_totals(&mut self, term: u64) -> impl Iterator<Item = (NodeId, BatchTotal)> {
         let (generation, sealed) = (self.placement.generation, self.sealed);
@@ -227,8 +219,7 @@ impl Rounds {
 
     fn record_seal(&mut self, server: NodeId, sealed: Epoch) {
         for (epoch, snapshot) in self.open.range_mut(..=sealed) {
-            snapshot.unsealed.remove(&server);
-            if snapshot.unsealed.is_empty() && *epoch == self.sealed + 1 {
+            if snapshot.record_seal(server) && *epoch == self.sealed + 1 {
                 self.sealed = *epoch;
             }
         }
@@ -238,35 +229,25 @@ impl Rounds {
         self.fault.get_or_insert_with(|| format!("snapshot {epoch}: {violation}"));
     }
 
-    fn record_part(&mut self, now: Time, server: NodeId, part: &PartReport) {
-        let Some(snapshot) = self.open.get_mut(&part.epoch) else { return };
-        if !snapshot.unreported.remove(&server) {
-            return;
-        }
-        snapshot.round_trips.push((now - snapshot.cut_time).saturating_sub(part.age));
-        snapshot.audit.add_audit(&part.audit);
-        snapshot.change_count += part.change_count;
-        snapshot.info.byte_count += part.byte_count;
-        if !snapshot.unreported.is_empty() {
-            return;
-        }
-        self.pacer.record_round_trip(find_median(snapshot.round_trips.iter().copied()));
+    /// Every part of the open snapshot `epoch` is durable, and has been reported.
+    fn audit_snapshot(&mut self, epoch: Epoch) {
+        let snapshot = &self.open[&epoch];
+        let round_trips = snapshot.list_parts().map(|(_, part)| part.round_trip);
+        self.pacer.record_round_trip(find_median(round_trips));
         let audit = &snapshot.audit;
         if let Err(violation) = audit.check(self.placement.shards.len()) {
-            return self.report_fault(part.epoch, violation);
+            return self.report_fault(epoch, violation);
         }
-        if self.audited_epoch > part.epoch {
+        if self.audited_epoch > epoch {
             return;
         }
-        self.audited_epoch = part.epoch;
+        self.audited_epoch = epoch;
         self.max_id_count = self.max_id_count.max(audit.max_id_count);
         self.is_idle = snapshot.change_count == 0 && audit.in_flight.count == 0;
         self.audited = Some(SnapshotInfo {
-            duration_ms: (now - snapshot.cut_time).as_secs_f32() * 1000.0,
             in_flight_count: audit.in_flight.count as u64,
             object_count: audit.actual.objects.count as u64,
             gold_supply: audit.actual.get_amount(Currency::GOLD).try_into().unwrap_or(u64::MAX),
-            slowest_server: Some(server),
             ..snapshot.info.clone()
         });
     }
@@ -319,24 +300,12 @@ impl Rounds {
 
     fn open_snapshot(&mut self, now: Time) {
         self.cut += 1;
-        let owners = self.get_owners(self.cut).clone();
-        let server_count = owners.last().map_or(0, |owner| owner.index as usize + 1);
         if self.get_last_epoch() == Some(self.cut) {
             self.unloaded = self.get_owners(self.cut + 1).clone();
         }
         (self.needs_cut, self.has_changes, self.is_idle) = (false, false, false);
         let (id, generation, tick) = (self.cut, self.placement.generation, self.tick);
-        let snapshot = OpenSnapshot {
-            cut_time: now,
-            uncounted: owners.clone(),
-            batch_totals: vec![0; server_count],
-            round_trips: Vec::new(),
-            unsealed: owners.clone(),
-            unreported: owners,
-            audit: Audit::default(),
-            change_count: 0,
-            info: SnapshotInfo { id, generation, tick, ..SnapshotInfo::default() },
-        };
-        self.open.insert(id, snapshot);
+        let info = SnapshotInfo { id, generation, tick, ..SnapshotInfo::default() };
+        self.open.insert(id, OpenSnapshot::new(now, self.get_ownership(id).clone(), info));
     }
 }

@@ -157,6 +157,14 @@ pub fn plan_request(view: View, zone: ShardId, cell_count: usize) -> Result<Prog
     if zone.to_index() >= zone_count {
         return Err(format!("zone {zone} does not exist: the world has {zone_count} zones"));
     }
+    // Just after a generation's start, a server that has not reported its load may be the only target.
+    let has_load = |server| {
+        let load = view.health.servers.get(server).and_then(|record| record.load.as_ref());
+        load.is_some_and(|it| it.generation == view.placement.generation && !it.shards.is_empty())
+    };
+    if !view.rounds.get_owners(0).iter().all(has_load) {
+        return Ok(Progress::Waiting);
+    }
     let Some(zone) = loads.zones.remove(&zone).filter(|zone| zone.is_settled(loads.map)) else {
         return Ok(Progress::Waiting);
     };

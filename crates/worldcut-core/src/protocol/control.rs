@@ -2,12 +2,13 @@
 //!
 //! A snapshot takes three steps, and those of successive snapshots overlap:
 //!
-//! 1. **Cut.** The leader announces `cut = e`. Each server cuts, and reports its [`BatchCounts`].
-//!    The leader adds them up, and answers each server with its [`BatchTotal`].
+//! 1. **Cut.** The leader announces `cut = e`. Each server cuts, and sends out its [`BatchCounts`].
+//!    Routers add them up in markers, or else the leader does, and answers with a [`BatchTotal`].
 //! 2. **Seal.** When that many batches have arrived, every message of the snapshot for that server
-//!    has been applied or logged. The server seals its part and writes it, once.
-//! 3. **Complete.** When every part is durable and the audit passes, the leader commits `e` through
-//!    Raft and announces `complete = e`. That also supersedes any earlier open snapshot.
+//!    has been applied or logged. The server writes its part, once, and sends its [`PartReport`].
+//! 3. **Complete.** When [`StoreReport`]s or the servers say that every part is durable, and the
+//!    audit passes, the leader commits `e` through Raft and announces `complete = e`. That also
+//!    supersedes any earlier open snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -93,7 +94,8 @@ pub struct ServerStatus {
     pub batch_counts: Vec<BatchCounts>,
     /// Every batch for this server with a color up to this has arrived.
     pub sealed: Epoch,
-    /// The parts that are durable on a quorum and not known to be complete, oldest first.
+    /// Parts that are not known to be complete, oldest first. Each is listed when it is written,
+    /// when it is known to be durable, and once in each heartbeat period.
     pub parts: Vec<PartReport>,
     /// The last `rewrite_id` whose bases are all durable on a quorum.
     pub finished_rewrite_id: u64,
@@ -166,6 +168,17 @@ pub struct PartReport {
     pub audit: Audit,
     pub change_count: u64,
     pub byte_count: u64,
+    /// A quorum of each replica group has acknowledged the part, with the chain that it extends.
+    pub is_durable: bool,
+}
+
+/// What a store has synced of the snapshots that it does not know to be complete.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreReport {
+    /// See [`crate::placement::Placement::get_id`].
+    pub placement: (HistoryId, u64),
+    /// Each epoch and group index for which every shard of the group has a path from a base.
+    pub synced: Vec<(Epoch, u32)>,
 }
 
 /// Measurements of a server. Counters run from the start of its process.

@@ -37,6 +37,8 @@ pub enum Message {
     Marker(Box<marker::Marker>),
     /// Store to the leader, on each heartbeat.
     StoreStatus(Box<control::StoreStatus>),
+    /// Store to the leader, after each sync that adds to it.
+    StoreReport(control::StoreReport),
     /// Gateway to the leader, on each heartbeat.
     GatewayStatus(control::GatewayStatus),
     /// Gateway to the leader: asks for `count` tickets.
@@ -96,6 +98,7 @@ impl Message {
                 | Self::ServerStatus(_)
                 | Self::BatchTotal(_)
                 | Self::StoreStatus(_)
+                | Self::StoreReport(_)
                 | Self::GatewayStatus(_)
                 | Self::Telemetry(_)
         )

@@ -23,7 +23,8 @@ impl Write {
     }
 }
 
-/// Answers each [`Write`], repeats included, once all its blocks have been synced.
+/// Answers a [`Write`] once all its blocks have been synced. A small delta that the store has
+/// reported to the leader gets it only if its snapshot is slow to complete, or if it is repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Written {
     pub generation: Generation,

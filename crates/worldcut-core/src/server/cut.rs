@@ -233,6 +233,7 @@ impl Server {
         self.run.rewrite.record_tails(epoch, &part.tails);
         if let Some(placement) = self.get_placement() {
             self.run.uploader.add_part(part, &placement);
+            self.reporter.request_status();
         }
         self.start_encoding(effects);
     }

@@ -121,7 +121,6 @@ impl GroupUpload {
 struct PartUpload {
     report: PartReport,
     groups: BTreeMap<u32, GroupUpload>,
-    is_durable: bool,
     /// The leader's term and the time of the last status that had `report`.
     last_report: Option<(u64, Time)>,
 }
@@ -157,12 +156,7 @@ impl Uploader {
             }
         }
         if !groups.is_empty() {
-            self.parts.push_back(PartUpload {
-                report: part.report,
-                groups,
-                is_durable: false,
-                last_report: None,
-            });
+            self.parts.push_back(PartUpload { report: part.report, groups, last_report: None });
         }
     }
 
@@ -185,7 +179,7 @@ impl Uploader {
 
     /// Lists the stores that have acknowledged nothing for `timeout`, of a part that is not durable.
     pub fn list_unreachable(&self, now: Time, timeout: Duration) -> Vec<NodeId> {
-        let part = self.parts.iter().find(|part| !part.is_durable);
+        let part = self.parts.iter().find(|part| !part.report.is_durable);
         let groups = part.into_iter().flat_map(|part| part.groups.values());
         let uploads = groups.flat_map(|group| &group.uploads);
         uploads
@@ -196,7 +190,7 @@ impl Uploader {
 
     /// Lists the indices of the groups that cannot make the newest part durable without a new base.
     pub fn list_broken_groups(&self, placement: &Placement) -> Vec<u32> {
-        let part = self.parts.back().filter(|part| !part.is_durable);
+        let part = self.parts.back().filter(|part| !part.report.is_durable);
         let groups = part.into_iter().flat_map(|part| &part.groups);
         groups
             .filter(|(index, upload)| upload.is_chain_lost(&placement.groups[**index as usize]))
@@ -207,8 +201,7 @@ impl Uploader {
     /// Takes the reports that have not gone to the leader of `term` within `period`.
     pub fn take_due_reports(&mut self, now: Time, term: u64, period: Duration) -> Vec<PartReport> {
         let is_due = |part: &&mut PartUpload| {
-            part.is_durable
-                && part.last_report.is_none_or(|last| last.0 != term || now >= last.1 + period)
+            part.last_report.is_none_or(|last| last.0 != term || now >= last.1 + period)
         };
         Vec::from_iter(self.parts.iter_mut().filter(is_due).map(|part| {
             part.last_report = Some((term, now));
@@ -235,7 +228,7 @@ impl Server {
                 for store in &group.stores {
                     let upload =
                         uploads.entry(*store).or_insert_with(|| Upload::new(writes.clone()));
-                    if upload.has_gap && upload.writes.is_empty() && !part.is_durable {
+                    if upload.has_gap && upload.writes.is_empty() && !part.report.is_durable {
                         gap_stores.insert(*store);
                         match upload.last_progress + REPAIR_DELAY {
                             retry_at if retry_at > now => deadline = deadline.min(retry_at),
@@ -252,8 +245,8 @@ impl Server {
                 }
                 is_durable &= replica_count >= group.get_quorum();
             }
-            if is_durable && !part.is_durable {
-                part.is_durable = true;
+            if is_durable && !part.report.is_durable {
+                (part.report.is_durable, part.last_report) = (true, None);
                 self.reporter.request_status();
             }
         }

@@ -27,8 +27,26 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Who is told once everything queued before it is durable.
 pub(super) enum Waiter {
-    Writer { node: NodeId, generation: Generation, write_id: u64, ended_layers: Vec<LayerId> },
-    Repair { fetch_id: u64 },
+    Writer {
+        node: NodeId,
+        generation: Generation,
+        write_id: u64,
+        ended_layers: Vec<LayerId>,
+        /// Until when the acknowledgement may be deferred.
+        due_time: Option<Time>,
+    },
+    Repair {
+        fetch_id: u64,
+    },
+}
+
+impl Waiter {
+    pub fn list_ended_layers(&self) -> &[LayerId] {
+        match self {
+            Self::Writer { ended_layers, .. } => ended_layers,
+            Self::Repair { .. } => &[],
+        }
+    }
 }
 
 struct QueuedWrite {

@@ -20,6 +20,7 @@ mod prefetch;
 mod reader;
 mod recovery;
 mod repair;
+mod reports;
 mod scrub;
 mod space;
 mod streams;
@@ -46,6 +47,7 @@ use self::index::Index;
 pub use self::reader::ArchiveReader;
 use self::recovery::Recovery;
 use self::repair::Repairer;
+use self::reports::{DeferredAcknowledgement, Reports};
 use self::scrub::{ScrubStep, Scrubber};
 use self::streams::{ChunkRead, Streams};
 use self::throttle::{RECOVERY_DURATION, Throttle};
@@ -93,6 +95,7 @@ pub struct Store {
     index: Index,
     log: Appender,
     arrivals: Arrivals,
+    reports: Reports,
     bulk: Appender,
     streams: Streams,
     compactor: Compactor,
@@ -144,6 +147,7 @@ impl Store {
             index: recovery.index,
             log,
             arrivals: Arrivals::default(),
+            reports: Reports::default(),
             bulk: Appender::new(FileKind::Bulk, &config, Pcg64Mcg::from_rng(&mut random)),
             streams: Streams::new(random.random()),
             compactor: Compactor::new(&config.settings.store),
@@ -188,10 +192,15 @@ impl Store {
         }
         self.generation = generation;
         let ended_layers = blocks.iter().filter(|b| b.is_last).map(|b| b.layer).collect();
-        let waiter = Waiter::Writer { node, generation, write_id, ended_layers };
         let records = blocks.into_iter().map(|block| Record::new(block, LayerKey::SERVER_VARIANT));
         let records: Vec<_> =
             records.filter(|r| self.index.find_block(&r.entry).is_none()).collect();
+        let is_reported = !is_bulk
+            && batching::is_whole_part(&records)
+            && self.view.as_ref().is_some_and(|view| view.placement.generation == generation);
+        let delay = self.config.settings.failure.get_acknowledgement_delay();
+        let due_time = is_reported.then_some(now + delay);
+        let waiter = Waiter::Writer { node, generation, write_id, ended_layers, due_time };
         if records.is_empty() && self.unconfirmed.is_empty() {
             self.notify_waiter(waiter, effects);
         } else if is_bulk {
@@ -199,8 +208,9 @@ impl Store {
         } else {
             let shard_count = self.view.as_ref().map_or(0, |view| view.assigned_shards.len());
             let may_wait = self.arrivals.count_write(&records, shard_count);
-            let delay_ms = if may_wait { self.config.settings.store.commit_delay_ms } else { 0 };
-            self.log.enqueue_until(now + Duration::from_millis(delay_ms), records, Some(waiter));
+            let min_interval_ms = self.get_directive().map_or(0, |it| it.min_interval_ms);
+            let delay = batching::compute_commit_delay(&self.config.settings, min_interval_ms);
+            self.log.enqueue_until(if may_wait { now + delay } else { now }, records, Some(waiter));
         }
     }
 
@@ -226,15 +236,38 @@ impl Store {
 
     fn notify_waiter(&mut self, waiter: Waiter, effects: &mut Effects<StoreEvent>) {
         match waiter {
-            Waiter::Writer { node, generation, write_id, ended_layers: mut incomplete } => {
+            Waiter::Writer {
+                node,
+                generation,
+                write_id,
+                ended_layers: mut incomplete,
+                due_time,
+            } => {
+                let epoch = incomplete.iter().map(|layer| layer.to).max().unwrap_or(0);
                 incomplete.retain(|layer| !self.is_replicated(*layer));
-                effects.send(node, Message::Written(Written { generation, write_id, incomplete }));
+                let due_time = due_time.filter(|_| incomplete.is_empty());
+                let written = Written { generation, write_id, incomplete };
+                let Some(due_time) = due_time else {
+                    return effects.send(node, Message::Written(written));
+                };
+                let deferred = DeferredAcknowledgement { due_time, epoch, server: node, written };
+                self.reports.acknowledgements.push_back(deferred);
             }
             Waiter::Repair { fetch_id } => {
                 self.repairer.finish_repair(fetch_id);
                 self.is_repair_due = true;
             }
         }
+    }
+
+    fn report_sync(&mut self, waiters: &[Waiter], effects: &mut Effects<StoreEvent>) {
+        let (Some(view), Some((leader, _))) = (&self.view, self.leader) else { return };
+        let layers = waiters.iter().flat_map(Waiter::list_ended_layers).copied();
+        let report = self.reports.build_report(layers, view, |shard, epoch| {
+            self.index.get_graph(shard).is_reachable(epoch)
+                || self.config.defects.contains(Defect::ReportBrokenChain)
+        });
+        effects.sends.extend(report.map(|report| (leader, Message::StoreReport(report))));
     }
 
     fn is_replicated(&self, layer: LayerId) -> bool {
@@ -280,6 +313,7 @@ impl Store {
             self.unconfirmed.clear();
             self.displaced_blocks.clear();
             self.synced_watermark = (commit.watermark, Some(commit.file));
+            self.report_sync(&commit.waiters, effects);
         } else {
             appender.pause_until(now + self.throttle.get_bulk_pause(now, duration));
         }
@@ -621,6 +655,7 @@ impl Node for Store {
             self.repairer.schedule_repairs(now, &self.index, view, &self.log);
         }
         let mut deadline = self.repairer.poll(now, &mut self.bulk, &mut effects.sends);
+        deadline = deadline.min(self.reports.poll(now, self.watermark.complete, effects));
         if self.unconfirmed.is_empty() {
             self.bulk.poll(now, self.get_frame_watermark(), &mut self.files, effects);
             deadline = deadline.min(self.bulk.get_deadline());

@@ -150,7 +150,9 @@ impl Checker {
                     self.check_kept_snapshots(cluster)?;
                 }
             }
-            Message::Written(_) => self.replicas.excuse_corruption(from, cluster.get_disk(from)),
+            Message::Written(_) | Message::StoreReport(_) => {
+                self.replicas.excuse_corruption(from, cluster.get_disk(from))
+            }
             Message::ServerStatus(status) => {
                 self.server_epochs.insert(from, status.epoch);
                 if let Some(fault) = &status.fault {

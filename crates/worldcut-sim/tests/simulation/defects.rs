@@ -43,7 +43,7 @@ fn get_detection(defect: Defect) -> (Check, Detector) {
         Defect::KeepReplicas => (Check::ConsistentCut, Seeds),
         Defect::EarlyDurable => (Check::DurableResult, Seeds),
         Defect::SkipFsync => (Check::Replication, Seeds),
-        Defect::CountBrokenChain => {
+        Defect::CountBrokenChain | Defect::ReportBrokenChain | Defect::SkipReportQuorum => {
             (Check::Replication, Scenario(rules::write_to_a_replica_with_a_gap))
         }
         Defect::SkipTermFence => {

@@ -7,6 +7,7 @@ mod outages;
 mod partitions;
 mod regressions;
 mod reports;
+mod rounds;
 mod rules;
 mod scheduling;
 mod seeds;

@@ -139,7 +139,14 @@ impl FakeNode {
         };
         let build_part = |epoch| {
             let audit = Audit { shard_count: list_shards(epoch).len(), ..Audit::default() };
-            PartReport { epoch, audit, change_count: 1, byte_count: 1, ..PartReport::default() }
+            PartReport {
+                epoch,
+                audit,
+                change_count: 1,
+                byte_count: 1,
+                is_durable: true,
+                ..PartReport::default()
+            }
         };
         let epoch = placement.first_epoch.max(directive.cut + 1);
         let loads = list_shards(epoch).into_iter().map(|shard| ShardLoad {

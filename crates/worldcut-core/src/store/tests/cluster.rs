@@ -261,18 +261,29 @@ impl Cluster {
         write.write_id
     }
 
-    /// Posts a write, and returns the replies that arrive within 100 ms.
+    /// Posts a write, and returns the replies that arrive within 100 ms. A report of its
+    /// snapshot to the leader counts as one.
     pub fn send_write(&mut self, stores: &[usize], blocks: &[Block]) -> BTreeMap<usize, Written> {
         let write_id = self.post_write(stores, blocks);
         let (mut replies, deadline) = (BTreeMap::new(), self.now + Duration::from_millis(100));
         while self.now < deadline && replies.len() < stores.len() {
             self.run_step();
             for (from, message) in self.inbox.drain(..) {
-                if let Message::Written(written) = message
-                    && written.write_id == write_id
-                {
-                    replies.insert(from.index as usize, written);
-                }
+                let written = match message {
+                    Message::Written(written) if written.write_id == write_id => written,
+                    Message::StoreReport(report)
+                        if report.synced.contains(&(blocks[0].layer.to, 0))
+                            && stores.contains(&(from.index as usize)) =>
+                    {
+                        Written {
+                            generation: self.placement.generation,
+                            write_id,
+                            incomplete: Vec::new(),
+                        }
+                    }
+                    _ => continue,
+                };
+                replies.insert(from.index as usize, written);
             }
         }
         replies

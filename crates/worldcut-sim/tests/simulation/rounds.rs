@@ -1,0 +1,29 @@
+//! What a round waits for, and what it does not.
+
+use worldcut_core::protocol::Message;
+use worldcut_sim::Plan;
+
+use crate::support::*;
+
+#[test]
+fn store_reports_complete_snapshots_and_no_write_is_acknowledged() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(1))?;
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Written(_)));
+    for _ in 0..3 {
+        assert!(has_progress(&mut simulation, milliseconds(300))?);
+    }
+    assert_eq!(simulation.get_held_messages().len(), 0);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn the_servers_reports_suffice_when_no_store_report_arrives() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    simulation.hold_messages(|_, _, message| matches!(message, Message::StoreReport(_)));
+    let start_time = simulation.get_time();
+    take_snapshot(&mut simulation)?;
+    // A server would repeat its write after this long.
+    assert!(simulation.get_time() < start_time + milliseconds(250));
+    assert!(!simulation.get_held_messages().is_empty());
+    simulation.finish().map(drop)
+}
