@@ -30,7 +30,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 pub use check::{Check, Location, Snapshot, Violation};
 pub use cluster::StopMode;
 pub use faults::{Fault, FaultKind};
-pub use network::{NetworkProfile, Outage};
+pub use network::{Congestion, NetworkProfile, Outage};
 pub use operator::RequestId;
 pub use plan::Plan;
 pub use random::Latency;

@@ -56,19 +56,33 @@ impl Outage {
     }
 }
 
+/// Delays or loses the messages from `senders` to `receivers`.
+#[derive(Clone, Debug)]
+pub struct Congestion {
+    pub senders: Vec<NodeId>,
+    pub receivers: Vec<NodeId>,
+    pub delay: Duration,
+    pub loss_probability: f64,
+}
+
 pub(crate) struct Network {
     pub profile: NetworkProfile,
     /// Each outage with its end time.
     outages: Vec<(Outage, Time)>,
+    congestions: Vec<(Congestion, Time)>,
 }
 
 impl Network {
     pub fn new(profile: NetworkProfile) -> Self {
-        Self { profile, outages: Vec::new() }
+        Self { profile, outages: Vec::new(), congestions: Vec::new() }
     }
 
     pub fn start_outage(&mut self, outage: Outage, end_time: Time) {
         self.outages.push((outage, end_time));
+    }
+
+    pub fn start_congestion(&mut self, congestion: Congestion, end_time: Time) {
+        self.congestions.push((congestion, end_time));
     }
 
     /// Returns when a message that is sent `now` arrives, or `None` if it is lost.
@@ -86,6 +100,13 @@ impl Network {
         for (outage, end_time) in &self.outages {
             if outage.interrupts(from, to, lane) {
                 departure = outage.is_buffered.then_some(departure.max(*end_time))?;
+            }
+        }
+        self.congestions.retain(|(_, end_time)| *end_time > now);
+        for (congestion, _) in &self.congestions {
+            if congestion.senders.contains(&from) && congestion.receivers.contains(&to) {
+                let is_lost = random.draw_bool(congestion.loss_probability);
+                departure += (!is_lost).then_some(congestion.delay)?;
             }
         }
         let is_lost = random.draw_bool(self.profile.loss_probability);

@@ -56,6 +56,11 @@ pub enum EventKind {
         #[serde(default)]
         world_only: bool,
     },
+    /// The target runs for only `run_ms` in each `period_ms`.
+    SlowCpu {
+        run_ms: f64,
+        period_ms: f64,
+    },
     ClockStep {
         offset_ms: f64,
     },
@@ -153,6 +158,7 @@ impl EventKind {
             Self::FillDisk {} => "fill_disk",
             Self::SlowDisk { .. } => "slow_disk",
             Self::SlowNet { .. } => "slow_net",
+            Self::SlowCpu { .. } => "slow_cpu",
             Self::ClockStep { .. } => "clock_step",
             Self::Disconnect { .. } => "disconnect",
             Self::Rewrite { .. } => "rewrite",
@@ -171,6 +177,8 @@ impl EventKind {
                 check_non_negative("delay_ms", delay_ms)
                     .and(check_fraction("loss_fraction", loss_fraction))
             }
+            Self::SlowCpu { run_ms, period_ms } => check_range("period_ms", period_ms, 1.0, 1e9)
+                .and(check_range("run_ms", run_ms, 1.0, period_ms)),
             Self::ClockStep { offset_ms } => check_range("offset_ms", offset_ms, -1e12, 1e12),
             Self::Disconnect { fraction, over_s } => {
                 check_fraction("fraction", fraction).and(check_non_negative("over_s", over_s))

@@ -13,13 +13,14 @@ use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::admin::AdminRequest;
 
 use crate::cluster::StopMode;
-use crate::network::Outage;
+use crate::network::{Congestion, Outage};
 use crate::simulation::{Event, Simulation};
 
 /// Something that goes wrong, or that an operator does at a bad time.
 #[derive(Clone, Debug)]
 pub enum Fault {
     Outage(Outage),
+    Congestion(Congestion),
     /// Cuts the nodes off from all others. With `is_deaf` alone they still send, and with
     /// `is_mute` alone they still receive.
     Isolate {
@@ -66,6 +67,7 @@ impl Simulation {
         self.checker.causes.record_fault(&fault, duration, end_time);
         match fault {
             Fault::Outage(outage) => self.cluster.network.start_outage(outage, end_time),
+            Fault::Congestion(it) => self.cluster.network.start_congestion(it, end_time),
             Fault::Isolate { nodes, is_deaf, is_mute, is_buffered } => {
                 let others = self.cluster.topology.nodes.keys().copied();
                 let others = others.filter(|node| !nodes.contains(node)).collect();

@@ -21,6 +21,8 @@ pub struct Injector {
     active: BTreeMap<usize, (Event, Vec<NodeId>)>,
     /// The other side of each partial partition, by event index.
     peers: BTreeMap<usize, Vec<NodeId>>,
+    /// The indices of the `slow_cpu` events that are between two runs of their nodes.
+    throttled: BTreeSet<usize>,
     copies: BTreeMap<(usize, NodeId), DiskCopy>,
     generator: Pcg64Mcg,
 }
@@ -32,6 +34,7 @@ impl Injector {
             cluster,
             active: BTreeMap::new(),
             peers: BTreeMap::new(),
+            throttled: BTreeSet::new(),
             copies: BTreeMap::new(),
             generator,
         }
@@ -82,6 +85,15 @@ impl Injector {
         Ok(())
     }
 
+    /// Suspends or resumes the nodes of the `slow_cpu` event with `index`, which is in force.
+    pub fn set_throttled(&mut self, index: usize, is_throttled: bool) -> Result<()> {
+        match is_throttled {
+            true => self.throttled.insert(index),
+            false => self.throttled.remove(&index),
+        };
+        self.active[&index].1.iter().try_for_each(|node| self.update_suspension(*node))
+    }
+
     pub fn undo_fault(&mut self, index: usize) -> Result<()> {
         let (event, mut nodes) = self.active.remove(&index).expect("the fault is in force");
         if event.kind == (EventKind::PowerLoss {}) {
@@ -103,9 +115,11 @@ impl Injector {
     }
 
     fn update_suspension(&self, node: NodeId) -> Result<()> {
-        let mut kinds = self.list_faults(node).map(|(event, _)| &event.kind);
-        let is_suspended =
-            kinds.any(|it| matches!(it, EventKind::PowerLoss {} | EventKind::Pause {}));
+        let mut faults = self.active.iter().filter(|(_, (_, nodes))| nodes.contains(&node));
+        let is_suspended = faults.any(|(index, (event, _))| {
+            matches!(event.kind, EventKind::PowerLoss {} | EventKind::Pause {})
+                || self.throttled.contains(index)
+        });
         self.cluster.signal_node(node, if is_suspended { Signal::STOP } else { Signal::CONT })
     }
 

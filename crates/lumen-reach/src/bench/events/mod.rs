@@ -188,10 +188,34 @@ impl<'a> EventRunner<'a> {
         self.call_injector(move |injector| injector.inject_fault(index, &fault, &nodes, peers))
             .await?;
         self.workers.send_order(&order).await;
+        if let EventKind::SlowCpu { run_ms, period_ms } = event.kind {
+            self.throttle_nodes(index, run_ms, period_ms, end_s).await?;
+        }
         if end_s.is_finite() && self.injector.is_some() {
             self.clock.sleep_until(end_s.min(self.plan.workload.duration_s)).await;
             self.call_injector(move |injector| injector.undo_fault(index)).await?;
             self.update_record(index, |record| record.interval.end_s = self.clock.get_time_s());
+        }
+        Ok(())
+    }
+
+    /// Suspends the nodes of event `index` for a part of each period, until `end_s` or the end of the
+    /// run. They are running afterwards.
+    async fn throttle_nodes(
+        &self,
+        index: usize,
+        run_ms: f64,
+        period_ms: f64,
+        end_s: f64,
+    ) -> Result<()> {
+        let end_s = end_s.min(self.plan.workload.duration_s);
+        while self.clock.get_time_s() < end_s {
+            for (is_throttled, duration_ms) in [(true, period_ms - run_ms), (false, run_ms)] {
+                self.call_injector(move |it| it.set_throttled(index, is_throttled)).await?;
+                self.clock
+                    .sleep_until(end_s.min(self.clock.get_time_s() + duration_ms / 1e3))
+                    .await;
+            }
         }
         Ok(())
     }
@@ -298,11 +322,13 @@ fn is_fault(kind: &EventKind) -> bool {
 }
 
 fn get_impact(kind: &EventKind) -> Impact {
-    use EventKind::{Disconnect, FillDisk, Partition, Pause, Restore, SlowDisk, SlowNet};
+    use EventKind::{Disconnect, FillDisk, Partition, Pause, Restore, SlowCpu, SlowDisk, SlowNet};
     match kind {
         _ if is_termination(kind) => Impact::Terminates,
         Pause {} | Partition { .. } => Impact::Silences,
-        FillDisk {} | SlowDisk { .. } | SlowNet { .. } | Disconnect { .. } => Impact::Degrades,
+        FillDisk {} | SlowDisk { .. } | SlowNet { .. } | SlowCpu { .. } | Disconnect { .. } => {
+            Impact::Degrades
+        }
         Restore { .. } => Impact::Restores,
         _ => Impact::None,
     }
