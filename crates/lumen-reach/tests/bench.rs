@@ -68,6 +68,13 @@ fn assert_correct(output: &Output) -> Value {
     let get_count = |name| report["actions"][name].as_u64().unwrap();
     assert_eq!(get_count("durable"), get_count("scheduled"));
     assert!(get_count("scheduled") >= 699 && get_count("succeeded") > 350, "{report}");
+    for cohort in
+        ["worst_gateway_durable", "hot_object_durable", "connected_client_durable", "move_result"]
+    {
+        let latency = &report[format!("{cohort}_latency_ms")];
+        assert!(latency["worst_window_p99_with_rollbacks"].as_f64().unwrap() > 0.0, "{report}");
+    }
+    assert!(report["gateway_moves"].as_u64().unwrap() > 0, "{report}");
     let last = report["checked_snapshots"].as_array().unwrap().last().unwrap();
     assert!(last["checked_characters"].as_u64().unwrap() > 0, "{report}");
     report

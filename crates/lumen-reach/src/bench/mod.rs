@@ -6,6 +6,7 @@
 
 mod check;
 mod clock;
+mod cohorts;
 mod demo;
 mod evaluate;
 mod events;

@@ -16,6 +16,7 @@ use worldcut_core::protocol::admin::{RollbackInfo, SnapshotInfo};
 
 use super::check::Violations;
 use super::check::recount::Recount;
+use super::cohorts::CohortLatencies;
 use super::latency::Window;
 use super::load::Share;
 
@@ -56,6 +57,9 @@ pub struct Gain {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ClientSummary {
     pub windows: BTreeMap<u32, Window>,
+    pub cohorts: CohortLatencies,
+    /// How often a player followed an affinity hint, the login and the warm-up included.
+    pub gateway_move_count: u64,
     pub actions: ActionCounts,
     /// The number of durable failures with each error code.
     pub failures: BTreeMap<String, u64>,

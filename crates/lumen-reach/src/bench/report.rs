@@ -1,6 +1,6 @@
 //! Turns a run's recording into the benchmark report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use indicatif::HumanBytes;
@@ -11,6 +11,7 @@ use super::check::Violations;
 use super::check::pace::{self, QuietTime};
 use super::check::recount::SnapshotReport;
 use super::check::timeline::{EventReport, Timeline};
+use super::cohorts::Cohort;
 use super::latency::{Latencies, WINDOW_S, Window};
 use super::recording::{ActionCounts, ClientSummary, ClusterSummary, Interval, Rate, Usage};
 
@@ -22,6 +23,10 @@ pub struct Report {
     unchecked: Vec<&'static str>,
     durable_latency_ms: LatencyReport,
     result_latency_ms: LatencyReport,
+    #[serde(flatten)]
+    cohorts: CohortReport,
+    outage_s: f64,
+    gateway_moves: u64,
     windows: Vec<WindowReport>,
     tick_gap_ms: TickGapReport,
     min_ticks_per_s: Option<f64>,
@@ -39,11 +44,21 @@ pub struct Report {
 }
 
 #[derive(Debug, Serialize)]
+struct CohortReport {
+    worst_gateway: Option<String>,
+    worst_gateway_durable_latency_ms: LatencyReport,
+    hot_object_durable_latency_ms: LatencyReport,
+    connected_client_durable_latency_ms: LatencyReport,
+    move_result_latency_ms: LatencyReport,
+}
+
+#[derive(Debug, Default, Serialize)]
 struct LatencyReport {
     p50: Option<f64>,
     p99: Option<f64>,
     max: Option<f64>,
     worst_window_p99: Option<f64>,
+    worst_window_p99_with_rollbacks: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -98,7 +113,9 @@ impl Report {
         let rate_logs = clients.iter().map(|summary| &summary.rates).chain([&cluster.rates]);
         let rates_reached = pace::check_rates(rate_logs, &quiet_time, &mut violations);
 
-        let windows = merge_windows(clients, duration_s, &timeline.list_outages());
+        let outages = timeline.list_outages();
+        let windows = merge_windows(clients, duration_s, &outages);
+        let rollback_flags = Vec::from_iter(windows.iter().map(|(_, has_rollback)| *has_rollback));
         let violations = violations.list_descriptions();
         let unchecked = [
             server_rates.min_ticks_per_s.is_none().then_some("tick_rate"),
@@ -108,8 +125,15 @@ impl Report {
             valid: violations.is_empty(),
             violations,
             unchecked: unchecked.into_iter().flatten().collect(),
-            durable_latency_ms: LatencyReport::new(&windows, |window| &window.durable),
-            result_latency_ms: LatencyReport::new(&windows, |window| &window.result),
+            durable_latency_ms: LatencyReport::new(&rollback_flags, |index| {
+                windows[index].0.durable.clone()
+            }),
+            result_latency_ms: LatencyReport::new(&rollback_flags, |index| {
+                windows[index].0.result.clone()
+            }),
+            cohorts: CohortReport::new(clients, &rollback_flags),
+            outage_s: measure_union_s(outages, duration_s),
+            gateway_moves: clients.iter().map(|summary| summary.gateway_move_count).sum(),
             windows: (0..).zip(&windows).map(WindowReport::new).collect(),
             tick_gap_ms: TickGapReport {
                 p99: gaps.get_quantile_ms(0.99).map(f64::floor),
@@ -147,21 +171,62 @@ fn merge_windows(
     (0..(duration_s / WINDOW_S).ceil() as u32).map(merge_window).collect()
 }
 
-impl LatencyReport {
-    /// If every window has a rollback, `worst_window_p99` is the worst of them all.
-    fn new(windows: &[(Window, bool)], get_latencies: fn(&Window) -> &Latencies) -> Self {
-        let mut all = Latencies::default();
-        windows.iter().for_each(|(window, _)| all.add_latencies(get_latencies(window)));
-        let find_worst_p99 = |has_rollback: bool| {
-            let windows = windows.iter().filter(|window| window.1 == has_rollback);
-            let p99s = windows.filter_map(|window| get_latencies(&window.0).get_quantile_ms(0.99));
-            p99s.reduce(f64::max)
+/// Returns how much of the time from 0 to `duration_s` is in at least one of `intervals`.
+fn measure_union_s(mut intervals: Vec<Interval>, duration_s: f64) -> f64 {
+    intervals.sort_by(|first, second| first.start_s.total_cmp(&second.start_s));
+    let (mut total_s, mut covered_s) = (0.0, 0.0);
+    for Interval { start_s, end_s } in intervals {
+        let end_s = end_s.clamp(covered_s, duration_s);
+        total_s += end_s - start_s.clamp(covered_s, end_s);
+        covered_s = end_s;
+    }
+    total_s
+}
+
+impl CohortReport {
+    fn new(clients: &[ClientSummary], rollback_flags: &[bool]) -> Self {
+        let parts = || clients.iter().map(|summary| &summary.cohorts);
+        let report_cohort = |cohort| {
+            LatencyReport::new(rollback_flags, |index| {
+                let mut merged = Latencies::default();
+                parts().for_each(|part| part.merge_window(cohort, index as u32, &mut merged));
+                merged
+            })
         };
+        let gateways = BTreeSet::from_iter(parts().flat_map(|part| part.list_gateways()));
+        let reports = gateways.into_iter().map(|it| (it, report_cohort(Cohort::Gateway(it))));
+        let get_p99 = |report: &LatencyReport| report.worst_window_p99.unwrap_or(0.0);
+        let worst =
+            reports.max_by(|first, second| get_p99(&first.1).total_cmp(&get_p99(&second.1)));
+        let (worst_gateway, worst_report) = worst.unzip();
+        Self {
+            worst_gateway: worst_gateway.map(|gateway| gateway.to_string()),
+            worst_gateway_durable_latency_ms: worst_report.unwrap_or_default(),
+            hot_object_durable_latency_ms: report_cohort(Cohort::HotObjects),
+            connected_client_durable_latency_ms: report_cohort(Cohort::ConnectedClients),
+            move_result_latency_ms: report_cohort(Cohort::Moves),
+        }
+    }
+}
+
+impl LatencyReport {
+    /// `rollback_flags` says for each window whether it has a rollback. If every window with
+    /// actions has one, `worst_window_p99` is the worst of them all.
+    fn new(rollback_flags: &[bool], get_window: impl Fn(usize) -> Latencies) -> Self {
+        let (mut all, mut p99s) = (Latencies::default(), Vec::new());
+        for (index, has_rollback) in rollback_flags.iter().enumerate() {
+            let window = get_window(index);
+            all.add_latencies(&window);
+            p99s.extend(window.get_quantile_ms(0.99).map(|p99| (p99, *has_rollback)));
+        }
+        let worst_of_all = p99s.iter().map(|(p99, _)| *p99).reduce(f64::max);
+        let quiet_p99s = p99s.iter().filter(|(_, has_rollback)| !has_rollback);
         Self {
             p50: all.get_quantile_ms(0.5),
             p99: all.get_quantile_ms(0.99),
             max: all.get_quantile_ms(1.0),
-            worst_window_p99: find_worst_p99(false).or_else(|| find_worst_p99(true)),
+            worst_window_p99: quiet_p99s.map(|(p99, _)| *p99).reduce(f64::max).or(worst_of_all),
+            worst_window_p99_with_rollbacks: worst_of_all,
         }
     }
 }
@@ -186,7 +251,9 @@ impl fmt::Display for LatencyReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [worst, p50, p99, max] =
             [self.worst_window_p99, self.p50, self.p99, self.max].map(format_ms);
-        write!(formatter, "worst window p99 {worst}; whole run p50 {p50}, p99 {p99}, max {max}")
+        let worst_of_all = format_ms(self.worst_window_p99_with_rollbacks);
+        write!(formatter, "worst window p99 {worst}, with rollbacks {worst_of_all}; ")?;
+        write!(formatter, "whole run p50 {p50}, p99 {p99}, max {max}")
     }
 }
 
@@ -196,7 +263,23 @@ impl fmt::Display for Report {
         let Self { usage, tick_gap_ms, .. } = self;
         let ActionCounts { scheduled, durable, succeeded, lost, overloaded } = self.actions;
         write_row("durable latency", self.durable_latency_ms.to_string())?;
+        let cohorts = &self.cohorts;
+        if let Some(gateway) = &cohorts.worst_gateway {
+            let latency = &cohorts.worst_gateway_durable_latency_ms;
+            write_row("  worst gateway", format!("{latency} ({gateway})"))?;
+        }
+        write_row("  hot objects", cohorts.hot_object_durable_latency_ms.to_string())?;
+        write_row("  connected", cohorts.connected_client_durable_latency_ms.to_string())?;
         write_row("result latency", self.result_latency_ms.to_string())?;
+        write_row("  move", cohorts.move_result_latency_ms.to_string())?;
+        if self.rollbacks > 0 {
+            let excluded_count = self.windows.iter().filter(|window| window.has_rollback).count();
+            let (outage_s, window_count) = (self.outage_s, self.windows.len());
+            write_row(
+                "outage",
+                format!("{outage_s:.1} s, in {excluded_count} of {window_count} windows"),
+            )?;
+        }
         let [p99, max] = [tick_gap_ms.p99, tick_gap_ms.max].map(format_ms);
         let delay = format_ms(Some(usage.max_scheduling_delay_ms));
         write_row(
@@ -238,5 +321,37 @@ impl fmt::Display for Report {
             write_row("unchecked", format!("{rules}: the run has no reading outside faults"))?;
         }
         write!(formatter, "{}", if self.valid { "valid" } else { "not valid" })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use worldcut_core::ids::{NodeId, Role};
+
+    use super::*;
+
+    #[test]
+    fn a_slow_gateway_with_few_actions_is_reported_with_and_without_rollbacks() {
+        let mut clients = [ClientSummary::default(), ClientSummary::default()];
+        for (gateway, window, latency_s, count) in
+            [(0, 0, 0.1, 1_000), (1, 0, 0.9, 2), (2, 0, 0.2, 9), (1, 1, 3.0, 1), (2, 1, 4.0, 1)]
+        {
+            let cohort = Cohort::Gateway(NodeId::new(Role::Gateway, gateway));
+            (0..count)
+                .for_each(|it| clients[it % 2].cohorts.record_latency(cohort, window, latency_s));
+        }
+        let report = CohortReport::new(&clients, &[false, true]);
+        assert_eq!(report.worst_gateway.unwrap(), "gateway-1");
+        let latency = report.worst_gateway_durable_latency_ms;
+        assert!((900.0..915.0).contains(&latency.worst_window_p99.unwrap()));
+        assert!((3_000.0..3_050.0).contains(&latency.worst_window_p99_with_rollbacks.unwrap()));
+        assert_eq!(report.hot_object_durable_latency_ms.p99, None);
+    }
+
+    #[test]
+    fn outages_count_once_and_only_within_the_run() {
+        let outages = [(3.0, 5.0), (-1.0, 1.0), (3.5, 4.0), (4.0, 6.0), (9.0, 12.0), (13.0, 14.0)];
+        let outages = outages.map(|(start_s, end_s)| Interval::new(start_s, end_s));
+        assert_eq!(measure_union_s(outages.into(), 10.0), 5.0);
     }
 }

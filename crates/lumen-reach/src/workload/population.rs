@@ -11,6 +11,9 @@ use super::layout::{pack_id, unpack_id};
 use super::zipf::ZipfRanks;
 use super::{Kind, Layout, Load};
 
+/// Without a hot set, this many of the most popular objects count as hot.
+const HOT_RANK_COUNT: u32 = 10;
+
 /// A set of objects of a new world, indexed from 0 in order of their initial servers.
 #[derive(Clone, Debug)]
 pub struct Population {
@@ -44,8 +47,11 @@ impl Popularity {
 
     /// Returns a Zipf-distributed index, or `None` if `count` is 0.
     fn choose_index(self, ranks: &ZipfRanks, generator: &mut impl Rng) -> Option<u32> {
-        let rank = u64::from(ranks.choose_rank(self.count, generator)?);
-        Some((rank * u64::from(self.stride) % u64::from(self.count)) as u32)
+        Some(self.get_index(ranks.choose_rank(self.count, generator)?))
+    }
+
+    fn get_index(self, rank: u32) -> u32 {
+        (u64::from(rank) * u64::from(self.stride) % u64::from(self.count)) as u32
     }
 
     /// Returns whether `index` is in the most popular tenth.
@@ -142,6 +148,7 @@ impl Population {
 pub struct TargetChoice {
     population: Population,
     hot_set: Population,
+    most_popular: Vec<ObjectId>,
     hot_fraction: f64,
     neighbor_fraction: f64,
     ranks: ZipfRanks,
@@ -156,12 +163,25 @@ impl TargetChoice {
         hot_fraction: f64,
     ) -> Self {
         let hot_set = layout.get_hot_set(&load.hotspot, kinds.clone());
+        let population = layout.get_population(kinds);
+        let ranks = 1..=HOT_RANK_COUNT.min(population.get_count());
+        let indices = ranks.map(|rank| population.popularity.get_index(rank));
         Self {
-            population: layout.get_population(kinds),
+            most_popular: indices.map(|index| population.get_object(index)).collect(),
+            population,
             hot_fraction: if hot_set.get_count() > 0 { hot_fraction } else { 0.0 },
             hot_set,
             neighbor_fraction: load.neighbor_fraction,
             ranks: ZipfRanks::new(load.zipf_exponent),
+        }
+    }
+
+    /// Returns whether `object` is in the hot set, or if `load` sends no action there, among the
+    /// most popular objects.
+    pub fn is_hot(&self, object: ObjectId, load: &Load) -> bool {
+        match load.hotspot.action_fraction > 0.0 {
+            true => self.hot_set.contains(object),
+            false => self.most_popular.contains(&object),
         }
     }
 

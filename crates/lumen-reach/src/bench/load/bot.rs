@@ -92,6 +92,12 @@ impl Chooser {
         entry.expect("a load with actions has a positive weight").0
     }
 
+    pub fn has_hot_target(&self, action: &Action) -> bool {
+        let choices = [&self.characters, &self.shops, &self.containers];
+        get_counterparty(action)
+            .is_some_and(|target| choices.iter().any(|choice| choice.is_hot(target, &self.load)))
+    }
+
     /// Returns a character other than `actor`, unless a few tries find none.
     pub fn choose_character(
         &self,

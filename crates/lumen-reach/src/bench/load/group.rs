@@ -160,7 +160,8 @@ impl PlayerGroup {
         Some(bot::create_offer(actor, partner, &mut self.generator))
     }
 
-    fn schedule_request(&mut self, index: usize, request: Request) {
+    fn schedule_request(&mut self, index: usize, mut request: Request) {
+        request.has_hot_target = self.chooser.has_hot_target(&request.action);
         self.recorder.update_counts(&request, |counts| counts.scheduled += 1);
         self.slots[index].player.queue_request(request);
         self.send_frames(index);
@@ -235,6 +236,7 @@ impl PlayerGroup {
             self.follow_hint(index, hint);
             return Ok(());
         }
+        self.recorder.gateway = Some(self.gateways.get_node(link));
         let mut follow_ups = Vec::new();
         player.handle_frame(frame, &mut self.recorder, &mut follow_ups).with_context(describe)?;
         for follow_up in follow_ups {

@@ -29,6 +29,7 @@ pub struct Request {
     pub window_s: f64,
     pub purpose: Purpose,
     pub has_had_result: bool,
+    pub has_hot_target: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -45,7 +46,14 @@ pub enum Purpose {
 
 impl Request {
     pub fn new(action: Action, scheduled_s: f64, purpose: Purpose) -> Self {
-        Self { action, scheduled_s, window_s: scheduled_s, purpose, has_had_result: false }
+        Self {
+            action,
+            scheduled_s,
+            window_s: scheduled_s,
+            purpose,
+            has_had_result: false,
+            has_hot_target: false,
+        }
     }
 
     pub fn create_probe(time_s: f64, disruptions: Vec<Disruption>) -> Self {
@@ -82,6 +90,8 @@ pub struct Player {
     checker: SessionChecker,
     /// That of the last `sync`; `None` before the first one of a login.
     generation: Option<Generation>,
+    /// The time of the first `sync` since the last disconnect. A move is no disconnect.
+    connected_s: Option<f64>,
     backlog: VecDeque<Request>,
     submissions: BTreeMap<ActionId, Submission>,
     /// The scheduled times of the workload's reconnects that have no `sync` yet.
@@ -98,6 +108,7 @@ impl Player {
             session,
             checker: SessionChecker::default(),
             generation: None,
+            connected_s: None,
             backlog: VecDeque::new(),
             submissions: BTreeMap::new(),
             pending_reconnects_s: Vec::new(),
@@ -132,6 +143,7 @@ impl Player {
     }
 
     pub fn start_connection(&mut self) -> String {
+        self.connected_s = None;
         self.session.start_connection().encode()
     }
 
@@ -144,6 +156,7 @@ impl Player {
     }
 
     pub fn handle_disconnect(&mut self) {
+        self.connected_s = None;
         self.session.handle_disconnect();
     }
 
@@ -264,6 +277,7 @@ impl Player {
 
     fn handle_sync(&mut self, generation: Generation, recorder: &mut Recorder) {
         self.sync_count += 1;
+        self.connected_s.get_or_insert(recorder.time_s);
         self.pending_reconnects_s.drain(..).for_each(|time_s| recorder.record_reconnect(time_s));
         let backlog = self.backlog.make_contiguous();
         backlog.sort_by(|first, second| first.scheduled_s.total_cmp(&second.scheduled_s));
@@ -335,7 +349,9 @@ impl Player {
         }
         let result_s = seen_result.map(|(_, result_s)| result_s);
         if let (Outcome::Durable(result), Some(result_s)) = (outcome, result_s) {
-            recorder.record_durable(&request, result, result_s);
+            let was_connected =
+                self.connected_s.is_some_and(|time_s| time_s <= request.scheduled_s);
+            recorder.record_durable(&request, result, result_s, was_connected);
         } else if request.purpose != Purpose::Refused {
             if let Some(result_s) = result_s {
                 recorder.record_undone(recorder.synced_generation, result_s);

@@ -4,15 +4,17 @@ use std::fmt::Display;
 
 use anyhow::Result;
 use worldcut_client::{ActionResult, GatewayError};
-use worldcut_core::ids::{Epoch, Generation, ObjectId};
+use worldcut_core::ids::{Epoch, Generation, NodeId, ObjectId};
 
 use super::player::{Purpose, Request};
 use super::{Share, bot};
+use crate::bench::cohorts::Cohort;
 use crate::bench::latency::WINDOW_S;
 use crate::bench::recording::{
     ActionCounts, ActionRecord, ClientSummary, Disruption, Entry, Interval, Rate, RecordingWriter,
     Recovery,
 };
+use crate::game::actions::Action;
 
 /// A result within this time counts toward the rate of the second that scheduled it, so that a
 /// burst at the edge of a quiet time is not missed. A later one counts when it arrives.
@@ -23,6 +25,8 @@ pub struct Recorder {
     pub time_s: f64,
     /// The generation of the `sync` that is being handled.
     pub synced_generation: Generation,
+    /// The sender of the frame that is being handled.
+    pub gateway: Option<NodeId>,
     /// Explains a login that does not finish.
     pub last_error: Option<GatewayError>,
     duration_s: f64,
@@ -33,7 +37,15 @@ pub struct Recorder {
 impl Recorder {
     pub fn new(writer: RecordingWriter, duration_s: f64) -> Self {
         let (time_s, summary) = (f64::NEG_INFINITY, ClientSummary::default());
-        Self { time_s, synced_generation: 0, last_error: None, duration_s, summary, writer }
+        Self {
+            time_s,
+            synced_generation: 0,
+            gateway: None,
+            last_error: None,
+            duration_s,
+            summary,
+            writer,
+        }
     }
 
     pub fn finish(mut self, share: Share) -> Result<()> {
@@ -82,6 +94,10 @@ impl Recorder {
         self.summary.rates.add_counts(Rate::ViewUpdates, self.time_s, 0.0, 1.0);
     }
 
+    pub fn record_gateway_move(&mut self) {
+        self.summary.gateway_move_count += 1;
+    }
+
     pub fn record_reconnect(&mut self, scheduled_s: f64) {
         self.summary.rates.add_counts(Rate::Reconnects, scheduled_s, 0.0, 1.0);
     }
@@ -96,8 +112,15 @@ impl Recorder {
         self.update_recoveries(request, |recovery| recovery.result_times_s.push(time_s));
     }
 
-    /// `result_s` is when `result` arrived as a provisional one.
-    pub fn record_durable(&mut self, request: &Request, result: ActionResult, result_s: f64) {
+    /// `result_s` is when `result` arrived as a provisional one. `was_connected` says that the
+    /// player has been connected since `request` was scheduled.
+    pub fn record_durable(
+        &mut self,
+        request: &Request,
+        result: ActionResult,
+        result_s: f64,
+        was_connected: bool,
+    ) {
         let time_s = self.time_s;
         self.update_recoveries(request, |recovery| recovery.durable_times_s.push(time_s));
         if !is_counted(request) {
@@ -108,11 +131,22 @@ impl Recorder {
             Ok(_) => self.summary.actions.succeeded += 1,
             Err(error) => *self.summary.failures.entry(error.code).or_default() += 1,
         }
-        if bot::is_economic(&request.action) {
-            let index = request.window_s.min(self.duration_s.next_down()) / WINDOW_S;
-            let window = self.summary.windows.entry(index as u32).or_default();
-            window.result.record(result_s - request.scheduled_s);
-            window.durable.record(time_s - request.scheduled_s);
+        let index = (request.window_s.min(self.duration_s.next_down()) / WINDOW_S) as u32;
+        let [result_latency_s, latency_s] = [result_s, time_s].map(|it| it - request.scheduled_s);
+        if let Action::Move(_) = request.action {
+            self.summary.cohorts.record_latency(Cohort::Moves, index, result_latency_s);
+        } else if bot::is_economic(&request.action) {
+            let window = self.summary.windows.entry(index).or_default();
+            window.result.record(result_latency_s);
+            window.durable.record(latency_s);
+            let cohorts = [
+                self.gateway.map(Cohort::Gateway),
+                request.has_hot_target.then_some(Cohort::HotObjects),
+                was_connected.then_some(Cohort::ConnectedClients),
+            ];
+            for cohort in cohorts.into_iter().flatten() {
+                self.summary.cohorts.record_latency(cohort, index, latency_s);
+            }
         }
     }
 

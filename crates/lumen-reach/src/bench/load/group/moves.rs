@@ -49,6 +49,7 @@ impl PlayerGroup {
             }
             Move::Attaching { source, deferred } if link.id == delivery.link_id => {
                 if !is_refusal(&delivery.event) {
+                    self.recorder.record_gateway_move();
                     return Ok(Some(delivery));
                 }
                 *link = source;
