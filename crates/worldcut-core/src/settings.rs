@@ -52,8 +52,8 @@ pub struct Settings {
 }
 
 define_section!(SnapshotSettings {
-    /// The shortest time between two cuts.
-    interval_ms: u64 = 70,
+    /// The shortest time between two cuts. A host with few cores for its servers lengthens it.
+    interval_ms: u64 = 15,
     /// The highest rate at which each server rewrites its state for a full snapshot.
     rewrite_mib_per_s: u64 = 64,
 });

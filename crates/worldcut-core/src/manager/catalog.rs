@@ -13,7 +13,8 @@ use crate::placement::Placement;
 use crate::protocol::admin::{RollbackInfo, SnapshotInfo};
 use crate::topology::{Hosts, Topology};
 
-const MAX_RECENT_SNAPSHOTS: usize = 64;
+/// About five seconds at the default interval, in which a tool can still name a snapshot.
+const MAX_RECENT_SNAPSHOTS: usize = 320;
 const MAX_ROLLBACKS: usize = 128;
 const MAX_OPERATIONS: usize = 256;
 

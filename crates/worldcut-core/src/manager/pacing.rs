@@ -4,18 +4,15 @@
 //! duration of a whole round, it does not grow with distance, a slow disk, a lost message or a
 //! straggler, for which fewer snapshots would be no remedy.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::topology::Topology;
+use crate::ids::NodeId;
 
 /// Only a delay that lasts for this many cuts counts.
 const SAMPLE_COUNT: usize = 4;
 /// A round passes those queues about four times, so at this interval little more than one is open.
 const QUEUE_DELAYS_PER_INTERVAL: u32 = 3;
-/// A round takes a fixed CPU time for each server, whatever has changed. This bounds the share of a
-/// host that rounds take, up to an interval at which latency matters more (`journal/speed.md`).
-const INTERVAL_PER_COLOCATED_SERVER: Duration = Duration::from_micros(360);
-const MAX_HOST_INTERVAL: Duration = Duration::from_millis(150);
 /// A longer interval would save little more.
 const MAX_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -25,13 +22,22 @@ pub struct Pacer {
     round_trips: [Duration; SAMPLE_COUNT],
     /// The round trip without queue delay.
     min_round_trip: Option<Duration>,
-    /// The most servers that share a host.
-    colocated_server_count: u32,
+    /// See [`crate::router::compute_cut_interval`].
+    host_intervals: BTreeMap<NodeId, Duration>,
+    max_host_interval: Duration,
 }
 
 impl Pacer {
-    pub fn set_topology(&mut self, topology: &Topology) {
-        self.colocated_server_count = topology.count_colocated_servers() as u32;
+    pub fn record_host_interval(&mut self, server: NodeId, interval: Duration) {
+        match self.host_intervals.insert(server, interval) {
+            Some(previous) if previous > interval => self.retain_servers(|_| true),
+            _ => self.max_host_interval = self.max_host_interval.max(interval),
+        }
+    }
+
+    pub fn retain_servers(&mut self, is_member: impl Fn(&NodeId) -> bool) {
+        self.host_intervals.retain(|server, _| is_member(server));
+        self.max_host_interval = self.host_intervals.values().copied().max().unwrap_or_default();
     }
 
     pub fn record_round_trip(&mut self, round_trip: Duration) {
@@ -46,9 +52,9 @@ impl Pacer {
     }
 
     pub fn get_min_interval(&self) -> Duration {
-        let for_hosts =
-            (INTERVAL_PER_COLOCATED_SERVER * self.colocated_server_count).min(MAX_HOST_INTERVAL);
-        (self.get_queue_delay() * QUEUE_DELAYS_PER_INTERVAL).max(for_hosts).min(MAX_INTERVAL)
+        (self.get_queue_delay() * QUEUE_DELAYS_PER_INTERVAL)
+            .max(self.max_host_interval)
+            .min(MAX_INTERVAL)
     }
 }
 
@@ -62,7 +68,7 @@ pub fn find_median(durations: impl Iterator<Item = Duration>) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::topology::{Machine, WorldMap};
+    use crate::ids::Role;
 
     #[test]
     fn the_interval_rises_only_with_a_lasting_delay_and_falls_at_once() {
@@ -75,15 +81,15 @@ mod tests {
     }
 
     #[test]
-    fn the_interval_grows_with_the_servers_of_a_host_and_not_with_those_of_the_cluster() {
-        let intervals_ms = [1, 4, 100].map(|host_count| {
-            let build_machine =
-                |rack| Machine { host: format!("host-{}", rack % host_count), rack };
-            let machines = (0..100).map(build_machine).collect();
-            let mut pacer = Pacer::default();
-            pacer.set_topology(&Topology::new(machines, WorldMap::new(1_000, 1), |_| 0));
+    fn the_interval_follows_the_most_crowded_host_of_a_member() {
+        let mut pacer = Pacer::default();
+        let intervals_ms = [(0, 20), (1, 90), (2, 30), (1, 40)].map(|(index, interval_ms)| {
+            let server = NodeId::new(Role::Server, index);
+            pacer.record_host_interval(server, Duration::from_millis(interval_ms));
             pacer.get_min_interval().as_millis()
         });
-        assert_eq!(intervals_ms, [150, 90, 3]);
+        assert_eq!(intervals_ms, [20, 90, 90, 40]);
+        pacer.retain_servers(|server| server.index != 1);
+        assert_eq!(pacer.get_min_interval().as_millis(), 30);
     }
 }

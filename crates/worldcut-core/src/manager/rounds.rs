@@ -104,7 +104,7 @@ impl Rounds {
     pub fn set_placement(&mut self, placement: Arc<Placement>) {
         self.owners = [0, Epoch::MAX].map(|epoch| Arc::new(Ownership::new(&placement, epoch)));
         self.unfenced.retain(|server| placement.members.contains_key(server));
-        self.pacer.set_topology(&placement.topology);
+        self.pacer.retain_servers(|server| placement.members.contains_key(server));
         self.placement = placement;
         let members = self.placement.members.keys().copied();
         self.uninformed = members.filter(|_| self.get_last_epoch().is_some()).collect();
@@ -151,6 +151,7 @@ impl Rounds {
             self.is_running |= self.placement.base != 0;
         }
         self.unfenced.remove(&server);
+        self.pacer.record_host_interval(server, status.host_interval);
         if status.placement_version >= self.placement.version {
             self.uninformed.remove(&server);
         }

@@ -16,6 +16,8 @@ use crate::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
 /// still behind the stores afterwards has really lost entries.
 const STALENESS_DELAY: Duration = Duration::from_millis(500);
 
+const LISTED_SNAPSHOT_COUNT: usize = 64;
+
 /// The share of a shard's serials from which their use is among the warnings.
 const ID_WARNING_PERCENT: u64 = 50;
 
@@ -75,7 +77,14 @@ pub fn build_status(
             .backup_unix_time_ms
             .map(|time_ms| observed.unix_time_ms.abs_diff(time_ms)),
         completed_count: catalog.completed_count,
-        recent_snapshots: catalog.recent_snapshots.iter().cloned().collect(),
+        recent_snapshots: catalog
+            .recent_snapshots
+            .iter()
+            .rev()
+            .take(LISTED_SNAPSHOT_COUNT)
+            .rev()
+            .cloned()
+            .collect(),
         rollbacks: catalog.rollbacks.iter().cloned().collect(),
         nodes,
         foreign_peers: Vec::new(),

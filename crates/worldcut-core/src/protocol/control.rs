@@ -90,6 +90,8 @@ pub struct ServerStatus {
     pub has_changes: bool,
     /// The server needs a cut now, to start a base or to bound its journal.
     pub needs_cut: bool,
+    /// See [`crate::router::compute_cut_interval`].
+    pub host_interval: Duration,
     /// The counts for which the leader of `term` has sent no [`BatchTotal`], oldest first.
     pub batch_counts: Vec<BatchCounts>,
     /// Every batch for this server with a color up to this has arrived.

@@ -1,4 +1,4 @@
-//! The cost model of the transport (`journal/routers.md`).
+//! The cost model of the transport and of rounds (`journal/routers.md`, `journal/cut-protocol.md`).
 //!
 //! A write costs the same whatever it carries, so each kind of link may use a fixed share of its
 //! host's cores, and its period follows from how many such links the host has.
@@ -12,7 +12,13 @@ use crate::topology::Topology;
 
 /// The CPU time that one host spends on a write and a read, with their wake-ups.
 const WRITE_COST: Duration = Duration::from_micros(120);
-/// Links to other hosts, and links to local servers, each get one core in this many.
+/// The CPU time of one snapshot for each server, with its stores' share, whatever has changed.
+const ROUND_COST: Duration = Duration::from_micros(1_400);
+/// Between hosts a server also sends its part to three stores, and its audit to the leader.
+const ROUND_WRITE_COUNT: u32 = 4;
+/// Beyond this, the latency of a longer interval matters more than the CPU time that it saves.
+const MAX_CUT_INTERVAL: Duration = Duration::from_millis(150);
+/// Links to other hosts, links to local servers, and rounds each get one core in this many.
 const CORES_PER_TRANSPORT_CORE: u32 = 8;
 /// Polling more often costs CPU time, and timers are not more precise.
 const MIN_STEP: Duration = Duration::from_micros(500);
@@ -46,6 +52,19 @@ pub(super) fn choose_grid_width(router_count: usize) -> usize {
     }
 }
 
+/// Returns the shortest interval between cuts on the host of `node`, which has `core_count` cores.
+pub fn compute_cut_interval(node: NodeId, core_count: usize, topology: &Topology) -> Duration {
+    let server_count = topology.list_host_nodes(node).filter(|it| it.role == Role::Server).count();
+    let write_count = if topology.count_hosts() == 1 { 0 } else { ROUND_WRITE_COUNT };
+    let cost = (ROUND_COST + WRITE_COST * write_count) * server_count as u32;
+    compute_period(cost, core_count).min(MAX_CUT_INTERVAL)
+}
+
+/// Returns the period at which `cost` takes its share of `core_count` cores.
+fn compute_period(cost: Duration, core_count: usize) -> Duration {
+    cost * CORES_PER_TRANSPORT_CORE / core_count.max(1) as u32
+}
+
 /// The shortest times between two writes of a router to one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Periods {
@@ -69,15 +88,32 @@ impl Periods {
         let routers = local_nodes.iter().filter_map(|node| grid.find_router(*node));
         let neighbors = routers.flat_map(|router| grid.list_neighbors(router));
         let is_remote = |it: &usize| local_nodes.binary_search(&grid.list_routers()[*it]).is_err();
-        let compute_period = |link_count: usize| {
-            let cost = WRITE_COST * link_count as u32 * CORES_PER_TRANSPORT_CORE;
-            (cost / core_count.max(1) as u32).min(TICK_PERIOD)
+        let compute_linger = |link_count: usize| {
+            compute_period(WRITE_COST * link_count as u32, core_count).min(TICK_PERIOD)
         };
-        let mut remote = compute_period(neighbors.filter(is_remote).count());
-        let mut server = compute_period(local_nodes.len());
+        let mut remote = compute_linger(neighbors.filter(is_remote).count());
+        let mut server = compute_linger(local_nodes.len());
         if let Some(linger) = settings.linger_us.map(Duration::from_micros) {
             *(if topology.count_hosts() == 1 { &mut server } else { &mut remote }) = linger;
         }
         Self { remote, server, step: MIN_STEP.max(server / 4).max(remote / 8) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::topology::{Machine, WorldMap};
+
+    #[test]
+    fn the_cut_interval_follows_the_servers_and_cores_of_a_host_and_not_the_cluster() {
+        let layouts = [(8, 2, 4), (256, 64, 4), (256, 64, 2), (250, 1, 32), (1_000, 1, 32)];
+        let intervals_ms = layouts.map(|(server_count, host_count, core_count)| {
+            let machines =
+                (0..host_count).map(|rack| Machine { host: format!("host-{rack}"), rack });
+            let topology = Topology::new(machines.collect(), WorldMap::new(server_count, 1), |_| 0);
+            compute_cut_interval(NodeId::new(Role::Server, 0), core_count, &topology).as_millis()
+        });
+        assert_eq!(intervals_ms, [15, 15, 30, 87, 150]);
     }
 }

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::cost::Periods;
+pub use self::cost::{Periods, compute_cut_interval};
 pub use self::frame::split_frames;
 use self::frame::{Header, Kind, Pong};
 pub use self::grid::{Grid, RouterIndex};

@@ -25,6 +25,7 @@ impl Server {
             return;
         }
         effects.topology = Some(placement.topology.clone());
+        self.reporter.set_topology(self.config.id, &placement.topology);
         self.executor.probe.set_topology(placement.topology.clone());
         let previous = self.placement.replace(placement.clone());
         let membership = self.find_membership(&placement);

@@ -8,7 +8,9 @@ use crate::ids::{NodeId, Role, ShardId};
 use crate::node::Time;
 use crate::protocol::control::{PartReport, ServerStatus};
 use crate::protocol::{Lane, Message};
+use crate::router::compute_cut_interval;
 use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK};
+use crate::topology::Topology;
 
 const LOAD_PERIOD: Duration = Duration::from_millis(500);
 
@@ -23,6 +25,8 @@ pub(super) struct Reporter {
     mean_delay: Duration,
     pub last_directive: Time,
     due: Time,
+    core_count: Option<usize>,
+    host_interval: Duration,
     /// The last status had `has_changes` or `needs_cut`.
     has_reported: (bool, bool),
     /// As of the server's last status as a member.
@@ -32,6 +36,12 @@ pub(super) struct Reporter {
 impl Reporter {
     pub fn request_status(&mut self) {
         self.due = Time::ZERO;
+    }
+
+    pub fn set_topology(&mut self, id: NodeId, topology: &Topology) {
+        if let Some(core_count) = self.core_count {
+            self.host_interval = compute_cut_interval(id, core_count, topology);
+        }
     }
 
     /// Weights each status by the time since the last, so that a burst does not hide a stall.
@@ -44,6 +54,11 @@ impl Reporter {
 }
 
 impl Server {
+    /// Sets the number of the host's cores. Without it, this host does not limit the rate of cuts.
+    pub fn set_core_count(&mut self, core_count: usize) {
+        self.reporter.core_count = Some(core_count);
+    }
+
     pub(super) fn report_status(&mut self, now: Time, effects: &mut Effects) -> Time {
         let Some((leader, directive)) = self.directive else { return now + HEARTBEAT_PERIOD };
         let (has_reported_changes, has_reported_need) = self.reporter.has_reported;
@@ -132,6 +147,7 @@ impl Server {
             load_error: self.loaders.values().find_map(|loader| loader.blockage.clone()),
             has_changes: self.has_changes(),
             needs_cut: self.needs_cut(),
+            host_interval: self.reporter.host_interval,
             batch_counts: self.run.cuts.counter.list_unanswered(
                 now,
                 term,

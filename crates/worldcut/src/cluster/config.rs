@@ -14,11 +14,6 @@ use super::config_keys::normalize_keys;
 
 const MAX_MACHINE_COUNT: u32 = 4096;
 
-/// With more hosts than this, an action and a round leave little of 250 ms for the wait for a cut.
-/// The default interval is then shorter, at the price of more rounds (`journal/real-machines.md`).
-const MAX_SMALL_HOST_COUNT: usize = 16;
-const LARGE_CLUSTER_INTERVAL_MS: u64 = 40;
-
 /// The `[cluster]` section: the size of a new cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -150,15 +145,6 @@ impl Config {
         Self::from_table(self.table)
     }
 
-    /// Adapts the omitted settings to a cluster on `host_count` hosts.
-    pub(super) fn adapt_defaults(mut self, host_count: usize) -> Self {
-        let interval = self.table.get("snapshot").and_then(|section| section.get("interval_ms"));
-        if interval.is_none() && host_count > MAX_SMALL_HOST_COUNT {
-            self.settings.snapshot.interval_ms = LARGE_CLUSTER_INTERVAL_MS;
-        }
-        self
-    }
-
     pub fn get_shape(&self) -> Shape {
         self.shape
     }
@@ -222,18 +208,6 @@ mod tests {
     fn a_byte_order_mark_and_crlf_change_nothing() {
         let text = format!("\u{feff}{}", WORKLOAD.replace('\n', "\r\n"));
         assert_eq!(Config::parse(&text).unwrap(), Config::parse(WORKLOAD).unwrap());
-    }
-
-    #[test]
-    fn only_an_omitted_interval_depends_on_the_hosts() {
-        let get_interval_ms = |overrides: &[&str], host_count| {
-            let mut config = Config::parse(WORKLOAD).unwrap();
-            config.apply_overrides(overrides).unwrap();
-            config.adapt_defaults(host_count).get_settings().snapshot.interval_ms
-        };
-        assert_eq!(get_interval_ms(&[], 4), Settings::default().snapshot.interval_ms);
-        assert_eq!(get_interval_ms(&[], 32), LARGE_CLUSTER_INTERVAL_MS);
-        assert_eq!(get_interval_ms(&["snapshot.interval_ms=90"], 32), 90);
     }
 
     #[test]

@@ -159,7 +159,7 @@ impl Cluster {
         credentials.identity.adopt_world(world);
         Ok(Self {
             executable: std::env::current_exe()?,
-            config: Arc::new(config.adapt_defaults(topology.count_hosts())),
+            config: Arc::new(config),
             topology: Arc::new(Mutex::new(Arc::new(topology))),
             credentials,
             token_key: TokenKey::load(&credentials_directory)?,
@@ -189,7 +189,7 @@ impl Cluster {
         );
         config.check_misplaced_settings()?;
         config_file::write_config(&self.directory, &config)?;
-        self.config = Arc::new(config.adapt_defaults(self.get_topology().count_hosts()));
+        self.config = Arc::new(config);
         Ok(())
     }
 

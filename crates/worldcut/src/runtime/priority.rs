@@ -48,6 +48,7 @@ pub(crate) fn run_server(
 ) -> Result<()> {
     let origin = Instant::now();
     server.set_clock(Arc::new(move || origin.elapsed()));
+    server.set_core_count(super::count_cores());
     block_on(async {
         let driver = Driver::bind(server, config, credentials, hooks).await?;
         let booster = Arc::new(Booster::new(driver.get_start()));

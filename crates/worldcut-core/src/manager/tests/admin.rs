@@ -148,7 +148,9 @@ fn a_restore_outlasts_a_crash_and_keeps_later_snapshots() {
         (placement.generation, placement.base, placement.lineage.get_current().first_generation),
         (3, old, 2)
     );
-    assert_eq!(list_named(&mut cluster), [(old, "old".into()), (later, "later".into())]);
+    let mut named = list_named(&mut cluster);
+    named.retain(|(id, name)| *id <= later || *name != format!("before-restore-of-{old}"));
+    assert_eq!(named, [(old, "old".into()), (later, "later".into())]);
 }
 
 #[test]

@@ -34,6 +34,9 @@ struct ManagerProcess {
     jobs: Vec<(Time, Job<Event>)>,
 }
 
+/// What a store keeps across restarts: its watermark and its placement.
+type StoreMemory = ((Generation, Epoch), Option<Arc<Placement>>);
+
 pub struct Cluster {
     pub now: Time,
     pub rng: Pcg64Mcg,
@@ -45,7 +48,7 @@ pub struct Cluster {
     pub disk_delays: BTreeMap<NodeId, Duration>,
     managers: BTreeMap<NodeId, ManagerProcess>,
     pub nodes: BTreeMap<NodeId, FakeNode>,
-    pub store_memory: BTreeMap<NodeId, (Generation, Epoch)>,
+    pub store_memory: BTreeMap<NodeId, StoreMemory>,
     pub paused: BTreeSet<NodeId>,
     /// The directions in which messages are lost.
     pub broken_links: BTreeSet<(NodeId, NodeId)>,
@@ -142,8 +145,10 @@ impl Cluster {
         self.kill_node(id);
         let incarnation = self.rng.random();
         if id.role != Role::Manager {
-            let newest_known = self.store_memory.get(&id).copied().unwrap_or_default();
-            self.nodes.insert(id, FakeNode::new(id, incarnation, newest_known));
+            let (newest_known, placement) = self.store_memory.get(&id).cloned().unwrap_or_default();
+            let mut node = FakeNode::new(id, incarnation, newest_known);
+            node.placement = placement.filter(|_| id.role == Role::Store);
+            self.nodes.insert(id, node);
             return;
         }
         let (topology, settings) = (self.topology.clone(), self.settings.clone());
@@ -157,7 +162,8 @@ impl Cluster {
 
     pub fn kill_node(&mut self, id: NodeId) {
         self.managers.remove(&id);
-        self.store_memory.extend(self.nodes.remove(&id).map(|node| (id, node.newest_known)));
+        self.store_memory
+            .extend(self.nodes.remove(&id).map(|node| (id, (node.newest_known, node.placement))));
         self.inboxes.remove(&id);
         self.paused.remove(&id);
     }
@@ -352,6 +358,14 @@ impl Cluster {
             sends.extend(effects.sends.into_iter().map(|(to, message)| (*id, to, message)));
             if let Some(leader) = node.leader.filter(|_| is_due) {
                 let mut status = node.build_status(&self.busy_fractions);
+                // A store has the layers of a snapshot before it hears of its completion.
+                if let Message::StoreStatus(status) = &mut status
+                    && let Some(inventory) = &mut status.inventory
+                {
+                    let shards = self.topology.map.list_shards();
+                    inventory.epochs =
+                        shards.map(|shard| (shard, [self.newest.complete].into())).collect();
+                }
                 self.status_edits.get(id).inspect(|edit| edit(&mut status));
                 sends.push((*id, leader, status));
             }
@@ -399,7 +413,12 @@ impl Cluster {
                 .find_last_restore()
                 .is_some_and(|restore| restore.base.epoch == placement.base);
             if placement.generation > previous.generation && !is_restore {
-                assert!(placement.base >= self.newest.complete, "a complete snapshot is lost");
+                assert!(
+                    placement.base >= self.newest.complete,
+                    "snapshot {} is lost: base = {}",
+                    self.newest.complete,
+                    placement.base
+                );
             }
             let get_last_epoch = |placement: &Placement| placement.handoff.as_ref()?.last_epoch;
             if let (None, Some(last_epoch)) = (get_last_epoch(previous), get_last_epoch(placement))

@@ -218,6 +218,7 @@ impl Cluster {
             generation: self.placement.generation,
             placement_version: self.placement.version,
             complete: self.complete,
+            min_interval_ms: 100,
             ..Directive::default()
         };
         let placement = Arc::new(self.placement.clone());
