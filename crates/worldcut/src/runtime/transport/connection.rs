@@ -29,10 +29,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// then resumes sooner after a partition than TCP's exponential backoff would.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1_500);
 
-/// A snapshot waits for every link, so at 1% packet loss most would wait for the default of 200 ms.
-#[cfg(target_os = "linux")]
-const MIN_RETRANSMISSION_TIMEOUT_US: libc::c_int = 30_000;
-
 /// The idle time after which the kernel checks that the peer's machine still exists.
 const KEEPALIVE_PERIOD: Duration = Duration::from_secs(30);
 
@@ -182,22 +178,8 @@ fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     options.set_tcp_keepalive(&keepalive.with_interval(ACKNOWLEDGEMENT_TIMEOUT))?;
     #[cfg(target_os = "linux")]
     options.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
-    #[cfg(target_os = "linux")]
-    shorten_retransmission_timeout(&socket);
+    worldcut_client::tcp::shorten_retransmission_timeout(&socket);
     Ok(BufReader::with_capacity(1, socket))
-}
-
-/// Has no effect before Linux 6.15, which added the option.
-#[cfg(target_os = "linux")]
-fn shorten_retransmission_timeout(socket: &TcpStream) {
-    const TCP_RTO_MIN_US: libc::c_int = 45;
-    let descriptor = std::os::fd::AsRawFd::as_raw_fd(socket);
-    let value = std::ptr::from_ref(&MIN_RETRANSMISSION_TIMEOUT_US).cast();
-    let length = size_of::<libc::c_int>() as libc::socklen_t;
-    // SAFETY: `socket` keeps the descriptor open, and `value` points to `length` readable bytes.
-    #[expect(unsafe_code, reason = "socket2 does not have this option")]
-    let _result =
-        unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) };
 }
 
 /// Writes the protocol version, and then `value`, whose encoding may depend on the version.
