@@ -88,6 +88,9 @@ def test_moves_between_gateways_lose_and_repeat_no_action(player: Player) -> Non
 
     def pay_until_moved() -> bool:
         action_ids.append(driver.submit_action(kind="pay", to=player.payee, amount=1))
+        if len(action_ids) % 50 == 0:
+            coordinate = 2 * len(action_ids) + 50
+            driver.submit_action(kind="move", x=coordinate, y=coordinate)
         return driver.count_events("sync") >= 2
 
     wait_until(pay_until_moved)

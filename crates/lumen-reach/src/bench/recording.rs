@@ -145,6 +145,8 @@ pub enum Disruption {
 pub struct Recovery {
     /// When the event began, or when the oldest action that the rollback found unanswered was sent.
     pub start_s: f64,
+    /// For each player, when the rollback's `sync` arrived.
+    pub sync_times_s: Vec<f64>,
     /// For each player, when its first new action had a result.
     pub result_times_s: Vec<f64>,
     /// For each player, when its first new action became durable.

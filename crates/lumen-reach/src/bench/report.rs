@@ -312,6 +312,14 @@ impl fmt::Display for Report {
                 event.kind, event.target, event.at_s
             );
             write_row("event", text)?;
+            if event.rollbacks > 0 {
+                let [sync, median_sync, median_resume] =
+                    [event.sync_ms, event.median_sync_ms, event.median_resume_ms].map(format_ms);
+                write_row(
+                    "",
+                    format!("sync {sync}; median sync {median_sync}, resume {median_resume}"),
+                )?;
+            }
         }
         self.violations
             .iter()

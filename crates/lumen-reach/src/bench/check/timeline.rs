@@ -27,6 +27,9 @@ pub struct EventReport {
     pub target: String,
     pub resume_ms: Option<f64>,
     pub durable_resume_ms: Option<f64>,
+    pub median_resume_ms: Option<f64>,
+    pub sync_ms: Option<f64>,
+    pub median_sync_ms: Option<f64>,
     pub lost_play_ms: f64,
     pub at_s: f64,
     pub rollbacks: usize,
@@ -160,7 +163,7 @@ impl<'a> Timeline<'a> {
         let lost_fraction =
             f64::from(self.count_lost_servers(event)) / f64::from(self.server_count);
         let quantile = 1.0 - 0.01 * if lost_fraction > 0.0 { lost_fraction.min(1.0) } else { 1.0 };
-        let measure_ms = |get_times: fn(&Recovery) -> &[f64]| {
+        let measure_ms = |quantile, get_times: fn(&Recovery) -> &[f64]| {
             let mut durations_s = Vec::new();
             for ClientSummary { recoveries, .. } in self.clients {
                 if let (Some(first), Some(last)) = (recoveries.get(&first), recoveries.get(&last)) {
@@ -176,8 +179,11 @@ impl<'a> Timeline<'a> {
         EventReport {
             kind: event.kind.clone(),
             target: event.target.clone(),
-            resume_ms: measure_ms(|recovery| &recovery.result_times_s),
-            durable_resume_ms: measure_ms(|recovery| &recovery.durable_times_s),
+            resume_ms: measure_ms(quantile, |recovery| &recovery.result_times_s),
+            durable_resume_ms: measure_ms(quantile, |recovery| &recovery.durable_times_s),
+            median_resume_ms: measure_ms(0.5, |recovery| &recovery.result_times_s),
+            sync_ms: measure_ms(quantile, |recovery| &recovery.sync_times_s),
+            median_sync_ms: measure_ms(0.5, |recovery| &recovery.sync_times_s),
             lost_play_ms: undone.map_or(0.0, |undone| undone.get_length_s() * 1e3),
             at_s: event.interval.start_s,
             rollbacks: rollbacks.len(),

@@ -150,10 +150,14 @@ impl Recorder {
         }
     }
 
+    /// For a rollback, each player calls this at its `sync`.
     pub fn start_recovery(&mut self, disruption: Disruption, start_s: f64) {
         let recovery = self.summary.recoveries.entry(disruption);
         let recovery = recovery.or_insert_with(|| Recovery { start_s, ..Recovery::default() });
         recovery.start_s = recovery.start_s.min(start_s);
+        if let Disruption::Rollback(_) = disruption {
+            recovery.sync_times_s.push(self.time_s);
+        }
     }
 
     /// Records that the rollback to `generation` undid a result that had arrived at `result_s`.

@@ -96,6 +96,7 @@ fn a_rollback_after_a_restore_keeps_what_was_restored_or_became_durable_since() 
 fn create_recovering_clients() -> [ClientSummary; 1] {
     let list_times = |first_s| (0..1000).map(|index| first_s + f64::from(index) / 1e3).collect();
     let recovery = Recovery {
+        sync_times_s: Vec::new(),
         start_s: 9.9,
         result_times_s: list_times(11.0),
         durable_times_s: list_times(12.0),
