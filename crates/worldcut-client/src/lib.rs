@@ -30,6 +30,7 @@ pub mod protocol;
 mod session;
 #[cfg(feature = "async")]
 pub mod tcp;
+pub mod view;
 #[cfg(feature = "async")]
 mod worker;
 

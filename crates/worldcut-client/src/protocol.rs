@@ -1,4 +1,5 @@
 //! The frames that clients and gateways exchange: one JSON object in each WebSocket text frame.
+//! Only the frames of [`crate::view`] are binary.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -80,6 +81,9 @@ pub struct Hello {
     /// The `location` of the [`AffinityHint`] that this connection follows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub location: Option<u16>,
+    /// Asks for views as [`GatewayFrame::View`] instead of [`GatewayFrame::Update`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub binary_views: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -106,6 +110,9 @@ pub enum GatewayFrame {
     /// A whole `update` frame, as the server encoded it.
     #[serde(skip)]
     Update(Bytes),
+    /// A binary keyframe or difference for [`crate::view::View`].
+    #[serde(skip)]
+    View(Bytes),
 }
 
 /// Names the gateway on the actor's machine, whose results arrive sooner. A client may ignore it.
@@ -232,7 +239,7 @@ impl ClientFrame {
 impl GatewayFrame {
     pub fn encode(&self) -> Bytes {
         match self {
-            Self::Update(frame) => frame.clone(),
+            Self::Update(frame) | Self::View(frame) => frame.clone(),
             _ => serde_json::to_vec(self).expect("a frame is valid JSON").into(),
         }
     }
@@ -252,7 +259,10 @@ impl GatewayFrame {
 
     /// Ignores unknown fields, and returns `None` for an unknown type.
     pub fn decode(frame: Bytes) -> serde_json::Result<Option<Self>> {
-        // Most frames are updates, which are passed on without being parsed.
+        // Most frames are views, which are passed on without being parsed.
+        if crate::view::is_view_frame(&frame) {
+            return Ok(Some(Self::View(frame)));
+        }
         if frame.starts_with(br#"{"type":"update""#) {
             return Ok(Some(Self::Update(frame)));
         }

@@ -8,6 +8,7 @@ use crate::protocol::{
     Action, ActionResult, AffinityHint, ClientFrame, Durable, ErrorCode, GatewayError,
     GatewayFrame, Hello, Json, ResultFrame, SyncFrame,
 };
+use crate::view::{View, ViewError};
 
 /// The most actions that a session sends ahead of its acknowledgement: half the gateway's limit.
 const MAX_SENT_ACTIONS: usize = 8_192;
@@ -80,6 +81,8 @@ pub enum ProtocolError {
     UnsentAction { seq: u64 },
     #[error("action {seq} became durable without a result")]
     MissingResult { seq: u64 },
+    #[error(transparent)]
+    InvalidView(#[from] ViewError),
 }
 
 enum Progress {
@@ -111,6 +114,8 @@ pub struct Session {
     /// The generation in which a move started, until the next `sync`.
     move_generation: Option<u32>,
     is_affinity_enabled: bool,
+    /// Present if binary views are enabled.
+    view: Option<View>,
     ack_seq: u64,
     /// The lowest epoch that the cluster can be in, given the frames so far.
     earliest_epoch: u64,
@@ -130,6 +135,7 @@ impl Session {
             generation: None,
             move_generation: None,
             is_affinity_enabled: false,
+            view: None,
             ack_seq: 0,
             earliest_epoch: 0,
             next_id: 0,
@@ -147,6 +153,12 @@ impl Session {
     /// Asks later connections for [`GatewayFrame::Affinity`]; see [`Session::start_move`].
     pub fn enable_affinity(&mut self) {
         self.is_affinity_enabled = true;
+    }
+
+    /// Asks later connections for view differences, which arrive in binary WebSocket messages. Each
+    /// still becomes an [`Event::Update`] with the whole view.
+    pub fn enable_binary_views(&mut self) {
+        self.view.get_or_insert_default();
     }
 
     /// Queues an action. The caller bounds the queue, with [`Session::get_unfinished_count`].
@@ -192,6 +204,7 @@ impl Session {
             resume: self.resume.clone(),
             affinity: self.is_affinity_enabled,
             location,
+            binary_views: self.view.is_some(),
         })
     }
 
@@ -242,6 +255,10 @@ impl Session {
             GatewayFrame::Durable(durable) => self.handle_durable(durable)?,
             GatewayFrame::Error(error) => self.handle_error(error),
             GatewayFrame::Update(frame) => self.events.push_back(Event::Update(frame)),
+            GatewayFrame::View(frame) => {
+                let update = self.view.as_mut().map(|view| view.convert_to_update(&frame));
+                self.events.extend(update.transpose()?.map(Event::Update));
+            }
             GatewayFrame::Pong | GatewayFrame::Affinity(_) => {}
         }
         Ok(())

@@ -89,6 +89,7 @@ impl Worker {
             session_id: format!("{:032x}", rand::random::<u128>()),
             resubmit_lost: options.resubmit_lost,
         });
+        session.enable_binary_views();
         if options.gateways.len() > 1 {
             session.enable_affinity();
         }
@@ -304,8 +305,8 @@ impl Worker {
 /// Skips messages that the client ignores. Cancelling it loses no frame.
 async fn receive_frame(socket: &mut WebSocket) -> Result<GatewayFrame, Interruption> {
     while let Some(message) = socket.next().await {
-        if let Message::Text(text) = message?
-            && let Some(frame) = GatewayFrame::decode(text.into())?
+        if let message @ (Message::Text(_) | Message::Binary(_)) = message?
+            && let Some(frame) = GatewayFrame::decode(message.into_data())?
         {
             return Ok(frame);
         }

@@ -14,6 +14,7 @@ use super::resume::{decode_resume, encode_resume};
 use super::retry::{AnswerDelay, RetryTimer};
 use super::tickets::TicketQueue;
 use super::view::ClusterView;
+use super::view_relay::ViewRelay;
 use super::window::{Slot, Window};
 use super::{Identity, SocketId};
 use crate::ids::{Epoch, ShardId};
@@ -86,6 +87,7 @@ struct Session {
     timer: RetryTimer,
     /// Present if the client asked for affinity hints.
     hint_timer: Option<HintTimer>,
+    view_relay: ViewRelay,
 }
 
 impl Connection {
@@ -172,6 +174,12 @@ impl Connection {
         }
     }
 
+    pub fn require_keyframe(&mut self) {
+        if let Some(session) = &mut self.session {
+            session.view_relay.require_keyframe();
+        }
+    }
+
     pub fn handle_deadline(&mut self, context: &mut Context) -> Result<(), GatewayError> {
         self.session.as_mut().map_or(Ok(()), |session| session.repeat_requests(context))
     }
@@ -184,6 +192,7 @@ impl Connection {
             context.outbox.release_window(context.socket, &window);
             session.durable_results = window.into_durable_results();
         }
+        session.view_relay.require_keyframe();
         session.timer = RetryTimer::default();
         session.is_attach_due = self.id.is_some() && context.view.is_ready();
     }
@@ -259,6 +268,7 @@ impl Session {
             durable_results: Vec::new(),
             unflushed_byte_count: 0,
             timer: RetryTimer::default(),
+            view_relay: ViewRelay::new(hello.binary_views),
             hint_timer: hello.affinity.then(HintTimer::default),
         })
     }
@@ -365,7 +375,17 @@ impl Session {
             EventKind::Update { json, .. } if self.window.is_some() => {
                 context.send_frame(GatewayFrame::Update(json));
             }
-            EventKind::Update { .. } => {}
+            EventKind::View { sequence, frame, .. } if self.window.is_some() => {
+                match self.view_relay.relay_frame(sequence, frame) {
+                    Some(frame) => context.send_frame(frame),
+                    // Each further difference repeats the request, so it needs no timer.
+                    None => {
+                        let request = self.build_request(event.connection, RequestKind::Keyframe);
+                        context.outbox.send_request(request);
+                    }
+                }
+            }
+            EventKind::Update { .. } | EventKind::View { .. } => {}
         }
         Ok(())
     }

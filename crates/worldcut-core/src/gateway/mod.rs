@@ -22,6 +22,7 @@ mod retry;
 mod tests;
 mod tickets;
 mod view;
+mod view_relay;
 mod window;
 
 use std::collections::BTreeSet;
@@ -71,6 +72,8 @@ pub enum Input {
     Ping,
     /// The answer to [`Output::Flush`].
     Flushed,
+    /// The socket has dropped a [`GatewayFrame::View`], and has space for a keyframe.
+    ViewDropped,
     Closed,
 }
 
@@ -225,7 +228,9 @@ impl Gateway {
                 self.update_connection(now, socket, |connection, context| {
                     connection.handle_session_event(event, context)
                 });
-            } else if let EventKind::Update { actor, .. } = event.kind {
+            } else if let EventKind::Update { actor, .. } | EventKind::View { actor, .. } =
+                event.kind
+            {
                 // The first `Detach` was lost, or the connection ended with an earlier process.
                 let (shard, connection, kind) =
                     (event.shard, event.connection, RequestKind::Detach);
@@ -355,6 +360,9 @@ impl Node for Gateway {
                 connection.handle_flush(context);
                 Ok(())
             }),
+            Input::ViewDropped => {
+                self.connections.entry(socket).and_modify(Connection::require_keyframe);
+            }
             Input::Closed => self.remove_connection(socket),
         }
     }

@@ -204,6 +204,7 @@ fn describe_kind(kind: &RequestKind) -> String {
         RequestKind::Action { seq, ack_seq, .. } => format!("action {seq} ack {ack_seq}"),
         RequestKind::Query { first_seq, count } => format!("query {first_seq} count {count}"),
         RequestKind::Detach => "detach".into(),
+        RequestKind::Keyframe => "keyframe".into(),
     }
 }
 
@@ -384,6 +385,32 @@ fn an_update_for_an_unknown_connection_detaches_it() {
     let mut fixture = Fixture::new();
     fixture.deliver_event(1, 5, 1, EventKind::Update { actor: ObjectId(7), json: "{}".into() });
     assert_eq!(fixture.take_requests(), ["1@5 detach"]);
+}
+
+#[test]
+fn after_a_lost_view_no_difference_is_forwarded_until_a_keyframe() {
+    use worldcut_client::view::{Header, Scope};
+
+    let mut fixture = Fixture::with_actions(0);
+    let scope = Scope { generation: 1, own_handle: 0, map_size: [100.0; 2] };
+    let (keyframe, difference) =
+        (Header::Keyframe { tick: 1, scope }, Header::Difference { tick: 2 });
+    for (sequence, header, input, is_forwarded) in [
+        (6, difference, None, false),
+        (u32::MAX, keyframe, None, true),
+        (0, difference, None, true),
+        (0, difference, None, false),
+        (2, difference, None, false),
+        (3, difference, None, false),
+        (40, keyframe, None, true),
+        (41, difference, Some(Input::ViewDropped), false),
+    ] {
+        input.into_iter().for_each(|input| fixture.deliver_input(input));
+        let frame = crate::codec::encode(&header).into();
+        fixture.deliver_event(1, 5, 0, EventKind::View { actor: ObjectId(7), sequence, frame });
+        assert_eq!(fixture.take_outputs().len(), usize::from(is_forwarded), "sequence {sequence}");
+        assert_eq!(fixture.take_requests(), (!is_forwarded).then_some("0@5 keyframe").as_slice());
+    }
 }
 
 #[test]

@@ -94,6 +94,8 @@ pub enum RequestKind {
     Query { first_seq: u64, count: u32 },
     /// The connection closed: stop sending updates. It has no answer.
     Detach,
+    /// A `View` was lost, so the next one must be a keyframe. It has no other answer.
+    Keyframe,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,6 +138,9 @@ pub enum EventKind {
     /// A whole `update` frame for the client. A gateway that does not have the connection answers
     /// with `Detach`, for which it needs `actor`.
     Update { actor: ObjectId, json: Bytes },
+    /// A frame of [`worldcut_client::view`]. A difference applies only to the frame whose
+    /// `sequence` is one less. `actor` is as in `Update`.
+    View { actor: ObjectId, sequence: u32, frame: Bytes },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

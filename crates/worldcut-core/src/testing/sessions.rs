@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use serde_json::Value as Json;
+use worldcut_client::view::View;
 
 use super::{Principal, TestWorld};
 use crate::api::{Error, Result};
@@ -35,6 +36,7 @@ pub(super) struct Client {
     actions: Vec<Option<Action>>,
     next_seq: u64,
     updates: Vec<Json>,
+    view: View,
 }
 
 struct Action {
@@ -48,7 +50,13 @@ impl TestWorld {
     /// # Panics
     /// If `actor` does not exist.
     pub fn connect_client(&mut self, actor: ObjectId, principal: Principal) {
-        let client = Client { principal, actions: Vec::new(), next_seq: 1, updates: Vec::new() };
+        let client = Client {
+            principal,
+            actions: Vec::new(),
+            next_seq: 1,
+            updates: Vec::new(),
+            view: View::default(),
+        };
         self.clients.entry(actor).or_insert(client).principal = principal;
         assert!(self.attach_client(actor), "actor {actor} does not exist");
     }
@@ -160,6 +168,10 @@ impl Client {
                     Some((epoch, if is_ok { Ok(json) } else { Err(error) }));
             }
             EventKind::Update { json, .. } => self.updates.push(parse(&json)),
+            EventKind::View { frame, .. } => {
+                let update = self.view.convert_to_update(&frame).expect("no frame is lost");
+                self.updates.push(parse(&update));
+            }
             EventKind::Moved => {}
             event => panic!("a test client got {event:?}"),
         }

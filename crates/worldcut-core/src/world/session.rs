@@ -150,7 +150,7 @@ impl Context<'_> {
             (RequestKind::Detach, Some(connection)) => {
                 self.write_row(CONNECTION_KEY, &ConnectionRow { is_open: false, ..connection });
             }
-            (_, None) => {}
+            (RequestKind::Keyframe, _) | (_, None) => {}
         }
         Ok(None)
     }

@@ -9,7 +9,8 @@ use std::task::{Context, Poll};
 use futures_util::task::AtomicWaker;
 use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 use worldcut_client::protocol::{ErrorCode, GatewayError, GatewayFrame};
-use worldcut_core::gateway::{Output, SocketId};
+use worldcut_client::view::is_keyframe;
+use worldcut_core::gateway::{Input, Output, SocketId};
 
 /// A socket with this many unsent bytes is lagging, and its updates are dropped.
 const LAGGING_BYTES: usize = 256 << 10;
@@ -40,10 +41,9 @@ impl Mailboxes {
         self.by_socket.borrow_mut().remove(&socket);
     }
 
-    pub fn deliver_output(&self, socket: SocketId, output: Output) {
-        if let Some(mailbox) = self.by_socket.borrow().get(&socket) {
-            mailbox.deliver_output(output);
-        }
+    /// Returns [`Input::ViewDropped`] if the socket needs a keyframe.
+    pub fn deliver_output(&self, socket: SocketId, output: Output) -> Option<Input> {
+        self.by_socket.borrow().get(&socket)?.deliver_output(output)
     }
 }
 
@@ -54,6 +54,8 @@ struct State {
     byte_count: usize,
     /// The number of `messages` that precede an unanswered [`Output::Flush`].
     unflushed_count: Option<usize>,
+    /// Whether the last view frame was dropped, so that no difference applies.
+    has_dropped_view: bool,
     /// The last frame of the connection. Nothing is queued after it is set.
     error: Option<GatewayError>,
 }
@@ -65,11 +67,18 @@ pub(super) struct Mailbox {
 }
 
 impl Mailbox {
-    fn deliver_output(&self, output: Output) {
+    fn deliver_output(&self, output: Output) -> Option<Input> {
         let byte_count = self.state.borrow().byte_count;
         let is_lagging = byte_count >= LAGGING_BYTES;
         let is_full = byte_count >= MAX_SOCKET_BYTES
             || is_lagging && self.total_byte_count.get() >= MAX_TOTAL_BYTES;
+        if let Output::Frame(GatewayFrame::View(frame)) = &output {
+            let has_dropped_view = &mut self.state.borrow_mut().has_dropped_view;
+            *has_dropped_view = is_lagging || *has_dropped_view && !is_keyframe(frame);
+            if *has_dropped_view {
+                return (!is_lagging).then_some(Input::ViewDropped);
+            }
+        }
         match output {
             Output::Accept => self.state.borrow_mut().is_accepted = true,
             Output::Flush => {
@@ -77,7 +86,7 @@ impl Mailbox {
                 state.unflushed_count = Some(state.messages.len());
             }
             Output::Frame(GatewayFrame::Error(error)) => self.set_error(error),
-            Output::Frame(GatewayFrame::Update(_)) if is_lagging => return,
+            Output::Frame(GatewayFrame::Update(_)) if is_lagging => return None,
             Output::Frame(_) if is_full => {
                 let message = format!("the client has left {byte_count} bytes unread");
                 self.set_error(GatewayError::new(ErrorCode::Overloaded, message));
@@ -85,6 +94,7 @@ impl Mailbox {
             Output::Frame(frame) => self.push_message(encode_frame(&frame)),
         }
         self.waker.wake();
+        None
     }
 
     fn set_error(&self, error: GatewayError) {
@@ -139,7 +149,10 @@ impl Drop for Mailbox {
 }
 
 pub(super) fn encode_frame(frame: &GatewayFrame) -> Message {
-    Message::Text(Utf8Bytes::try_from(frame.encode()).expect("JSON is UTF-8"))
+    match frame {
+        GatewayFrame::View(bytes) => Message::Binary(bytes.clone()),
+        _ => Message::Text(Utf8Bytes::try_from(frame.encode()).expect("JSON is UTF-8")),
+    }
 }
 
 #[cfg(test)]
@@ -149,6 +162,23 @@ mod tests {
     use worldcut_client::protocol::Durable;
 
     use super::*;
+
+    #[test]
+    fn after_a_dropped_view_a_socket_takes_no_difference_until_a_keyframe() {
+        let mailboxes = Mailboxes::default();
+        let mailbox = mailboxes.add_mailbox(SocketId(0));
+        let deliver_view = |frame: Vec<u8>| {
+            let output = Output::Frame(GatewayFrame::View(frame.into()));
+            mailboxes.deliver_output(SocketId(0), output)
+        };
+        assert!(deliver_view(vec![0; LAGGING_BYTES]).is_none());
+        assert!(deliver_view(vec![1, 1]).is_none());
+        assert_eq!(mailbox.pop_message().unwrap().len(), LAGGING_BYTES);
+        assert!(matches!(deliver_view(vec![1, 2]), Some(Input::ViewDropped)));
+        assert!(deliver_view(vec![0, 3]).is_none() && deliver_view(vec![1, 4]).is_none());
+        let messages = Vec::from_iter(std::iter::from_fn(|| mailbox.pop_message()));
+        assert_eq!(messages, [vec![0, 3], vec![1, 4]].map(Message::binary));
+    }
 
     #[test]
     fn a_lagging_socket_loses_updates_first_and_is_closed_when_full() {

@@ -67,7 +67,10 @@ pub fn run_gateway(
             pacer.set_connection_count(gateway.get_connection_count());
             shared.is_ready.set(gateway.is_ready());
             for (socket, output) in gateway.drain_outputs() {
-                shared.mailboxes.deliver_output(socket, output);
+                if let Some(input) = shared.mailboxes.deliver_output(socket, output) {
+                    // If the queue is full, the next view repeats the input.
+                    _ = shared.inputs.try_send((socket, input));
+                }
             }
         };
         Ok(spawn_local(driver.run(deliver_outputs)).await?)

@@ -1,0 +1,279 @@
+//! Binary view frames, and the view that a receiver builds from them.
+//!
+//! A keyframe replaces the view, and a difference changes it. Both are a [`Header`] followed by
+//! one record for each object that changed. All values are in postcard's encoding, which
+//! `docs/protocol.md` spells out for other languages.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// A record starts with the difference between its object's handle and that of the previous
+/// record, above this many flag bits. A record without flags removes the object.
+pub const FLAG_BITS: u32 = 3;
+/// The id and kind follow. The object starts at (0, 0), without components.
+pub const FLAG_ENTERED: u32 = 1;
+/// For `x` and `y`, the wrapping difference between the new and the old bits follows, as an `i32`.
+pub const FLAG_MOVED: u32 = 2;
+/// A list of [`RowEdit`] follows.
+pub const FLAG_EDITED: u32 = 4;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Header {
+    Keyframe { tick: u64, scope: Scope },
+    Difference { tick: u64 },
+}
+
+/// The values that are constant from one keyframe to the next.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Scope {
+    pub generation: u32,
+    /// The handle of the observer's own object.
+    pub own_handle: u32,
+    /// The width and height at which the map wraps.
+    pub map_size: [f32; 2],
+}
+
+/// A change to an object's list of component rows. `index` counts after the earlier edits.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum RowEdit<'a> {
+    Remove { index: usize },
+    Replace { index: usize, json: &'a str },
+    Insert { index: usize, name: &'a str, key: u64, json: &'a str },
+}
+
+/// Returns whether `frame` starts with a [`Header`], as no JSON text does.
+pub fn is_view_frame(frame: &[u8]) -> bool {
+    matches!(frame.first(), Some(0 | 1))
+}
+
+pub fn is_keyframe(frame: &[u8]) -> bool {
+    frame.first() == Some(&0)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ViewError {
+    #[error("a view frame has an invalid value {remaining_bytes} bytes before its end")]
+    InvalidValue { remaining_bytes: usize },
+    #[error("a view difference has no preceding keyframe")]
+    MissingKeyframe,
+    #[error("a view frame changes handle {handle}, which is not in the view")]
+    UnknownHandle { handle: u32 },
+    #[error("a view frame edits row {index} of an object with {row_count} rows")]
+    UnknownRow { index: usize, row_count: usize },
+}
+
+/// What one player sees.
+#[derive(Debug, Default)]
+pub struct View {
+    scope: Option<Scope>,
+    tick: u64,
+    /// In order of handle.
+    objects: Vec<Object>,
+}
+
+#[derive(Debug)]
+struct Object {
+    handle: u32,
+    position: [f32; 2],
+    /// Whether [`Details::json`] is current.
+    is_encoded: bool,
+    /// Boxed, so that a move touches one cache line.
+    details: Box<Details>,
+}
+
+#[derive(Debug, Default)]
+struct Details {
+    id: u64,
+    kind: String,
+    rows: Vec<Row>,
+    /// The encoded `components` field. An edit clears it.
+    components_json: Vec<u8>,
+    json: Vec<u8>,
+}
+
+#[derive(Debug)]
+struct Row {
+    name: String,
+    key: u64,
+    json: String,
+}
+
+impl View {
+    /// Applies a keyframe, or the difference that follows the last frame. After an error, only a
+    /// keyframe succeeds.
+    pub fn apply_frame(&mut self, mut frame: &[u8]) -> Result<(), ViewError> {
+        let previous_scope = self.scope.take();
+        let (tick, scope) = match read_value(&mut frame)? {
+            Header::Keyframe { tick, scope } => {
+                self.objects.clear();
+                (tick, scope)
+            }
+            Header::Difference { tick } => {
+                (tick, previous_scope.ok_or(ViewError::MissingKeyframe)?)
+            }
+        };
+        let mut handle = 0u32;
+        while !frame.is_empty() {
+            let prefix: u32 = read_value(&mut frame)?;
+            handle = handle.wrapping_add(prefix >> FLAG_BITS);
+            self.apply_record(handle, prefix % (1 << FLAG_BITS), &mut frame)?;
+        }
+        (self.tick, self.scope) = (tick, Some(scope));
+        Ok(())
+    }
+
+    fn apply_record(
+        &mut self,
+        handle: u32,
+        flags: u32,
+        frame: &mut &[u8],
+    ) -> Result<(), ViewError> {
+        let mut found = self.objects.binary_search_by_key(&handle, |object| object.handle);
+        if flags & FLAG_ENTERED != 0 {
+            let (id, kind) = read_value(frame)?;
+            let details = Box::new(Details { id, kind, ..Details::default() });
+            let object = Object { handle, position: [0.0; 2], is_encoded: false, details };
+            match found {
+                Ok(index) => self.objects[index] = object,
+                Err(index) => self.objects.insert(index, object),
+            }
+            found = found.or_else(Ok);
+        }
+        let index = found.map_err(|_| ViewError::UnknownHandle { handle })?;
+        let object = &mut self.objects[index];
+        object.is_encoded = false;
+        if flags & FLAG_MOVED != 0 {
+            for coordinate in &mut object.position {
+                let bits = coordinate.to_bits().wrapping_add_signed(read_value(frame)?);
+                *coordinate = f32::from_bits(bits);
+            }
+        }
+        if flags & FLAG_EDITED != 0 {
+            for _ in 0..read_value::<usize>(frame)? {
+                object.details.apply_edit(read_value(frame)?)?;
+            }
+        }
+        if flags == 0 {
+            self.objects.remove(index);
+        }
+        Ok(())
+    }
+
+    /// Applies `frame`, and returns the whole view as an `update` frame: the observer, and then the
+    /// other objects by distance and id.
+    pub fn convert_to_update(&mut self, frame: &[u8]) -> Result<Bytes, ViewError> {
+        self.apply_frame(frame)?;
+        let Scope { generation, own_handle, map_size } = self.scope.expect("apply_frame sets it");
+        let own = self.objects.iter().find(|object| object.handle == own_handle);
+        let center = own.map_or([0.0; 2], |own| own.position);
+        let mut ranked = Vec::from_iter(self.objects.iter_mut().map(|object| {
+            // The bits of a number that is not negative sort as it does.
+            let distance = measure_squared_distance(center, object.position, map_size).to_bits();
+            ((object.handle != own_handle, distance, object.details.id), object.encode_json())
+        }));
+        ranked.sort_unstable_by_key(|(rank, _)| *rank);
+
+        let tick = self.tick;
+        let mut update =
+            format!(r#"{{"type":"update","generation":{generation},"tick":{tick},"objects":["#)
+                .into_bytes();
+        update.reserve_exact(ranked.iter().map(|(_, json)| json.len() + 1).sum::<usize>() + 2);
+        for (_, json) in ranked {
+            update.extend_from_slice(json);
+            update.push(b',');
+        }
+        close_list(&mut update, b"]}");
+        Ok(update.into())
+    }
+}
+
+impl Object {
+    fn encode_json(&mut self) -> &[u8] {
+        let Details { id, kind, rows, components_json, json } = &mut *self.details;
+        if !std::mem::replace(&mut self.is_encoded, true) {
+            if components_json.is_empty() && !rows.is_empty() {
+                encode_components(rows, components_json);
+            }
+            json.clear();
+            append_json(json, r#"{"id":""#, id);
+            append_json(json, r#"","kind":"#, kind);
+            append_json(json, r#","x":"#, &self.position[0]);
+            append_json(json, r#","y":"#, &self.position[1]);
+            json.extend_from_slice(components_json);
+            json.push(b'}');
+        }
+        json
+    }
+}
+
+impl Details {
+    fn apply_edit(&mut self, edit: RowEdit) -> Result<(), ViewError> {
+        self.components_json.clear();
+        let row_count = self.rows.len();
+        match edit {
+            RowEdit::Remove { index } if index < row_count => drop(self.rows.remove(index)),
+            RowEdit::Replace { index, json } if index < row_count => {
+                json.clone_into(&mut self.rows[index].json);
+            }
+            RowEdit::Insert { index, name, key, json } if index <= row_count => {
+                self.rows.insert(index, Row { name: name.into(), key, json: json.into() });
+            }
+            RowEdit::Remove { index }
+            | RowEdit::Replace { index, .. }
+            | RowEdit::Insert { index, .. } => {
+                return Err(ViewError::UnknownRow { index, row_count });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Appends the `components` field: by the name of the type, and then by key.
+fn encode_components(rows: &[Row], json: &mut Vec<u8>) {
+    let mut components = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for row in rows {
+        components.entry(&row.name).or_default().insert(row.key, &row.json);
+    }
+    json.extend_from_slice(br#","components":{"#);
+    for (name, values) in components {
+        append_json(json, "", name);
+        json.extend_from_slice(b":{");
+        for (key, value) in values {
+            append_json(json, "\"", &key);
+            json.extend_from_slice(b"\":");
+            json.extend_from_slice(value.as_bytes());
+            json.push(b',');
+        }
+        close_list(json, b"},");
+    }
+    close_list(json, b"}");
+}
+
+fn append_json(json: &mut Vec<u8>, prefix: &str, value: &impl Serialize) {
+    json.extend_from_slice(prefix.as_bytes());
+    serde_json::to_writer(json, value).expect("a number or a string is valid JSON");
+}
+
+/// Replaces the comma after the last element, if there is one, with `suffix`.
+fn close_list(json: &mut Vec<u8>, suffix: &[u8]) {
+    json.pop_if(|byte| *byte == b',');
+    json.extend_from_slice(suffix);
+}
+
+/// Uses `f64`, so that every language computes the same order.
+fn measure_squared_distance(from: [f32; 2], to: [f32; 2], map_size: [f32; 2]) -> f64 {
+    let [x, y] = [0, 1].map(|axis| {
+        let offset = (f64::from(to[axis]) - f64::from(from[axis])).abs();
+        offset.min(f64::from(map_size[axis]) - offset)
+    });
+    x * x + y * y
+}
+
+fn read_value<'a, T: Deserialize<'a>>(frame: &mut &'a [u8]) -> Result<T, ViewError> {
+    let (value, rest) = postcard::take_from_bytes(frame)
+        .map_err(|_| ViewError::InvalidValue { remaining_bytes: frame.len() })?;
+    *frame = rest;
+    Ok(value)
+}
