@@ -4,6 +4,7 @@ use super::{Component, Context, Error, Key, Result, ZONE_KIND};
 use crate::ids::{ObjectId, ShardId};
 use crate::rows::RowKey;
 use crate::topology::{Position, WorldMap, ZONE_SIZE};
+use crate::world::Circle;
 
 /// How far an object can be outside its zone before it migrates. An object that walks along a
 /// border therefore does not migrate back and forth.
@@ -38,35 +39,36 @@ impl Context<'_> {
         self.stage_position(if stays { zone } else { map.find_shard(position) }, position)
     }
 
-    /// Returns the position of this object, or that of another one's replica.
+    /// Returns the position of this object, or that of a nearby one.
     pub fn get_position(&self, object: ObjectId) -> Option<Position> {
         match object == self.id {
             true => self.decode_row(RowKey::POSITION).ok()?,
-            false => Some(self.shard.replicas.get_replica(object)?.position),
+            false => self.shard.get_visible_position(object),
         }
     }
 
     /// Lists the other objects within `radius` of this one, in no particular order.
     ///
-    /// Like every read of another object, it uses replicas, which exist only within the radius of
-    /// [`super::Game::enable_views`] and are a few ticks old, even in the same zone.
+    /// Objects of the same shard are read as their last handler left them. Others are read from
+    /// replicas, which exist only within the radius of [`super::Game::enable_views`] and are a few
+    /// ticks old.
+    #[inline]
     pub fn find_nearby(&self, radius: f32) -> impl Iterator<Item = (ObjectId, Position)> {
-        let (replicas, radius) = (&self.shard.replicas, radius.clamp(0.0, MAX_VIEW_RADIUS));
-        let centers = self.get_position(self.id).into_iter();
-        let nearby = centers.flat_map(move |at| replicas.find_nearby(self.get_map(), at, radius));
-        let nearby = nearby.map(|(_, index)| replicas.get_by_index(index));
-        nearby.map(|replica| (replica.id, replica.position)).filter(|(id, _)| *id != self.id)
+        let (map, radius) = (self.get_map(), radius.clamp(0.0, MAX_VIEW_RADIUS));
+        let center = self.get_position(self.id);
+        let circle = center.map_or(Circle::default(), |center| Circle::new(map, center, radius));
+        self.shard.find_nearby(circle).filter(|(id, _)| *id != self.id)
     }
 
     /// Returns the kind of a nearby object.
     pub fn get_visible_kind(&self, object: ObjectId) -> Option<&str> {
-        Some(self.shard.replicas.get_replica(object)?.get_meta().kind)
+        Some(self.shard.get_visible(object)?.get_kind())
     }
 
     /// Returns a row of a nearby object, if [`Component::VISIBLE`] is set for `C`.
     pub fn get_visible<C: Component>(&self, object: ObjectId, key: C::Key) -> Option<C> {
-        let replica = self.shard.replicas.get_replica(object)?;
-        replica.get_component(C::TAG, key.to_u64())?.decode().ok()
+        let visible = self.shard.get_visible(object)?;
+        visible.get_component(self.game, C::TAG, key.to_u64())?.decode().ok()
     }
 
     /// Migrates this object to the zone of `shard` when the handler returns. An object with a position keeps
@@ -101,7 +103,8 @@ impl Context<'_> {
         let is_near = |position| split.is_near_cell(map, &split.layout, shard, position);
         // The objects in an area that changes shards leave at the engine's pace, not all at once.
         let awaits_migration = || {
-            let is_outside = indexes.positions.get(&self.id).is_some_and(|old| !is_near(*old));
+            let is_outside =
+                indexes.positions.get_position(self.id).is_some_and(|old| !is_near(old));
             (tick < split.start_tick || is_outside) && split.covers_position(map, shard, position)
         };
         match is_near(position) || awaits_migration() {

@@ -63,7 +63,7 @@ impl Zone<'_> {
 
     /// Returns the position of `object`, if it is in this zone and has one.
     pub fn get_position(&self, object: ObjectId) -> Option<Position> {
-        self.shard.table.indexes.positions.get(&object).copied()
+        self.shard.table.indexes.positions.get_position(object)
     }
 
     /// Returns the id and kind of a uniformly chosen object, which may be the zone's own.

@@ -4,6 +4,8 @@
 mod large_objects;
 #[cfg(test)]
 mod misuse;
+#[cfg(test)]
+mod replica_tests;
 mod sessions;
 #[cfg(test)]
 mod split_tests;

@@ -42,7 +42,7 @@ fn create_row(world: &mut TestWorld, count: usize) -> Vec<ObjectId> {
 }
 
 fn count_objects(world: &TestWorld, shard: ShardId) -> usize {
-    world.shards[shard.to_index()].table.indexes.positions.len()
+    world.shards[shard.to_index()].table.indexes.positions.get_count()
 }
 
 fn get_zone(world: &mut TestWorld, object: ObjectId) -> ShardId {

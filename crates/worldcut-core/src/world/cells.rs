@@ -85,15 +85,15 @@ impl Shard {
 
     /// Lists the objects that have a position and can migrate.
     fn list_movable(&self) -> impl Iterator<Item = (ObjectId, Position)> {
-        let positions = self.table.indexes.positions.iter().map(|(id, position)| (*id, *position));
+        let positions = self.table.indexes.positions.list_positions();
         positions.filter(|(id, _)| *id != ObjectId::from_zone(self.id))
     }
 
     /// Returns the shard that should hold `object`, if that is not this one.
     fn find_new_holder(&self, map: WorldMap, tick: Tick, object: ObjectId) -> Option<ShardId> {
         let (indexes, zone) = (&self.table.indexes, self.get_zone(object));
-        let (Some(split), Some(&position)) =
-            (indexes.splits.get(&zone), indexes.positions.get(&object))
+        let (Some(split), Some(position)) =
+            (indexes.splits.get(&zone), indexes.positions.get_position(object))
         else {
             return (zone != self.id).then_some(zone);
         };

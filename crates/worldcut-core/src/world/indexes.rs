@@ -7,12 +7,12 @@ use indexmap::{IndexMap, IndexSet};
 
 use super::Value;
 use super::object::get_row_bytes;
+use super::positions::Positions;
 use super::session::{CONNECTION_KEY, ConnectionRow};
 use crate::codec;
 use crate::ids::{ObjectId, ShardId, Tick};
 use crate::rows::{RowKey, tag};
 use crate::split::Split;
-use crate::topology::Position;
 
 #[derive(Default)]
 pub(crate) struct Indexes {
@@ -22,7 +22,7 @@ pub(crate) struct Indexes {
     /// The due tick, object and id of each timer.
     pub timers: BTreeSet<(Tick, ObjectId, u64)>,
     pub ticking: IndexSet<ObjectId, FixedState>,
-    pub positions: IndexMap<ObjectId, Position, FixedState>,
+    pub positions: Positions,
     /// The zone of each object that is in another zone than this shard's own.
     pub guests: IndexMap<ObjectId, ShardId, FixedState>,
     /// The zones of the world that are not whole.
@@ -69,12 +69,13 @@ impl Indexes {
                 set_entry(&mut self.guests, id, after.and_then(|row| codec::decode(row).ok()));
             }
             tag::POSITION => {
-                set_entry(&mut self.positions, id, after.and_then(|row| codec::decode(row).ok()));
+                self.positions.set_position(id, after.and_then(|row| codec::decode(row).ok()));
             }
             tag::SESSIONS if key == CONNECTION_KEY => {
                 let row = after.and_then(|row| codec::decode::<ConnectionRow>(row).ok());
                 set_entry(&mut self.connections, id, row.filter(|row| row.is_open));
             }
+            tag::FIRST_COMPONENT.. => self.positions.record_component_write(id, key.tag),
             _ => {}
         }
     }

@@ -3,14 +3,15 @@
 //! Each frame is a whole view, not a change. So a client needs no repair after a lost frame, a
 //! migration or a rollback: the next frame replaces what it shows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use bytes::Bytes;
+use foldhash::fast::FixedState;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use super::{Replica, Replicas};
+use super::{Circle, Shard};
 use crate::api::{Game, MAX_VIEW_RADIUS, Zone};
 use crate::ids::ObjectId;
 use crate::protocol::session::EventKind;
@@ -41,24 +42,30 @@ impl Zone<'_> {
     pub fn refresh_views(&mut self, radius: f32, max_object_count: usize) {
         let radius = radius.clamp(0.0, MAX_VIEW_RADIUS);
         self.refresh_replicas(radius);
-        let (replicas, executor) = (&self.shard.replicas, &mut *self.executor);
-        // In the first round no neighbor's set may have arrived, and a frame would have a gap.
-        if replicas.round_count == 1 || self.shard.table.indexes.connections.is_empty() {
+        let (shard, executor) = (&*self.shard, &mut *self.executor);
+        if !shard.replicas.is_complete || shard.table.indexes.connections.is_empty() {
             return;
         }
         let (map, generation, tick) = (executor.map, executor.generation, executor.tick);
-        let mut search = Search { replicas, map, radius, first_radius: radius, ranked: Vec::new() };
+        let mut search = Search {
+            shard,
+            map,
+            radius,
+            first_radius: radius,
+            found: Vec::new(),
+            ranked: Vec::new(),
+        };
         let header =
             format!(r#"{{"type":"update","generation":{generation},"tick":{tick},"objects":["#);
-        let mut encoder = FrameEncoder::new(self.game, replicas, header);
+        let mut encoder = FrameEncoder::new(self.game, shard, header);
         for (player, connection) in &self.shard.table.indexes.connections {
-            let Some(own) = replicas.find_index(*player) else { continue };
+            let Some(own) = shard.table.indexes.positions.get_position(*player) else { continue };
             // An outdated split can send a player to a shard whose frames would have a gap.
-            if self.shard.covers_object(map, *player, replicas.get_by_index(own).position) {
-                let others = search.find_nearest(own, max_object_count.saturating_sub(1));
-                let indices = [own].into_iter().chain(others).take(max_object_count);
+            if self.shard.covers_object(map, *player, own) {
+                let others = search.find_nearest(*player, own, max_object_count.saturating_sub(1));
+                let objects = [(*player, own)].into_iter().chain(others).take(max_object_count);
                 let kind =
-                    EventKind::Update { actor: *player, json: encoder.encode_frame(indices) };
+                    EventKind::Update { actor: *player, json: encoder.encode_frame(objects) };
                 let event = connection.build_event(executor, self.shard.id, kind);
                 executor.events.extend(event);
             }
@@ -66,27 +73,35 @@ impl Zone<'_> {
     }
 }
 
-/// Finds the nearest replicas of one player after another.
+/// Finds the nearest objects of one player after another.
 struct Search<'a> {
-    replicas: &'a Replicas,
+    shard: &'a Shard,
     map: WorldMap,
     radius: f32,
     /// In a crowd, searching all of `radius` for each player would take quadratic time.
     first_radius: f32,
-    /// The bits of a distance, which is not negative and so sorts as they do, above an index.
+    found: Vec<(ObjectId, Position)>,
+    /// The bits of a squared distance, which sorts as they do, above an index in `found`.
     ranked: Vec<u64>,
 }
 
 impl Search<'_> {
-    /// Lists the indices of up to `count` other replicas around the one at `own`, nearest first.
-    fn find_nearest(&mut self, own: usize, count: usize) -> impl Iterator<Item = usize> {
-        let (center, mut radius) = (self.replicas.get_by_index(own).position, self.first_radius);
+    /// Lists up to `count` objects other than `player` around `center`, nearest first.
+    fn find_nearest(
+        &mut self,
+        player: ObjectId,
+        center: Position,
+        count: usize,
+    ) -> impl Iterator<Item = (ObjectId, Position)> {
+        let mut radius = self.first_radius;
         loop {
+            let circle = Circle::new(self.map, center, radius);
+            self.found.clear();
+            self.found.extend(self.shard.find_nearby(circle).filter(|(id, _)| *id != player));
             self.ranked.clear();
-            let nearby = self.replicas.find_nearby(self.map, center, radius);
-            nearby.filter(|(_, index)| *index != own).for_each(|(distance, index)| {
-                self.ranked.push(u64::from(distance.to_bits()) << u32::BITS | index as u64);
-            });
+            self.ranked.extend(self.found.iter().zip(0..).map(|((_, position), index)| {
+                u64::from(circle.measure_squared_distance(*position).to_bits()) << u32::BITS | index
+            }));
             if self.ranked.len() >= count || radius >= self.radius {
                 break;
             }
@@ -98,42 +113,49 @@ impl Search<'_> {
         }
         self.ranked.sort_unstable();
         let farthest = self.ranked.last().filter(|_| self.ranked.len() == count);
-        let needed = farthest.map_or(radius, |rank| f32::from_bits((rank >> u32::BITS) as u32));
+        let needed =
+            farthest.map_or(radius, |rank| f32::from_bits((rank >> u32::BITS) as u32).sqrt());
         self.first_radius = (needed * SEARCH_RADIUS_RATIO).max(MIN_SEARCH_RADIUS).min(self.radius);
-        self.ranked.iter().map(|rank| *rank as u32 as usize)
+        self.ranked.iter().map(|rank| self.found[*rank as u32 as usize])
     }
 }
 
-/// Encodes each replica once, and copies that text into every frame that shows it.
+/// Encodes each object once, and copies that text into every frame that shows it.
 struct FrameEncoder<'a> {
     game: &'a Game,
-    replicas: &'a Replicas,
+    shard: &'a Shard,
     /// A frame up to its first object.
     header: String,
-    /// The JSON of replicas, each followed by a comma.
+    /// The JSON of objects, each followed by a comma.
     text: Vec<u8>,
-    /// The range of each replica in `text`, which is empty until a frame needs it.
-    ranges: Vec<Range<usize>>,
+    /// The range of each object in `text`.
+    ranges: HashMap<ObjectId, Range<usize>, FixedState>,
     frame: Vec<u8>,
 }
 
 impl<'a> FrameEncoder<'a> {
-    fn new(game: &'a Game, replicas: &'a Replicas, header: String) -> Self {
-        let ranges = vec![0..0; replicas.get_count()];
-        Self { game, replicas, header, text: Vec::new(), ranges, frame: Vec::new() }
+    fn new(game: &'a Game, shard: &'a Shard, header: String) -> Self {
+        Self {
+            game,
+            shard,
+            header,
+            text: Vec::new(),
+            ranges: HashMap::default(),
+            frame: Vec::new(),
+        }
     }
 
-    fn encode_frame(&mut self, indices: impl Iterator<Item = usize>) -> Bytes {
+    fn encode_frame(&mut self, objects: impl Iterator<Item = (ObjectId, Position)>) -> Bytes {
         self.frame.clear();
         self.frame.extend_from_slice(self.header.as_bytes());
-        for index in indices {
-            if self.ranges[index].is_empty() {
+        for (id, position) in objects {
+            let range = self.ranges.entry(id).or_insert_with(|| {
                 let start = self.text.len();
-                encode_replica(self.game, self.replicas.get_by_index(index), &mut self.text);
+                encode_object(self.game, self.shard, id, position, &mut self.text);
                 self.text.push(b',');
-                self.ranges[index] = start..self.text.len();
-            }
-            self.frame.extend_from_slice(&self.text[self.ranges[index].clone()]);
+                start..self.text.len()
+            });
+            self.frame.extend_from_slice(&self.text[range.clone()]);
         }
         self.frame.pop_if(|byte| *byte == b',');
         self.frame.extend_from_slice(b"]}");
@@ -142,9 +164,10 @@ impl<'a> FrameEncoder<'a> {
 }
 
 /// Leaves out a component that this build cannot read.
-fn encode_replica(game: &Game, replica: &Replica, text: &mut Vec<u8>) {
+fn encode_object(game: &Game, shard: &Shard, id: ObjectId, position: Position, text: &mut Vec<u8>) {
+    let visible = shard.get_visible(id).expect("a search has found the object");
     let mut components = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for (key, value) in replica.list_components() {
+    for (key, value) in visible.list_components(game) {
         if let (Some(entry), Ok(json)) = (game.types.get(&value.tag), game.convert_to_json(value)) {
             let json = serde_json::from_slice(&json).expect("serde_json wrote it");
             components
@@ -153,7 +176,7 @@ fn encode_replica(game: &Game, replica: &Replica, text: &mut Vec<u8>) {
                 .insert(key, json);
         }
     }
-    let (id, position, kind) = (replica.id, replica.position, replica.get_meta().kind);
+    let kind = visible.get_kind();
     serde_json::to_writer(text, &VisibleObject { id, kind, position, components })
         .expect("it is plain data");
 }

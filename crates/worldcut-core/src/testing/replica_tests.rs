@@ -1,0 +1,185 @@
+//! Searches and replicas, through failed handlers, rollbacks, shard moves and an unreliable network.
+
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
+
+use super::TestWorld;
+use crate::api::{Component, Error, ObjectId, Position, Result, ShardId, WorldMap, Zone};
+use crate::world::{BorderSet, Replicas};
+
+const RADIUS: f32 = 30.0;
+
+#[derive(Debug, PartialEq, Serialize, Deserialize, Component)]
+#[worldcut(tag = 1, visible, crate = crate::api)]
+struct Health(u32);
+
+fn create_world(zone_count: u32, seed: u64) -> TestWorld {
+    let map = WorldMap::new(zone_count, 1);
+    TestWorld::with_options(|game| game.add_component::<Health>(), Json::Null, map, seed)
+}
+
+fn create_monster(world: &mut TestWorld, position: Position) -> ObjectId {
+    world.create_object(world.executor.map.find_shard(position), "monster", |context| {
+        context.set((), Health(0));
+        context.set_position(position)
+    })
+}
+
+/// Runs a round in every zone, and returns the packets without delivering them.
+fn run_round(world: &mut TestWorld) -> Vec<BorderSet> {
+    world.run_ticks(2);
+    for shard in &mut world.shards {
+        Zone { game: &world.game, shard, executor: &mut world.executor }.refresh_replicas(RADIUS);
+    }
+    std::mem::take(&mut world.executor.border_sets)
+}
+
+fn deliver_sets(world: &mut TestWorld, sets: impl IntoIterator<Item = BorderSet>) {
+    sets.into_iter().for_each(|set| world.shards[set.to.to_index()].replicas.accept_set(set));
+}
+
+/// Runs rounds without loss, and returns the number of operations in their packets.
+fn run_reliable_rounds(world: &mut TestWorld, round_count: usize) -> usize {
+    let mut operation_count = 0;
+    for _ in 0..round_count {
+        let sets = run_round(world);
+        operation_count += sets.iter().map(BorderSet::count_operations).sum::<usize>();
+        deliver_sets(world, sets);
+    }
+    operation_count
+}
+
+fn list_seen(world: &mut TestWorld, observer: ObjectId) -> Vec<(ObjectId, Position, u32)> {
+    let seen = world.run_handler(observer, |context| {
+        let get_health = |id| context.get_visible::<Health>(id, ()).unwrap().0;
+        Ok(Vec::from_iter(context.find_nearby(RADIUS).map(|(id, at)| (id, at, get_health(id)))))
+    });
+    let mut seen = seen.unwrap();
+    seen.sort_by_key(|(id, ..)| *id);
+    seen
+}
+
+fn check_searches(world: &mut TestWorld, monsters: &[ObjectId], seed: u64) {
+    let mut states = Vec::from_iter(monsters.iter().map(|&id| {
+        let Health(health) = world.get_component(id, ()).unwrap();
+        let position = world.run_handler(id, |context| Ok(context.get_position(id)));
+        (id, position.unwrap().unwrap(), health)
+    }));
+    states.sort_by_key(|(id, ..)| *id);
+    for &(observer, center, _) in &states {
+        let (map, mut expected) = (world.executor.map, states.clone());
+        expected
+            .retain(|(id, at, _)| *id != observer && map.measure_distance(center, *at) <= RADIUS);
+        assert_eq!(list_seen(world, observer), expected, "seed {seed}, observer {observer}");
+    }
+}
+
+#[test]
+fn a_search_inside_a_zone_reads_exactly_what_is_committed() {
+    let mut world = create_world(16, 0);
+    let (near, far) = (Position { x: 20.0, y: 10.0 }, Position { x: 90.0, y: 90.0 });
+    let caster = create_monster(&mut world, Position { x: 10.0, y: 10.0 });
+    let target = create_monster(&mut world, near);
+    run_reliable_rounds(&mut world, 2);
+    world.take_snapshot();
+    let failure: Result<()> = world.run_handler(target, |context| {
+        context.set_position(far)?;
+        Err(Error::new("failed", ""))
+    });
+    assert!(failure.is_err());
+    assert_eq!(list_seen(&mut world, caster), [(target, near, 0)]);
+    world.run_handler(target, |context| context.set_position(far)).unwrap();
+    assert_eq!(list_seen(&mut world, caster), []);
+    world.roll_back();
+    assert_eq!(list_seen(&mut world, caster), [(target, near, 0)]);
+}
+
+#[test]
+fn only_changes_near_a_border_are_sent() {
+    let mut world = create_world(16, 0);
+    let corner = Position { x: 99.0, y: 99.0 };
+    // Their full sets take more than one round.
+    let crowd = Vec::from_iter((0..3_000).map(|_| create_monster(&mut world, corner)));
+    let observer = create_monster(&mut world, Position { x: 110.0, y: 110.0 });
+    let walker = create_monster(&mut world, Position { x: 50.0, y: 50.0 });
+    run_reliable_rounds(&mut world, 5);
+    assert_eq!(run_reliable_rounds(&mut world, 50), 0);
+    assert_eq!(list_seen(&mut world, observer).len(), crowd.len());
+    for (x, expected_count) in [(55.0, 0), (90.0, 1), (91.0, 1), (91.0, 0), (50.0, 1)] {
+        world.run_handler(walker, |context| context.set_position(Position { x, y: 50.0 })).unwrap();
+        assert_eq!(run_reliable_rounds(&mut world, 5), expected_count, "x = {x}");
+    }
+}
+
+/// Moves, wounds or replaces `monster`.
+fn change_monster(world: &mut TestWorld, monster: &mut ObjectId, random: &mut Pcg64Mcg) {
+    let [x, y] = [(); 2].map(|()| random.random_range(-40.0..40.0));
+    let choice = random.random_range(0..10);
+    let result = world.run_handler(*monster, |context| match choice {
+        0 => context.destroy_object(),
+        1..4 => {
+            context.set((), Health(random.random()));
+            Ok(())
+        }
+        _ => {
+            let old = context.get_position(context.get_id()).unwrap();
+            context.set_position(Position { x: old.x + x, y: old.y + y })
+        }
+    });
+    result.unwrap();
+    if choice == 0 {
+        *monster = create_monster(world, Position { x, y });
+    }
+}
+
+#[test]
+fn replicas_converge_after_lost_packets_shard_moves_splits_and_rollbacks() {
+    for seed in 0..60 {
+        let mut world = create_world([2, 4, 9][seed as usize % 3], seed);
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
+        let mut monsters = Vec::from_iter((0..60).map(|_| {
+            let [x, y] = [(); 2].map(|()| random.random_range(0.0..200.0));
+            create_monster(&mut world, Position { x, y })
+        }));
+        world.take_snapshot();
+        let (mut saved_monsters, mut delayed) = (monsters.clone(), Vec::new());
+        let fault_rate = [0.0, 0.05, 0.3][seed as usize / 3 % 3];
+        for round in 0..60 {
+            for _ in 0..random.random_range(0..30) {
+                let index = random.random_range(0..monsters.len());
+                change_monster(&mut world, &mut monsters[index], &mut random);
+            }
+            match (round, random.random_range(0..30)) {
+                (10, _) => world.split_zone(ShardId(0), ShardId(1)),
+                (40, 0..15) => world.merge_zone(ShardId(0)),
+                (_, 0..3) => {
+                    // A shard moves to another server at a cut.
+                    world.take_snapshot();
+                    saved_monsters.clone_from(&monsters);
+                    let index = random.random_range(0..world.shards.len());
+                    world.shards[index].replicas = Replicas::default();
+                }
+                (_, 3) => {
+                    world.roll_back();
+                    monsters.clone_from(&saved_monsters);
+                    delayed.clear();
+                }
+                _ => {}
+            }
+            let mut sets = run_round(&mut world);
+            sets.append(&mut delayed);
+            sets.shuffle(&mut random);
+            delayed.extend(sets.iter().filter(|_| random.random_bool(fault_rate)).cloned());
+            sets.retain(|_| !random.random_bool(fault_rate));
+            deliver_sets(&mut world, sets);
+        }
+        // Without loss only the emigrants have to expire, and no set.
+        run_reliable_rounds(&mut world, if fault_rate == 0.0 { 12 } else { 22 });
+        world.finish_splits();
+        run_reliable_rounds(&mut world, 2);
+        check_searches(&mut world, &monsters, seed);
+    }
+}

@@ -1,0 +1,71 @@
+//! Reads of the objects around a position: the shard's own as last committed, and others from their
+//! replicas.
+
+use super::grid::Circle;
+use super::replicas::{Replica, list_visible_rows};
+use super::{Object, Shard};
+use crate::api::Game;
+use crate::ids::ObjectId;
+use crate::rows::{RowKey, Typed, tag};
+use crate::topology::Position;
+
+/// What other objects and players can see of an object that has a position.
+#[derive(Clone, Copy)]
+pub(crate) enum Visible<'a> {
+    Own(&'a Object),
+    Replica(&'a Replica),
+}
+
+impl<'a> Visible<'a> {
+    pub fn get_kind(self) -> &'a str {
+        match self {
+            Self::Own(object) => object.get_meta().map_or("", |meta| meta.kind),
+            Self::Replica(replica) => replica.get_meta().kind,
+        }
+    }
+
+    /// Returns a row of the component with `type_tag`, if that is visible.
+    pub fn get_component(self, game: &Game, type_tag: u32, key: u64) -> Option<Typed<'a>> {
+        let row = match self {
+            Self::Own(_) if !game.visible_tags.contains(&type_tag) => None,
+            Self::Own(object) => object.get_row(RowKey::new(tag::FIRST_COMPONENT + type_tag, key)),
+            Self::Replica(replica) => replica.get_row(type_tag, key),
+        };
+        Typed::from_row(type_tag, row?).ok()
+    }
+
+    /// Lists the key and value of each visible row, in order of type tag.
+    pub fn list_components(self, game: &'a Game) -> impl Iterator<Item = (u64, Typed<'a>)> {
+        let (own, copied) = match self {
+            Self::Own(object) => (Some(list_visible_rows(game, object)), None),
+            Self::Replica(replica) => (None, Some(replica.list_rows())),
+        };
+        let rows = own.into_iter().flatten().chain(copied.into_iter().flatten());
+        rows.filter_map(|(type_tag, key, row)| Some((key, Typed::from_row(type_tag, row).ok()?)))
+    }
+}
+
+impl Shard {
+    /// Lists each object in `circle` once.
+    #[inline]
+    pub fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
+        let own = &self.table.indexes.positions;
+        // The zone from which an object came still reports it for a while.
+        let copied = self.replicas.store.find_nearby(circle);
+        own.find_nearby(circle).chain(copied.filter(|(id, _)| own.get_position(*id).is_none()))
+    }
+
+    /// Returns the position of an object of this shard, or else that of its replica.
+    pub fn get_visible_position(&self, id: ObjectId) -> Option<Position> {
+        let own = self.table.indexes.positions.get_position(id);
+        own.or_else(|| Some(self.replicas.store.get_replica(id)?.0))
+    }
+
+    /// Returns `None` exactly if [`Self::get_visible_position`] does.
+    pub fn get_visible(&self, id: ObjectId) -> Option<Visible<'_>> {
+        match self.table.indexes.positions.get_position(id) {
+            Some(_) => self.table.get_object(id).map(Visible::Own),
+            None => Some(Visible::Replica(self.replicas.store.get_replica(id)?.1)),
+        }
+    }
+}

@@ -1,0 +1,375 @@
+//! Keeps the replicas of adjacent shards up to date (`journal/spatial-index.md`).
+//!
+//! A shard sends each neighbor the objects near that neighbor's area once, and then in each *round*
+//! only what has changed. Every update names the version to which it applies. A neighbor that has
+//! another one, after a lost packet or a move to another server, requests the full set again.
+//! Nothing here is saved.
+//!
+//! An object that emigrates stays in the sets of the shard that it left until the next shard's copy
+//! appears, so that observers see neither a gap nor a duplicate.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::Shard;
+use super::grid::measure_separation;
+use super::positions::PositionChange;
+use super::replicas::{Replica, ReplicaStore};
+use crate::api::{BORDER_HYSTERESIS, Zone};
+use crate::ids::{Epoch, ObjectId, ShardId, Tick};
+use crate::rows::tag;
+use crate::topology::{Area, Position, WorldMap, ZONE_SIZE};
+
+/// How long a zone shows an emigrant of which no newer copy arrives.
+const DEPARTURE_TICKS: Tick = 20;
+/// A set that is not empty is confirmed this often even if it has not changed.
+const HEARTBEAT_ROUNDS: u64 = 4;
+/// The rounds after which a neighbor's set is dropped, if nothing has confirmed it.
+const EXPIRY_ROUNDS: u64 = 20;
+/// A round starts no further full set once it has copied this many objects into them, which takes
+/// about a millisecond. After a rollback every set is due at once.
+const ROUND_COPY_COUNT: usize = 4096;
+/// The most rounds for which a shard waits for the first set of each neighbor.
+const STARTUP_ROUNDS: u64 = 8;
+
+/// The epoch and round in which a set last changed. A shard's rounds restart only in a later epoch.
+type Version = (Epoch, u64);
+
+/// What one shard sends to an adjacent one.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct BorderSet {
+    pub to: ShardId,
+    from: ShardId,
+    content: Content,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Content {
+    /// Turns version `base` of the set, or an empty set if that is `None`, into `version`,
+    /// which has no object if `is_empty`.
+    Update { base: Option<Version>, version: Version, is_empty: bool, delta: Delta },
+    /// Asks for the full set. `missed` is the version of an update that did not apply.
+    Request { missed: Option<Version> },
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Delta {
+    operations: Vec<(ObjectId, Operation)>,
+    /// One for each [`Operation::Put`].
+    replicas: Vec<Replica>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Operation {
+    Put(Position),
+    Move(Position),
+    Remove,
+}
+
+/// A shard's replicas. A rollback, or a move to another server, starts them afresh.
+#[derive(Default)]
+pub(crate) struct Replicas {
+    pub(super) store: ReplicaStore,
+    round_count: u64,
+    /// Each neighbor's first set has arrived, or is overdue. Until then a view could have a gap.
+    pub(super) is_complete: bool,
+    sources: BTreeMap<ShardId, Source>,
+    /// The sources whose full set the next round requests, and the version that did not apply.
+    missed: BTreeMap<ShardId, Option<Version>>,
+    subscribers: BTreeMap<ShardId, Subscriber>,
+    /// Recent emigrants. `store` has them too, with this shard as their source.
+    departures: BTreeMap<ObjectId, Departure>,
+    /// The tick in which `departures` were last checked for expiry.
+    departure_check_tick: Tick,
+    /// The emigrants that the last round reported.
+    reported_departures: Vec<(ObjectId, Position)>,
+}
+
+/// The set that a neighbor has sent.
+struct Source {
+    version: Version,
+    /// `None` for an empty set, which gets no heartbeats.
+    expiry_round: Option<u64>,
+}
+
+/// The set that a neighbor has been sent.
+#[derive(Default)]
+struct Subscriber {
+    regions: Vec<Region>,
+    /// `None` while the full set is due.
+    version: Option<Version>,
+    full_version: Version,
+    object_count: usize,
+}
+
+struct Departure {
+    tick: Tick,
+    position: Position,
+    replica: Replica,
+}
+
+/// A rectangle on a map that wraps.
+#[derive(PartialEq)]
+struct Region {
+    center: Position,
+    half_size: Position,
+    map_size: Position,
+}
+
+impl Region {
+    fn new(map: WorldMap, area: Area, margin: f32) -> Self {
+        let center = area.get_center();
+        let half_size =
+            Position { x: area.max.x - center.x + margin, y: area.max.y - center.y + margin };
+        Self { center, half_size, map_size: map.get_size() }
+    }
+
+    #[inline]
+    fn contains(&self, Position { x, y }: Position) -> bool {
+        (measure_separation(x, self.center.x, self.map_size.x) <= self.half_size.x)
+            & (measure_separation(y, self.center.y, self.map_size.y) <= self.half_size.y)
+    }
+}
+
+impl Subscriber {
+    /// Returns the part of `changes` that concerns this subscriber's regions.
+    fn build_delta(
+        &mut self,
+        changes: impl Iterator<Item = PositionChange>,
+        copy_object: impl Fn(ObjectId) -> Replica,
+    ) -> Delta {
+        let is_near = |at: &Position| self.regions.iter().any(|region| region.contains(*at));
+        let mut delta = Delta::default();
+        for PositionChange { id, before, after, has_new_rows } in changes {
+            let operation = match (before.filter(is_near), after.filter(is_near)) {
+                (None, None) => continue,
+                (Some(_), None) => {
+                    self.object_count -= 1;
+                    Operation::Remove
+                }
+                (Some(before), Some(after)) if !has_new_rows && before == after => continue,
+                (Some(_), Some(after)) if !has_new_rows => Operation::Move(after),
+                (before, Some(after)) => {
+                    self.object_count += usize::from(before.is_none());
+                    delta.replicas.push(copy_object(id));
+                    Operation::Put(after)
+                }
+            };
+            delta.operations.push((id, operation));
+        }
+        delta
+    }
+}
+
+#[cfg(test)]
+impl BorderSet {
+    pub fn count_operations(&self) -> usize {
+        let Content::Update { delta, .. } = &self.content else { return 0 };
+        delta.operations.len()
+    }
+}
+
+impl Replicas {
+    /// Takes a neighbor's packet. Packets can be lost, repeated and reordered.
+    pub fn accept_set(&mut self, BorderSet { from, content, .. }: BorderSet) {
+        match content {
+            Content::Update { base, version, is_empty, delta } => {
+                let known = self.sources.get(&from).map(|source| source.version);
+                if known > Some(version) {
+                    return;
+                } else if known < Some(version) {
+                    if base.is_some() && base != known {
+                        self.missed.insert(from, Some(version));
+                        return;
+                    } else if base != known {
+                        self.store.remove_source(from);
+                    }
+                    self.apply_delta(from, delta);
+                }
+                let expiry_round = (!is_empty).then_some(self.round_count + EXPIRY_ROUNDS);
+                self.sources.insert(from, Source { version, expiry_round });
+            }
+            Content::Request { missed } => {
+                // A full set after `missed` may still be on its way.
+                if let Some(subscriber) = self.subscribers.get_mut(&from)
+                    && missed.is_none_or(|missed| missed >= subscriber.full_version)
+                {
+                    subscriber.version = None;
+                }
+            }
+        }
+    }
+
+    fn apply_delta(&mut self, source: ShardId, Delta { operations, replicas }: Delta) {
+        let mut replicas = replicas.into_iter();
+        for (id, operation) in operations {
+            match operation {
+                Operation::Put(position) => {
+                    let replica = replicas.next().expect("each `Put` has a replica");
+                    self.store.put_copy(source, id, position, replica);
+                }
+                Operation::Move(position) => self.store.move_copy(source, id, position),
+                Operation::Remove => self.store.remove_copy(source, id),
+            }
+        }
+    }
+
+    /// Starts a round in which the shard has `neighbors`.
+    fn update_neighbors(&mut self, neighbors: BTreeMap<ShardId, Vec<Region>>) {
+        self.round_count += 1;
+        let mut unknown = neighbors.keys().filter(|shard| !self.sources.contains_key(shard));
+        if self.round_count == 1 {
+            self.missed.extend(unknown.map(|shard| (*shard, None)));
+        } else if !self.is_complete {
+            self.is_complete = unknown.next().is_none() || self.round_count > STARTUP_ROUNDS;
+        }
+        let is_expired = |_: &ShardId, source: &mut Source| {
+            source.expiry_round.is_some_and(|round| round <= self.round_count)
+        };
+        for (shard, _) in self.sources.extract_if(.., is_expired) {
+            self.store.remove_source(shard);
+        }
+        // A former neighbor gets one empty set.
+        let former = self.subscribers.keys().filter(|shard| !neighbors.contains_key(shard));
+        let former = Vec::from_iter(former.map(|shard| (*shard, Vec::new())));
+        for (shard, regions) in neighbors.into_iter().chain(former) {
+            let subscriber = self.subscribers.entry(shard).or_default();
+            if subscriber.regions != regions {
+                (subscriber.regions, subscriber.version) = (regions, None);
+            } else if regions.is_empty() && subscriber.version.is_some() {
+                self.subscribers.remove(&shard);
+            }
+        }
+    }
+
+    /// Returns `own_changes`, between the removal of the last round's emigrants and the addition of
+    /// the current ones.
+    fn add_departures(&mut self, mut own_changes: Vec<PositionChange>) -> Vec<PositionChange> {
+        let removals = self.reported_departures.drain(..).map(|(id, position)| PositionChange {
+            id,
+            before: Some(position),
+            after: None,
+            has_new_rows: false,
+        });
+        own_changes.splice(..0, removals);
+        let departures = self.departures.iter();
+        self.reported_departures.extend(departures.map(|(id, departed)| (*id, departed.position)));
+        own_changes.extend(self.reported_departures.iter().copied().map(describe_addition));
+        own_changes
+    }
+}
+
+fn describe_addition((id, position): (ObjectId, Position)) -> PositionChange {
+    PositionChange { id, before: None, after: Some(position), has_new_rows: false }
+}
+
+/// Lists `zone` and those that share an edge or a corner with it. On a small map they repeat.
+fn list_surrounding_zones(map: WorldMap, zone: ShardId) -> impl Iterator<Item = ShardId> {
+    let (center, steps) = (map.get_zone_center(zone), [-ZONE_SIZE, 0.0, ZONE_SIZE]);
+    let points = steps.map(|x| steps.map(|y| Position { x: center.x + x, y: center.y + y }));
+    points.into_iter().flatten().map(move |point| map.find_shard(point))
+}
+
+impl Shard {
+    /// Returns the regions that each adjacent shard's objects can see, if they see as far as `radius`.
+    fn list_neighbors(&self, map: WorldMap, radius: f32) -> BTreeMap<ShardId, Vec<Region>> {
+        let own_zones = self.list_own_splits().map(|split| split.zone).chain([self.id]);
+        let zones = own_zones.flat_map(|zone| list_surrounding_zones(map, zone));
+        let mut neighbors = BTreeMap::<_, Vec<_>>::new();
+        for zone in BTreeSet::from_iter(zones) {
+            let split = self.table.indexes.splits.get(&zone);
+            let cells = split.into_iter().flat_map(|split| split.list_cells(map));
+            // A zone's own shard sees all of it even if it is split, for the objects without a position.
+            let areas = cells.filter(|(shard, _)| *shard != zone);
+            let areas = areas.chain([(zone, map.get_zone_area(zone))]);
+            for (shard, area) in areas.filter(|(shard, _)| *shard != self.id) {
+                let region = Region::new(map, area, BORDER_HYSTERESIS + radius);
+                neighbors.entry(shard).or_default().push(region);
+            }
+        }
+        neighbors
+    }
+
+    /// Forgets the emigrants that have expired or returned, or that a neighbor now reports.
+    fn drop_outdated_departures(&mut self, tick: Tick) {
+        let Replicas { store, departures, departure_check_tick, .. } = &mut self.replicas;
+        *departure_check_tick = tick;
+        departures.retain(|id, departure| {
+            let newest = store.get_replica(*id);
+            let is_outdated = tick >= departure.tick + DEPARTURE_TICKS
+                || newest.is_some_and(|(_, newest)| newest.is_newer_than(&departure.replica))
+                || self.table.find_object(*id).is_some();
+            if is_outdated {
+                store.remove_copy(self.id, *id);
+            }
+            !is_outdated
+        });
+    }
+}
+
+impl Zone<'_> {
+    /// Runs one round, for observers that see as far as `radius`.
+    pub(crate) fn refresh_replicas(&mut self, radius: f32) {
+        let (game, from, sets) = (self.game, self.shard.id, &mut self.executor.border_sets);
+        self.shard.drop_outdated_departures(self.executor.tick);
+        let neighbors = self.shard.list_neighbors(self.executor.map, radius);
+        let (table, replicas) = (&mut self.shard.table, &mut self.shard.replicas);
+        replicas.update_neighbors(neighbors);
+        for (to, missed) in std::mem::take(&mut replicas.missed) {
+            sets.push(BorderSet { to, from, content: Content::Request { missed } });
+        }
+
+        let visible_tags = game.visible_tags.iter().map(|type_tag| tag::FIRST_COMPONENT + type_tag);
+        let own_changes = table.indexes.positions.take_changes(visible_tags).unwrap_or_else(|| {
+            replicas.subscribers.values_mut().for_each(|subscriber| subscriber.version = None);
+            Vec::new()
+        });
+        let changes = replicas.add_departures(own_changes);
+        let copy_object = |id| match replicas.departures.get(&id) {
+            Some(departure) => departure.replica.clone(),
+            None => Replica::new(game, table.get_object(id).expect("it has a position")),
+        };
+        let (new_version, mut copy_count) = ((self.executor.epoch, replicas.round_count), 0);
+        let is_heartbeat_due = replicas.round_count.is_multiple_of(HEARTBEAT_ROUNDS);
+        for (&to, subscriber) in &mut replicas.subscribers {
+            let base = subscriber.version;
+            let delta = if base.is_some() {
+                subscriber.build_delta(changes.iter().copied(), copy_object)
+            } else if copy_count < ROUND_COPY_COUNT {
+                (subscriber.object_count, subscriber.full_version) = (0, new_version);
+                let departed = replicas.reported_departures.iter().copied();
+                let objects = table.indexes.positions.list_positions().chain(departed);
+                let delta = subscriber.build_delta(objects.map(describe_addition), copy_object);
+                copy_count += delta.replicas.len();
+                delta
+            } else {
+                continue;
+            };
+            let version = base.filter(|_| delta.operations.is_empty()).unwrap_or(new_version);
+            subscriber.version = Some(version);
+            let is_empty = subscriber.object_count == 0;
+            if version == new_version || is_heartbeat_due && !is_empty {
+                let content = Content::Update { base, version, is_empty, delta };
+                sets.push(BorderSet { to, from, content });
+            }
+        }
+    }
+
+    /// Keeps showing an object that is about to emigrate.
+    pub(super) fn record_departure(&mut self, id: ObjectId) {
+        let (shard, tick) = (&mut *self.shard, self.executor.tick);
+        // Rounds may have stopped, so they cannot be what bounds the departures.
+        if tick >= shard.replicas.departure_check_tick + DEPARTURE_TICKS {
+            shard.drop_outdated_departures(tick);
+        }
+        if shard.replicas.round_count > 0
+            && let Some(position) = shard.table.indexes.positions.get_position(id)
+            && let Some(object) = shard.table.get_object(id)
+        {
+            let replica = Replica::new(self.game, object);
+            shard.replicas.store.put_copy(shard.id, id, position, replica.clone());
+            shard.replicas.departures.insert(id, Departure { tick, position, replica });
+        }
+    }
+}
