@@ -6,6 +6,7 @@
 pub mod api;
 pub mod archive;
 pub mod audit;
+mod bulk;
 pub mod codec;
 pub mod compatibility;
 pub mod defect;

@@ -1,6 +1,7 @@
 //! Every message that nodes exchange.
 
 pub mod admin;
+pub mod bulk;
 pub mod control;
 pub mod marker;
 pub mod probe;
@@ -61,6 +62,10 @@ pub enum Message {
     Fetch(storage::FetchRequest),
     /// Store to the sender of a `Fetch`.
     Fetched(storage::FetchReply),
+    /// Server to the store of its machine, and to those that receive its bases, periodically.
+    BulkReport(bulk::BulkReport),
+    /// Store to a server whose report asks for one.
+    BulkGrant(bulk::BulkGrant),
     /// Tool to any manager.
     AdminRequest { request_id: u64, request: admin::AdminRequest },
     /// Manager to tool.
@@ -109,6 +114,7 @@ impl Message {
             Self::Traffic(_) | Self::SessionRequests(_) | Self::SessionEvents(_) => Lane::World,
             Self::Write(write) if write.is_bulk() => Lane::Bulk,
             Self::Write(_) | Self::Written(_) => Lane::Archive,
+            Self::BulkReport(_) | Self::BulkGrant(_) => Lane::Archive,
             Self::Fetch(_) | Self::Fetched(_) => Lane::Bulk,
             Self::Probe(probe) => probe.lane,
             _ => Lane::Control,

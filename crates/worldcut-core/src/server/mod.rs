@@ -10,10 +10,10 @@ mod counter;
 mod cut;
 mod delivery;
 mod fair_queue;
+mod grants;
 mod inbox;
 mod loading;
 mod meter;
-mod pace;
 mod part;
 mod recovery;
 mod requests;
@@ -32,6 +32,7 @@ use self::admission::Admission;
 use self::agenda::Agenda;
 use self::channel::Channels;
 use self::cut::{Cuts, OwnedShard};
+use self::grants::Grants;
 use self::inbox::Inbox;
 use self::loading::Loader;
 use self::meter::Meter;
@@ -108,6 +109,7 @@ struct Run {
     cuts: Cuts,
     uploader: Uploader,
     rewrite: Rewrite,
+    grants: Grants,
     ticker: Ticker,
     /// The leader's last advice, and when it expires.
     preload: Option<(Preload, Time)>,
@@ -238,6 +240,7 @@ impl Node for Server {
                 self.run.uploader.handle_written(now, from, &written);
                 self.run.rewrite.handle_written(now, from, &written);
             }
+            Message::BulkGrant(grant) => self.run.grants.handle_grant(now, from, grant),
             Message::Probe(probe) => probe.forward(effects),
             Message::Fetched(reply) => self.handle_fetched(now, from, reply),
             _ => {}
@@ -283,6 +286,7 @@ impl Node for Server {
             self.start_encoding(effects);
             deadline = deadline.min(self.poll_uploads(now, &placement, effects));
             deadline = deadline.min(self.poll_rewrite(now, &placement, effects));
+            self.report_delays(now, &placement, effects);
         }
         deadline.min(self.report_status(now, effects))
     }

@@ -2,28 +2,28 @@
 //! have lost their chains.
 //!
 //! A cut starts a scan of each shard. The shards are then encoded and uploaded one after another,
-//! paced, while ordinary snapshots go on. A base that is left unfinished leads to no epoch, so it
-//! can never be loaded.
+//! within the bulk budget, while ordinary snapshots go on. A base that is left unfinished leads to
+//! no epoch, so it can never be loaded.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::pace::Pace;
 use super::part::OpenPart;
 use super::upload::Upload;
 use super::{Effects, Event, JobResult, Server};
 use crate::archive::{Block, Change, LayerId, LayerWriter, Operation, Tail};
 use crate::codec::Slice;
-use crate::ids::{Epoch, NodeId, ShardId};
+use crate::ids::{Epoch, NodeId, ObjectId, ShardId};
 use crate::node::{JobClass, Time};
 use crate::placement::{Placement, ReplicaGroup};
 use crate::protocol::storage::Written;
+use crate::rows::RowKey;
 use crate::world::RowImage;
 
 /// One step collects about this many rows or bytes on the tick thread.
 const STEP_ROW_COUNT: usize = 2048;
-const STEP_BYTES: usize = 1 << 20;
+const STEP_BYTES: usize = 512 << 10;
 /// Encoding pauses while a store has this many blocks to acknowledge.
 const MAX_BACKLOG: usize = 12;
 /// A store that is silent for this long is left to repair itself, if a quorum is not.
@@ -37,7 +37,8 @@ pub(super) struct Rewrite {
     bases: VecDeque<Base>,
     requested_id: u64,
     pub finished_id: u64,
-    pub pace: Pace,
+    /// The stores lack a chain, so snapshots wait for a base.
+    is_awaited: bool,
     /// Since when the stores have lacked a chain, with no base in progress.
     chain_loss_time: Option<Time>,
 }
@@ -67,6 +68,11 @@ pub(super) struct EncodedRows {
 impl Rewrite {
     pub fn needs_cut(&self) -> bool {
         !self.waiting.is_empty()
+    }
+
+    /// Returns the shard whose base is being written.
+    pub fn get_current_shard(&self) -> Option<ShardId> {
+        self.bases.front().map(|base| base.layer.shard)
     }
 
     pub fn record_tails(&mut self, epoch: Epoch, tails: &[(ShardId, Arc<Tail>)]) {
@@ -103,7 +109,6 @@ impl Server {
         if rewrite_id != 0 && rewrite_id != rewrite.requested_id && self.loaders.is_empty() {
             rewrite.requested_id = rewrite_id;
             rewrite.bases.clear();
-            rewrite.pace.reset_rate();
             rewrite.waiting = self.shards.keys().copied().collect();
             self.reporter.request_status();
         }
@@ -115,6 +120,7 @@ impl Server {
     fn request_lost_bases(&mut self, now: Time, placement: &Placement) {
         let rewrite = &mut self.run.rewrite;
         let groups = self.run.uploader.list_broken_groups(placement);
+        rewrite.is_awaited = !groups.is_empty();
         if groups.is_empty() || !rewrite.waiting.is_empty() || !rewrite.bases.is_empty() {
             rewrite.chain_loss_time = None;
             return;
@@ -151,9 +157,6 @@ impl Server {
     ) -> Time {
         self.request_lost_bases(now, placement);
         let rewrite = &mut self.run.rewrite;
-        let (cut, is_rewriting) =
-            (self.executor.epoch.saturating_sub(1), !rewrite.bases.is_empty());
-        rewrite.pace.record_epochs(now, cut, self.executor.complete, is_rewriting);
         let Some(base) = rewrite.bases.front_mut() else {
             if rewrite.waiting.is_empty() && rewrite.finished_id != rewrite.requested_id {
                 rewrite.finished_id = rewrite.requested_id;
@@ -197,8 +200,15 @@ impl Server {
         let (EncoderState::Idle(_), Some(tail)) = (&base.state, base.tail.clone()) else {
             return Time::MAX;
         };
-        if now < rewrite.pace.next_step {
-            return rewrite.pace.next_step;
+        // A world that is not running yet has no ticks or snapshots to protect.
+        let is_paced = self.run.is_running && !rewrite.is_awaited;
+        if is_paced {
+            let sizes = self.shards.values().map(|owned| owned.shard.table.get_byte_count());
+            let max_mib_per_s = self.config.settings.snapshot.rewrite_mib_per_s;
+            let start_time = self.run.grants.request_step(now, sizes.sum(), max_mib_per_s);
+            if now < start_time {
+                return start_time;
+            }
         }
         let (EncoderState::Idle(writer), Some(owned)) = (
             std::mem::replace(&mut base.state, EncoderState::InJob),
@@ -209,17 +219,18 @@ impl Server {
 
         let (mut rows, mut byte_count, mut tail) = (Vec::new(), 0, Some(tail));
         while let Some(images) = owned.shard.table.continue_scan(64) {
-            byte_count += images.iter().map(|(_, _, value)| value.len()).sum::<usize>();
+            byte_count += images
+                .iter()
+                .map(|(_, _, value)| size_of::<(ObjectId, RowKey)>() + value.len())
+                .sum::<usize>();
             rows.extend(images);
             if rows.len() >= STEP_ROW_COUNT || byte_count >= STEP_BYTES {
                 tail = None;
                 break;
             }
         }
-        // A world that is not running yet has no ticks or snapshots to protect.
-        if self.run.is_running {
-            let max_mib_per_s = self.config.settings.snapshot.rewrite_mib_per_s;
-            rewrite.pace.record_step(now, byte_count, max_mib_per_s);
+        if is_paced {
+            self.run.grants.bucket.charge_bytes(byte_count as u64);
         }
         let base_id = base.id;
         effects.spawn(JobClass::Background, move || {

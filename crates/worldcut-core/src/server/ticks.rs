@@ -124,7 +124,7 @@ impl Server {
 
     fn start_tick(&mut self, now: Time, due: Time) {
         let run = &mut self.run;
-        run.rewrite.pace.record_tick(now - due);
+        run.grants.record_tick(now - due, self.transport_delay);
         let ticker = &mut run.ticker;
         let ready_time = due.max(ticker.last_end).max(run.scheduler.slow_handler_end);
         self.meter.record_tick(now, ticker.last_start.replace(now).map(|start| now - start));

@@ -146,10 +146,6 @@ impl Appender {
         now - self.write_start_time
     }
 
-    pub fn pause_until(&mut self, resume_time: Time) {
-        self.resume_time = resume_time;
-    }
-
     /// Returns the layers of `shard` that have a pending block.
     pub fn list_pending_layers(&self, shard: ShardId) -> impl Iterator<Item = LayerId> {
         let first_key = LayerKey { id: LayerId { shard, from: 0, to: 0 }, variant: 0 };

@@ -18,6 +18,7 @@ use super::space::SHARED_RESERVE_BYTES;
 use super::view::View;
 use super::{Event, StoreEvent};
 use crate::archive::{Block, ImageError};
+use crate::bulk::{Budget, Work};
 use crate::defect::Defects;
 use crate::ids::ShardId;
 use crate::node::{Effects, JobClass, Time};
@@ -26,9 +27,6 @@ use crate::settings::StoreSettings;
 /// A plan takes no further shard once its inputs have this size. Each output file then holds a
 /// narrow range of shards, so that a pass that writes new bases frees old files as it goes.
 const MAX_PLAN_BYTES: u64 = 8 << 20;
-/// The pause after a plan, as a multiple of its duration. It thus grows when the host is busy.
-const PAUSE_FACTOR: u32 = 3;
-const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// The most passes over the shards in the lifetime of one log file. A pass visits every layer.
 const PASSES_PER_SEGMENT: u32 = 20;
 /// The delay before a shard with an invalid change is merged again.
@@ -37,8 +35,7 @@ const INVALID_SHARD_DELAY: Duration = Duration::from_secs(60);
 pub(super) struct Compactor {
     pass_delay: Duration,
     fold_budget: FoldBudget,
-    /// When the running plan started.
-    start_time: Option<Time>,
+    is_running: bool,
     next_start: Time,
     pause_end: Time,
     /// Where the next plan continues, if the last one reached its size limit.
@@ -64,7 +61,7 @@ impl Compactor {
         Self {
             pass_delay,
             fold_budget: FoldBudget::new(settings.fold_percent),
-            start_time: None,
+            is_running: false,
             next_start: Time::ZERO,
             pause_end: Time::ZERO,
             next_shard: None,
@@ -77,8 +74,25 @@ impl Compactor {
         self.pause_end = self.pause_end.max(time);
     }
 
-    /// Starts a plan if a file is draining or space is low. Merged layers get the key `variant`.
-    pub fn poll(
+    /// Returns whether a file is draining or space is low, and `budget` admits a plan.
+    pub fn admit_plan(
+        &self,
+        now: Time,
+        view: &View,
+        files: &mut FileTable,
+        budget: &mut Budget,
+    ) -> bool {
+        if self.is_running || now < self.next_start {
+            return false;
+        }
+        files.mark_sparse_files();
+        (view.is_low_on_space || files.list_files().any(|file| is_draining(file, view)))
+            && (now >= self.pause_end || count_draining_logs(files, view) > 1)
+            && now >= budget.request_step(now, Work::Compaction)
+    }
+
+    /// Starts a plan, unless it would be empty. Merged layers get the key `variant`.
+    pub fn start_plan(
         &mut self,
         now: Time,
         index: &mut Index,
@@ -87,19 +101,7 @@ impl Compactor {
         variant: u64,
         effects: &mut Effects<StoreEvent>,
     ) {
-        if self.start_time.is_some() || now < self.next_start {
-            return;
-        }
-        files.mark_sparse_files();
-        if !view.is_low_on_space && !files.list_files().any(|file| is_draining(file, view)) {
-            return;
-        }
-        let log_count = count_draining_logs(files, view);
-        let is_behind = log_count > 1;
-        if now < self.pause_end && !is_behind {
-            return;
-        }
-        if self.next_shard.is_none() && log_count > 0 {
+        if self.next_shard.is_none() && count_draining_logs(files, view) > 0 {
             self.fold_budget.renew();
         }
         self.invalid_shards.retain(|_, retry_time| now < *retry_time);
@@ -112,7 +114,7 @@ impl Compactor {
             self.next_start = now + self.pass_delay;
             return;
         }
-        self.start_time = Some(now);
+        self.is_running = true;
         let writer = PackWriter {
             file: files.create_file(FileKind::Pack),
             watermark: view.get_watermark(),
@@ -147,8 +149,7 @@ impl Compactor {
     }
 
     pub fn handle_outcome(&mut self, now: Time, outcome: &Outcome) {
-        let duration = now - self.start_time.take().unwrap_or(now);
-        self.pause_until(now + (duration * PAUSE_FACTOR).min(MAX_PAUSE));
+        self.is_running = false;
         self.fold_budget.add_merged_bytes(outcome.merged_bytes);
         if self.next_shard.is_none() || outcome.write_error.is_some() {
             self.next_start = now + self.pass_delay;

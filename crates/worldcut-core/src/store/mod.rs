@@ -14,6 +14,7 @@ mod compaction;
 mod file;
 mod frame;
 mod index;
+mod log_cache;
 mod merge;
 mod policy;
 mod prefetch;
@@ -26,7 +27,7 @@ mod space;
 mod streams;
 #[cfg(test)]
 mod tests;
-mod throttle;
+mod urgency;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,23 +45,25 @@ use self::compaction::{Compactor, Outcome};
 use self::file::{File, FileKind, FileTable, StoredBlock};
 use self::frame::{LayerKey, Record, Watermark};
 use self::index::Index;
+use self::log_cache::LogCache;
 pub use self::reader::ArchiveReader;
 use self::recovery::Recovery;
 use self::repair::Repairer;
 use self::reports::{DeferredAcknowledgement, Reports};
 use self::scrub::{ScrubStep, Scrubber};
-use self::streams::{ChunkRead, Streams};
-use self::throttle::{RECOVERY_DURATION, Throttle};
+use self::streams::{ChunkRead, ReadClass, Streams};
 use self::view::{View, has_same_replicas};
 use crate::archive::{Block, LayerId};
+use crate::bulk::{Budget, Work};
 use crate::defect::Defect;
 use crate::disk::Disk;
-use crate::ids::{Epoch, Generation, NodeId, Role};
+use crate::ids::{Epoch, Generation, NodeId};
 use crate::inventory::{Inventory, Relation};
 use crate::node::{Effects, JobClass, Node, NodeConfig, Time};
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::admin::AdminReply;
+use crate::protocol::bulk::Signal;
 use crate::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS, StoreStatus, UnavailablePins};
 use crate::protocol::storage::{FetchRequest, Write, Written};
 use crate::topology::Topology;
@@ -69,6 +72,8 @@ use crate::topology::Topology;
 /// takes a share of the shards, so that no call is long.
 const SWEEPS_PER_SEGMENT: u64 = 4;
 const EMPTY_FRAME_DELAY: Duration = Duration::from_millis(500);
+/// How long a recovery counts as going on after its last sign. Clients resubmit in this time.
+const RECOVERY_DURATION: Duration = Duration::from_secs(2);
 const STATUS_HEARTBEATS: u64 = 2;
 /// An inventory lists the open snapshots of a few generations.
 const INVENTORY_EPOCH_COUNT: usize = 4 * MAX_OPEN_SNAPSHOTS as usize;
@@ -101,7 +106,12 @@ pub struct Store {
     compactor: Compactor,
     repairer: Repairer,
     scrubber: Scrubber,
-    throttle: Throttle,
+    /// The bulk budget of the store's machine.
+    budget: Budget,
+    /// When at most one log last waited for compaction.
+    last_without_backlog: Time,
+    recovering_until: Time,
+    log_cache: LogCache,
     catalog: CatalogFile,
     /// The leader's history lacks snapshots that this store has, so the store takes no part in it.
     is_diverged: bool,
@@ -153,7 +163,10 @@ impl Store {
             compactor: Compactor::new(&config.settings.store),
             repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
             scrubber: Scrubber::new(&config.settings.store, recovery.suspect_files),
-            throttle: Throttle::new(&config.settings.store),
+            budget: Budget::new(&config.settings.store),
+            last_without_backlog: Time::ZERO,
+            recovering_until: Time::ZERO,
+            log_cache: LogCache::default(),
             catalog: CatalogFile::open(disk)?,
             is_diverged: false,
             unconfirmed: recovery.unconfirmed,
@@ -221,15 +234,10 @@ impl Store {
         request: FetchRequest,
         effects: &mut Effects<StoreEvent>,
     ) {
-        if client.role == Role::Server {
-            self.throttle.record_recovery(now);
+        let class = self.classify_fetch(client, request.shard);
+        if !matches!(class, ReadClass::Paced(_)) {
+            self.yield_to_recovery(now);
         }
-        // Play waits only for a shard's owner. A preload runs beside ticks, and must not delay them.
-        let is_awaited = self.placement.as_ref().is_some_and(|placement| {
-            request.shard.to_index() < placement.shards.len()
-                && placement.get_owner(request.shard, Epoch::MAX) == client
-        });
-        let class = if is_awaited { JobClass::Urgent } else { JobClass::Background };
         let graph = self.index.get_graph(request.shard);
         self.streams.handle_request(now, client, request, class, graph, effects);
     }
@@ -302,8 +310,8 @@ impl Store {
         self.disk_error = None;
         let duration = appender.get_frame_duration(now);
         if is_log {
-            self.throttle.record_log_frame(now, duration);
-            if self.throttle.should_release_log_cache(now) {
+            self.budget.record_delay(Signal::Log, duration);
+            if self.log_cache.record_frame(now, duration) && now >= self.recovering_until {
                 let file = commit.file.clone();
                 effects.spawn(JobClass::Urgent, move || {
                     file.disk.release_cache(&file.name);
@@ -314,8 +322,6 @@ impl Store {
             self.displaced_blocks.clear();
             self.synced_watermark = (commit.watermark, Some(commit.file));
             self.report_sync(&commit.waiters, effects);
-        } else {
-            appender.pause_until(now + self.throttle.get_bulk_pause(now, duration));
         }
         for waiter in commit.waiters {
             self.notify_waiter(waiter, effects);
@@ -337,7 +343,7 @@ impl Store {
     ) {
         self.compactor.handle_outcome(now, &outcome);
         let lengths = outcome.blocks.iter().map(|block| u64::from(block.entry.length));
-        self.throttle.record_step(now, lengths.sum());
+        self.budget.charge_bytes(Work::Compaction, lengths.sum());
         if let Some(error) = &outcome.write_error {
             self.record_disk_error(error);
         }
@@ -402,7 +408,15 @@ impl Store {
     fn yield_to_rollback(&mut self, now: Time) {
         let jitter_ms = self.random.random_range(0..=self.config.settings.store.merge_delay_ms);
         self.compactor.pause_until(now + RECOVERY_DURATION + Duration::from_millis(jitter_ms));
-        self.throttle.record_recovery(now);
+        self.yield_to_recovery(now);
+    }
+
+    /// Lowers the bulk rate to its minimum. Compaction pauses, but only when a recovery begins.
+    fn yield_to_recovery(&mut self, now: Time) {
+        if now >= std::mem::replace(&mut self.recovering_until, now + RECOVERY_DURATION) {
+            self.compactor.pause_until(self.recovering_until);
+        }
+        self.budget.reset_rate();
     }
 
     /// Returns the newest directive, if it is of the store's own history.
@@ -430,13 +444,9 @@ impl Store {
             self.view.as_ref().is_none_or(|old| old.placement.version != placement.version);
         let mut view = match self.view.take() {
             Some(view) if has_same_replicas(&view.placement, placement) => view,
-            outdated => {
-                let view = View::new(now, self.config.id, placement.clone(), directive.complete);
+            _ => {
                 self.repairer.forget_unavailable_pins();
-                if outdated.is_some_and(|outdated| view.has_shard_beyond(&outdated)) {
-                    self.repairer.start_slowly(now);
-                }
-                view
+                View::new(now, self.config.id, placement.clone(), directive.complete)
             }
         };
         view.placement = placement.clone();
@@ -461,6 +471,7 @@ impl Store {
             );
         }
         self.sweep_shards(now);
+        self.update_urgencies(now);
         self.start_background_work(now, effects);
         self.check_log(now);
         self.catalog.poll(effects);
@@ -513,14 +524,20 @@ impl Store {
     }
 
     fn start_background_work(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
-        if !self.throttle.admit_step(now, &self.files) {
-            return;
-        }
-        self.scrubber.poll(now, &self.files, effects);
+        self.scrubber.poll(now, &mut self.budget, &self.files, effects);
         let view = self.view.as_ref().filter(|view| view.is_current(self.watermark));
-        if let Some(view) = view.filter(|_| self.catalog.is_generation_synced()) {
+        if let Some(view) = view.filter(|_| self.catalog.is_generation_synced())
+            && self.compactor.admit_plan(now, view, &mut self.files, &mut self.budget)
+        {
             let variant = self.random.random_range(1..=u64::MAX);
-            self.compactor.poll(now, &mut self.index, view, &mut self.files, variant, effects);
+            self.compactor.start_plan(
+                now,
+                &mut self.index,
+                view,
+                &mut self.files,
+                variant,
+                effects,
+            );
         }
     }
 
@@ -615,6 +632,10 @@ impl Node for Store {
             }
             Message::Write(write) => self.handle_write(now, from, write, effects),
             Message::Fetch(request) => self.handle_fetch(now, from, request, effects),
+            Message::BulkReport(report) => {
+                let grant = self.budget.handle_report(now, from, report);
+                effects.sends.extend(grant.map(|grant| (from, Message::BulkGrant(grant))));
+            }
             Message::Probe(probe) => probe.forward(effects),
             Message::Fetched(reply) => self.repairer.handle_reply(now, from, reply),
             Message::Directive(directive) => self.handle_directive(now, from, directive),
@@ -632,7 +653,10 @@ impl Node for Store {
                 }
             }
             Event::Compacted(outcome) => self.handle_compaction(now, outcome, effects),
-            Event::Scrubbed(step) => self.scrubber.handle_step(now, step, &mut self.index),
+            Event::Scrubbed(step) => {
+                self.budget.charge_bytes(Work::Scrub, step.byte_count);
+                self.scrubber.handle_step(now, step, &mut self.index);
+            }
             Event::Rechecked(blocks) => self.scrubber.handle_recheck(now, &blocks, &mut self.index),
             Event::CatalogWritten(result) => self.catalog.handle_write(result),
             Event::Finished => {}
@@ -644,17 +668,19 @@ impl Node for Store {
     }
 
     fn poll(&mut self, now: Time, effects: &mut Effects<StoreEvent>) -> Time {
+        self.budget.advance_time(now);
         if now >= self.next_heartbeat {
             self.run_heartbeat(now, effects);
         }
         self.log.poll(now, self.get_frame_watermark(), &mut self.files, effects);
-        self.streams.start_reads(effects);
+        let mut deadline = self.streams.poll(now, &mut self.budget, effects);
         if std::mem::take(&mut self.is_repair_due)
             && let Some(view) = &self.view
         {
             self.repairer.schedule_repairs(now, &self.index, view, &self.log);
         }
-        let mut deadline = self.repairer.poll(now, &mut self.bulk, &mut effects.sends);
+        let (budget, sends) = (&mut self.budget, &mut effects.sends);
+        deadline = deadline.min(self.repairer.poll(now, budget, &mut self.bulk, sends));
         deadline = deadline.min(self.reports.poll(now, self.watermark.complete, effects));
         if self.unconfirmed.is_empty() {
             self.bulk.poll(now, self.get_frame_watermark(), &mut self.files, effects);

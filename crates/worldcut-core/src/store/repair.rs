@@ -11,6 +11,7 @@ use super::frame::Record;
 use super::index::{Graph, Index};
 use super::view::View;
 use crate::archive::{Fetch, FetchEvent};
+use crate::bulk::{Budget, Work};
 use crate::ids::{Epoch, NodeId, ShardId};
 use crate::node::{NodeConfig, Time};
 use crate::protocol::Message;
@@ -25,16 +26,6 @@ const ORIGIN_COUNT: usize = 32;
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// How long such a failure lowers the snapshot's priority.
 const FAILURE_EXPIRY: Duration = Duration::from_secs(30);
-/// Pacing protects the latency of snapshots. When none has completed for this long, they may be
-/// waiting for the repair, so it runs at full speed.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// The unused rate that may accumulate, as time.
-const MAX_BURST: Duration = Duration::from_millis(50);
-/// After the store gets further shards, the rate rises from [`MIN_RATE_FRACTION`] in
-/// proportion to the time, for this long. The sources are then the only replicas left, so snapshots
-/// wait for each of them. A small repair stays slow, and a large one ends at most 16 s later.
-const SLOW_START_DURATION: Duration = Duration::from_secs(32);
-const MIN_RATE_FRACTION: f64 = 0.125;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Target {
@@ -61,18 +52,12 @@ struct Repair {
 
 pub(super) struct Repairer {
     id: NodeId,
-    bytes_per_s: u64,
     random: Pcg64Mcg,
     /// By `fetch_id`.
     repairs: BTreeMap<u64, Repair>,
     retry_times: BTreeMap<(Target, ShardId), Time>,
     /// The pins whose last repair found no source, with the holders that did not answer.
     unavailable_pins: BTreeMap<(Epoch, ShardId), Vec<NodeId>>,
-    /// A token bucket. No chunk is accepted while it is negative.
-    credit_bytes: f64,
-    last_refill: Time,
-    is_paced: bool,
-    slow_start_end: Time,
     pub fetched_bytes: u64,
 }
 
@@ -80,29 +65,16 @@ impl Repairer {
     pub fn new(config: &NodeConfig, random: Pcg64Mcg) -> Self {
         Self {
             id: config.id,
-            bytes_per_s: config.settings.store.repair_bytes_per_s.max(1),
             random,
             repairs: BTreeMap::new(),
             retry_times: BTreeMap::new(),
             unavailable_pins: BTreeMap::new(),
-            credit_bytes: 0.0,
-            last_refill: Time::ZERO,
-            is_paced: true,
-            slow_start_end: Time::ZERO,
             fetched_bytes: 0,
-        }
-    }
-
-    /// Lowers the rate, unless repairs are running: repeated changes must not keep them slow.
-    pub fn start_slowly(&mut self, now: Time) {
-        if self.repairs.is_empty() {
-            self.slow_start_end = now + SLOW_START_DURATION;
         }
     }
 
     /// Ends the repairs that are obsolete or stuck, and starts others, heads first.
     pub fn schedule_repairs(&mut self, now: Time, index: &Index, view: &View, log: &Appender) {
-        self.is_paced = now < view.last_completion + STALL_TIMEOUT;
         self.unavailable_pins.retain(|(pin, _), _| view.placement.pinned.contains(pin));
         self.retry_times.retain(|&(target, shard), retry_time| {
             now < *retry_time + FAILURE_EXPIRY
@@ -192,26 +164,23 @@ impl Repairer {
         self.repairs.insert(fetch_id, Repair { shard, target, fetch, variant });
     }
 
-    /// Passes fetched blocks to `bulk` at the configured rate. Returns the time of the next call.
+    /// Passes fetched blocks to `bulk` as `budget` allows. Returns the time of the next call.
     pub fn poll(
         &mut self,
         now: Time,
+        budget: &mut Budget,
         bulk: &mut Appender,
         sends: &mut Vec<(NodeId, Message)>,
     ) -> Time {
         let mut deadline = Time::MAX;
-        let rate = self.compute_rate(now);
-        let elapsed = now - std::mem::replace(&mut self.last_refill, now);
-        let credit_bytes = self.credit_bytes + rate * elapsed.as_secs_f64();
-        self.credit_bytes = match self.is_paced {
-            true => credit_bytes.min(rate * MAX_BURST.as_secs_f64()),
-            false => f64::INFINITY,
-        };
         for (fetch_id, repair) in &mut self.repairs {
-            while self.credit_bytes >= 0.0
-                && !bulk.has_backlog()
-                && let Some(event) = repair.fetch.take_event()
-            {
+            while !bulk.has_backlog() {
+                let start_time = budget.request_step(now, Work::Repair);
+                if now < start_time {
+                    deadline = deadline.min(start_time);
+                    break;
+                }
+                let Some(event) = repair.fetch.take_event() else { break };
                 match event {
                     FetchEvent::Blocks(blocks) => {
                         if let Target::Pin(pin) = repair.target {
@@ -219,7 +188,7 @@ impl Repairer {
                         }
                         let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
                         self.fetched_bytes += byte_count as u64;
-                        self.credit_bytes -= byte_count as f64;
+                        budget.charge_bytes(Work::Repair, byte_count as u64);
                         let records = blocks.into_iter().map(|b| Record::new(b, repair.variant));
                         bulk.enqueue(records.collect(), None);
                     }
@@ -231,18 +200,7 @@ impl Repairer {
             }
             deadline = deadline.min(repair.fetch.poll(now, sends));
         }
-        if self.credit_bytes < 0.0 {
-            let delay_ms = (-self.credit_bytes / rate * 1e3).ceil();
-            deadline = deadline.min(now + Duration::from_millis(delay_ms as u64));
-        }
         deadline
-    }
-
-    /// Returns the rate of a paced repair at `now`, in bytes per second.
-    fn compute_rate(&self, now: Time) -> f64 {
-        let remaining = self.slow_start_end.saturating_sub(now);
-        let fraction = 1.0 - remaining.div_duration_f64(SLOW_START_DURATION);
-        self.bytes_per_s as f64 * fraction.max(MIN_RATE_FRACTION)
     }
 
     pub fn handle_reply(&mut self, now: Time, from: NodeId, reply: FetchReply) {

@@ -10,6 +10,7 @@ use super::file::{File, FileTable, ReadError, StoredBlock};
 use super::frame::{Entry, Frame, FrameError};
 use super::index::Index;
 use super::{Event, StoreEvent};
+use crate::bulk::{Budget, Work};
 use crate::node::{Effects, JobClass, Time};
 use crate::settings::StoreSettings;
 
@@ -26,7 +27,7 @@ struct Suspect {
 /// The outcome of reading part of a file.
 pub(super) struct ScrubStep {
     file: Arc<File>,
-    byte_count: u64,
+    pub byte_count: u64,
     /// The offset at which to continue, or `None` at the end of the file.
     next_offset: Option<u64>,
     bad_blocks: Vec<(u64, Entry)>,
@@ -34,7 +35,6 @@ pub(super) struct ScrubStep {
 }
 
 pub(super) struct Scrubber {
-    bytes_per_s: u64,
     period: Duration,
     /// The file number and offset of the next step.
     cursor: (u64, u64),
@@ -91,7 +91,6 @@ fn verify_frame(
 impl Scrubber {
     pub fn new(settings: &StoreSettings, suspect_files: Vec<Arc<File>>) -> Self {
         Self {
-            bytes_per_s: settings.scrub_bytes_per_s.max(1),
             period: Duration::from_millis(settings.scrub_period_ms),
             cursor: (0, 0),
             last_number: 0,
@@ -104,8 +103,16 @@ impl Scrubber {
         }
     }
 
-    pub fn poll(&mut self, now: Time, files: &FileTable, effects: &mut Effects<StoreEvent>) {
-        if self.next_step.is_some_and(|time| now >= time) {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        budget: &mut Budget,
+        files: &FileTable,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        if self.next_step.is_some_and(|time| now >= time)
+            && now >= budget.request_step(now, Work::Scrub)
+        {
             self.start_step(now, files, effects);
         }
         if !self.suspects.is_empty() && self.next_recheck.take_if(|time| now >= *time).is_some() {
@@ -138,8 +145,7 @@ impl Scrubber {
     }
 
     pub fn handle_step(&mut self, now: Time, step: ScrubStep, index: &mut Index) {
-        let seconds = step.byte_count as f64 / self.bytes_per_s as f64;
-        self.next_step = Some(now + Duration::from_secs_f64(seconds));
+        self.next_step = Some(now);
         let (number, file) = (self.cursor.0, step.file);
         self.cursor = step.next_offset.map_or((number + 1, 0), |offset| (number, offset));
         // The index still locates the blocks, so moving them out of the file repairs a frame.

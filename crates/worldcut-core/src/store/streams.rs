@@ -8,6 +8,7 @@ use super::file::{ReadError, StoredBlock};
 use super::index::Graph;
 use super::{Event, StoreEvent};
 use crate::archive::Block;
+use crate::bulk::{Budget, Work};
 use crate::ids::{Epoch, NodeId, ShardId};
 use crate::node::{Effects, JobClass, Time};
 use crate::protocol::Message;
@@ -24,6 +25,16 @@ type StreamKey = (NodeId, u64);
 /// Blocks, each with the epoch to which its layer is applied.
 type Chunk = Vec<(Epoch, Arc<StoredBlock>)>;
 
+/// How the reads of a stream are scheduled, in order of priority.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ReadClass {
+    /// Play waits for them.
+    Awaited,
+    /// A rollback may soon wait for them. Until then they run beside ticks, at a lower priority.
+    Failover,
+    Paced(Work),
+}
+
 struct Stream {
     id: u64,
     query: (ShardId, Vec<Epoch>, Epoch),
@@ -32,7 +43,7 @@ struct Stream {
     pending: BTreeSet<u32>,
     deadline: Time,
     /// The class of its reads, as of the last request.
-    class: JobClass,
+    class: ReadClass,
 }
 
 #[derive(Clone, Copy)]
@@ -50,7 +61,7 @@ pub(super) struct ChunkRead {
 pub(super) struct Streams {
     streams: BTreeMap<StreamKey, Stream>,
     last_stream_id: u64,
-    queue: VecDeque<ChunkId>,
+    queues: BTreeMap<ReadClass, VecDeque<ChunkId>>,
     read_count: usize,
 }
 
@@ -86,7 +97,7 @@ impl Streams {
         Self {
             streams: BTreeMap::new(),
             last_stream_id: seed,
-            queue: VecDeque::new(),
+            queues: BTreeMap::new(),
             read_count: 0,
         }
     }
@@ -96,7 +107,7 @@ impl Streams {
         now: Time,
         client: NodeId,
         request: FetchRequest,
-        class: JobClass,
+        class: ReadClass,
         graph: &Graph,
         effects: &mut Effects<StoreEvent>,
     ) {
@@ -116,9 +127,14 @@ impl Streams {
             return send_reply(key, FetchReplyBody::Unavailable { sequence }, effects);
         }
         let (stream_id, chunk_count) = (stream.id, stream.chunks.len() as u32);
+        if let Some(queue) = self.queues.get_mut(&stream.class).filter(|_| stream.class != class) {
+            let moved: VecDeque<_>;
+            (moved, *queue) = queue.drain(..).partition(|id| id.key == key);
+            self.queues.entry(class).or_default().extend(moved);
+        }
         for index in indices.iter().copied().filter(|index| *index < chunk_count) {
             if stream.pending.len() < FETCH_WINDOW as usize && stream.pending.insert(index) {
-                self.queue.push_back(ChunkId { key, stream_id, index });
+                self.queues.entry(class).or_default().push_back(ChunkId { key, stream_id, index });
             }
         }
         let pending = stream.pending.iter().copied().collect();
@@ -135,19 +151,51 @@ impl Streams {
         self.streams.get_mut(&id.key).filter(|stream| stream.id == id.stream_id)
     }
 
-    pub fn start_reads(&mut self, effects: &mut Effects<StoreEvent>) {
-        while self.read_count < MAX_CONCURRENT_READS
-            && let Some(id) = self.queue.pop_front()
-        {
-            let Some(stream) = self.find_stream(id) else { continue };
-            let (chunk, class) = (stream.chunks[id.index as usize].clone(), stream.class);
-            self.read_count += 1;
-            effects.spawn(class, move || {
-                let blocks =
-                    chunk.iter().map(|(from, stored)| Ok(stored.read_or_mark()?.with_from(*from)));
-                StoreEvent(Event::ChunkRead(ChunkRead { id, result: blocks.collect() }))
-            });
+    /// Starts the reads that `budget` admits, and returns the time of the next call.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        budget: &mut Budget,
+        effects: &mut Effects<StoreEvent>,
+    ) -> Time {
+        let (mut queues, mut deadline) = (std::mem::take(&mut self.queues), Time::MAX);
+        for (class, queue) in &mut queues {
+            while self.read_count < MAX_CONCURRENT_READS
+                && let Some(&id) = queue.front()
+            {
+                if let ReadClass::Paced(work) = *class {
+                    let start_time = budget.request_step(now, work);
+                    if now < start_time {
+                        deadline = deadline.min(start_time);
+                        break;
+                    }
+                }
+                queue.pop_front();
+                self.start_read(id, budget, effects);
+            }
         }
+        self.queues = queues;
+        deadline
+    }
+
+    fn start_read(&mut self, id: ChunkId, budget: &mut Budget, effects: &mut Effects<StoreEvent>) {
+        let Some(stream) = self.find_stream(id) else { return };
+        let chunk = stream.chunks[id.index as usize].clone();
+        let class = match stream.class {
+            ReadClass::Awaited => JobClass::Urgent,
+            ReadClass::Failover => JobClass::Background,
+            ReadClass::Paced(work) => {
+                let lengths = chunk.iter().map(|(_, block)| u64::from(block.entry.length));
+                budget.charge_bytes(work, lengths.sum());
+                JobClass::Background
+            }
+        };
+        self.read_count += 1;
+        effects.spawn(class, move || {
+            let blocks =
+                chunk.iter().map(|(from, stored)| Ok(stored.read_or_mark()?.with_from(*from)));
+            StoreEvent(Event::ChunkRead(ChunkRead { id, result: blocks.collect() }))
+        });
     }
 
     /// Sends a chunk. After an error the stream ends, so the client's next request finds another

@@ -70,11 +70,6 @@ impl View {
         self.get_watermark() >= newest_known
     }
 
-    /// Returns whether a shard is assigned to the store in this view and not in `other`.
-    pub fn has_shard_beyond(&self, other: &Self) -> bool {
-        self.assigned_shards.iter().any(|shard| other.assigned_shards.binary_search(shard).is_err())
-    }
-
     pub fn get_watermark(&self) -> Watermark {
         let Placement { generation, version, .. } = *self.placement;
         Watermark { generation, complete: self.complete, placement_version: version }

@@ -16,6 +16,7 @@ use crate::ids::{Epoch, NodeId, Role, ShardId};
 use crate::node::{Effects, Job, Node, NodeConfig, Time};
 use crate::placement::{Placement, ReplicaGroup, ShardPlacement};
 use crate::protocol::Message;
+use crate::protocol::bulk::{BulkReport, Signal};
 use crate::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS, StoreStatus};
 use crate::protocol::storage::{Write, Written};
 use crate::settings::{Settings, StoreSettings};
@@ -49,6 +50,8 @@ pub struct Cluster {
     pub max_row_bytes: usize,
     /// Applies to each store from its next start.
     pub settings: StoreSettings,
+    /// The delay of ticks that the servers on each store's machine report.
+    pub tick_delays: [Duration; STORE_COUNT],
     pub placement: Placement,
     pub complete: Epoch,
     /// Whether the stores receive `placement`, as opposed to directives only.
@@ -100,6 +103,7 @@ impl Cluster {
             defects: Defects::default(),
             fault_probability: 0.0,
             max_row_bytes: 200,
+            tick_delays: Default::default(),
             placement,
             complete: 0,
             is_placement_sent: true,
@@ -205,6 +209,9 @@ impl Cluster {
             }
             let ready_jobs = jobs.extract_if(.., |_| self.random.random_bool(0.8));
             events.extend(ready_jobs.map(|job| (job.work)()));
+            let delays = [(Signal::Tick, self.tick_delays[index])].into();
+            let report = Message::BulkReport(BulkReport { delays, ..BulkReport::default() });
+            store.handle_message(self.now, DRIVER, report, &mut effects);
             store.poll(self.now, &mut effects);
             jobs.append(&mut effects.jobs);
             let sends = effects.sends.into_iter();

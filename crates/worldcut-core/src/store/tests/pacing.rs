@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::SECOND;
 use super::cluster::{Cluster, STORE_COUNT, get_store_id};
 use crate::disk::Disk;
-use crate::store::throttle::RECOVERY_DURATION;
+use crate::store::RECOVERY_DURATION;
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const MERGE_DELAY: Duration = Duration::from_secs(10);
@@ -69,9 +69,9 @@ fn a_loading_server_defers_the_compaction_of_its_source_without_starving_it() {
 }
 
 /// Returns a cluster whose spare store has just been assigned about 50 MB.
-fn build_cluster_with_new_replica() -> Cluster {
+fn build_cluster_with_new_replica(repair_bytes_per_s: u64) -> Cluster {
     let mut cluster = Cluster::new(1);
-    cluster.settings.repair_bytes_per_s = REPAIR_BYTES_PER_S;
+    cluster.settings.repair_bytes_per_s = repair_bytes_per_s;
     cluster.start_store(SPARE);
     let max_row_bytes = std::mem::replace(&mut cluster.max_row_bytes, 1 << 20);
     cluster.complete_snapshot(true);
@@ -81,18 +81,22 @@ fn build_cluster_with_new_replica() -> Cluster {
     cluster
 }
 
+/// Completes a snapshot in each `period`, for `duration`.
+fn run_snapshots(cluster: &mut Cluster, period: Duration, duration: Duration) {
+    let end = cluster.now + duration;
+    while cluster.now < end {
+        cluster.complete_snapshot(false);
+        cluster.snapshots.remove(&(cluster.complete - 1));
+        cluster.run_for(period);
+    }
+}
+
 #[test]
-fn the_repair_of_a_new_replica_starts_slowly_and_reaches_the_configured_rate() {
-    let mut cluster = build_cluster_with_new_replica();
-    let start = cluster.now;
-    // The rate is an eighth of the setting for 4 s, and then rises to all of it at 32 s.
-    for (elapsed_s, full_rate_s) in [(8, 1), (16, 4), (24, 8), (36, 19)] {
-        while cluster.now < start + elapsed_s * SECOND {
-            cluster.complete_snapshot(false);
-            cluster.snapshots.remove(&(cluster.complete - 1));
-            cluster.run_for(SECOND / 2);
-        }
-        let min_bytes = full_rate_s * REPAIR_BYTES_PER_S;
+fn the_repair_of_a_new_replica_runs_at_the_configured_rate() {
+    let mut cluster = build_cluster_with_new_replica(REPAIR_BYTES_PER_S);
+    for elapsed_s in [8, 16] {
+        run_snapshots(&mut cluster, SECOND / 2, 8 * SECOND);
+        let min_bytes = (elapsed_s - 1) * REPAIR_BYTES_PER_S;
         let expected = min_bytes..min_bytes + 2 * REPAIR_BYTES_PER_S + MAX_FETCH_WINDOW_BYTES;
         let actual = cluster.get_status(SPARE).repaired_bytes;
         assert!(expected.contains(&actual), "{elapsed_s} s: expected {expected:?}, found {actual}");
@@ -100,6 +104,36 @@ fn the_repair_of_a_new_replica_starts_slowly_and_reaches_the_configured_rate() {
 }
 
 #[test]
+fn late_ticks_at_either_end_slow_a_repair_without_stopping_it() {
+    let [on_time, late_source, late_target] = [&[][..], &[1, 2], &[SPARE]].map(|late_stores| {
+        let mut cluster = build_cluster_with_new_replica(64 << 20);
+        for store in late_stores {
+            cluster.tick_delays[*store] = Duration::from_millis(30);
+        }
+        run_snapshots(&mut cluster, SECOND / 2, 5 * SECOND);
+        cluster.get_status(SPARE).repaired_bytes >> 20
+    });
+    assert!(on_time > 80, "{on_time} MiB");
+    assert!((15..50).contains(&late_source), "{late_source} MiB");
+    assert!((15..28).contains(&late_target), "{late_target} MiB");
+}
+
+#[test]
+fn compaction_keeps_up_with_fast_writes_although_ticks_stay_late() {
+    let mut cluster = Cluster::new(1);
+    cluster.settings.segment_bytes = 128 << 20;
+    (0..STORE_COUNT).for_each(|store| cluster.start_store(store));
+    cluster.kill_store(2);
+    cluster.complete_snapshot(true);
+    cluster.run_for(SECOND);
+    (cluster.tick_delays, cluster.max_row_bytes) = ([SECOND; STORE_COUNT], 512 << 10);
+    run_snapshots(&mut cluster, SECOND / 50, 6 * SECOND);
+    let files = cluster.disks[0].list_files().unwrap();
+    let log_count = files.iter().filter(|(name, _)| name.ends_with(".log")).count();
+    assert!((1..=6).contains(&log_count), "{log_count} logs after {} bytes", cluster.block_bytes);
+}
+
+#[test]
 fn a_repair_is_not_paced_once_snapshots_have_stopped() {
-    build_cluster_with_new_replica().assert_replicas_converge();
+    build_cluster_with_new_replica(REPAIR_BYTES_PER_S).assert_replicas_converge();
 }
