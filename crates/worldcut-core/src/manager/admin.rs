@@ -360,7 +360,8 @@ impl<'a> Evaluator<'a> {
 
     fn undrain_server(&self, server: NodeId) -> StepResult {
         self.check_server(server)?;
-        Ok(match self.view.catalog.drained.contains(&server) {
+        let catalog = self.view.catalog;
+        Ok(match catalog.drained.contains(&server) || catalog.is_on_probation(server) {
             true => Step::Propose(vec![Change::SetDrained { server, is_drained: false }]),
             false => Step::Reply(AdminReply::Done),
         })

@@ -126,8 +126,9 @@ impl Broadcaster {
 /// Returns how many nodes with `role` need the difference between two directives at once.
 fn count_recipients(role: Role, old: Directive, new: Directive, is_handoff: bool) -> usize {
     let is_completion = old.complete != new.complete;
-    let Directive { sealed, complete, tick, min_interval_ms, .. } = new;
-    let is_instruction = new != Directive { sealed, complete, tick, min_interval_ms, ..old };
+    let Directive { sealed, complete, tick, min_interval_ms, send_time, .. } = new;
+    let is_instruction =
+        new != Directive { sealed, complete, tick, min_interval_ms, send_time, ..old };
     match role {
         Role::Gateway if is_completion || old.is_running != new.is_running => usize::MAX,
         Role::Server if is_instruction || is_handoff && is_completion => usize::MAX,

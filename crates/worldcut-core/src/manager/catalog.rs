@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::probation::Probation;
 use crate::ids::{Epoch, Generation, NodeId};
 use crate::placement::Placement;
 use crate::protocol::admin::{RollbackInfo, SnapshotInfo};
@@ -90,6 +91,7 @@ pub enum Change {
     /// Applies to the newest snapshot or a kept one.
     Keep(KeptSnapshot),
     Release(Epoch),
+    /// Undraining a server also cancels its probation.
     SetDrained {
         server: NodeId,
         is_drained: bool,
@@ -104,6 +106,7 @@ pub enum Change {
     SetHosts(Hosts),
     /// Sets [`Catalog::backup_unix_time_ms`].
     RecordBackup(u64),
+    SetProbation(NodeId, Probation),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -135,6 +138,7 @@ pub struct Catalog {
     pub id_count: u64,
     /// A backup has every action that was durable at this time.
     pub backup_unix_time_ms: Option<u64>,
+    pub probations: BTreeMap<NodeId, Probation>,
 }
 
 impl Catalog {
@@ -174,7 +178,13 @@ impl Catalog {
             }
             Change::Release(id) => drop(self.kept.remove(&id)),
             Change::SetDrained { server, is_drained: true } => drop(self.drained.insert(server)),
-            Change::SetDrained { server, is_drained: false } => drop(self.drained.remove(&server)),
+            Change::SetDrained { server, is_drained: false } => {
+                self.drained.remove(&server);
+                self.probations.entry(server).and_modify(Probation::cancel);
+            }
+            Change::SetProbation(server, probation) => {
+                _ = self.probations.insert(server, probation)
+            }
             Change::SetTargetTopology(topology) => self.target_topology = topology,
             Change::SetHosts(hosts) => self.set_hosts(&hosts),
             Change::RecordBackup(time_ms) => self.backup_unix_time_ms = Some(time_ms),
@@ -286,9 +296,15 @@ impl Catalog {
         self.target_topology.as_ref().is_some_and(|target| !target.nodes.contains_key(&node))
     }
 
+    pub fn is_on_probation(&self, server: NodeId) -> bool {
+        self.probations.get(&server).is_some_and(Probation::is_active)
+    }
+
     /// Returns whether `server` may be given shards.
     pub fn is_assignable(&self, server: NodeId) -> bool {
-        !self.drained.contains(&server) && !self.is_departing(server)
+        !self.drained.contains(&server)
+            && !self.is_departing(server)
+            && !self.is_on_probation(server)
     }
 }
 

@@ -107,13 +107,16 @@ impl Handoffs {
             return Some(edit_placement(placement, |next| next.handoff = None));
         }
         // The moved shards stop from the last epoch until its snapshot completes, and the loss of a
-        // target then needs a rollback. So every group must be writable and every member responsive.
+        // target then needs a rollback. So every group must be writable and every member responsive,
+        // except those that are known to be slow.
         let is_ready = rounds.is_cut_known
             && check_targets(view, handoff, |status| {
                 status.is_preloaded && status.placement_version == placement.version
             })
             && (0..placement.groups.len()).all(|index| health.has_quorum(placement, index))
-            && placement.members.keys().all(|server| health.is_responsive(*server));
+            && placement.members.keys().all(|server| {
+                health.is_responsive(*server) || view.catalog.is_on_probation(*server)
+            });
         let handoff = Handoff { last_epoch: Some(rounds.cut + 1), ..handoff.clone() };
         is_ready.then(|| edit_placement(placement, |next| next.handoff = Some(handoff)))
     }

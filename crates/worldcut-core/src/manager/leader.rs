@@ -13,6 +13,7 @@ use super::handoff::Handoffs;
 use super::health::Health;
 use super::histories::Author;
 use super::identity::Identity;
+use super::probation::{Probations, is_on_slow_machine};
 use super::queries::Queries;
 use super::recovery::{self, Recovery};
 use super::retention::{self, Retention};
@@ -35,6 +36,9 @@ use crate::topology::Topology;
 
 /// The time between two reviews: the decisions that look at every node.
 const REVIEW_PERIOD: Duration = Duration::from_millis(50);
+
+/// How long a leader on a slow machine waits after a transfer of its role has failed.
+const RESIGNATION_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Everything that a decision within a generation depends on.
 #[derive(Clone, Copy)]
@@ -116,9 +120,11 @@ pub struct Leader {
     next_review_time: Time,
     /// This leader has offered its role to a manager that may have better connectivity.
     has_resigned: bool,
+    next_resignation_time: Time,
     recovery: Recovery,
     groups: GroupMaintenance,
     handoffs: Handoffs,
+    probations: Probations,
     splitter: Splitter,
     standbys: Standbys,
     retention: Retention,
@@ -163,9 +169,11 @@ impl Leader {
             is_placement_pending: false,
             next_review_time: now,
             has_resigned: false,
+            next_resignation_time: now + RESIGNATION_RETRY_DELAY,
             recovery: Recovery::default(),
             groups: GroupMaintenance::default(),
             handoffs: Handoffs::default(),
+            probations: Probations::default(),
             splitter: Splitter::default(),
             standbys: Standbys::default(),
             retention: Retention::default(),
@@ -212,7 +220,7 @@ impl Leader {
             (Role::Gateway, Message::TicketRequest { request_id, count }) => {
                 return self.tickets.add_request(from, request_id, count);
             }
-            (_, Message::Probe(probe)) => return self.handle_probe(*probe, effects),
+            (_, Message::Probe(probe)) => return self.handle_probe(now, *probe, effects),
             (_, Message::AdminRequest { request_id, request }) => {
                 let key = (from, request_id);
                 if let AdminRequest::ReportHandler(report) = request {
@@ -251,6 +259,7 @@ impl Leader {
         let implied_complete = if implied_complete < first_epoch { 0 } else { implied_complete };
         let known = (status.generation, implied_complete);
         self.check_staleness(server, status.placement_version, known, catalog);
+        self.probations.lateness.record_status(now, server, &status);
         let Observations { health, rounds, .. } = &mut self.observed;
         if health.get_incarnation(server) != Some(status.incarnation) {
             self.next_review_time = self.next_review_time.min(now + recovery::GATHER_DELAY);
@@ -312,10 +321,12 @@ impl Leader {
         }
     }
 
-    fn handle_probe(&mut self, probe: Probe, effects: &mut Effects<Event>) {
+    fn handle_probe(&mut self, now: Time, probe: Probe, effects: &mut Effects<Event>) {
         if !probe.has_returned() {
-            probe.forward(effects);
-        } else if self.recovery.handle_probe(&probe, &self.observed.health) {
+            return probe.forward(effects);
+        }
+        self.probations.self_test.handle_probe(now, &probe);
+        if self.recovery.handle_probe(&probe, &self.observed.health) {
             self.next_review_time = Time::ZERO;
         }
     }
@@ -366,6 +377,9 @@ impl Leader {
             AdminRequest::GetStatus => {
                 let mut status = status::build_status(now, observed, recovery, replica);
                 self.identity.report_foreign_peers(now, &mut status);
+                if let Some(view) = observed.get_view(&replica.catalog) {
+                    status.warnings.extend(self.probations.list_warnings(view));
+                }
                 Some(AdminReply::Status(Box::new(status)))
             }
             AdminRequest::ListSnapshots => {
@@ -424,6 +438,9 @@ impl Leader {
         {
             effects.send(server, Message::BatchTotal(total));
         }
+        if let Some(view) = self.observed.get_view(&replica.catalog) {
+            self.probations.measure_lateness(now, self.observed.config.id, view, effects);
+        }
         let mut deadline = Time::MAX;
         if replica.can_propose() && has_quorum_contact {
             self.is_placement_pending = false;
@@ -443,7 +460,7 @@ impl Leader {
         }
         let rounds = self.observed.rounds.as_ref().filter(|_| is_authoritative);
         self.tickets.serve_requests(self.observed.author, rounds, replica, effects);
-        let directive = build_directive(self.term, rounds, &replica.catalog);
+        let directive = build_directive(now, self.term, rounds, &replica.catalog);
         let placement = rounds.map(|rounds| &rounds.placement);
         if let Some(placement) = placement {
             let health = &self.observed.health;
@@ -521,6 +538,15 @@ impl Leader {
             self.has_resigned = true;
             return replica.resign(now);
         }
+        let is_slow = |manager| is_on_slow_machine(&replica.catalog, manager);
+        let is_better = |voter| !is_slow(voter) && replica.is_in_contact(now, voter);
+        if now >= self.next_resignation_time
+            && is_slow(self.observed.config.id)
+            && replica.list_voters().into_iter().any(is_better)
+        {
+            self.next_resignation_time = now + RESIGNATION_RETRY_DELAY;
+            return replica.resign(now);
+        }
         let managers = self.observed.get_topology().list_nodes(Role::Manager);
         let managers: BTreeSet<_> =
             managers.filter(|manager| !replica.catalog.is_departing(*manager)).collect();
@@ -559,6 +585,7 @@ impl Leader {
         let splitting = &self.splitter.affected_servers;
         self.groups
             .plan_changes(view)
+            .or_else(|| is_steady.then(|| self.probations.plan_changes(view)).flatten())
             .or_else(|| is_steady.then(|| self.handoffs.plan_changes(view, splitting)).flatten())
             .or_else(|| is_steady.then(|| admin::finish_rewrite(view)).flatten())
             .or_else(|| admin::finish_topology_change(view, &replica.list_members()))
@@ -584,8 +611,13 @@ impl Leader {
 }
 
 /// Without `rounds`, the directive only tells nodes where to send their status.
-fn build_directive(term: u64, rounds: Option<&Rounds>, catalog: &Catalog) -> Directive {
-    let Some(rounds) = rounds else { return Directive { term, ..Directive::default() } };
+fn build_directive(
+    send_time: Time,
+    term: u64,
+    rounds: Option<&Rounds>,
+    catalog: &Catalog,
+) -> Directive {
+    let Some(rounds) = rounds else { return Directive { term, send_time, ..Directive::default() } };
     let placement = &rounds.placement;
     let if_announced = |epoch| if epoch >= placement.first_epoch { epoch } else { 0 };
     Directive {
@@ -601,5 +633,6 @@ fn build_directive(term: u64, rounds: Option<&Rounds>, catalog: &Catalog) -> Dir
         tick: rounds.tick,
         min_interval_ms: rounds.pacer.get_min_interval().as_millis() as u32,
         rewrite_id: catalog.get_rewrite_id().unwrap_or(0),
+        send_time,
     }
 }

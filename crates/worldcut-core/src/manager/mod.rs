@@ -8,6 +8,7 @@
 //! | `rounds`, `pacing` | Cut snapshots at a rate that the cluster sustains, and audit them. |
 //! | `health`, `eviction` | Detect servers that are lost, or alive but unusable. |
 //! | `links`, `admission` | Probe the links of servers before they are removed or admitted. |
+//! | `lateness`, `self_test`, `probation` | Keep shards off servers that are slow or keep failing. |
 //! | `recovery` | Starts generations and maintains their membership. |
 //! | `histories` | Begins a history at a cold start, a restore or a recovery. |
 //! | `branches`, `reconstruction` | Continue from the stores when the catalog is lost or forked. |
@@ -38,16 +39,19 @@ mod handoff;
 mod health;
 mod histories;
 mod identity;
+mod lateness;
 mod leader;
 mod links;
 mod open_snapshot;
 mod pacing;
+mod probation;
 mod quarantine;
 mod queries;
 mod reconstruction;
 mod recovery;
 mod retention;
 mod rounds;
+mod self_test;
 mod splitter;
 mod standbys;
 mod status;

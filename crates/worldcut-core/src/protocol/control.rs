@@ -20,6 +20,7 @@ use crate::audit::Audit;
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
 use crate::inventory::Inventory;
 use crate::lineage::HistoryId;
+use crate::node::Time;
 use crate::quarantine::HandlerId;
 use crate::split::{CellLoad, Split};
 
@@ -54,6 +55,8 @@ pub struct Directive {
     pub min_interval_ms: u32,
     /// When nonzero, servers rewrite every shard as a new base, once for each value.
     pub rewrite_id: u64,
+    /// On the leader's clock.
+    pub send_time: Time,
 }
 
 /// Advises a server to load `shards`, whose owner is silent, so that a rollback to `base` would find
@@ -101,6 +104,9 @@ pub struct ServerStatus {
     pub parts: Vec<PartReport>,
     /// The last `rewrite_id` whose bases are all durable on a quorum.
     pub finished_rewrite_id: u64,
+    /// The last [`Directive::send_time`] plus the time since it arrived, so that the leader can
+    /// compute a round trip. Time in which a directive was overdue is not added.
+    pub echo_time: Option<Time>,
     /// The recent mean of how late the server has sent its heartbeats, as when it lacks CPU time.
     pub heartbeat_delay_ms: u32,
     /// The delay from [`crate::node::Node::set_transport_delay`] is above the server's target.

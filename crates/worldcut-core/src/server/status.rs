@@ -132,6 +132,7 @@ impl Server {
         let missing_shards: Vec<_> = missing.map(|(shard, _)| *shard).collect();
         let unreachable = self.list_unreachable(now);
         self.update_failed_stores(&missing_shards, &unreachable);
+        let directive_age = (now - self.reporter.last_directive).min(2 * HEARTBEAT_PERIOD);
         ServerStatus {
             incarnation: self.config.incarnation,
             sequence: self.reporter.sequence,
@@ -156,6 +157,7 @@ impl Server {
             sealed: self.run.cuts.counter.get_sealed(),
             parts: self.take_part_reports(now, term),
             finished_rewrite_id: self.run.rewrite.finished_id,
+            echo_time: self.directive.map(|(_, directive)| directive.send_time + directive_age),
             heartbeat_delay_ms: self.reporter.mean_delay.as_millis() as u32,
             is_relay_congested: self.is_transport_congested(),
             unreachable,

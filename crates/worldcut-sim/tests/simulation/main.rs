@@ -11,5 +11,6 @@ mod rounds;
 mod rules;
 mod scheduling;
 mod seeds;
+mod slowness;
 mod splits;
 mod support;

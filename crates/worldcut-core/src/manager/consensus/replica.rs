@@ -19,6 +19,7 @@ use crate::disk::{Disk, encode_record};
 use crate::ids::NodeId;
 use crate::manager::Event;
 use crate::manager::catalog::{Catalog, Change};
+use crate::manager::probation::is_on_slow_machine;
 use crate::node::{Effects, JobClass, NodeConfig, Time};
 
 const TICK_PERIOD: Duration = Duration::from_millis(25);
@@ -215,11 +216,12 @@ impl Replica {
         self.confirmed >= (self.get_term(), number)
     }
 
-    /// Hands leadership to another voter, if one is in contact.
+    /// Hands leadership to another voter, if one is in contact. Those on slow machines come last.
     pub fn resign(&mut self, now: Time) {
         let is_peer = |voter: &NodeId| to_raft_id(*voter) != self.node.raft.id;
-        let mut peers = self.list_voters().into_iter().filter(is_peer);
-        if let Some(successor) = peers.find(|peer| self.is_in_contact(now, *peer)) {
+        let peers = self.list_voters().into_iter().filter(is_peer);
+        let peers = peers.filter(|peer| self.is_in_contact(now, *peer));
+        if let Some(successor) = peers.min_by_key(|peer| is_on_slow_machine(&self.catalog, *peer)) {
             tracing::info!("transferring leadership to {successor}");
             self.node.transfer_leader(to_raft_id(successor));
         }

@@ -1,0 +1,178 @@
+//! Measures for what share of the time each machine is later than the median one.
+//!
+//! A server's *lag* is the round trip from a directive to a status, or more while a status is
+//! overdue or lost. It depends on no other server, unlike the time to a seal, and a server without
+//! shards has one too (`journal/slow-machines.md`).
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::health::Health;
+use crate::ids::{Incarnation, NodeId};
+use crate::node::Time;
+use crate::placement::Placement;
+use crate::protocol::control::ServerStatus;
+use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK, TICK_PERIOD};
+
+/// A server is late while its lag exceeds twice the median by this much.
+pub const TOLERANCE: Duration = TICK_PERIOD;
+
+const SAMPLE_PERIOD: Duration = Duration::from_millis(20);
+
+/// A server is late in this time after the loss of a status, as if it had to repeat a message.
+/// Before it, the status may only have been overtaken.
+const LOSS_PENALTY: Range<Duration> = Duration::from_millis(30)..Duration::from_millis(180);
+
+/// One silence counts for this long at most, so that only repeated ones reach a limit.
+const MAX_STALL: Duration = Duration::from_millis(550);
+
+/// The time constant of each moving average, and the late share at which a machine is slow. The
+/// first finds a constant delay in about a second, and the second finds rare stalls.
+const WINDOWS: [(Duration, f64); 2] =
+    [(Duration::from_secs(5), 0.2), (Duration::from_secs(30), 0.06)];
+
+/// A slow machine's share is also this many times that of the median machine.
+const MEDIAN_FACTOR: f64 = 4.0;
+
+/// The share of the time in which something was late, for each of [`WINDOWS`].
+#[derive(Clone, Copy, Default)]
+struct LateShare([f64; WINDOWS.len()]);
+
+impl LateShare {
+    fn add_sample(&mut self, is_late: bool, duration: Duration) {
+        for (share, (window, _)) in self.0.iter_mut().zip(WINDOWS) {
+            *share += (f64::from(is_late) - *share) * duration.div_duration_f64(window);
+        }
+    }
+
+    /// Returns whether the recent share is far below its limit.
+    fn is_low(self) -> bool {
+        self.0[0] < WINDOWS[0].1 / 2.0
+    }
+}
+
+#[derive(Default)]
+struct ServerLag {
+    /// The incarnation and sequence number of the newest status.
+    last_status: Option<(Incarnation, u64)>,
+    round_trip: Duration,
+    /// The last gap in those numbers that no late status has filled, and when it showed.
+    gap: Option<(Range<u64>, Time)>,
+    /// When it was last late, on [`Health::clock`].
+    late_time: Duration,
+    share: LateShare,
+}
+
+#[derive(Default)]
+pub struct Lateness {
+    servers: BTreeMap<NodeId, ServerLag>,
+    /// A machine is late while any of its servers is.
+    machines: BTreeMap<u32, LateShare>,
+    pub median_lag: Duration,
+    /// On [`Health::clock`].
+    sample_time: Duration,
+}
+
+impl Lateness {
+    /// `status` has this leader's term.
+    pub fn record_status(&mut self, now: Time, server: NodeId, status: &ServerStatus) {
+        let lag = self.servers.entry(server).or_default();
+        match lag.last_status.filter(|(incarnation, _)| *incarnation == status.incarnation) {
+            Some((_, sequence)) if status.sequence <= sequence => {
+                lag.gap.take_if(|(gap, _)| gap.contains(&status.sequence));
+                return;
+            }
+            Some((_, sequence)) if status.sequence > sequence + 1 => {
+                lag.gap = Some((sequence + 1..status.sequence, now));
+            }
+            _ => {}
+        }
+        lag.last_status = Some((status.incarnation, status.sequence));
+        lag.round_trip = now.saturating_sub(status.echo_time.unwrap_or(now));
+    }
+
+    /// Updates the late shares, if a sample is due. `late_machine` is late whatever its lag.
+    pub fn take_sample(
+        &mut self,
+        now: Time,
+        placement: &Placement,
+        health: &Health,
+        late_machine: Option<u32>,
+    ) {
+        if health.clock < self.sample_time + SAMPLE_PERIOD {
+            return;
+        }
+        let duration = health.clock - std::mem::replace(&mut self.sample_time, health.clock);
+        let duration = duration.min(HEARTBEAT_PERIOD);
+        self.servers.retain(|server, _| placement.topology.nodes.contains_key(server));
+        let lags = Vec::from_iter(self.servers.iter_mut().filter_map(|(server, lag)| {
+            let stall =
+                health.get_silence(*server).saturating_sub(HEARTBEAT_PERIOD + HEARTBEAT_SLACK);
+            let has_loss =
+                lag.gap.as_ref().is_some_and(|(_, time)| LOSS_PENALTY.contains(&(now - *time)));
+            let machine = placement.topology.get_machine(*server)?;
+            let sample = (lag.round_trip.max(stall), has_loss, machine, lag);
+            (stall < MAX_STALL && !health.has_exited(*server)).then_some(sample)
+        }));
+        self.median_lag = find_median(lags.iter().map(|(lag, ..)| *lag), Ord::cmp);
+        let mut machines = BTreeMap::<u32, bool>::new();
+        for (lag, has_loss, machine, server) in lags {
+            let is_late =
+                lag > 2 * self.median_lag + TOLERANCE || has_loss || late_machine == Some(machine);
+            server.share.add_sample(is_late, duration);
+            if is_late {
+                server.late_time = health.clock;
+            }
+            *machines.entry(machine).or_default() |= is_late;
+        }
+        for (machine, is_late) in machines {
+            self.machines.entry(machine).or_default().add_sample(is_late, duration);
+        }
+    }
+
+    /// Lists the machines whose late share is above a limit, the latest first. There are none if
+    /// most machines are about as late.
+    pub fn list_slow_machines(&self) -> Vec<u32> {
+        let limits = std::array::from_fn::<_, { WINDOWS.len() }, _>(|index| {
+            let shares = self.machines.values().map(|share| share.0[index]);
+            WINDOWS[index].1.max(MEDIAN_FACTOR * find_median(shares, f64::total_cmp))
+        });
+        let mut slow = Vec::from_iter(self.machines.iter().filter(|(_, share)| {
+            !share.is_low() && share.0.iter().zip(limits).any(|(share, limit)| *share > limit)
+        }));
+        slow.sort_by(|(_, a), (_, b)| b.0[0].total_cmp(&a.0[0]));
+        slow.into_iter().map(|(machine, _)| *machine).collect()
+    }
+
+    /// Lists the servers that make `machine` slow: all, unless most of them are far less late.
+    pub fn list_slow_servers(&self, machine: u32, placement: &Placement) -> Vec<NodeId> {
+        let mut servers = Vec::from_iter(self.servers.keys().copied());
+        servers.retain(|server| placement.topology.get_machine(*server) == Some(machine));
+        let get_share = |server: &NodeId| self.servers[server].share.0[0];
+        let highest = servers.iter().map(get_share).fold(0.0, f64::max);
+        let late =
+            Vec::from_iter(servers.iter().copied().filter(|it| get_share(it) >= highest / 8.0));
+        if 2 * late.len() > servers.len() { servers } else { late }
+    }
+
+    /// `time` is on [`Health::clock`].
+    pub fn was_late_after(&self, server: NodeId, time: Duration) -> bool {
+        self.servers.get(&server).is_some_and(|lag| lag.late_time > time)
+    }
+
+    /// Returns whether `server` has rarely been late in the last seconds.
+    pub fn is_punctual(&self, server: NodeId) -> bool {
+        self.servers.get(&server).is_none_or(|lag| lag.share.is_low())
+    }
+}
+
+/// Returns the lower median.
+fn find_median<T: Copy + Default>(
+    values: impl Iterator<Item = T>,
+    compare: impl FnMut(&T, &T) -> std::cmp::Ordering,
+) -> T {
+    let mut values = Vec::from_iter(values);
+    let Some(last_index) = values.len().checked_sub(1) else { return T::default() };
+    *values.select_nth_unstable_by(last_index / 2, compare).1
+}

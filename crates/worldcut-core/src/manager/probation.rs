@@ -1,0 +1,289 @@
+//! Keeps shards off servers that are slow or keep failing, for a time that grows with each repeat.
+//!
+//! A server on probation is not assignable, so the balancer empties it as it does a drained one,
+//! and refills it afterwards. It stays a member, and so can still take shards in a failover.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::catalog::{Catalog, Change};
+use super::join_names;
+use super::lateness::Lateness;
+use super::leader::View;
+use super::self_test::SelfTest;
+use crate::ids::{Generation, NodeId, Role, ShardId};
+use crate::node::{Effects, Time};
+
+/// Each repeat multiplies the duration by this, up to [`MAX_DURATION`].
+const GROWTH_FACTOR: u32 = 4;
+const MAX_DURATION: Duration = Duration::from_secs(60 * 60);
+
+/// A probation is a repeat if it starts within this time of the last one's end. A server keeps
+/// failing if it causes two rollbacks within this time.
+const REPEAT_WINDOW_MS: u64 = 10 * 60 * 1000;
+
+/// One in this many machines, rounded up, may have servers on probation for slowness.
+const MACHINES_PER_SLOW_MACHINE: usize = 8;
+
+/// The mean share of their time for which the remaining servers may be busy.
+const MAX_BUSY_FRACTION: f32 = 0.8;
+
+/// After this long on a punctual server, a shard was not the cause of its last server's lateness.
+const SETTLING_TIME: Duration = Duration::from_secs(15);
+/// Nor was it if that server is still late this long after the move.
+const RELIEF_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Cause {
+    Slowness,
+    Failures,
+}
+
+/// A server's current or last probation.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Probation {
+    cause: Cause,
+    repeat_count: u32,
+    /// The generation in which it started.
+    generation: Generation,
+    /// `None` while it lasts.
+    end_unix_time_ms: Option<u64>,
+}
+
+impl Probation {
+    pub fn is_active(&self) -> bool {
+        self.end_unix_time_ms.is_none()
+    }
+
+    /// Ends it, so that the next one is no repeat.
+    pub fn cancel(&mut self) {
+        self.end_unix_time_ms = Some(0);
+    }
+
+    /// Returns for how long the server must be up and punctual.
+    fn get_duration(&self) -> Duration {
+        let first = match self.cause {
+            Cause::Slowness => Duration::from_secs(20),
+            Cause::Failures => Duration::from_secs(10),
+        };
+        first.saturating_mul(GROWTH_FACTOR.saturating_pow(self.repeat_count)).min(MAX_DURATION)
+    }
+}
+
+/// A shard that has left a slow server, and whose load may have been the cause.
+struct Suspect {
+    /// The two ends of its last move. They are equal before the first.
+    source: NodeId,
+    owner: NodeId,
+    move_time: Duration,
+}
+
+#[derive(Default)]
+pub struct Probations {
+    pub lateness: Lateness,
+    pub self_test: SelfTest,
+    /// Since when each server on probation has been up and punctual. A new leader starts again.
+    recovery_times: BTreeMap<NodeId, Duration>,
+    suspects: BTreeMap<ShardId, Suspect>,
+}
+
+impl Probations {
+    pub fn measure_lateness<E>(
+        &mut self,
+        now: Time,
+        leader: NodeId,
+        view: View,
+        effects: &mut Effects<E>,
+    ) {
+        // Servers that create or load shards may be late, and the world waits for them in any case.
+        if !view.rounds.is_running {
+            return;
+        }
+        let machine = view.placement.topology.get_machine(leader);
+        let late_machine = machine.filter(|_| self.self_test.is_leader_late());
+        self.lateness.take_sample(now, view.placement, view.health, late_machine);
+        self.self_test.send_probes(now, (leader, view), self.lateness.median_lag, effects);
+    }
+
+    pub fn plan_changes(&mut self, view: View) -> Option<Vec<Change>> {
+        self.review_suspects(view);
+        let mut changes = self.end_probations(view);
+        if changes.is_empty() {
+            changes = start_probations(view, &list_failing_servers(view), Cause::Failures);
+        }
+        if changes.is_empty() {
+            changes = self.evacuate_slow_machine(view);
+        }
+        (!changes.is_empty()).then_some(changes)
+    }
+
+    fn end_probations(&mut self, view: View) -> Vec<Change> {
+        let View { catalog, health, .. } = view;
+        let previous_times = std::mem::take(&mut self.recovery_times);
+        let mut changes = Vec::new();
+        for (&server, probation) in catalog.probations.iter().filter(|(_, it)| it.is_active()) {
+            let is_healthy = health.is_up(server) && self.lateness.is_punctual(server);
+            let recovery_time = previous_times.get(&server).filter(|_| is_healthy);
+            let recovery_time = recovery_time.copied().unwrap_or(health.clock);
+            self.recovery_times.insert(server, recovery_time);
+            let is_removed = !view.placement.topology.nodes.contains_key(&server);
+            if is_removed || health.clock >= recovery_time + probation.get_duration() {
+                tracing::info!("the probation of {server} has ended");
+                let end_unix_time_ms = Some(view.unix_time_ms);
+                let probation = Probation { end_unix_time_ms, ..*probation };
+                changes.push(Change::SetProbation(server, probation));
+            }
+        }
+        changes
+    }
+
+    fn evacuate_slow_machine(&mut self, view: View) -> Vec<Change> {
+        let is_allowed = |servers: &Vec<NodeId>| self.find_obstacle(view, servers).is_none();
+        let servers = self.list_candidates(view).find(is_allowed).unwrap_or_default();
+        let owners = view.placement.shards.iter().map(|shard| shard.server);
+        let shards = view.placement.topology.map.list_shards().zip(owners);
+        for (shard, source) in shards.filter(|(_, owner)| servers.contains(owner)) {
+            self.suspects
+                .insert(shard, Suspect { source, owner: source, move_time: view.health.clock });
+        }
+        start_probations(view, &servers, Cause::Slowness)
+    }
+
+    /// Lists, for each slow machine, its slow servers that may still be given shards.
+    fn list_candidates(&self, view: View) -> impl Iterator<Item = Vec<NodeId>> {
+        self.lateness.list_slow_machines().into_iter().filter_map(move |machine| {
+            let mut servers = self.lateness.list_slow_servers(machine, view.placement);
+            servers.retain(|it| view.catalog.is_assignable(*it) && view.health.is_up(*it));
+            (!servers.is_empty()).then_some(servers)
+        })
+    }
+
+    /// Returns why the slow `servers` of one machine must keep their shards, if they must.
+    fn find_obstacle(&self, view: View, servers: &[NodeId]) -> Option<&'static str> {
+        let topology = &view.placement.topology;
+        let mut machines = list_slow_machines(view.catalog);
+        machines.extend(topology.get_machine(servers[0]));
+        let is_involved =
+            |it: &Suspect| servers.contains(&it.source) || servers.contains(&it.owner);
+        if !view.settings.manager.balance {
+            Some("manager.balance is off")
+        } else if machines.len() > topology.machines.len().div_ceil(MACHINES_PER_SLOW_MACHINE) {
+            Some("the limit of machines on probation is reached")
+        } else if view.health.is_timeout_extended() || !has_capacity_without(view, servers) {
+            Some("the other servers lack capacity")
+        } else if self.suspects.values().any(is_involved) {
+            Some("the delay has followed shards from another server")
+        } else {
+            None
+        }
+    }
+
+    /// Clears a shard once its new server is punctual with it, or its source is late without it.
+    fn review_suspects(&mut self, View { placement, health, catalog, .. }: View) {
+        self.suspects.retain(|shard, suspect| {
+            let owner = placement.shards[shard.to_index()].server;
+            if owner != suspect.owner {
+                *suspect = Suspect { source: suspect.owner, owner, move_time: health.clock };
+            } else if owner == suspect.source {
+                return catalog.is_on_probation(owner);
+            }
+            let has_settled = health.clock > suspect.move_time + SETTLING_TIME;
+            !(has_settled && self.lateness.is_punctual(owner)
+                || self.lateness.was_late_after(suspect.source, suspect.move_time + RELIEF_TIME))
+        });
+    }
+
+    pub fn list_warnings(&self, view: View) -> Vec<String> {
+        let mut groups = BTreeMap::<_, Vec<NodeId>>::new();
+        for (server, probation) in view.catalog.probations.iter().filter(|(_, it)| it.is_active()) {
+            let machine = view.placement.topology.get_machine(*server).unwrap_or_default();
+            let key = (machine, probation.cause, probation.get_duration().as_secs());
+            groups.entry(key).or_default().push(*server);
+        }
+        let active = groups.into_iter().map(|((machine, cause, duration_s), servers)| {
+            let (names, cause) = (join_names(servers), describe_cause(cause));
+            format!(
+                "on probation for {cause}, until healthy for {duration_s} s: {names} of \
+                 machine-{machine}"
+            )
+        });
+        let kept = self.list_candidates(view).filter_map(|servers| {
+            let obstacle = self.find_obstacle(view, &servers)?;
+            Some(format!("slow, but not emptied because {obstacle}: {}", join_names(servers)))
+        });
+        active.chain(kept).collect()
+    }
+}
+
+pub fn is_on_slow_machine(catalog: &Catalog, node: NodeId) -> bool {
+    let machine = catalog.placement.as_ref().and_then(|it| it.topology.get_machine(node));
+    machine.is_some_and(|machine| list_slow_machines(catalog).contains(&machine))
+}
+
+/// Lists the machines that have a server on probation for slowness.
+fn list_slow_machines(catalog: &Catalog) -> BTreeSet<u32> {
+    let probations = catalog.probations.iter();
+    let slow = probations.filter(|(_, it)| it.is_active() && it.cause == Cause::Slowness);
+    slow.filter_map(|(server, _)| catalog.placement.as_ref()?.topology.get_machine(*server))
+        .collect()
+}
+
+fn describe_cause(cause: Cause) -> &'static str {
+    match cause {
+        Cause::Slowness => "being slow",
+        Cause::Failures => "repeated failures",
+    }
+}
+
+/// Lists the servers whose loss caused the last rollback, and another one shortly before.
+fn list_failing_servers(view: View) -> Vec<NodeId> {
+    let View { catalog, placement, .. } = view;
+    let server_count = placement.topology.list_nodes(Role::Server).count();
+    // The loss of most servers at once, as in a restart of the cluster, is not their fault.
+    let mut rollbacks = catalog.rollbacks.iter().rev().filter(|rollback| {
+        view.unix_time_ms.abs_diff(rollback.unix_time_ms) < REPEAT_WINDOW_MS
+            && 2 * rollback.lost_servers.len() <= server_count
+    });
+    let Some(last) = rollbacks.next() else { return Vec::new() };
+    let is_failing = |server: &NodeId| match catalog.probations.get(server) {
+        Some(probation) if probation.generation >= last.generation => false,
+        _ if count_repeats(view, *server, Cause::Failures) > 0 => true,
+        _ => rollbacks.clone().any(|earlier| earlier.lost_servers.contains(server)),
+    };
+    last.lost_servers.iter().copied().filter(is_failing).collect()
+}
+
+/// Returns whether most servers would remain in use, with time to spare.
+fn has_capacity_without(view: View, servers: &[NodeId]) -> bool {
+    let View { placement, catalog, health, .. } = view;
+    let members = placement.members.keys();
+    let remaining = members.filter(|it| catalog.is_assignable(**it) && !servers.contains(it));
+    let loads = remaining.clone().filter_map(|server| health.servers.get(server)?.load.as_ref());
+    // A slow server's own measurement includes the time for which it did not run.
+    let count = remaining.count();
+    let mean_busy = loads.map(|load| load.busy_fraction).sum::<f32>() / count as f32;
+    2 * count > placement.topology.list_nodes(Role::Server).count()
+        && mean_busy * (count + servers.len()) as f32 <= MAX_BUSY_FRACTION * count as f32
+}
+
+/// Returns the `repeat_count` of a probation of `server` that would start now.
+fn count_repeats(view: View, server: NodeId, cause: Cause) -> u32 {
+    let is_recent = |time_ms| view.unix_time_ms.abs_diff(time_ms) < REPEAT_WINDOW_MS;
+    let last = view.catalog.probations.get(&server);
+    let last = last.filter(|it| it.cause == cause && it.end_unix_time_ms.is_none_or(is_recent));
+    last.map_or(0, |last| last.repeat_count + 1)
+}
+
+fn start_probations(view: View, servers: &[NodeId], cause: Cause) -> Vec<Change> {
+    let start_probation = |&server: &NodeId| {
+        let (repeat_count, generation) =
+            (count_repeats(view, server, cause), view.placement.generation);
+        let probation = Probation { cause, repeat_count, generation, end_unix_time_ms: None };
+        let (cause, duration) = (describe_cause(cause), probation.get_duration());
+        tracing::warn!("{server} is on probation for {cause}, until healthy for {duration:.0?}");
+        Change::SetProbation(server, probation)
+    };
+    servers.iter().map(start_probation).collect()
+}

@@ -1,0 +1,250 @@
+//! Machines that are slow, and servers that keep crashing.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::admin::AdminRequest;
+use worldcut_sim::{Congestion, Fault, Plan, Simulation, StopMode};
+
+use crate::support::*;
+
+const DELAY: Duration = milliseconds(150);
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Slowness {
+    Sending,
+    Receiving,
+    Loss,
+}
+
+fn build_plan(machine_count: u32, server_count: u32) -> Plan {
+    let plan = Plan { machine_count, server_count, has_views: false, ..Plan::without_faults(9) };
+    Plan { mean_action_gap: milliseconds(100), ..plan }
+}
+
+fn slow_down_machine(
+    simulation: &mut Simulation,
+    machine: u32,
+    slowness: Slowness,
+    duration: Duration,
+) {
+    let topology = &simulation.get_placement().topology;
+    let is_local = |node: &NodeId| topology.get_machine(*node) == Some(machine);
+    let (local, remote) = list_all_nodes(simulation).into_iter().partition(is_local);
+    let (senders, receivers, delay, loss_probability) = match slowness {
+        Slowness::Sending => (local, remote, DELAY, 0.0),
+        Slowness::Receiving => (remote, local, DELAY, 0.0),
+        Slowness::Loss => (local, list_all_nodes(simulation), Duration::ZERO, 0.15),
+    };
+    let congestion = Congestion { senders, receivers, delay, loss_probability };
+    simulation.inject_fault(Fault::Congestion(congestion), duration);
+}
+
+fn list_empty_servers(simulation: &Simulation) -> Vec<NodeId> {
+    let placement = simulation.get_placement();
+    let servers = placement.topology.list_nodes(Role::Server);
+    servers.filter(|it| placement.shards.iter().all(|shard| shard.server != *it)).collect()
+}
+
+fn list_servers(simulation: &Simulation, machines: &[u32]) -> Vec<NodeId> {
+    let topology = &simulation.get_placement().topology;
+    let servers = topology.list_nodes(Role::Server);
+    servers.filter(|server| machines.contains(&topology.nodes[server].machine)).collect()
+}
+
+fn find_leader_machine(simulation: &mut Simulation) -> Result<u32> {
+    let leader = simulation.get_status()?.leader;
+    Ok(simulation.get_placement().topology.nodes[&leader].machine)
+}
+
+/// Returns how long it took until exactly `expected` were empty.
+fn wait_for_empty_servers(simulation: &mut Simulation, expected: &[NodeId]) -> Result<Duration> {
+    let start_time = simulation.get_time();
+    while list_empty_servers(simulation) != expected {
+        let empty = list_empty_servers(simulation);
+        let is_overdue = simulation.get_time() > start_time + seconds(120);
+        assert!(!is_overdue, "expected {expected:?} to be empty, found {empty:?}");
+        simulation.run_for(milliseconds(50))?;
+    }
+    Ok(simulation.get_time() - start_time)
+}
+
+fn assert_warning(simulation: &mut Simulation, expected: &str) -> Result {
+    let warnings = simulation.get_status()?.warnings;
+    assert!(warnings.iter().any(|it| it.contains(expected)), "no {expected:?} in {warnings:?}");
+    Ok(())
+}
+
+/// Asserts that no snapshot of the next two seconds waits for a slow machine.
+fn assert_fast_snapshots(simulation: &mut Simulation) -> Result {
+    simulation.run_for(seconds(1))?;
+    let epoch = simulation.get_newest_snapshot().epoch;
+    simulation.run_for(seconds(2))?;
+    let snapshots = simulation.get_status()?.recent_snapshots.into_iter();
+    let durations_ms =
+        Vec::from_iter(snapshots.filter(|it| it.id > epoch).map(|it| it.duration_ms));
+    assert!(
+        durations_ms.len() >= 5 && durations_ms.iter().all(|ms| *ms < 75.0),
+        "{durations_ms:?}"
+    );
+    Ok(())
+}
+
+/// Pauses `server` for `stall` in each `period`, `count` times.
+fn stall_server(
+    simulation: &mut Simulation,
+    server: NodeId,
+    (stall, period): (Duration, Duration),
+    count: usize,
+) -> Result {
+    (0..count).try_for_each(|_| {
+        simulation.inject_fault(Fault::Pause(vec![server]), stall);
+        simulation.run_for(period)
+    })
+}
+
+#[test]
+fn a_slow_machine_loses_its_shards_and_the_leadership_and_quorums_hide_the_rest() -> Result {
+    for slowness in [Slowness::Sending, Slowness::Receiving, Slowness::Loss] {
+        for leader_offset in [0, 1] {
+            let mut simulation = start_loaded_cluster(build_plan(3, 6))?;
+            let machine = (find_leader_machine(&mut simulation)? + leader_offset) % 3;
+            slow_down_machine(&mut simulation, machine, slowness, seconds(11));
+            let servers = list_servers(&simulation, &[machine]);
+            let delay = wait_for_empty_servers(&mut simulation, &servers)?;
+            println!("{slowness:?} at offset {leader_offset} from the leader: {delay:?}");
+            assert!(delay < seconds(7));
+            assert_fast_snapshots(&mut simulation)?;
+            assert_ne!(find_leader_machine(&mut simulation)?, machine);
+            assert_warning(&mut simulation, &format!("of machine-{machine}"))?;
+            assert_eq!(simulation.finish()?.rollback_count, 0);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_machine_returns_after_a_probation_that_grows_and_outlives_the_leader() -> Result {
+    let mut simulation = start_cluster(build_plan(3, 3))?;
+    for expected_s in [20, 80] {
+        slow_down_machine(&mut simulation, 2, Slowness::Sending, seconds(30));
+        simulation.run_for(seconds(15))?;
+        let leader = simulation.get_status()?.leader;
+        simulation.inject_fault(Fault::Stop(vec![leader], StopMode::Crash), seconds(1));
+        simulation.run_for(seconds(15))?;
+        assert_eq!(list_empty_servers(&simulation), [SERVERS[2]]);
+        let delay = wait_for_empty_servers(&mut simulation, &[])?;
+        assert!((expected_s..expected_s + 15).contains(&delay.as_secs()), "{delay:?}");
+    }
+    let statistics = simulation.finish()?;
+    assert_eq!((statistics.rollback_count, statistics.handoff_count), (0, 4));
+    Ok(())
+}
+
+#[test]
+fn a_server_that_rarely_runs_is_named_and_emptied_alone() -> Result {
+    let mut simulation = start_loaded_cluster(build_plan(3, 6))?;
+    stall_server(&mut simulation, SERVERS[1], (milliseconds(1_470), milliseconds(1_500)), 6)?;
+    assert_eq!(list_empty_servers(&simulation), [SERVERS[1]]);
+    assert_warning(&mut simulation, "for being slow, until healthy for 20 s: server-1 of")?;
+    simulation.inject_fault(Fault::Pause(vec![SERVERS[1]]), milliseconds(1_470));
+    assert_fast_snapshots(&mut simulation)?;
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
+#[test]
+fn a_single_stall_moves_nothing_but_intermittent_ones_do() -> Result {
+    let mut simulation = start_cluster(build_plan(3, 3))?;
+    stall_server(&mut simulation, SERVERS[1], (milliseconds(1_400), seconds(30)), 2)?;
+    slow_down_machine(&mut simulation, 1, Slowness::Sending, milliseconds(800));
+    simulation.run_for(seconds(30))?;
+    assert_eq!(simulation.get_statistics().handoff_count, 0);
+    stall_server(&mut simulation, SERVERS[1], (milliseconds(400), seconds(2)), 15)?;
+    assert_eq!(list_empty_servers(&simulation), [SERVERS[1]]);
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
+#[test]
+fn several_machines_are_emptied_at_once_up_to_an_eighth_of_all() -> Result {
+    let mut simulation = start_loaded_cluster(build_plan(9, 9))?;
+    let faults = [(5, Slowness::Sending), (6, Slowness::Receiving), (8, Slowness::Sending)];
+    for (machine, slowness) in faults {
+        slow_down_machine(&mut simulation, machine, slowness, seconds(8));
+    }
+    simulation.run_for(seconds(7))?;
+    let empty = BTreeSet::from_iter(list_empty_servers(&simulation));
+    assert_eq!(empty.len(), 2);
+    assert!(empty.is_subset(&BTreeSet::from_iter(list_servers(&simulation, &[5, 6, 8]))));
+    assert_warning(&mut simulation, "the limit of machines on probation is reached")?;
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
+#[test]
+fn nothing_moves_while_most_machines_are_slow() -> Result {
+    for healthy_offset in [0, 1] {
+        let mut simulation = start_loaded_cluster(build_plan(5, 5))?;
+        let leader_machine = find_leader_machine(&mut simulation)?;
+        for offset in 2..5 {
+            let machine = (leader_machine + healthy_offset + offset) % 5;
+            slow_down_machine(&mut simulation, machine, Slowness::Sending, seconds(10));
+        }
+        simulation.run_for(seconds(10))?;
+        assert_eq!(find_leader_machine(&mut simulation)?, leader_machine);
+        assert_eq!(simulation.finish()?.handoff_count, 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_slow_machine_keeps_its_shards_if_too_few_servers_would_remain() -> Result {
+    let mut simulation = start_loaded_cluster(build_plan(4, 4))?;
+    simulation.inject_fault(Fault::Stop(vec![SERVERS[1]], StopMode::Crash), seconds(8));
+    slow_down_machine(&mut simulation, 3, Slowness::Sending, seconds(7));
+    simulation.run_for(seconds(6))?;
+    assert_eq!(list_empty_servers(&simulation), [SERVERS[1]]);
+    assert_warning(&mut simulation, "the other servers lack capacity: server-3")?;
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_server_that_crashes_whenever_it_has_shards_causes_few_rollbacks() -> Result {
+    let mut simulation = start_cluster(Plan { shards_per_server: 2, ..build_plan(3, 3) })?;
+    let end_time = simulation.get_time() + seconds(40);
+    while simulation.get_time() < end_time {
+        if list_empty_servers(&simulation).is_empty() {
+            force_rollback(&mut simulation, SERVERS[1])?;
+        }
+        simulation.run_for(milliseconds(50))?;
+    }
+    assert_eq!(simulation.get_statistics().rollback_count, 3);
+    assert_warning(&mut simulation, "repeated failures, until healthy for 40 s: server-1")?;
+    let request = AdminRequest::UndrainServer { server: SERVERS[1] };
+    simulation.send_admin_request(request);
+    assert!(wait_for_empty_servers(&mut simulation, &[])? < seconds(2));
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_delay_that_follows_a_shard_empties_only_one_machine() -> Result {
+    let mut simulation = start_cluster(build_plan(9, 9))?;
+    let mut owners = BTreeSet::new();
+    for _ in 0..300 {
+        let owner = simulation.get_placement().shards[5].server;
+        owners.insert(owner);
+        let (senders, receivers) = (vec![owner], list_all_nodes(&simulation));
+        let congestion = Congestion { senders, receivers, delay: DELAY, loss_probability: 0.0 };
+        simulation.inject_fault(Fault::Congestion(congestion), milliseconds(100));
+        simulation.run_for(milliseconds(100))?;
+    }
+    assert_eq!(owners.len(), 2);
+    assert_warning(&mut simulation, "the delay has followed shards from another server")?;
+    simulation.finish().map(drop)
+}
