@@ -220,12 +220,19 @@ pub struct Destination {
 /// An operator's action on any zone object: replaces the load of the background simulation in
 /// every zone. The value is `null`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Message)]
-#[worldcut(tag = 22)]
+#[worldcut(tag = 22, version = 1, upgrade = upgrade_load)]
 pub struct SetLoad {
     pub load: Load,
     /// The workload's clock now. Burst periods count from its 0.
     #[serde(default)]
     pub time_s: f64,
+}
+
+/// Upgrades a type that ends with a [`Load`] and an `f64`. In version 0 the load lacks
+/// `view_object_count` and `moving_objects`, whose defaults are encoded as one zero byte each.
+pub(super) fn upgrade_load<T: Stored>(_version: u16, bytes: &[u8]) -> worldcut::Result<T> {
+    let (start, seconds) = bytes.split_at(bytes.len().saturating_sub(size_of::<f64>()));
+    worldcut::decode_stored(&[start, &[0, 0], seconds].concat())
 }
 
 /// An operator's action on any zone object: gives `fraction` of the objects of world creation a

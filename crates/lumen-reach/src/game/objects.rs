@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
-use worldcut::{Context, Game, ItemId, Result, Stored, WorldMap, Zone};
+use worldcut::{Context, Game, ItemId, Position, Result, Stored, WorldMap, ZONE_SIZE, Zone};
 
 use super::payload::{Payload, PayloadWriter};
 use super::{GOLD, reason};
@@ -59,7 +59,7 @@ impl Blueprint {
         }
     }
 
-    /// Gives a new object of `kind` its items and its payload.
+    /// Gives a new object of `kind` its items, its payload and perhaps a position.
     pub fn equip_object(
         &self,
         context: &mut Context,
@@ -77,6 +77,11 @@ impl Blueprint {
         let size = world.payload_mean_bytes * (sigma * deviation - sigma * sigma / 2.0).exp();
         let size = size.min(world.payload_max_bytes.into()).round() as usize;
         self.payload_writer.replace_payload(context, size, generator);
+        if generator.random_bool(world.positioned_fraction) {
+            let origin = context.get_map().get_zone_origin(context.get_shard());
+            let [x, y] = [(); 2].map(|()| generator.random_range(0.0..ZONE_SIZE));
+            context.set_position(Position { x: origin.x + x, y: origin.y + y })?;
+        }
         Ok(())
     }
 }

@@ -92,6 +92,22 @@ impl Layout {
         objects.map_while(|object| Some((object, self.get_kind(object)?)))
     }
 
+    /// Returns the share of `total` for `shard`, in proportion to its server's objects of `kinds`.
+    /// The shares of all shards add up to `total`, if there is any such object.
+    pub fn compute_shard_share(
+        &self,
+        total: u32,
+        shard: ShardId,
+        kinds: RangeInclusive<Kind>,
+    ) -> u32 {
+        let counts =
+            self.list_servers().map(|server| self.get_ordinals(server, &kinds).len() as f64);
+        let (shard, shard_count) = (u32::from(shard.0), self.map.get_shards_per_server());
+        let server_share =
+            apportion(total, &Vec::from_iter(counts)).nth((shard / shard_count) as usize);
+        server_share.unwrap_or(0).saturating_sub(shard % shard_count).div_ceil(shard_count)
+    }
+
     /// Returns the gold with which world creation makes `object`, or 0 if it does not.
     pub fn get_initial_gold(&self, object: ObjectId) -> u64 {
         match self.get_kind(object) {

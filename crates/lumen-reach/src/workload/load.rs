@@ -59,6 +59,10 @@ define_load! {
     despawns_per_s: Option<f64>,
     burst: Burst,
     hotspot: Hotspot,
+    // `Load` is stored: a new key goes last, with a new version in `upgrade_load`.
+    /// See [`Load::get_view_object_count`].
+    view_object_count: Option<u32>,
+    moving_objects: u32,
 }
 
 /// A key of `action_mix`.
@@ -130,7 +134,7 @@ impl Ramp for u32 {
     }
 }
 
-impl Ramp for Option<f64> {
+impl<T: Ramp> Ramp for Option<T> {
     fn ramp_to(&mut self, target: &Self, progress: f64) {
         if let (Some(value), Some(target)) = (self, target) {
             value.ramp_to(target, progress);
@@ -144,6 +148,9 @@ impl Phase {
         if self.despawns_per_s.is_some() {
             load.despawns_per_s = Some(load.get_despawns_per_s());
         }
+        if self.view_object_count.is_some() {
+            load.view_object_count = Some(load.get_view_object_count());
+        }
         let elapsed_s = time_s - self.at_s;
         self.ramp_keys(load, if elapsed_s < self.ramp_s { elapsed_s / self.ramp_s } else { 1.0 });
     }
@@ -153,6 +160,11 @@ impl Load {
     /// Returns `despawns_per_s`, whose default is `spawns_per_s`.
     pub fn get_despawns_per_s(&self) -> f64 {
         self.despawns_per_s.unwrap_or(self.spawns_per_s)
+    }
+
+    /// Returns the most objects that a player sees at once, the player included. The default is 16.
+    pub fn get_view_object_count(&self) -> u32 {
+        self.view_object_count.unwrap_or(16)
     }
 
     /// Checks every value. The cluster has at most `server_count` servers.
@@ -178,6 +190,7 @@ impl Load {
         check_exponent("actor_zipf", self.actor_zipf)?;
         check_exponent("zipf_exponent", self.zipf_exponent)?;
         check_range("view_updates_per_s", self.view_updates_per_s, 0.0, 20.0)?;
+        check_range("view_object_count", self.get_view_object_count().into(), 1.0, 1024.0)?;
         check_range("tick_cpu_ms", self.tick_cpu_ms, 0.0, 1000.0)?;
         check_range("payload_write_bytes", self.payload_write_bytes.into(), 0.0, 16_777_216.0)?;
         if self.actions_per_s > 0.0 || !self.action_mix.is_empty() {

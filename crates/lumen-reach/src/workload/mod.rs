@@ -60,6 +60,8 @@ pub struct World {
     pub items_per_object: f64,
     pub items_by_kind: BTreeMap<Kind, f64>,
     pub placement_zipf: PlacementZipf,
+    /// The share of objects that are created at a uniformly random point of their zone.
+    pub positioned_fraction: f64,
 }
 
 impl Default for World {
@@ -74,6 +76,7 @@ impl Default for World {
             items_per_object: 0.0,
             items_by_kind: BTreeMap::new(),
             placement_zipf: PlacementZipf::default(),
+            positioned_fraction: 0.0,
         }
     }
 }
@@ -180,6 +183,15 @@ impl Workload {
             u64::from(player_count) <= character_count,
             "`players` is {player_count}, but the world has only {character_count} characters"
         );
+        let other_count = (self.world.objects - character_count) as f64;
+        let movable_count = (other_count * self.world.positioned_fraction).round();
+        let phase_counts = self.phases.iter().filter_map(|phase| phase.moving_objects);
+        let moving_count = phase_counts.fold(self.load.moving_objects, u32::max);
+        ensure!(
+            f64::from(moving_count) <= movable_count,
+            "`moving_objects` is {moving_count}, but `world.positioned_fraction` puts only \
+             {movable_count} objects other than characters on the map"
+        );
         Ok(())
     }
 }
@@ -214,6 +226,7 @@ impl World {
         for count in self.items_by_kind.values() {
             check_range("world.items_by_kind", *count, 0.0, 10_000.0)?;
         }
+        check_fraction("world.positioned_fraction", self.positioned_fraction)?;
         check_exponent("world.placement_zipf.objects", self.placement_zipf.objects)?;
         check_exponent("world.placement_zipf.players", self.placement_zipf.players)
     }

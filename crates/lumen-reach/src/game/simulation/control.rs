@@ -4,11 +4,11 @@ use serde::{Deserialize, Serialize};
 use worldcut::{Context, Game, Message, ObjectId, Outcome, Result, ShardId, ZONE_KIND};
 
 use super::{Schedule, convert_to_seconds, read_progress};
-use crate::game::actions::{Counters, GetCounters, SetLoad};
+use crate::game::actions::{Counters, GetCounters, SetLoad, upgrade_load};
 use crate::game::error::RuleError;
 
 #[derive(Clone, Serialize, Deserialize, Message)]
-#[worldcut(tag = 72)]
+#[worldcut(tag = 72, version = 1, upgrade = upgrade_load)]
 struct ApplySchedule(Schedule);
 
 pub fn register(game: &mut Game) {

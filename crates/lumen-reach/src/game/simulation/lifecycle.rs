@@ -30,6 +30,7 @@ pub fn register(game: &mut Game) {
 }
 
 fn destroy_with_assets(context: &mut Context) -> Result<()> {
+    super::walkers::report_despawn(context)?;
     context.destroy_assets(Pocket::Main, &[Asset::All], reason::DESPAWN)?;
     context.destroy_object()
 }

@@ -9,6 +9,7 @@ mod lifecycle;
 mod migration;
 mod rewrite;
 mod traffic;
+mod walkers;
 
 use std::sync::{Arc, Mutex};
 
@@ -18,14 +19,12 @@ use serde::{Deserialize, Serialize};
 use worldcut::{Component, Context, Game, ObjectId, Result, ShardId, Zone};
 
 use super::TICKS_PER_SECOND;
-use super::actions::Counters;
+use super::actions::{Counters, upgrade_load};
 use super::objects::Blueprint;
 use crate::workload::{Kind, Layout, Load, Population, TargetChoice};
 
 /// How far players see.
 const VIEW_RADIUS: f32 = 30.0;
-/// The most objects that a player sees at once, the player included.
-const MAX_VISIBLE_COUNT: usize = 16;
 /// The most ticks whose work a zone makes up after world time has jumped.
 const MAX_CATCH_UP_TICKS: u64 = 4;
 /// The most operations of one type in one zone and tick. It bounds a tick under any rate.
@@ -39,7 +38,7 @@ const MAX_FAILURE_COUNT: u64 = 8;
 
 /// The load that the newest `set_load` action gave a zone.
 #[derive(Clone, Serialize, Deserialize, Component)]
-#[worldcut(tag = 70)]
+#[worldcut(tag = 70, version = 1, upgrade = upgrade_load)]
 struct Schedule {
     /// Orders the actions, whose messages can overtake each other.
     version: u64,
@@ -125,6 +124,7 @@ pub fn register(game: &mut Game, blueprint: &Arc<Blueprint>) {
     game.add_component::<Progress>();
     control::register(game);
     lifecycle::register(game);
+    walkers::register(game);
     traffic::register(game, blueprint.payload_writer);
     rewrite::register(game, blueprint);
     let cpu_slice = cpu::register(game, blueprint);
@@ -164,7 +164,15 @@ impl Simulation {
                 Ok((read_schedule(context, &self.blueprint)?, read_progress(context)?))
             })?;
         self.cpu_slice.run(zone, load.tick_cpu_ms);
-        send_due_views(zone, load.view_updates_per_s);
+        send_due_views(zone, &load);
+        let layout = self.blueprint.get_layout(zone.get_map());
+        let walker_count = match load.moving_objects {
+            0 => 0,
+            total => {
+                layout.compute_shard_share(total, zone.get_shard(), Kind::Shop..=Kind::BankAccount)
+            }
+        };
+        walkers::adjust_walkers(zone, walker_count)?;
         let rates = [
             load.simulation_messages_per_s,
             load.payload_writes_per_s,
@@ -176,7 +184,7 @@ impl Simulation {
             // An idle world must not change any row.
             return Ok(());
         }
-        let plan = self.get_plan(self.blueprint.get_layout(zone.get_map()), load);
+        let plan = self.get_plan(layout, load);
         let generator = Pcg64Mcg::seed_from_u64(zone.generate_random());
         ZoneTick { zone, blueprint: &self.blueprint, plan: &plan, generator }
             .run_due_operations(&mut progress, start_s);
@@ -193,12 +201,12 @@ impl Simulation {
     }
 }
 
-fn send_due_views(zone: &mut Zone, updates_per_s: f64) {
+fn send_due_views(zone: &mut Zone, load: &Load) {
     // The shard's number spreads the zones of a server over the ticks.
     let tick = zone.get_tick() + u64::from(zone.get_shard().0);
-    let count_updates = |tick| (convert_to_seconds(tick) * updates_per_s) as u64;
+    let count_updates = |tick| (convert_to_seconds(tick) * load.view_updates_per_s) as u64;
     if count_updates(tick + 1) > count_updates(tick) {
-        zone.refresh_views(VIEW_RADIUS, MAX_VISIBLE_COUNT);
+        zone.refresh_views(VIEW_RADIUS, load.get_view_object_count() as usize);
     }
 }
 

@@ -215,3 +215,58 @@ fn the_newest_load_wins_and_a_bad_one_is_refused() {
         players.for_each(|player| assert_eq!(fixture.world.take_updates(player).len(), 10));
     }
 }
+
+#[test]
+fn moving_objects_follow_the_load_and_cross_borders() {
+    let parameters = create_parameters(json!({"positioned_fraction": 0.75}));
+    let mut fixture = Fixture::with_parameters(parameters, 0);
+    let objects = Vec::from_iter(Kind::ALL.iter().flat_map(|kind| fixture.list_objects(*kind)));
+    let list_positions = |world: &mut TestWorld| {
+        let get_position = |&id| world.run_handler(id, |cx| Ok(cx.get_position(id))).ok()?;
+        Vec::from_iter(objects.iter().map(get_position))
+    };
+    assert!((550..650).contains(&list_positions(&mut fixture.world).iter().flatten().count()));
+    for (expected_count, despawns_per_s) in [(101, 0), (101, 20), (37, 0), (0, 0)] {
+        fixture
+            .set_load(json!({"moving_objects": expected_count, "despawns_per_s": despawns_per_s}));
+        fixture.world.run_ticks(150);
+        fixture.set_load(json!({"moving_objects": expected_count}));
+        fixture.world.run_ticks(2);
+        let before = list_positions(&mut fixture.world);
+        fixture.world.run_ticks(1);
+        let after = list_positions(&mut fixture.world);
+        let moved = (0..objects.len()).filter(|index| before[*index] != after[*index]);
+        let kinds = Vec::from_iter(moved.map(|index| fixture.layout.get_kind(objects[index])));
+        assert_eq!(kinds.len(), expected_count);
+        assert!(!kinds.contains(&Some(Kind::Character)));
+    }
+    let mut shards = objects.iter().filter_map(|id| Some((id, fixture.world.find_shard(*id)?)));
+    assert!(shards.any(|(id, shard)| shard != id.get_home()));
+}
+
+#[test]
+fn a_view_has_view_object_count_objects() {
+    let parameters = create_parameters(json!({"objects": 4_000, "positioned_fraction": 1}));
+    let mut fixture = Fixture::with_parameters(parameters, 0);
+    let [player, ..] = fixture.get_players();
+    fixture.world.connect_client(player, Principal::Player);
+    for (count, expected_count) in [(None, 16), (Some(40), 40)] {
+        fixture.set_load(json!({"view_updates_per_s": 20, "view_object_count": count}));
+        fixture.world.run_ticks(3);
+        let frame = fixture.world.take_updates(player).pop().unwrap();
+        assert_eq!(frame["objects"].as_array().unwrap().len(), expected_count);
+    }
+}
+
+#[test]
+fn a_load_that_was_stored_without_the_newest_keys_is_upgraded() {
+    use worldcut::Stored;
+
+    use crate::game::actions::SetLoad;
+    let json =
+        json!({"load": {"players": 7, "hotspot": {"outbound_fraction": 0.1}}, "time_s": 0.3});
+    let expected = SetLoad::deserialize(json).unwrap();
+    // In version 0, the keys between `players` and `hotspot.outbound_fraction` take 158 bytes.
+    let stored = [&[7][..], &[0; 158], &0.1f64.to_le_bytes(), &0.3f64.to_le_bytes()].concat();
+    assert_eq!(SetLoad::upgrade_from(0, &stored), Ok(expected));
+}
