@@ -41,10 +41,26 @@ pub enum Defect {
     SkipRestartRule,
     /// A restarted manager joins without the leader's reply, and without a higher term.
     SkipTermFence,
+    /// A cold start continues the history of its catalog, and so may reuse epochs.
+    SkipColdStartHistory,
+    /// The leader goes on although a store has proved a fork.
+    IgnoreFork,
+    /// A recovery continues from whichever stores it has heard.
+    RecoverWithoutProof,
+    /// A recovery continues the newest snapshot that a store has recorded as complete.
+    RecoverRecordedSnapshot,
+    /// Gateways report actions as durable that only a recovered snapshot has.
+    ConfirmRecoveredSnapshot,
+    /// A generation runs before stores have recorded it.
+    RunUnrecordedGeneration,
+    /// Connection ids have the Raft term, which starts again in a new cluster.
+    ReuseConnectionTerms,
+    /// A client is told the restored snapshot, whichever history it last saw.
+    CompareRestoresByNumber,
 }
 
 impl Defect {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 26] = [
         Self::SkipColorCheck,
         Self::SkipInFlightLog,
         Self::SkipLateMessages,
@@ -63,6 +79,14 @@ impl Defect {
         Self::SkipReportQuorum,
         Self::SkipRestartRule,
         Self::SkipTermFence,
+        Self::SkipColdStartHistory,
+        Self::IgnoreFork,
+        Self::RecoverWithoutProof,
+        Self::RecoverRecordedSnapshot,
+        Self::ConfirmRecoveredSnapshot,
+        Self::RunUnrecordedGeneration,
+        Self::ReuseConnectionTerms,
+        Self::CompareRestoresByNumber,
     ];
 }
 

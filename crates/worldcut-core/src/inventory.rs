@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, ShardId};
-use crate::lineage::Lineage;
+use crate::lineage::{Cause, Lineage};
 use crate::placement::{Pins, Placement};
 
 /// The part of a store's status that a leader of another history, or of none, needs.
@@ -57,6 +57,11 @@ impl Relation {
         // During a restore, `complete` is the restored snapshot and not the highest.
         let ends = lineage.list_histories().iter().filter_map(|history| history.end);
         let highest = ends.map(|(_, epoch)| epoch).fold(complete, Epoch::max);
-        if other.contains(lineage.locate(highest)) { Self::Covered } else { Self::Diverged }
+        let highest = lineage.locate(highest);
+        // Two recoveries of one history may adopt different epochs that never completed.
+        let is_recovered_twice = lineage.is_recovered(highest.epoch)
+            && (other.list_histories().iter())
+                .any(|it| it.cause == Cause::Recovery && it.base.history == highest.history);
+        if other.contains(highest) || is_recovered_twice { Self::Covered } else { Self::Diverged }
     }
 }

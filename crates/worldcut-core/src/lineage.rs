@@ -217,8 +217,11 @@ impl Lineage {
         self.0.iter_mut().filter(|history| history.id == id).for_each(|history| history.end = end);
     }
 
-    /// Adds the histories that only `other` has.
+    /// Adds the histories that only `other` has, and the later end of those that ended in both.
     pub fn merge(&mut self, other: &Self) {
+        for history in self.0.iter_mut().filter(|history| history.end.is_some()) {
+            history.end = history.end.max(other.find_history(history.id).and_then(|it| it.end));
+        }
         let missing = other.0.iter().filter(|history| self.find_history(history.id).is_none());
         let missing: Vec<_> = missing.copied().collect();
         self.0.extend(missing);
@@ -251,6 +254,17 @@ impl Lineage {
     /// Returns the newest history that may lack durable actions. Earlier sessions are void.
     pub fn find_last_restore(&self) -> Option<&History> {
         self.0.iter().rfind(|history| history.cause.is_revoking())
+    }
+
+    /// Returns whether a recovery adopted snapshot `epoch`, which may then be on only one store.
+    pub fn is_recovered(&self, epoch: Epoch) -> bool {
+        let mut later = self.0.iter().rev().take_while(|history| history.first_epoch > epoch);
+        later.any(|it| matches!(it.cause, Cause::Recovery | Cause::Fork) && it.base.epoch == epoch)
+    }
+
+    /// Returns whether an operator has chosen between branches since `generation`.
+    pub fn has_fork_after(&self, generation: Generation) -> bool {
+        self.0.iter().any(|it| it.cause == Cause::Fork && it.first_generation > generation)
     }
 
     /// Names snapshot `epoch`, which must be one of this lineage.

@@ -28,6 +28,8 @@ impl Origin {
     pub fn build_lineage(&self, id: HistoryId) -> Lineage {
         let earlier = self.earlier_lineage.clone();
         let mut lineage = earlier.unwrap_or_else(|| Lineage::from_restores(&self.earlier_restores));
+        // A history that had just begun when the copy was made may have drawn a higher epoch.
+        lineage.truncate_after(self.restore.first_epoch - 1);
         lineage.add_restore(id, self.restore);
         lineage
     }

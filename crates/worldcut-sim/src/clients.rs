@@ -11,7 +11,7 @@ use worldcut_core::ids::{Incarnation, NodeId, Role};
 use worldcut_core::node::Time;
 use worldcut_core::protocol::session::Principal;
 
-use crate::check::{Check, Checker, Origin, Violation};
+use crate::check::{Checker, Origin, Violation};
 use crate::cluster::{Cluster, HostEvent, ProcessEvent};
 use crate::game::{ActionIndex, Operation};
 use crate::plan::Plan;
@@ -22,6 +22,7 @@ use crate::simulation::Event;
 /// because an action is slow: that would hide a session that the cluster has forgotten.
 const PING_PERIOD: Duration = Duration::from_millis(300);
 const RECONNECT_DELAY: Duration = Duration::from_millis(30);
+const BACKLOG_LENGTH: usize = 20;
 
 pub(crate) enum ClientEvent {
     Connect {
@@ -58,6 +59,7 @@ struct Player {
     sent_count: usize,
     preferred_gateway: Option<NodeId>,
     hello_delay: Option<Duration>,
+    is_online: bool,
 }
 
 pub(crate) struct Clients {
@@ -81,6 +83,7 @@ impl Clients {
                 sent_count: 0,
                 preferred_gateway: None,
                 hello_delay: None,
+                is_online: true,
             }
         };
         let players = (0..plan.player_count).map(build_player).collect();
@@ -89,6 +92,10 @@ impl Clients {
 
     pub fn is_synced(&self, player: usize) -> bool {
         self.players[player].session.is_synced()
+    }
+
+    pub fn has_backlog(&self, player: usize) -> bool {
+        self.players[player].session.get_unfinished_count() >= BACKLOG_LENGTH
     }
 
     /// Returns a player that is not synced or has an action without an outcome.
@@ -101,6 +108,17 @@ impl Clients {
     pub fn set_gateway(&mut self, player: usize, gateway: NodeId, cluster: &mut Cluster) {
         self.players[player].preferred_gateway = Some(gateway);
         self.abandon_connection(player, Duration::ZERO, cluster);
+    }
+
+    /// An offline player keeps its session, and opens no connection.
+    pub fn set_online(&mut self, player: usize, is_online: bool, cluster: &mut Cluster) {
+        let was_online = std::mem::replace(&mut self.players[player].is_online, is_online);
+        if !is_online {
+            self.abandon_connection(player, Duration::ZERO, cluster);
+        } else if !was_online {
+            let event = Event::Client(ClientEvent::Connect { player });
+            cluster.queue.schedule_event(cluster.get_time(), event);
+        }
     }
 
     pub fn submit_action(
@@ -175,6 +193,9 @@ impl Clients {
     }
 
     fn connect(&mut self, player: usize, cluster: &mut Cluster, checker: &Checker) {
+        if !self.players[player].is_online || self.players[player].socket.is_some() {
+            return;
+        }
         let gateways: Vec<_> = cluster.topology.list_nodes(Role::Gateway).collect();
         let gateway = self.players[player].preferred_gateway.take();
         let gateway = gateway.unwrap_or_else(|| self.random.choose_one(&gateways));
@@ -272,9 +293,11 @@ impl Clients {
             delay.inspect(|delay| self.abandon_connection(index, *delay, cluster));
             return Ok(());
         };
-        let is_closed = matches!(frame, GatewayFrame::Error(_));
-        let result = player.session.handle_frame(frame);
-        result.map_err(|error| Check::ClientProtocol.fail(format!("player {index}: {error}")))?;
+        let mut is_closed = matches!(frame, GatewayFrame::Error(_));
+        if let Err(error) = player.session.handle_frame(frame) {
+            checker.history.check_protocol_error(index, &error)?;
+            is_closed = true;
+        }
         while let Some(event) = player.session.poll_event() {
             checker.check_client_event(index, gateway, &player.actions, event)?;
         }

@@ -1,6 +1,6 @@
 //! Runs the nodes on simulated hosts: their clocks, jobs, disks, pauses and restarts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,6 +12,7 @@ use worldcut_core::gateway::{self, Gateway, SocketId};
 use worldcut_core::ids::{Incarnation, NodeId, Role};
 use worldcut_core::manager::{Manager, ManagerOptions};
 use worldcut_core::node::{JobClass, NodeConfig, Time};
+use worldcut_core::origin::{Origin, OriginReader};
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::{Lane, Message};
 use worldcut_core::server::Server;
@@ -35,6 +36,7 @@ const BATCH_PROBABILITY: f64 = 0.2;
 const START_RETRY_PERIOD: Duration = Duration::from_millis(200);
 /// The longest extra time that a job takes on a slow host.
 const SLOW_JOB_LIMIT: Duration = Duration::from_millis(400);
+const MAX_CLOCK_SKEW_MS: u64 = 10_000;
 
 /// Something that happens to a host.
 pub(crate) enum HostEvent {
@@ -109,6 +111,10 @@ pub(crate) struct Cluster {
     pub topology: Arc<Topology>,
     /// True until a snapshot has completed, like the option that a new cluster directory sets.
     pub may_create_world: bool,
+    /// The option with which each of these managers starts the next time, and only then.
+    pub forced_voters: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    /// The backup from which the cluster was created.
+    pub origin: Option<(Origin, OriginReader)>,
     plan: Arc<Plan>,
     random: Random,
     hosts: BTreeMap<NodeId, Host>,
@@ -121,6 +127,8 @@ impl Cluster {
             network: Network::new(plan.network),
             topology: Arc::new(plan.build_topology()),
             may_create_world: true,
+            forced_voters: BTreeMap::new(),
+            origin: None,
             random: Random::new(plan.seed, Stream::Cluster),
             plan,
             hosts: BTreeMap::new(),
@@ -163,6 +171,14 @@ impl Cluster {
 
     pub fn get_disk(&self, node: NodeId) -> &Arc<MemoryDisk> {
         &self.hosts[&node].disk
+    }
+
+    /// Returns what a power loss now would leave of the disk of `node`.
+    pub fn copy_disk(&self, node: NodeId) -> MemoryDisk {
+        let copy = MemoryDisk::clone(self.get_disk(node));
+        copy.set_error_probability(0.0);
+        copy.lose_power();
+        copy
     }
 
     /// Returns `None` if `node` is not running.
@@ -373,12 +389,16 @@ impl Cluster {
         let (system_run_count, work_clock) = (Arc::default(), game::WorkClock::default());
         let program = match node.role {
             Role::Manager => {
+                // A recovery takes its term from the wall clock, which must not have gone back.
+                let skew_ms = self.random.draw_between(0, MAX_CLOCK_SKEW_MS);
+                let is_recovery = self.forced_voters.contains_key(&node);
+                let skew_ms = if is_recovery { MAX_CLOCK_SKEW_MS } else { skew_ms };
                 let options = ManagerOptions {
                     has_new_hosts: false,
                     may_create_world: self.may_create_world,
-                    unix_time_ms: self.random.draw_between(0, 10_000) + now.as_millis() as u64,
-                    forced_voters: None,
-                    origin: None,
+                    unix_time_ms: skew_ms + now.as_millis() as u64,
+                    forced_voters: self.forced_voters.remove(&node),
+                    origin: self.origin.as_ref().map(|(origin, _)| origin.clone()),
                     node_allocator: self
                         .plan
                         .has_machine_losses
@@ -391,6 +411,9 @@ impl Cluster {
                     game::build_game(&self.plan, Arc::clone(&system_run_count), work_clock.clone());
                 let (mut server, clock) = (Server::new(config, Arc::new(game)), work_clock.clone());
                 server.set_clock(Arc::new(move || clock.get_time()));
+                if let Some((_, reader)) = &self.origin {
+                    server.set_origin_reader(Arc::clone(reader));
+                }
                 build_program(server)
             }
             Role::Store => build_program(Store::open(config, disk.clone())?),

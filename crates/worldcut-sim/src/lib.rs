@@ -12,6 +12,7 @@
 mod check;
 mod clients;
 mod cluster;
+mod disasters;
 mod faults;
 pub mod game;
 mod network;
@@ -29,6 +30,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use check::{Check, Location, Snapshot, Violation};
 pub use cluster::StopMode;
+pub use disasters::{Backup, Disaster, DiskImages};
 pub use faults::{Fault, FaultKind};
 pub use network::{Congestion, NetworkProfile, Outage};
 pub use operator::RequestId;

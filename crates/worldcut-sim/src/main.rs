@@ -11,7 +11,9 @@ use anyhow::Context;
 use clap::{Parser, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use tracing::Level;
-use worldcut_sim::{Check, FaultKind, Plan, ScaleOptions, Statistics, measure_scale, run_plan};
+use worldcut_sim::{
+    Check, Disaster, FaultKind, Plan, ScaleOptions, Statistics, measure_scale, run_plan,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -27,14 +29,18 @@ struct Arguments {
     /// Loses machines for good until three remain, with cold starts and stale disks in between.
     #[arg(long, global = true)]
     machine_losses: bool,
+    /// Adds these disasters to every seed, in this order, instead of those that it chooses.
+    #[arg(long, global = true, value_delimiter = ',')]
+    disasters: Option<Vec<Disaster>>,
 }
 
 impl Arguments {
     fn build_plan(&self, seed: u64) -> Plan {
-        let plan = match &self.faults {
+        let mut plan = match &self.faults {
             Some(kinds) => Plan::from_seed(seed).with_faults(kinds),
             None => Plan::from_seed(seed),
         };
+        plan.disasters = self.disasters.clone().unwrap_or(plan.disasters);
         if self.machine_losses { plan.with_machine_losses() } else { plan }
     }
 }

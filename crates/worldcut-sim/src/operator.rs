@@ -7,6 +7,7 @@ use std::time::Duration;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
+use worldcut_core::protocol::control::StoreStatus;
 use worldcut_core::topology::Topology;
 
 use crate::cluster::Cluster;
@@ -21,6 +22,11 @@ pub type RequestId = u64;
 pub(crate) struct Operator {
     pub pending: BTreeMap<RequestId, AdminRequest>,
     pub replies: BTreeMap<RequestId, AdminReply>,
+    /// The answers to [`Self::poll_stores`].
+    pub store_statuses: BTreeMap<NodeId, StoreStatus>,
+    last_request_id: RequestId,
+    /// The id of the requests to stores.
+    survey_id: RequestId,
 }
 
 impl Operator {
@@ -31,7 +37,8 @@ impl Operator {
             union.nodes.extend(topology.nodes.clone());
             cluster.set_topology(Arc::new(union));
         }
-        let request_id = (self.pending.len() + self.replies.len()) as u64 + 1;
+        self.last_request_id += 1;
+        let request_id = self.last_request_id;
         self.pending.insert(request_id, request);
         self.repeat_request(request_id, cluster);
         request_id
@@ -47,10 +54,31 @@ impl Operator {
         cluster.queue.schedule_event(retry_time, Event::AdminRetry(request_id));
     }
 
+    pub fn cancel_requests(&mut self) {
+        self.pending.clear();
+    }
+
+    /// Forgets the stores' answers, and ignores those that are in transit.
+    pub fn start_survey(&mut self) {
+        self.last_request_id += 1;
+        self.survey_id = self.last_request_id;
+        self.store_statuses.clear();
+    }
+
+    pub fn poll_stores(&self, cluster: &mut Cluster) {
+        for store in cluster.topology.clone().list_nodes(Role::Store) {
+            let (request_id, request) = (self.survey_id, AdminRequest::GetStatus);
+            cluster.send_message(OPERATOR, store, Message::AdminRequest { request_id, request });
+        }
+    }
+
     /// An operator does not give up on a topology change, because it has started the new nodes.
-    pub fn handle_message(&mut self, message: Message, cluster: &mut Cluster) {
+    pub fn handle_message(&mut self, from: NodeId, message: Message, cluster: &mut Cluster) {
         let Message::AdminReply { request_id, reply } = message else { return };
         match (self.pending.get(&request_id), &reply) {
+            (_, AdminReply::Store(status)) if request_id == self.survey_id => {
+                return drop(self.store_statuses.insert(from, *status.clone()));
+            }
             (None, _) | (_, AdminReply::NotLeader { .. } | AdminReply::Pending { .. }) => return,
             (Some(AdminRequest::SetTopology { topology, .. }), AdminReply::Done) => {
                 cluster.set_topology(Arc::clone(topology));

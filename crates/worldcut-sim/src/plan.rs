@@ -7,6 +7,7 @@ use worldcut_core::ids::{ObjectId, ShardId};
 use worldcut_core::settings::Settings;
 use worldcut_core::topology::{Machine, Topology, WorldMap};
 
+use crate::disasters::Disaster;
 use crate::faults::FaultKind;
 use crate::network::NetworkProfile;
 use crate::random::{Latency, Random, Stream};
@@ -45,6 +46,8 @@ pub struct Plan {
     pub has_machine_losses: bool,
     /// After the first load has finished, zones are split and merged under more load and faults.
     pub has_splits: bool,
+    /// These follow one after the other, each once the cluster has recovered from the last.
+    pub disasters: Vec<Disaster>,
     /// Whether the trace hash covers the contents of messages, which costs their encoding.
     pub hashes_messages: bool,
 }
@@ -79,6 +82,7 @@ impl Plan {
             loses_a_machine: false,
             has_machine_losses: false,
             has_splits: false,
+            disasters: Vec::new(),
             hashes_messages: false,
         }
     }
@@ -115,6 +119,7 @@ impl Plan {
             loses_a_machine: random.draw_bool(0.05),
             has_machine_losses: false,
             has_splits: random.draw_bool(0.05),
+            disasters: draw_disasters(random),
             hashes_messages: false,
         }
     }
@@ -168,6 +173,11 @@ fn draw_weights<K: Copy>(kinds: &[K], probability: f64, random: &mut Random) -> 
     let mut draw_weight =
         || u32::from(random.draw_bool(probability)) * random.choose_one(&[1, 2, 5]);
     kinds.iter().map(|kind| (*kind, draw_weight())).collect()
+}
+
+fn draw_disasters(random: &mut Random) -> Vec<Disaster> {
+    let count = random.choose_weighted(&[(0, 90), (1, 6), (2, 3), (3, 1)]).unwrap_or(0);
+    (0..count).map(|_| random.choose_one(&Disaster::ALL)).collect()
 }
 
 fn draw_latency(random: &mut Random) -> Latency {

@@ -15,6 +15,7 @@ pub(crate) enum Stream {
     Clients,
     Workload,
     MachineLosses,
+    Disasters,
 }
 
 pub(crate) struct Random(Pcg64Mcg);

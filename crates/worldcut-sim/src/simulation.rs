@@ -22,6 +22,7 @@ use crate::faults::{Fault, FaultGenerator};
 use crate::game::{ActionIndex, Operation};
 use crate::operator::{Operator, RequestId};
 use crate::plan::Plan;
+use crate::random::{Random, Stream};
 use crate::statistics::Statistics;
 use crate::workload::Workload;
 
@@ -61,11 +62,15 @@ pub struct Simulation {
     /// When the last fault so far is repaired.
     pub(crate) repair_time: Time,
     pub(crate) statistics: Statistics,
-    operator: Operator,
+    pub(crate) operator: Operator,
+    pub(crate) faults: FaultGenerator,
+    /// Draws the course of disasters.
+    pub(crate) random: Random,
     workload: Workload,
-    faults: FaultGenerator,
     has_load: bool,
     has_faults: bool,
+    /// An [`Event::FaultTimer`] is in the queue.
+    has_fault_timer: bool,
     outputs: Outputs,
     filter: Option<Filter>,
     held_messages: Vec<(NodeId, NodeId, Message)>,
@@ -88,6 +93,8 @@ impl Simulation {
             faults: FaultGenerator::new(Arc::clone(&plan)),
             has_load: false,
             has_faults: false,
+            has_fault_timer: false,
+            random: Random::new(plan.seed, Stream::Disasters),
             outputs: Outputs::default(),
             filter: None,
             held_messages: Vec::new(),
@@ -113,6 +120,10 @@ impl Simulation {
         }
         if self.plan.has_machine_losses {
             return self.lose_machines();
+        }
+        for disaster in self.plan.disasters.clone() {
+            self.run_disaster(disaster)?;
+            statistics = self.finish()?;
         }
         let machine = self.faults.choose_expendable_machine(&self.cluster.topology);
         match machine.filter(|_| self.plan.loses_a_machine) {
@@ -159,17 +170,28 @@ impl Simulation {
 
     pub(crate) fn start_faults(&mut self) {
         self.has_faults = true;
-        self.faults.handle_timer(&mut self.cluster);
+        if !std::mem::replace(&mut self.has_fault_timer, true) {
+            self.faults.handle_timer(&mut self.cluster);
+        }
+    }
+
+    pub(crate) fn stop_faults(&mut self) {
+        self.has_faults = false;
+    }
+
+    pub(crate) fn wait_for_repairs(&mut self) -> Result<(), Violation> {
+        self.run_for(self.repair_time.saturating_sub(self.get_time()))
     }
 
     /// Stops the load and the faults, waits for everything to finish, and checks the final state.
     pub fn finish(&mut self) -> Result<Statistics, Violation> {
         (self.has_load, self.has_faults) = (false, false);
         self.release_messages();
-        self.run_for(self.repair_time.saturating_sub(self.get_time()))?;
+        self.wait_for_repairs()?;
         tracing::info!("every fault is repaired");
         self.cluster.network.profile.loss_probability = 0.0;
         for player in 0..self.plan.player_count {
+            self.set_player_online(player, true);
             self.submit_action(player, Operation::Loot { amount: 1 });
         }
         let deadline = self.get_time() + LIVENESS_TIMEOUT;
@@ -253,7 +275,8 @@ impl Simulation {
             |matches: fn(&&Outcome) -> bool| outcomes.clone().filter(matches).count();
         Statistics {
             simulated_time: self.get_time(),
-            rollback_count: self.checker.catalog.get_generation().saturating_sub(1).into(),
+            rollback_count: self.checker.catalog.count_rollbacks(),
+            history_count: self.checker.catalog.count_histories(),
             handoff_count: self.checker.catalog.count_handoffs(),
             snapshot_count: sum_snapshots(|_| 1),
             in_flight_count: sum_snapshots(|snapshot| snapshot.in_flight_count),
@@ -271,6 +294,10 @@ impl Simulation {
         self.clients.submit_action(player, operation, &mut self.cluster, &mut self.checker)
     }
 
+    pub fn set_player_online(&mut self, player: usize, is_online: bool) {
+        self.clients.set_online(player, is_online, &mut self.cluster);
+    }
+
     /// Starts to reconnect `player` through `gateway`.
     pub fn move_player(&mut self, player: usize, gateway: NodeId) {
         self.clients.set_gateway(player, gateway, &mut self.cluster);
@@ -283,7 +310,7 @@ impl Simulation {
     }
 
     pub fn send_admin_request(&mut self, request: AdminRequest) -> RequestId {
-        self.checker.causes.record_request(&request);
+        self.checker.record_request(&request);
         self.operator.start_request(request, &mut self.cluster)
     }
 
@@ -362,7 +389,10 @@ impl Simulation {
             Event::ActionTimer if self.has_load => {
                 let (player, operation, gap) =
                     self.workload.draw_action(&self.checker.history.chests);
-                self.submit_action(player, operation);
+                // Disasters last long enough for a backlog that would outlast the liveness timeout.
+                if !self.faults.is_transient_only || !self.clients.has_backlog(player) {
+                    self.submit_action(player, operation);
+                }
                 self.cluster.queue.schedule_event(self.get_time() + gap, Event::ActionTimer);
             }
             Event::FaultTimer if self.has_faults => self.faults.handle_timer(&mut self.cluster),
@@ -371,7 +401,8 @@ impl Simulation {
                 fault.into_iter().for_each(|(fault, duration)| self.inject_fault(fault, duration));
             }
             Event::RepairDisk(node) => self.cluster.get_disk(node).set_error_probability(0.0),
-            Event::ActionTimer | Event::FaultTimer | Event::Fault(_) => {}
+            Event::FaultTimer => self.has_fault_timer = false,
+            Event::ActionTimer | Event::Fault(_) => {}
         }
         Ok(true)
     }
@@ -382,8 +413,8 @@ impl Simulation {
             tracing::trace!(?message, "received from {from}");
         }
         match event {
-            HostEvent::Message { message, .. } if node.role == Role::Tool => {
-                self.operator.handle_message(message, &mut self.cluster);
+            HostEvent::Message { from, message, .. } if node.role == Role::Tool => {
+                self.operator.handle_message(from, message, &mut self.cluster);
                 return Ok(());
             }
             event => self.cluster.handle_event(node, event, &mut self.outputs),

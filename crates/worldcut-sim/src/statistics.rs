@@ -9,6 +9,8 @@ pub struct Statistics {
     pub event_count: u64,
     pub fault_count: u64,
     pub rollback_count: u64,
+    /// The histories that followed the first, in the final lineage.
+    pub history_count: u64,
     pub handoff_count: u64,
     pub snapshot_count: u64,
     /// This and the next three are sums over all complete snapshots.
@@ -30,6 +32,7 @@ impl Statistics {
         self.event_count += other.event_count;
         self.fault_count += other.fault_count;
         self.rollback_count += other.rollback_count;
+        self.history_count += other.history_count;
         self.handoff_count += other.handoff_count;
         self.snapshot_count += other.snapshot_count;
         self.in_flight_count += other.in_flight_count;

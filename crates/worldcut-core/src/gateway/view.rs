@@ -146,7 +146,11 @@ impl ClusterView {
 
     fn get_running_placement(&self) -> Option<&Placement> {
         let placement = self.placement.as_deref()?;
-        (self.epochs.is_running && placement.generation == self.generation).then_some(placement)
+        // A `sync` would report the actions of a recovered snapshot as durable.
+        let is_saved = !placement.lineage.is_recovered(self.epochs.complete)
+            || self.defects.contains(Defect::ConfirmRecoveredSnapshot);
+        let is_running = self.epochs.is_running && placement.generation == self.generation;
+        (is_running && is_saved).then_some(placement)
     }
 
     /// Returns the color of requests: no client of this gateway has seen a later epoch.

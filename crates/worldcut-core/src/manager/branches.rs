@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use super::join_names;
+use crate::defect::{Defect, Defects};
 use crate::ids::{Epoch, Generation, NodeId, ShardId};
 use crate::inventory::{Inventory, Relation};
 use crate::lineage::HistoryId;
@@ -72,6 +73,7 @@ pub struct Branches<'a> {
     inventories: BTreeMap<NodeId, &'a Inventory>,
     /// The branches that no other accounts for. There is at least one.
     pub branches: Vec<Branch>,
+    defects: Defects,
 }
 
 impl<'a> Branches<'a> {
@@ -79,16 +81,23 @@ impl<'a> Branches<'a> {
     pub fn new(
         catalog: Branch,
         statuses: impl IntoIterator<Item = (NodeId, &'a StoreStatus)>,
+        defects: Defects,
     ) -> Self {
         let mut inventories = BTreeMap::new();
         let mut histories = BTreeMap::from([(catalog.get_id(), catalog.clone())]);
+        let statuses = Vec::from_iter(statuses);
+        let copies = statuses.iter().filter_map(|(_, status)| status.inventory.as_ref());
+        let placements = copies.filter_map(|it| it.catalog_copy.placement.as_deref());
+        let newest_placement = placements.fold(&catalog.placement, |newest, placement| {
+            std::cmp::max_by_key(newest, placement, |it| (it.first_epoch, it.version))
+        });
         for (store, status) in statuses {
             let Some(inventory) = status.inventory.as_deref() else { continue };
             let copy = &inventory.catalog_copy;
             let placement = match &copy.placement {
                 Some(placement) => Placement::clone(placement),
                 None if status.newest_known.1 == 0 => continue,
-                None => guess_placement(&catalog.placement, status.newest_known.1),
+                None => guess_placement(newest_placement, status.newest_known.1),
             };
             let mut branch = Branch::new(placement, status.newest_known);
             (branch.pins, branch.stores) = (copy.pins.clone(), vec![store]);
@@ -101,7 +110,7 @@ impl<'a> Branches<'a> {
         // An empty catalog is no alternative to what a store has.
         let is_empty = |it: &Branch| it.generation == 0 && !inventories.is_empty();
         histories.retain(|_, branch| !is_empty(branch));
-        let mut result = Self { inventories, branches: Vec::new() };
+        let mut result = Self { inventories, branches: Vec::new(), defects };
         for (id, branch) in &histories {
             let is_successor = |other: &&Branch| {
                 other.get_id() != *id && other.placement.lineage.find_history(*id).is_some()
@@ -129,7 +138,8 @@ impl<'a> Branches<'a> {
         let candidates = BTreeSet::from_iter(epochs.flatten().copied());
         let mut candidates = candidates.range(first..first + MAX_UNHEARD_EPOCHS).copied();
         // Without the last generation's placement, an epoch may be one that a rollback abandoned.
-        let is_last_generation = branch.placement.generation == branch.generation;
+        let is_last_generation = branch.placement.generation == branch.generation
+            && !self.defects.contains(Defect::RecoverRecordedSnapshot);
         let is_whole = |epoch: &Epoch| self.list_missing_shards(branch, *epoch).next().is_none();
         candidates.rfind(is_whole).filter(|_| is_last_generation).unwrap_or(branch.snapshot)
     }
@@ -159,7 +169,7 @@ impl<'a> Branches<'a> {
                 missing.extend(silent);
             }
         }
-        if missing.is_empty() {
+        if missing.is_empty() || self.defects.contains(Defect::RecoverWithoutProof) {
             return Ok(branch);
         }
         Err(format!(
@@ -199,9 +209,10 @@ impl<'a> Branches<'a> {
     }
 }
 
-/// Returns a stand-in for the placement that a store of format 1 did not save. Any other is newer.
-fn guess_placement(catalog: &Placement, complete: Epoch) -> Placement {
-    let mut placement = Placement { generation: 0, version: 0, base: 0, ..catalog.clone() };
+/// Returns a stand-in for a store's placement, which is damaged or absent, as in format 1. Any other
+/// is newer.
+fn guess_placement(newest: &Placement, complete: Epoch) -> Placement {
+    let mut placement = Placement { generation: 0, version: 0, base: 0, ..newest.clone() };
     placement.lineage.truncate_after(complete);
     placement
 }

@@ -5,8 +5,10 @@ use rand_pcg::Pcg64Mcg;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::catalog::Catalog;
+use super::leader::View;
 use crate::codec;
-use crate::ids::Incarnation;
+use crate::defect::{Defect, Defects};
+use crate::ids::{Incarnation, NodeId};
 use crate::lineage::{Cause, History, HistoryId, Lineage};
 use crate::placement::Placement;
 
@@ -15,6 +17,7 @@ use crate::placement::Placement;
 pub struct Author {
     pub incarnation: Incarnation,
     pub term: u64,
+    pub defects: Defects,
 }
 
 impl Author {
@@ -47,7 +50,31 @@ impl Author {
     /// lost, but a history skips more epochs than its ancestors had terms, so this exceeds the term
     /// of every saved connection.
     pub fn get_connection_term(self, lineage: &Lineage) -> u64 {
+        if self.defects.contains(Defect::ReuseConnectionTerms) {
+            return self.term;
+        }
         let history = lineage.get_current();
         history.first_epoch + self.term.saturating_sub(history.first_term)
     }
+}
+
+/// Returns whether a recovery from the stores would find the current generation.
+///
+/// Until then the generation does not run. Otherwise that recovery could miss its snapshots, or
+/// continue an epoch that it abandoned, with actions that were reported as lost. A recovery hears
+/// all holders but one of every shard, so the quorum of any one shard is enough.
+///
+/// While too few stores can write, nothing becomes durable, and the world runs once those have it.
+pub fn is_generation_recorded(View { placement, health, author, .. }: View) -> bool {
+    let generation = Some((placement.lineage.get_current().id, placement.generation));
+    let has_synced = |store: &NodeId| {
+        health.stores.get(store).is_some_and(|record| record.status.synced_generation == generation)
+    };
+    let mut groups = placement.topology.map.list_shards().map(|shard| placement.get_group(shard));
+    groups.any(|group| group.list_holders().filter(has_synced).count() >= group.get_quorum())
+        || author.defects.contains(Defect::RunUnrecordedGeneration)
+        || health.clock > health.timeout
+            && health.stores.iter().all(|(store, record)| {
+                has_synced(store) || !health.is_up(*store) || record.status.disk_error.is_some()
+            })
 }

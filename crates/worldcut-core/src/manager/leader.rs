@@ -11,7 +11,7 @@ use super::consensus::Replica;
 use super::groups::GroupMaintenance;
 use super::handoff::Handoffs;
 use super::health::Health;
-use super::histories::Author;
+use super::histories::{Author, is_generation_recorded};
 use super::identity::Identity;
 use super::probation::{Probations, is_on_slow_machine};
 use super::queries::Queries;
@@ -22,6 +22,7 @@ use super::splitter::{self, Splitter};
 use super::standbys::Standbys;
 use super::tickets::Tickets;
 use super::{Event, ManagerOptions, reconstruction, status};
+use crate::defect::Defect;
 use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::inventory::Relation;
 use crate::node::{Effects, NodeConfig, Time};
@@ -74,6 +75,8 @@ pub struct Observations {
     pub staleness: Option<(String, Duration)>,
     /// A store has proved a fork, and the catalog has not recorded that yet.
     pub has_found_fork: bool,
+    /// Since this value of [`Health::clock`], stores have been asked for their inventories.
+    pub survey_start: Duration,
 }
 
 impl Observations {
@@ -88,6 +91,14 @@ impl Observations {
             unix_time_ms: self.unix_time_ms,
             author: self.author,
         })
+    }
+
+    /// Lets the generation run once the stores have recorded it.
+    fn check_generation_record(&mut self, catalog: &Catalog) {
+        let view = self.get_view(catalog).filter(|view| !view.rounds.is_running);
+        if view.is_some_and(is_generation_recorded) {
+            self.rounds.iter_mut().for_each(Rounds::set_recorded);
+        }
     }
 
     pub fn get_topology(&self) -> &Arc<Topology> {
@@ -149,7 +160,11 @@ impl Leader {
             );
         }
         let unix_time_ms = options.unix_time_ms;
-        let author = Author { incarnation: config.incarnation, term: replica.get_term() };
+        let author = Author {
+            incarnation: config.incarnation,
+            term: replica.get_term(),
+            defects: config.defects,
+        };
         Self {
             term: replica.get_term(),
             identity: Identity::default(),
@@ -163,6 +178,7 @@ impl Leader {
                 unix_time_ms,
                 staleness: None,
                 has_found_fork: false,
+                survey_start: Duration::ZERO,
             },
             applied_index: 0,
             requested_epoch: 0,
@@ -205,6 +221,7 @@ impl Leader {
                 let version = status.placement_version;
                 self.check_store(from, &status, catalog);
                 self.observed.health.record_store(from, *status);
+                self.observed.check_generation_record(catalog);
                 version
             }
             (Role::Store, Message::StoreReport(report)) => {
@@ -280,9 +297,13 @@ impl Leader {
         );
         if relation != Some(Relation::Diverged) {
             self.check_staleness(store, status.placement_version, status.newest_known, catalog);
-        } else if !catalog.is_recovered && !self.observed.has_found_fork {
+        } else if !catalog.is_recovered
+            && !self.observed.has_found_fork
+            && !self.observed.config.defects.contains(Defect::IgnoreFork)
+        {
             tracing::error!("{store} has snapshot {complete}, which this history does not know");
             (self.observed.has_found_fork, self.next_review_time) = (true, Time::ZERO);
+            self.observed.survey_start = self.observed.health.clock;
         }
     }
 
@@ -296,7 +317,10 @@ impl Leader {
     ) {
         let known =
             (catalog.get_placement_version(), catalog.get_generation(), catalog.highest_epoch);
-        let is_ahead = version > known.0 || generation > known.1 || complete > known.2;
+        // The lineage accounts for the snapshots of earlier histories, which a recovery may not count.
+        let history = catalog.placement.as_ref().map(|it| it.lineage.get_current());
+        let is_own = history.is_none_or(|history| complete >= history.first_epoch);
+        let is_ahead = version > known.0 || generation > known.1 || is_own && complete > known.2;
         if is_ahead && self.observed.is_authoritative(catalog) {
             let reason = format!(
                 "{node} knows placement {version}, generation {generation} and snapshot \
@@ -387,7 +411,8 @@ impl Leader {
             }
             AdminRequest::FinishRecovery(choice) if replica.catalog.is_recovered => {
                 let branches = reconstruction::collect_branches(observed, &replica.catalog);
-                let is_surveyed = observed.health.clock > observed.health.timeout;
+                let is_surveyed =
+                    observed.health.clock > observed.survey_start + observed.health.timeout;
                 match branches.find_chosen(choice.history) {
                     Err(reason) if is_surveyed => return Some(AdminReply::Failed(reason)),
                     Err(_) => {}

@@ -9,6 +9,7 @@ use super::failover::{Targets, assign_lost_shards};
 use super::join_names;
 use super::leader::Observations;
 use super::recovery::{Obstacle, build_initial_placement, list_live_servers, start_generation};
+use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::lineage::Cause;
 use crate::placement::Placement;
@@ -34,7 +35,8 @@ pub fn check_recovery(
     choice: Option<RecoveryChoice>,
 ) -> Result<(), String> {
     let empty = Branch::new(build_empty_placement(topology, settings), (0, 0));
-    let branches = Branches::new(empty, statuses.iter().map(|(store, status)| (*store, status)));
+    let statuses = statuses.iter().map(|(store, status)| (*store, status));
+    let branches = Branches::new(empty, statuses, Defects::default());
     select_branch(&branches, choice, false).map(drop)
 }
 
@@ -51,6 +53,7 @@ pub fn collect_branches<'a>(observed: &'a Observations, catalog: &Catalog) -> Br
     Branches::new(
         Branch::new(placement, (catalog.get_generation(), catalog.newest.id)),
         stores.map(|(store, record)| (*store, &record.status)),
+        config.defects,
     )
 }
 
@@ -85,7 +88,7 @@ pub fn plan_generation(
     };
     let missing = Vec::from_iter(topology.nodes.keys().filter(|node| !has_reported(**node)));
     let waiting = Obstacle::Waiting(format!("waiting for {}", join_names(&missing)));
-    if !missing.is_empty() && health.clock < 2 * health.timeout {
+    if !missing.is_empty() && health.clock < observed.survey_start + 2 * health.timeout {
         return Err(waiting);
     }
     let branches = collect_branches(observed, catalog);

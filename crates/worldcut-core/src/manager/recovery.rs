@@ -16,6 +16,7 @@ use super::leader::{Observations, View};
 use super::links::Link;
 use super::quarantine::Quarantine;
 use super::{ManagerOptions, groups, join_names, reconstruction};
+use crate::defect::Defect;
 use crate::ids::{NodeId, Role, ShardId};
 use crate::lineage::{Cause, HistoryId, Lineage};
 use crate::node::Effects;
@@ -73,6 +74,12 @@ pub struct Roster {
 impl Roster {
     fn contains(&self, server: NodeId) -> bool {
         self.survivors.contains_key(&server) || self.newcomers.contains(&server)
+    }
+
+    /// Returns whether a survivor shows that the catalog is the newest. One without shards does not:
+    /// a leader with an old catalog may have admitted it.
+    fn has_surviving_owner(&self, view: View) -> bool {
+        self.survivors.keys().any(|server| view.rounds.is_essential(*server))
     }
 
     pub fn list_members(&self, health: &Health, joined_version: u64) -> BTreeMap<NodeId, Member> {
@@ -301,7 +308,11 @@ fn plan_rollback(
     let is_cold_start = roster.survivors.is_empty();
     // A leader that began the history knows all of it. Otherwise its catalog may be from old disks.
     let history = view.placement.lineage.get_current();
-    if is_cold_start && placement.base != 0 && history.first_term != view.author.term {
+    if !roster.has_surviving_owner(view)
+        && placement.base != 0
+        && history.first_term != view.author.term
+        && !view.author.defects.contains(Defect::SkipColdStartHistory)
+    {
         begin_next_history(view, &mut placement, Cause::ColdStart);
     }
     let cause = match &fault {
@@ -367,6 +378,12 @@ fn check_readiness(view: View, roster: &Roster) -> Result<(), Obstacle> {
     if roster.survivors.is_empty() || health.stores.is_empty() {
         check_stores_heard(view.placement, health).map_err(escalate)?;
     }
+    // Any store may know of a newer snapshot, which would become a fork once the world has resumed.
+    let stores = view.placement.topology.list_nodes(Role::Store);
+    let unheard = Vec::from_iter(stores.filter(|store| !health.stores.contains_key(store)));
+    if !roster.has_surviving_owner(view) && !unheard.is_empty() && health.clock <= health.timeout {
+        return Err(Obstacle::Waiting(format!("waiting for {}", join_names(unheard))));
+    }
     if !roster.survivors.is_empty() {
         return Ok(());
     }
@@ -374,12 +391,6 @@ fn check_readiness(view: View, roster: &Roster) -> Result<(), Obstacle> {
     else {
         return Err(escalate("no server is up".into()));
     };
-    // Any store may know of a newer snapshot, which would become a fork once the world has resumed.
-    let stores = view.placement.topology.list_nodes(Role::Store);
-    let unheard = Vec::from_iter(stores.filter(|store| !health.stores.contains_key(store)));
-    if !unheard.is_empty() && health.clock <= health.timeout {
-        return Err(Obstacle::Waiting(format!("waiting for {}", join_names(unheard))));
-    }
     // Servers start at different times, and the first few may not have the memory for every shard.
     let owners = view.rounds.get_owners(view.catalog.newest.id + 1);
     let missing: Vec<_> = owners.iter().filter(|owner| !roster.contains(**owner)).collect();

@@ -38,6 +38,8 @@ pub struct Rounds {
     pub is_running: bool,
     pub is_idle: bool,
     is_halted: bool,
+    /// See [`super::histories::is_generation_recorded`].
+    is_recorded: bool,
     /// No earlier leader has announced a cut above `cut`. After a takeover this holds only once
     /// this leader has cut: its predecessor's last announcement may have reached gateways alone.
     pub is_cut_known: bool,
@@ -80,6 +82,7 @@ impl Rounds {
             is_running: start >= placement.first_epoch,
             is_idle: false,
             is_halted: catalog.get_halting_fault().is_some(),
+            is_recorded: false,
             is_cut_known: !is_inherited,
             last_cut_time: None,
             pacer: Pacer::default(),
@@ -205,9 +208,18 @@ impl Rounds {
         self.has_changes |= status.has_changes;
         if status.is_loaded {
             self.unloaded.remove(&server);
-            let has_base = self.placement.base != 0;
-            self.is_running |= has_base && !self.is_halted && self.unloaded.is_empty();
+            self.start_if_ready();
         }
+    }
+
+    pub fn set_recorded(&mut self) {
+        self.is_recorded = true;
+        self.start_if_ready();
+    }
+
+    fn start_if_ready(&mut self) {
+        let may_run = self.placement.base != 0 && self.is_recorded && !self.is_halted;
+        self.is_running |= may_run && self.unloaded.is_empty();
     }
 
     /// Takes the totals that the leader of `term` has to send, with their receivers.

@@ -235,6 +235,8 @@ pub struct StoreStatus {
     /// The highest `(generation, complete)` that the store has seen, even before a restart.
     /// If the catalog is behind it, the managers have lost state and the cluster blocks.
     pub newest_known: (Generation, Epoch),
+    /// The generation of the placement on the store's disk.
+    pub synced_generation: Option<(HistoryId, Generation)>,
     /// Present unless the directive is of the store's history.
     pub inventory: Option<Box<Inventory>>,
     /// The indices of the groups for which the store holds every pinned snapshot and a recent

@@ -70,6 +70,10 @@ impl CatalogFile {
         self.synced_generation == get_generation(&self.copy)
     }
 
+    pub fn get_synced_generation(&self) -> GenerationKey {
+        self.synced_generation
+    }
+
     /// Adopts `placement`, unless it is an older one of the same history.
     pub fn follow_placement(&mut self, placement: &Arc<Placement>) {
         let copy = CatalogCopy { pins: placement.get_pins(), placement: Some(placement.clone()) };
@@ -99,10 +103,13 @@ impl CatalogFile {
     }
 
     /// `result` has the new size of the file. The log's own writes report a failing disk.
-    pub fn handle_write(&mut self, result: io::Result<u64>) {
+    pub fn handle_write(&mut self, result: io::Result<u64>, effects: &mut Effects<StoreEvent>) {
         let generation = self.writing_generation.take().flatten();
         match result {
-            Ok(byte_count) => (self.byte_count, self.synced_generation) = (byte_count, generation),
+            Ok(byte_count) => {
+                (self.byte_count, self.synced_generation) = (byte_count, generation);
+                self.poll(effects);
+            }
             Err(error) => {
                 tracing::debug!(%error, "cannot write the copy of the catalog");
                 self.is_dirty = true;

@@ -599,6 +599,7 @@ impl Store {
             incarnation: self.config.incarnation,
             placement_version: self.placement.as_ref().map_or(0, |placement| placement.version),
             newest_known: (self.watermark.generation, self.watermark.complete),
+            synced_generation: self.catalog.get_synced_generation(),
             inventory: self.get_directive().is_none().then(|| self.build_inventory()),
             disk_bytes: self.files.get_disk_bytes() + self.catalog.byte_count,
             whole_groups,
@@ -658,7 +659,10 @@ impl Node for Store {
                 self.scrubber.handle_step(now, step, &mut self.index);
             }
             Event::Rechecked(blocks) => self.scrubber.handle_recheck(now, &blocks, &mut self.index),
-            Event::CatalogWritten(result) => self.catalog.handle_write(result),
+            Event::CatalogWritten(result) => {
+                self.is_status_due |= result.is_ok() && !self.catalog.is_generation_synced();
+                self.catalog.handle_write(result, effects);
+            }
             Event::Finished => {}
         }
     }

@@ -12,7 +12,7 @@ use super::{Executor, Invocation};
 use crate::api::{Context, Error, MAX_RESULT_BYTES, Origin, Result, Sender, Zone, check_size};
 use crate::codec::{self, Slice};
 use crate::defect::Defect;
-use crate::ids::{Generation, NodeId, ShardId};
+use crate::ids::{Epoch, Generation, NodeId, ShardId};
 use crate::lineage::Continuity;
 use crate::protocol::session::{ConnectionId, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, Principal};
 use crate::protocol::session::{Refusal, RequestKind, Resume, SessionEvent, SessionRequest};
@@ -120,7 +120,11 @@ impl Context<'_> {
         request: &RequestKind,
     ) -> Result<Option<(Sender, Origin)>> {
         let current: Option<ConnectionRow> = self.decode_row(CONNECTION_KEY)?;
-        let is_replaced = current.is_some_and(|current| current.id > caller.connection);
+        // The connections of two sibling histories have no order.
+        let is_replaced = current.is_some_and(|current| {
+            current.id > caller.connection
+                && !self.executor.lineage.has_fork_after(current.generation)
+        });
         let is_attach = matches!(request, RequestKind::Attach { .. });
         if is_replaced && !(is_attach && self.executor.defects.contains(Defect::AcceptStaleHello)) {
             self.answer_caller(caller, EventKind::Refused(Refusal::Replaced));
@@ -166,7 +170,10 @@ impl Context<'_> {
         let history = Some(lineage.get_current().id);
         let restored = match hello.resume.map(|resume| resume.check_continuity(lineage)) {
             None | Some(Continuity::Intact) => None,
-            Some(Continuity::Restored(snapshot)) => Some(snapshot),
+            Some(_) if self.executor.defects.contains(Defect::CompareRestoresByNumber) => {
+                lineage.find_last_restore().map(|restore| restore.base.epoch)
+            }
+            Some(Continuity::Restored(snapshot)) => Some(self.limit_restored(snapshot, &hello)?),
             Some(Continuity::Unknown) => return Ok(EventKind::Refused(Refusal::SessionExpired)),
         };
         let first_generation = lineage.find_last_restore().map_or(0, |it| it.first_generation);
@@ -244,6 +251,16 @@ impl Context<'_> {
             },
             restored,
         })
+    }
+
+    /// Lowers `restored` to the end of the client's history, unless the world has all that the client
+    /// acknowledges. After a cold start from old disks, the client may have seen later snapshots.
+    fn limit_restored(&self, restored: Epoch, hello: &Hello) -> Result<Epoch> {
+        let Some(resume) = hello.resume.filter(|_| hello.ack_seq > 0) else { return Ok(restored) };
+        let has_all = (self.list_sessions()?.iter())
+            .any(|(_, it)| it.created == resume.created && it.next_seq > hello.ack_seq);
+        let end = resume.history.and_then(|id| self.executor.lineage.find_history(id)?.end);
+        Ok(end.filter(|_| !has_all).map_or(restored, |(_, epoch)| epoch.min(restored)))
     }
 
     /// Marks action `seq` as started if it is the next one, and returns where its result goes.

@@ -4,20 +4,52 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use worldcut_core::ids::{Epoch, Generation};
+use worldcut_core::lineage::{Cause, History};
 use worldcut_core::placement::Placement;
 
 use super::{Check, Snapshot, Violation, ensure};
 
-#[derive(Default)]
+/// The branch of the world that the cluster follows.
+#[derive(Clone, Default)]
 pub(crate) struct Catalog {
     placements: BTreeMap<u64, Arc<Placement>>,
     /// The first placement of each generation, by its first epoch.
     generations: BTreeMap<Epoch, Arc<Placement>>,
     snapshots: BTreeMap<Epoch, Snapshot>,
     newest_cut: Epoch,
+    /// The epochs that a recovery adopted although they never completed on this branch.
+    recovered_cuts: BTreeSet<Epoch>,
+    /// Their contents, and the snapshots of other branches.
+    other_snapshots: BTreeMap<Epoch, Snapshot>,
+    /// The snapshot of another cluster from which this one starts, or 0.
+    origin: Epoch,
+    recovery_count: u64,
 }
 
 impl Catalog {
+    pub fn from_origin(origin: Epoch) -> Self {
+        Self { origin, ..Self::default() }
+    }
+
+    /// Continues from `branch`, as if nothing had happened since.
+    pub(super) fn switch_branch(&mut self, branch: Self) {
+        let old = std::mem::replace(self, branch);
+        self.other_snapshots = old.other_snapshots;
+        self.other_snapshots.extend(old.snapshots);
+    }
+
+    pub fn get_recovery_count(&self) -> u64 {
+        self.recovery_count
+    }
+
+    pub fn count_rollbacks(&self) -> u64 {
+        self.generations.len().saturating_sub(1) as u64
+    }
+
+    pub fn count_histories(&self) -> u64 {
+        self.get_placement().map_or(0, |it| it.lineage.list_histories().len() as u64 - 1)
+    }
+
     pub fn get_placement(&self) -> Option<&Arc<Placement>> {
         self.placements.values().next_back()
     }
@@ -27,7 +59,24 @@ impl Catalog {
     }
 
     pub fn get_snapshot(&self, epoch: Epoch) -> Option<&Snapshot> {
-        self.snapshots.get(&epoch)
+        self.snapshots.get(&epoch).or(self.other_snapshots.get(&epoch))
+    }
+
+    /// Returns whether `epoch` has completed on this branch, or a recovery has adopted it.
+    pub(super) fn is_known(&self, epoch: Epoch) -> bool {
+        self.snapshots.contains_key(&epoch) || self.is_recovered_cut(epoch)
+    }
+
+    pub(super) fn is_recovered_cut(&self, epoch: Epoch) -> bool {
+        self.recovered_cuts.contains(&epoch)
+    }
+
+    /// Returns the newest snapshot of `generation`, or its base.
+    pub(super) fn find_head(&self, generation: Generation) -> Option<&Snapshot> {
+        let placement = self.generations.values().rfind(|it| it.generation == generation)?;
+        let own =
+            self.list_snapshots(placement.first_epoch).rfind(|it| it.generation == generation);
+        own.or(self.get_snapshot(placement.base))
     }
 
     /// Returns the complete snapshots from `epoch` on, oldest first.
@@ -46,7 +95,9 @@ impl Catalog {
     /// Returns the snapshots that stores must keep.
     pub fn list_kept_epochs(&self) -> BTreeSet<Epoch> {
         let pinned = self.get_placement().into_iter().flat_map(|placement| &placement.pinned);
-        pinned.chain(self.snapshots.keys().next_back()).copied().collect()
+        let base = self.get_placement().map_or(0, |placement| placement.base);
+        let newest = self.snapshots.keys().next_back().map(|epoch| base.max(*epoch));
+        pinned.copied().chain(newest).collect()
     }
 
     /// Returns the number of handoffs that finished without a rollback.
@@ -71,22 +122,65 @@ impl Catalog {
         Ok(false)
     }
 
+    /// Lists the histories of `placement` that began since the earlier placements, newest first.
+    fn list_new_histories<'a>(
+        &self,
+        placement: &'a Placement,
+    ) -> impl Iterator<Item = &'a History> {
+        let is_new = |history: &&History| {
+            let mut earlier = self.generations.values();
+            earlier.len() > 0 && earlier.all(|it| it.lineage.find_history(history.id).is_none())
+        };
+        placement.lineage.list_histories().iter().rev().take_while(is_new)
+    }
+
+    /// Returns the history of a recovery, if `placement` is the first that shows it.
+    pub(super) fn find_new_recovery<'a>(&self, placement: &'a Placement) -> Option<&'a History> {
+        self.list_new_histories(placement)
+            .find(|it| matches!(it.cause, Cause::Recovery | Cause::Fork))
+    }
+
+    /// Checks that the recovery that began `history` lost no complete snapshot without consent.
+    pub(super) fn add_recovery(
+        &mut self,
+        placement: &Placement,
+        history: &History,
+    ) -> Result<(), Violation> {
+        self.recovery_count += 1;
+        let base = history.base.epoch;
+        let expected = if history.cause == Cause::Fork { 0 } else { self.get_newest_epoch() };
+        // A restore that had not completed may or may not take effect.
+        let is_restore = |it: &History| {
+            it.cause.is_revoking() && it.id != history.id && it.first_epoch > expected
+        };
+        let mut restores = placement.lineage.list_histories().iter().filter(|it| is_restore(it));
+        ensure!(
+            base >= expected || restores.any(|restore| restore.base.epoch == base),
+            Catalog,
+            "a recovery continues snapshot {base}, although snapshot {expected} was complete"
+        );
+        // It may reuse the numbers of generations that no surviving node knows, and that never ran.
+        self.placements.retain(|version, _| *version < placement.version);
+        self.generations.retain(|epoch, _| *epoch < placement.first_epoch);
+        self.other_snapshots.append(&mut self.snapshots.split_off(&placement.first_epoch));
+        self.newest_cut = self.newest_cut.min(placement.first_epoch);
+        Ok(())
+    }
+
     /// Returns whether `placement` starts a generation.
     pub(super) fn add_placement(&mut self, placement: &Arc<Placement>) -> Result<bool, Violation> {
         let Placement { generation, base, first_epoch, .. } = **placement;
-        let restore = placement.lineage.find_last_restore();
-        let is_new_generation = generation > self.get_generation();
+        let is_new_generation =
+            generation > self.get_generation() || self.find_new_recovery(placement).is_some();
+        let chosen = self.list_new_histories(placement).find(|it| it.cause != Cause::ColdStart);
+        let expected_base = match chosen {
+            Some(history) => history.base.epoch,
+            None => self.find_head(self.get_generation()).map_or(0, |head| head.epoch),
+        };
         self.placements.insert(placement.version, Arc::clone(placement));
         if !is_new_generation {
             return Ok(false);
         }
-        let newest = self.snapshots.values().next_back();
-        let expected_base = match (restore, newest) {
-            (Some(restore), Some(newest)) if restore.first_generation > newest.generation => {
-                restore.base.epoch
-            }
-            _ => self.get_newest_epoch(),
-        };
         ensure!(
             base == expected_base,
             Catalog,
@@ -107,16 +201,27 @@ impl Catalog {
             Check::Catalog.fail(format!("snapshot {epoch} belongs to no generation"))
         })?;
         let Placement { generation, base, first_epoch, .. } = **placement;
+        let previous = self.snapshots.range(first_epoch..epoch).next_back();
+        Ok((
+            generation,
+            previous.map_or(if base == 0 { self.origin } else { base }, |(epoch, _)| *epoch),
+        ))
+    }
+
+    /// Adds an epoch that never completed.
+    pub(super) fn add_recovered_cut(&mut self, snapshot: Snapshot) {
+        self.recovered_cuts.insert(snapshot.epoch);
+        self.other_snapshots.insert(snapshot.epoch, snapshot);
+    }
+
+    pub(super) fn add_snapshot(&mut self, snapshot: Snapshot) -> Result<(), Violation> {
+        let Snapshot { epoch, generation, .. } = snapshot;
         ensure!(
             generation == self.get_generation() || epoch < self.get_newest_epoch(),
             Catalog,
             "snapshot {epoch} of generation {generation} completed after a rollback"
         );
-        let previous = self.snapshots.range(first_epoch..epoch).next_back();
-        Ok((generation, previous.map_or(base, |(epoch, _)| *epoch)))
-    }
-
-    pub(super) fn add_snapshot(&mut self, snapshot: Snapshot) {
-        self.snapshots.insert(snapshot.epoch, snapshot);
+        self.snapshots.insert(epoch, snapshot);
+        Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! P6: no rollback without a cause.
 //!
-//! The causes are a restore, a server that stopped, and pauses or outages of servers that add up
+//! The causes are an operator, a server that stopped, and pauses or outages of servers that add up
 //! to half the failure timeout. A cause lasts until the cluster has proved that it recovered, by
 //! completing a snapshot that it cut a whole timeout after the last repair.
 
@@ -8,9 +8,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use worldcut_core::ids::{Epoch, Generation, NodeId, Role};
+use worldcut_core::lineage::Cause;
 use worldcut_core::node::Time;
 use worldcut_core::placement::Placement;
-use worldcut_core::protocol::admin::{AdminRequest, RollbackInfo};
+use worldcut_core::protocol::admin::RollbackInfo;
 use worldcut_core::protocol::control::Directive;
 use worldcut_core::settings::FailureSettings;
 
@@ -28,6 +29,9 @@ pub(crate) struct Causes {
     /// The snapshot whose completion proves the recovery.
     proving_epoch: Option<Epoch>,
     unused_restore_count: u32,
+    is_recovery_expected: bool,
+    /// An operator has agreed to lose durable actions.
+    has_choice: bool,
     unexplained: BTreeSet<Generation>,
 }
 
@@ -44,6 +48,8 @@ impl Causes {
             repair_time: Time::ZERO,
             proving_epoch: None,
             unused_restore_count: 0,
+            is_recovery_expected: false,
+            has_choice: false,
             unexplained: BTreeSet::new(),
         }
     }
@@ -60,9 +66,16 @@ impl Causes {
         (self.repair_time, self.proving_epoch) = (self.repair_time.max(end_time), None);
     }
 
-    pub fn record_request(&mut self, request: &AdminRequest) {
-        self.unused_restore_count +=
-            u32::from(matches!(request, AdminRequest::RestoreSnapshot { .. }));
+    pub fn record_restore(&mut self) {
+        self.unused_restore_count += 1;
+    }
+
+    pub fn record_choice(&mut self) {
+        self.has_choice = true;
+    }
+
+    pub fn record_recovery(&mut self) {
+        self.is_recovery_expected = true;
     }
 
     pub(super) fn observe_directive(&mut self, directive: &Directive, now: Time) {
@@ -76,8 +89,14 @@ impl Causes {
 
     pub(super) fn record_generation(&mut self, placement: &Placement) -> Result<(), Violation> {
         let generation = placement.generation;
-        if placement.lineage.find_last_restore().is_some_and(|it| it.first_generation == generation)
-        {
+        let history = placement.lineage.get_current();
+        let cause = (history.first_generation == generation).then_some(history.cause);
+        if matches!(cause, Some(Cause::Recovery | Cause::Fork)) {
+            let is_recovery = std::mem::take(&mut self.is_recovery_expected);
+            let is_expected = std::mem::take(&mut self.has_choice)
+                || is_recovery && cause == Some(Cause::Recovery);
+            ensure!(is_expected, RollbackCause, "no operator asked for generation {generation}");
+        } else if cause == Some(Cause::Restore) {
             let has_request = self.unused_restore_count > 0;
             ensure!(has_request, RollbackCause, "generation {generation} repeats a restore");
             self.unused_restore_count -= 1;

@@ -168,6 +168,12 @@ impl DiskIndex {
         has_chain
     }
 
+    /// Returns the blocks that lead to `vertex` from an empty shard.
+    pub fn read_chain(&self, vertex: Vertex) -> Option<Vec<Block>> {
+        let (_, blocks) = self.find_path(vertex, &|_| false, &mut BTreeSet::new())?;
+        Some(blocks.into_iter().cloned().collect())
+    }
+
     /// Brings `image` from `image_epoch` to `vertex`. Returns false if there is no path.
     pub fn advance_image(
         &self,

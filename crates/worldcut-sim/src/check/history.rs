@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use worldcut_client::{ActionResult, ErrorCode, Event, Outcome};
+use worldcut_client::{ActionResult, ErrorCode, Event, Outcome, ProtocolError};
 use worldcut_core::ids::{Epoch, Generation, ItemId, NodeId, ObjectId};
 
 use super::catalog::Catalog;
@@ -46,6 +46,10 @@ pub(crate) struct History {
     observations: Vec<Observation>,
     /// The actions that were revoked by the `sync` that is being processed.
     revoked: Vec<ActionIndex>,
+    /// The durable actions that each player believes to be in the world, with their epochs.
+    confirmed: Vec<Vec<(ActionIndex, Epoch)>>,
+    /// The cluster has left a branch of the world, and so cannot answer for every session.
+    has_forked: bool,
     /// The action whose result first showed each id.
     issued_ids: BTreeMap<game::NewId, ActionIndex>,
     /// The outcome of each action that has one.
@@ -62,6 +66,8 @@ impl History {
             generations: vec![0; player_count],
             observations: Vec::new(),
             revoked: Vec::new(),
+            confirmed: vec![Vec::new(); player_count],
+            has_forked: false,
             issued_ids: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             chests: Vec::new(),
@@ -86,6 +92,61 @@ impl History {
         action.sent = Some((origin, self.generations[action.player], self.order));
     }
 
+    /// What a client was told of an unsaved action holds only on the branch that told it.
+    pub(super) fn record_fork(&mut self) {
+        self.has_forked = true;
+        self.observations.clear();
+        for action in &mut self.actions {
+            (action.saved_epoch, action.is_void) = (None, false);
+        }
+    }
+
+    /// A session that finds a durable action missing starts afresh, as if it had expired.
+    pub fn check_protocol_error(
+        &mut self,
+        player: usize,
+        error: &ProtocolError,
+    ) -> Result<(), Violation> {
+        let is_expiry = matches!(error, ProtocolError::DurableActionLost { .. });
+        ensure!(is_expiry && self.has_forked, ClientProtocol, "player {player}: {error}");
+        self.confirmed[player].clear();
+        Ok(())
+    }
+
+    /// Compares what a `sync` leaves `player` believing with `world`.
+    fn check_sync(
+        &mut self,
+        player: usize,
+        restored: Option<Epoch>,
+        world: &Snapshot,
+        catalog: &Catalog,
+    ) -> Result<(), Violation> {
+        let is_revoked = |(_, epoch): &mut (_, Epoch)| restored.is_some_and(|last| *epoch > last);
+        let revoked = self.confirmed[player].extract_if(.., is_revoked).map(|(action, _)| action);
+        // An action that was under way in the restored snapshot loses its result, and finishes again.
+        let base = restored.and_then(|epoch| catalog.get_snapshot(epoch));
+        let is_under_way = |action| {
+            base.is_some_and(|it| it.has_started(action) && it.get_effect(action).is_none())
+        };
+        self.revoked.extend(revoked.filter(|action| !is_under_way(*action)));
+        let epoch = world.epoch;
+        for action in self.revoked.drain(..) {
+            ensure!(
+                !world.has_started(action),
+                LostAction,
+                "restored {restored:?} revokes action {action}, which is in snapshot {epoch}"
+            );
+        }
+        for &(action, _) in &self.confirmed[player] {
+            ensure!(
+                world.get_effect(action).is_some(),
+                DurableResult,
+                "snapshot {epoch} lacks durable action {action}, but restored is {restored:?}"
+            );
+        }
+        Ok(())
+    }
+
     /// `actions` maps the session's action ids to indices.
     pub(super) fn check_event(
         &mut self,
@@ -98,11 +159,10 @@ impl History {
         match event {
             Event::Synced { generation, restored } => {
                 self.generations[player] = generation;
-                let snapshot = restored.and_then(|epoch| catalog.get_snapshot(epoch));
-                for action in self.revoked.drain(..) {
-                    let is_absent = snapshot.is_some_and(|snapshot| !snapshot.has_started(action));
-                    ensure!(is_absent, LostAction, "revoked action {action} is in {restored:?}");
-                }
+                let world = catalog.find_head(generation).ok_or_else(|| {
+                    Check::ClientProtocol.fail(format!("generation {generation} has no snapshot"))
+                })?;
+                self.check_sync(player, restored, world, catalog)?;
             }
             Event::Provisional { id, result } => {
                 let (action, generation) = (actions[id as usize], self.generations[player]);
@@ -116,6 +176,9 @@ impl History {
             Event::Finished { id, outcome } => {
                 self.check_outcome(actions[id as usize], &outcome, catalog)?;
                 self.outcomes.insert(actions[id as usize], outcome);
+            }
+            Event::Error(error) if error.code == ErrorCode::SessionExpired && self.has_forked => {
+                self.confirmed[player].clear();
             }
             // Each player has one session, and this is its newest connection.
             Event::Error(error) => {
@@ -161,13 +224,15 @@ impl History {
                     snapshot.epoch
                 );
                 self.actions[index].is_void = effect.is_none();
+                self.confirmed[self.actions[index].player].extend(effect.map(|_| (index, epoch)));
             }
             Outcome::Lost => self.actions[index].is_void = true,
             Outcome::Revoked => self.revoked.push(index),
             Outcome::Unknown => ensure!(
-                catalog
-                    .get_placement()
-                    .is_some_and(|placement| placement.lineage.find_last_restore().is_some()),
+                self.has_forked
+                    || catalog
+                        .get_placement()
+                        .is_some_and(|placement| placement.lineage.find_last_restore().is_some()),
                 ClientProtocol,
                 "the outcome of action {index} is unknown, although nothing was restored"
             ),
@@ -196,14 +261,7 @@ impl History {
             self.actions[index].saved_epoch.get_or_insert(epoch);
             self.check_void_action(index)?;
         }
-        for (index, earlier) in parent.into_iter().flat_map(|parent| &parent.actions) {
-            let later = snapshot.actions.get(index);
-            ensure!(
-                later.is_some_and(|later| later.extends(earlier)),
-                DurableResult,
-                "action {index} was saved as {earlier:?}, but snapshot {epoch} has {later:?}"
-            );
-        }
+        check_descent(snapshot, parent)?;
         self.check_causality(snapshot)
     }
 
@@ -263,6 +321,22 @@ impl History {
         );
         Ok(())
     }
+}
+
+/// Checks that `snapshot` has every step that `parent` has.
+pub(super) fn check_descent(
+    snapshot: &Snapshot,
+    parent: Option<&Snapshot>,
+) -> Result<(), Violation> {
+    for (index, earlier) in parent.into_iter().flat_map(|parent| &parent.actions) {
+        let (epoch, later) = (snapshot.epoch, snapshot.actions.get(index));
+        ensure!(
+            later.is_some_and(|later| later.extends(earlier)),
+            DurableResult,
+            "action {index} was saved as {earlier:?}, but snapshot {epoch} has {later:?}"
+        );
+    }
+    Ok(())
 }
 
 /// Returns `None` if the action failed.

@@ -15,14 +15,16 @@ mod ticks;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+pub(crate) use catalog::Catalog;
 pub(crate) use history::Origin;
 pub use recount::{Location, Snapshot};
 use worldcut_client::Event as SessionEvent;
 use worldcut_core::archive::ShardImage;
-use worldcut_core::ids::{Epoch, NodeId, ShardId};
+use worldcut_core::ids::{Epoch, Generation, NodeId, ShardId};
+use worldcut_core::lineage::Cause;
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::Message;
-use worldcut_core::protocol::admin::AdminReply;
+use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
 use worldcut_core::protocol::control::StoreStatus;
 
 use crate::cluster::Cluster;
@@ -123,6 +125,23 @@ impl Checker {
         }
     }
 
+    pub fn record_request(&mut self, request: &AdminRequest) {
+        match request {
+            AdminRequest::RestoreSnapshot { .. } => self.causes.record_restore(),
+            AdminRequest::FinishRecovery(_) => self.causes.record_choice(),
+            _ => {}
+        }
+    }
+
+    /// Expects the cluster, which is off, to start again from `branch`.
+    pub fn switch_branch(&mut self, branch: Catalog) {
+        self.catalog.switch_branch(branch);
+        self.history.record_fork();
+        // An origin is a restore, and an old log may have one that had not been announced.
+        self.causes.record_restore();
+        self.ticks = Default::default();
+    }
+
     /// Checks a message at the moment that a node sends it.
     pub fn check_send(
         &mut self,
@@ -169,45 +188,94 @@ impl Checker {
         placement: &Arc<Placement>,
         cluster: &Cluster,
     ) -> Result<(), Violation> {
+        let recovery = self.catalog.find_new_recovery(placement);
+        let is_recovery = recovery.is_some();
+        if let Some(history) = recovery {
+            if history.cause == Cause::Fork {
+                self.history.record_fork();
+            }
+            self.check_recovered_cut(history.base.epoch, history.cause, cluster)?;
+            self.catalog.add_recovery(placement, history)?;
+            self.ticks = Default::default();
+        }
         if !self.catalog.check_version(placement)? {
             return Ok(());
         }
         tracing::info!(?placement, "new placement");
         for &epoch in placement.pinned.iter().chain([&placement.base]) {
-            if epoch <= placement.base {
+            if epoch <= placement.base && !is_recovery {
                 self.check_snapshot(epoch, cluster)?;
             }
         }
         if self.catalog.add_placement(placement)? {
             self.causes.record_generation(placement)?;
         }
-        placement.pinned.iter().try_for_each(|epoch| self.check_snapshot(*epoch, cluster))
+        placement.pinned.iter().try_for_each(|epoch| match is_recovery {
+            true => self.check_recovered_cut(*epoch, Cause::Fork, cluster),
+            false => self.check_snapshot(*epoch, cluster),
+        })
     }
 
     /// Checks a snapshot that a manager has declared complete, unless that was done before.
     fn check_snapshot(&mut self, epoch: Epoch, cluster: &Cluster) -> Result<(), Violation> {
-        if epoch == 0 || self.catalog.get_snapshot(epoch).is_some() {
+        if epoch == 0 || self.catalog.is_known(epoch) {
             return Ok(());
         }
         let (generation, parent) = self.catalog.find_lineage(epoch)?;
         self.replicas.read_disks(cluster);
-        for (shard, (image_epoch, image)) in (0..).map(ShardId).zip(&mut self.images) {
+        for shard in self.plan.get_map().list_shards() {
             self.replicas.check_quorum(shard, epoch, &cluster.topology)?;
+        }
+        let snapshot = self.read_snapshot(epoch, generation)?;
+        tracing::info!(epoch, generation, snapshot.in_flight_count, "a snapshot is complete");
+        self.history.check_snapshot(&snapshot, self.catalog.get_snapshot(parent))?;
+        self.catalog.add_snapshot(snapshot)
+    }
+
+    /// Checks an epoch that a recovery has adopted. It may have only one copy, so no action may be
+    /// reported as durable because of it. After a fork, it may be of any branch.
+    fn check_recovered_cut(
+        &mut self,
+        epoch: Epoch,
+        cause: Cause,
+        cluster: &Cluster,
+    ) -> Result<(), Violation> {
+        if self.catalog.is_known(epoch) {
+            return Ok(());
+        }
+        let (generation, parent) = self.catalog.find_lineage(epoch)?;
+        self.replicas.read_disks(cluster);
+        let snapshot = self.read_snapshot(epoch, generation)?;
+        let parent = self.catalog.get_snapshot(parent).filter(|_| cause != Cause::Fork);
+        history::check_descent(&snapshot, parent)?;
+        self.catalog.add_recovered_cut(snapshot);
+        Ok(())
+    }
+
+    fn read_snapshot(
+        &mut self,
+        epoch: Epoch,
+        generation: Generation,
+    ) -> Result<Snapshot, Violation> {
+        for (shard, (image_epoch, image)) in (0..).map(ShardId).zip(&mut self.images) {
             self.replicas.advance_image(shard, image, *image_epoch, epoch)?;
             *image_epoch = epoch;
         }
         let images = self.images.iter().map(|(_, image)| image);
         let snapshot = recount::recount_snapshot(&self.plan, epoch, generation, images)?;
-        tracing::info!(epoch, generation, snapshot.in_flight_count, "a snapshot is complete");
-        self.history.check_snapshot(&snapshot, self.catalog.get_snapshot(parent))?;
-        self.catalog.add_snapshot(snapshot);
-        Ok(())
+        let is_same =
+            self.catalog.get_snapshot(epoch).is_none_or(|it| it.digests == snapshot.digests);
+        ensure!(is_same, Catalog, "epoch {epoch} names two different snapshots");
+        Ok(snapshot)
     }
 
     /// Repair would hide a copy that a store has wrongly removed, so this cannot wait for the end.
     fn check_kept_snapshots(&mut self, cluster: &Cluster) -> Result<(), Violation> {
         self.replicas.read_disks(cluster);
         for epoch in self.catalog.list_kept_epochs() {
+            if self.catalog.is_recovered_cut(epoch) {
+                continue;
+            }
             for shard in self.plan.get_map().list_shards() {
                 self.replicas.check_quorum(shard, epoch, &cluster.topology)?;
             }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use worldcut_core::archive::ShardImage;
+use worldcut_core::archive::{Block, ShardImage};
 use worldcut_core::disk::MemoryDisk;
 use worldcut_core::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_core::placement::Placement;
@@ -32,6 +32,13 @@ impl Replicas {
             index.add_frames(disk, Corruption::Undone);
             self.lost_disks.push((node, index));
         }
+    }
+
+    /// Counts what `store` had on an earlier `disk`, because the cluster has gone back to that time.
+    pub fn add_old_disk(&mut self, store: NodeId, disk: &MemoryDisk) {
+        let mut index = DiskIndex::default();
+        index.add_frames(disk, Corruption::Undone);
+        self.lost_disks.push((store, index));
     }
 
     pub fn record_corruption(&mut self, node: NodeId, disk: &MemoryDisk) {
@@ -98,6 +105,18 @@ impl Replicas {
             }
         }
         Err(Check::Replication.fail(format!("no store has shard {shard} of snapshot {epoch}")))
+    }
+
+    /// Returns the blocks of each shard of snapshot `epoch`.
+    pub fn read_snapshot(
+        &mut self,
+        epoch: Epoch,
+        cluster: &Cluster,
+    ) -> Result<Vec<Vec<Block>>, Violation> {
+        self.read_disks(cluster);
+        let read_shard = |shard| self.disks.values().find_map(|it| it.read_chain((shard, epoch)));
+        let shards: Option<_> = cluster.topology.map.list_shards().map(read_shard).collect();
+        shards.ok_or_else(|| Check::Replication.fail(format!("snapshot {epoch} lacks a shard")))
     }
 
     /// Describes a store that lacks an intact copy of one of `epochs`.

@@ -85,6 +85,8 @@ pub(crate) struct FaultGenerator {
     has_backups: bool,
     drained_servers: BTreeSet<NodeId>,
     has_changed_topology: bool,
+    /// A disaster uses up the redundancy, so no fault beside it may lose data or remove a machine.
+    pub is_transient_only: bool,
 }
 
 impl FaultGenerator {
@@ -98,6 +100,7 @@ impl FaultGenerator {
             has_backups: false,
             drained_servers: BTreeSet::new(),
             has_changed_topology: false,
+            is_transient_only: false,
         }
     }
 
@@ -132,6 +135,11 @@ impl FaultGenerator {
     ) -> Option<(Fault, Duration)> {
         let topology = &*cluster.topology;
         let fault = match self.random.choose_weighted(&self.plan.fault_weights)? {
+            FaultKind::DiskLoss | FaultKind::DiskCorruption | FaultKind::TopologyChange
+                if self.is_transient_only =>
+            {
+                return None;
+            }
             FaultKind::Partition => {
                 let directions = [(true, true), (true, true), (true, false), (false, true)];
                 let (is_deaf, is_mute) = self.random.choose_one(&directions);
@@ -250,7 +258,7 @@ impl FaultGenerator {
         Some(node)
     }
 
-    fn choose_pinned_snapshot(&mut self, checker: &Checker) -> Option<Epoch> {
+    pub fn choose_pinned_snapshot(&mut self, checker: &Checker) -> Option<Epoch> {
         let pinned: Vec<_> = checker.catalog.get_placement()?.pinned.iter().copied().collect();
         (!pinned.is_empty()).then(|| self.random.choose_one(&pinned))
     }

@@ -98,10 +98,7 @@ impl Simulation {
             }
             Fault::BackUpDisks => {
                 for &node in self.cluster.topology.nodes.keys() {
-                    let backup = MemoryDisk::clone(self.cluster.get_disk(node));
-                    backup.set_error_probability(0.0);
-                    backup.lose_power();
-                    self.backups.insert(node, backup);
+                    self.backups.insert(node, self.cluster.copy_disk(node));
                 }
             }
             Fault::CorruptDisk(node) => {

@@ -1,10 +1,10 @@
 //! The checks can fail: each deliberate defect is caught, by the check that is named here.
 
 use worldcut_core::defect::Defect;
-use worldcut_sim::{Check, Plan, run_plan};
+use worldcut_sim::{Check, Disaster, Plan, run_plan};
 
 use crate::support::*;
-use crate::{managers, rules};
+use crate::{histories, managers, rules};
 
 /// Every defect that random seeds find needs far fewer than this.
 const MAX_SEED_COUNT: u64 = 1_000;
@@ -12,13 +12,15 @@ const MAX_SEED_COUNT: u64 = 1_000;
 enum Detector {
     /// Some seed of the ordinary fault mix.
     Seeds,
+    /// Some seed that ends with this disaster.
+    SeedsWith(Disaster),
     /// A scenario that passes without the defect.
     Scenario(fn(Plan) -> Result),
 }
 
 /// The match has no wildcard, so a new defect needs a row.
 fn get_detection(defect: Defect) -> (Check, Detector) {
-    use Detector::{Scenario, Seeds};
+    use Detector::{Scenario, Seeds, SeedsWith};
     match defect {
         Defect::SkipColorCheck => (Check::CommitAudit, Seeds),
         Defect::SkipInFlightLog => (Check::CommitAudit, Seeds),
@@ -49,6 +51,18 @@ fn get_detection(defect: Defect) -> (Check, Detector) {
         Defect::SkipTermFence => {
             (Check::Liveness, Scenario(managers::forget_an_acknowledgement_of_a_paused_leader))
         }
+        Defect::SkipColdStartHistory => (Check::Catalog, SeedsWith(Disaster::StaleColdStart)),
+        Defect::IgnoreFork => (Check::Catalog, SeedsWith(Disaster::StaleColdStart)),
+        Defect::RecoverWithoutProof => {
+            (Check::Catalog, Scenario(histories::recover_from_a_lagging_store))
+        }
+        Defect::RecoverRecordedSnapshot => (Check::Catalog, SeedsWith(Disaster::LostQuorum)),
+        Defect::ConfirmRecoveredSnapshot => (Check::DurableResult, SeedsWith(Disaster::LostQuorum)),
+        Defect::RunUnrecordedGeneration => {
+            (Check::Catalog, Scenario(histories::lose_the_catalog_after_an_unrecorded_cold_start))
+        }
+        Defect::ReuseConnectionTerms => (Check::ClientProtocol, SeedsWith(Disaster::LostCluster)),
+        Defect::CompareRestoresByNumber => (Check::DurableResult, SeedsWith(Disaster::RestoreTree)),
         Defect::SkipRestartRule => {
             (Check::Liveness, Scenario(rules::restart_a_manager_with_an_old_disk))
         }
@@ -60,11 +74,16 @@ fn each_defect_is_caught_by_its_check() {
     let mut misses = Vec::new();
     for defect in Defect::ALL {
         let (expected, detector) = get_detection(defect);
+        let search_seeds = |disasters: Vec<Disaster>| {
+            let build_plan = |seed| Plan { disasters: disasters.clone(), ..Plan::from_seed(seed) };
+            (0..MAX_SEED_COUNT)
+                .filter_map(|seed| run_plan(build_plan(seed).with_defect(defect)).err())
+                .find(|violation| violation.check == expected)
+        };
         let violation = match detector {
             Detector::Scenario(run) => run(build_manual_plan().with_defect(defect)).err(),
-            Detector::Seeds => (0..MAX_SEED_COUNT)
-                .filter_map(|seed| run_plan(Plan::from_seed(seed).with_defect(defect)).err())
-                .find(|violation| violation.check == expected),
+            Detector::Seeds => search_seeds(Vec::new()),
+            Detector::SeedsWith(disaster) => search_seeds(vec![disaster]),
         };
         if violation.as_ref().map(|violation| violation.check) != Some(expected) {
             misses.push(format!("{defect:?}: expected {expected:?}, found {violation:?}"));

@@ -2,6 +2,7 @@
 
 mod cuts;
 mod defects;
+mod histories;
 mod managers;
 mod outages;
 mod partitions;

@@ -153,5 +153,9 @@ pub fn run_seeds(seeds: Range<u64>, build_plan: impl Fn(u64) -> Plan) -> Statist
 
 /// Returns the plan of `seed` with only the given kinds of faults.
 pub fn focus_faults(seed: u64, kinds: &[FaultKind]) -> Plan {
-    Plan { loses_a_machine: false, ..Plan::from_seed(seed).with_faults(kinds) }
+    Plan {
+        loses_a_machine: false,
+        disasters: Vec::new(),
+        ..Plan::from_seed(seed).with_faults(kinds)
+    }
 }

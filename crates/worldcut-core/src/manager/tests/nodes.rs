@@ -97,6 +97,8 @@ impl FakeNode {
                     incarnation,
                     placement_version,
                     newest_known: self.newest_known,
+                    synced_generation: (self.placement.as_ref())
+                        .map(|it| (it.lineage.get_current().id, it.generation)),
                     inventory: Some(Box::new(Inventory {
                         catalog_copy: CatalogCopy {
                             pins: self

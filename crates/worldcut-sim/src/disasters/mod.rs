@@ -1,0 +1,188 @@
+//! Random events after which the world continues in another history. Each starts at a random
+//! instant of the plan's load and faults, and some players are offline across several.
+
+mod procedures;
+
+use std::time::Duration;
+
+pub use procedures::{Backup, DiskImages};
+use worldcut_core::ids::{Epoch, NodeId, Role};
+use worldcut_core::lineage::{Cause, HistoryId};
+use worldcut_core::protocol::admin::{AdminRequest, RecoveryChoice};
+
+use crate::check::{Check, Violation, ensure};
+use crate::simulation::{LIVENESS_TIMEOUT, Simulation};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Disaster {
+    /// The managers' quorum is lost, and an operator runs `manager recover`.
+    LostQuorum,
+    /// A cold start from old disks, until a late store proves the fork and an operator chooses.
+    StaleColdStart,
+    /// Restores that undo and redo each other.
+    RestoreTree,
+    /// New clusters start from one backup.
+    LostCluster,
+}
+
+impl Disaster {
+    pub const ALL: [Self; 4] =
+        [Self::LostQuorum, Self::StaleColdStart, Self::RestoreTree, Self::LostCluster];
+}
+
+impl Simulation {
+    /// Every replica must be whole, as after [`Self::finish`].
+    pub(crate) fn run_disaster(&mut self, disaster: Disaster) -> Result<(), Violation> {
+        tracing::info!(?disaster, "starting a disaster");
+        self.faults.is_transient_only = true;
+        self.start_load();
+        let count = self.random.choose_one(&[1, 1, 2, 3]);
+        match disaster {
+            Disaster::LostQuorum => (0..count).try_for_each(|_| self.lose_quorum()),
+            // Without one of two stores, no snapshot completes.
+            Disaster::StaleColdStart if self.cluster.topology.machines.len() < 3 => Ok(()),
+            Disaster::StaleColdStart => self.fork_history(),
+            Disaster::RestoreTree => (0..2 * count).try_for_each(|_| self.restore_any_snapshot()),
+            Disaster::LostCluster => {
+                self.run_random_interval()?;
+                let mut backup = self.push_backup()?;
+                (0..count).try_for_each(|_| {
+                    self.run_random_interval()?;
+                    self.restore_backup(&mut backup)
+                })
+            }
+        }
+    }
+
+    /// Runs with faults for a random time, after players have gone offline or come back.
+    fn run_random_interval(&mut self) -> Result<(), Violation> {
+        for player in 0..self.plan.player_count {
+            let is_online = self.random.draw_bool(0.6);
+            self.set_player_online(player, is_online);
+        }
+        self.start_faults();
+        let limit = self.plan.load_duration / self.random.choose_one(&[1, 2, 20]);
+        let duration = self.random.draw_duration(limit);
+        self.run_for(duration)?;
+        self.stop_faults();
+        Ok(())
+    }
+
+    fn choose_store(&mut self) -> NodeId {
+        self.random.choose_one(&Vec::from_iter(self.cluster.topology.list_nodes(Role::Store)))
+    }
+
+    pub fn get_history(&self) -> HistoryId {
+        self.get_placement().lineage.get_current().id
+    }
+
+    /// Each manager is left with a current, stale or empty disk. One store may be off.
+    fn lose_quorum(&mut self) -> Result<(), Violation> {
+        let images = self.copy_disks();
+        self.run_random_interval()?;
+        let managers = Vec::from_iter(self.cluster.topology.list_nodes(Role::Manager));
+        let late_store = self.random.draw_bool(0.5).then(|| self.choose_store());
+        let outage_share = self.random.choose_one(&[0.0, 0.5, 1.0, 1.0]);
+        self.power_off(&managers);
+        self.power_off(late_store.as_slice());
+        for node in self.list_nodes() {
+            if node.role == Role::Manager && self.random.draw_bool(0.7) {
+                let images = self.random.draw_bool(0.4).then_some(&images);
+                self.replace_disks(&[node], images);
+            } else if node.role != Role::Manager
+                && Some(node) != late_store
+                && self.random.draw_bool(outage_share)
+            {
+                let delay = self.random.draw_duration(self.plan.get_failure_timeout());
+                self.power_off(&[node]);
+                self.power_on(&[node], delay);
+            }
+        }
+        self.wait_for_repairs()?;
+        let first = self.random.choose_one(&managers);
+        let (survivors, mut late_nodes): (Vec<_>, Vec<_>) =
+            managers.iter().partition(|it| **it == first || self.random.draw_bool(0.5));
+        let count = self.checker.catalog.get_recovery_count();
+        self.recover_managers(&survivors, None)?.map_err(|reason| Check::Liveness.fail(reason))?;
+        self.wait_for_recovery(count)?;
+        // The other managers' machines were lost, so their replacements are empty.
+        self.replace_disks(&late_nodes, None);
+        late_nodes.extend(late_store);
+        let delay = self.random.draw_duration(self.plan.load_duration / 2);
+        self.power_on(&late_nodes, delay);
+        self.run_for(delay)
+    }
+
+    fn fork_history(&mut self) -> Result<(), Violation> {
+        self.run_random_interval()?;
+        let images = self.copy_disks();
+        let last_shared_epoch = self.checker.catalog.get_newest_cut();
+        self.run_random_interval()?;
+        self.wait_for_repairs()?;
+        let late_store = self.choose_store();
+        self.request_snapshot();
+        self.run_until("the world goes on", |it| {
+            it.get_newest_snapshot().epoch > last_shared_epoch
+        })?;
+        let recorded_epoch = self.get_newest_snapshot().epoch;
+        // An idle store records a completion after a delay.
+        self.run_for(Duration::from_millis(1_500))?;
+        let first = (self.get_history(), recorded_epoch);
+        self.start_from_stale_disks(&images, &[late_store])?;
+        let request = self.request_snapshot();
+        self.wait_for_reply(request)?;
+        self.run_for(self.plan.load_duration / 4)?;
+        self.power_on(&[late_store], Duration::ZERO);
+        let deadline = self.get_time() + LIVENESS_TIMEOUT;
+        while !self.get_status()?.is_recovery_pending {
+            let is_late = self.get_time() > deadline;
+            ensure!(!is_late, Catalog, "branch {first:?} on {late_store} was ignored");
+            self.run_for(Duration::from_millis(200))?;
+        }
+        // The late store alone may not have every shard of the first history.
+        let second = (self.get_history(), self.get_newest_snapshot().epoch);
+        if self.random.draw_bool(0.3) || self.choose_history(first)?.is_err() {
+            self.choose_history(second)?.map_err(|reason| Check::Liveness.fail(reason))?;
+        }
+        Ok(())
+    }
+
+    /// The world must continue from snapshot `epoch` of history `id`, or from a later one.
+    fn choose_history(
+        &mut self,
+        (id, epoch): (HistoryId, Epoch),
+    ) -> Result<Result<(), String>, Violation> {
+        let count = self.checker.catalog.get_recovery_count();
+        if let Err(reason) = self.finish_recovery(RecoveryChoice { history: Some(id) })? {
+            return Ok(Err(reason));
+        }
+        self.wait_for_recovery(count)?;
+        let lineage = &self.get_placement().lineage;
+        let fork = lineage.list_histories().iter().rfind(|history| history.cause == Cause::Fork);
+        let is_kept = fork.is_some_and(|it| lineage.is_ancestor(lineage.locate(epoch), it.base));
+        let is_restored = lineage
+            .list_histories()
+            .iter()
+            .any(|it| it.cause == Cause::Restore && it.first_epoch > epoch && it.id == id);
+        ensure!(is_kept || is_restored, Catalog, "{fork:?} lacks snapshot {epoch} of history {id}");
+        Ok(Ok(()))
+    }
+
+    /// Runs until more than `count` recoveries have started a generation.
+    fn wait_for_recovery(&mut self, count: u64) -> Result<(), Violation> {
+        self.run_until("the recovery ends", |it| it.checker.catalog.get_recovery_count() > count)
+    }
+
+    /// Retains a snapshot, and then restores that or any other.
+    fn restore_any_snapshot(&mut self) -> Result<(), Violation> {
+        let (is_full, is_retained, name) = (false, true, None);
+        let request =
+            self.send_admin_request(AdminRequest::CreateSnapshot { is_full, is_retained, name });
+        self.wait_for_reply(request)?;
+        self.run_random_interval()?;
+        if let Some(id) = self.faults.choose_pinned_snapshot(&self.checker) {
+            self.send_admin_request(AdminRequest::RestoreSnapshot { id });
+        }
+        self.run_random_interval()
+    }
+}

@@ -1,0 +1,149 @@
+//! Recoveries, forks, restores and backups.
+
+use std::time::Duration;
+
+use worldcut_client::Outcome;
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::Message;
+use worldcut_core::protocol::admin::{AdminRequest, RecoveryChoice};
+use worldcut_sim::{Disaster, Fault, Plan, Simulation, StopMode};
+
+use crate::support::*;
+
+/// Cuts the power and empties the managers' disks. Every other node but `off_stores` starts again.
+fn lose_catalog(simulation: &mut Simulation, off_stores: &[NodeId]) {
+    let mut nodes = simulation.list_nodes();
+    simulation.power_off(&nodes);
+    simulation.replace_disks(&MANAGERS, None);
+    nodes.retain(|node| node.role != Role::Manager && !off_stores.contains(node));
+    simulation.power_on(&nodes, milliseconds(10));
+}
+
+fn pay_durably(simulation: &mut Simulation, player: usize) -> Result {
+    let payment = submit_payment(simulation, player, 2);
+    wait_for_result(simulation, payment)?;
+    take_snapshot(simulation)?;
+    assert!(matches!(wait_for_outcome(simulation, payment)?, Outcome::Durable(_)));
+    Ok(())
+}
+
+fn recover_and_finish(mut simulation: Simulation) -> Result {
+    assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+    simulation.finish().map(drop)
+}
+
+fn hide_placements_from_stores(simulation: &mut Simulation) {
+    simulation.hold_messages(|_, to, message| {
+        to.role == Role::Store && matches!(message, Message::Placement(_))
+    });
+}
+
+#[test]
+fn every_promise_holds_across_each_kind_of_disaster() {
+    for disaster in Disaster::ALL {
+        let total =
+            run_seeds(0..12, |seed| Plan { disasters: vec![disaster], ..Plan::from_seed(seed) });
+        assert!(total.history_count >= 12, "{disaster:?} began {} histories", total.history_count);
+    }
+}
+
+pub fn recover_from_a_lagging_store(plan: Plan) -> Result {
+    let mut simulation = start_cluster(plan)?;
+    simulation.power_off(&STORES[..1]);
+    pay_durably(&mut simulation, 0)?;
+    lose_catalog(&mut simulation, &STORES[1..]);
+    let refusal = simulation.recover_managers(&MANAGERS, None)?.unwrap_err();
+    assert!(refusal.contains("may be only on store-1, store-2"), "{refusal}");
+
+    // The leader applies the rule too, since stores may stop after the command has asked them.
+    simulation.force_quorum(&MANAGERS);
+    assert!(!has_progress(&mut simulation, milliseconds(8_000))?);
+    simulation.power_on(&STORES[1..2], Duration::ZERO);
+    wait_for_completion(&mut simulation)?;
+    simulation.power_on(&STORES[2..], Duration::ZERO);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_recovery_waits_for_all_holders_but_one() -> Result {
+    recover_from_a_lagging_store(build_manual_plan())
+}
+
+/// The stores accept the new history's writes, although its placement has not reached them.
+pub fn lose_the_catalog_after_an_unrecorded_cold_start(plan: Plan) -> Result {
+    let mut simulation = start_cluster(plan)?;
+    hide_placements_from_stores(&mut simulation);
+    let nodes = simulation.list_nodes();
+    simulation.inject_fault(Fault::Stop(nodes, StopMode::Crash), milliseconds(10));
+    simulation.run_for(milliseconds(1_500))?;
+    submit_payment(&mut simulation, 0, 1);
+    simulation.run_for(milliseconds(100))?;
+    simulation.request_snapshot();
+    simulation.run_for(milliseconds(200))?;
+    lose_catalog(&mut simulation, &[]);
+    simulation.release_messages();
+    recover_and_finish(simulation)
+}
+
+#[test]
+fn no_snapshot_completes_in_a_history_that_a_recovery_would_miss() -> Result {
+    lose_the_catalog_after_an_unrecorded_cold_start(build_manual_plan())
+}
+
+#[test]
+fn a_recovery_never_applies_an_action_that_a_rollback_reported_as_lost() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let payment = submit_payment(&mut simulation, 0, 1);
+    wait_for_result(&mut simulation, payment)?;
+    // Every layer of the payment's epoch is stored, but no node learns that.
+    simulation.hold_messages(|from, to, message| match message {
+        Message::Placement(_) => to.role == Role::Store,
+        Message::StoreStatus(_) | Message::Fetched(_) => false,
+        _ => from.role == Role::Store,
+    });
+    cut_servers(&mut simulation, &SERVERS)?;
+    simulation.run_for(milliseconds(100))?;
+    force_rollback(&mut simulation, SERVERS[2])?;
+    simulation.run_for(milliseconds(500))?;
+    lose_catalog(&mut simulation, &[]);
+    simulation.release_messages();
+    recover_and_finish(simulation)
+}
+
+#[test]
+fn a_client_that_misses_a_stale_cold_start_and_a_restore_learns_of_its_loss() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    pay_durably(&mut simulation, 0)?;
+    let images = simulation.copy_disks();
+    pay_durably(&mut simulation, 0)?;
+    simulation.set_player_online(0, false);
+    simulation.start_from_stale_disks(&images, &[])?;
+    let request = request_retained_snapshot(&mut simulation, false);
+    let id = wait_for_snapshot(&mut simulation, request)?.epoch;
+    let request = simulation.send_admin_request(AdminRequest::RestoreSnapshot { id });
+    wait_for_snapshot(&mut simulation, request)?;
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_client_that_misses_both_branches_of_a_fork_learns_of_its_loss() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let images = simulation.copy_disks();
+    pay_durably(&mut simulation, 0)?;
+    simulation.set_player_online(0, false);
+    let nodes = simulation.list_nodes();
+    simulation.inject_fault(Fault::Stop(nodes, StopMode::Crash), milliseconds(10));
+    wait_for_completion(&mut simulation)?;
+    simulation.run_for(milliseconds(1_000))?;
+    simulation.start_from_stale_disks(&images, &STORES[..1])?;
+    take_snapshot(&mut simulation)?;
+
+    simulation.power_on(&STORES[..1], Duration::ZERO);
+    simulation.run_for(milliseconds(500))?;
+    simulation.request_snapshot();
+    assert!(!has_progress(&mut simulation, milliseconds(3_000))?);
+    assert!(get_blocked_reason(&mut simulation)?.contains("has forked"));
+    let history = Some(simulation.get_history());
+    assert_eq!(simulation.finish_recovery(RecoveryChoice { history })?, Ok(()));
+    simulation.finish().map(drop)
+}
