@@ -113,6 +113,12 @@ impl Header {
     }
 }
 
+/// Returns the node whose message a frame holds, or `None` for a frame that a router has made.
+pub fn find_sending_node(body: &[u8]) -> Option<NodeId> {
+    let (Header { kind, from, .. }, _) = Header::parse(body)?;
+    matches!(kind, Kind::Message | Kind::Urgent | Kind::Multicast).then_some(from)
+}
+
 /// Lists the frames of `packet`, each without its length.
 pub fn split_frames(mut packet: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {

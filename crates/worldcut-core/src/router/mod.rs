@@ -23,8 +23,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::cost::{Periods, compute_cut_interval};
-pub use self::frame::split_frames;
 use self::frame::{Header, Kind, Pong};
+pub use self::frame::{find_sending_node, split_frames};
 pub use self::grid::{Grid, RouterIndex};
 use self::markers::{Combiner, Output, Stage};
 pub use self::port::Port;

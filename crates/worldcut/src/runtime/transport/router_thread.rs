@@ -1,17 +1,20 @@
 //! Drives a [`Router`], on a thread of a gateway's process.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
+use worldcut_core::node::Time;
 use worldcut_core::protocol::Lane;
-use worldcut_core::router::Router;
+use worldcut_core::router::{Router, find_sending_node, split_frames};
 use worldcut_core::settings::HEARTBEAT_PERIOD;
 
-use super::Host;
 use super::link::{Endpoint, Input, LinkId, Links};
+use super::{Host, MAX_DELAYED_MESSAGE_COUNT};
+use crate::runtime::faults::{SlowNet, convert_delay};
 use crate::runtime::threads::{Task, block_on, count_cores};
 
 /// The most reads, of about 16 KiB each, that a router takes in one step.
@@ -45,6 +48,7 @@ async fn run_router(host: Arc<Host>, mut links: Links, mut inputs: mpsc::Receive
     let (mut topology, mut placement) = (host.topology.subscribe(), host.placement.subscribe());
     topology.mark_changed();
     let (start, mut router, mut first_input) = (Instant::now(), None, None);
+    let mut delayed = VecDeque::<(Time, Endpoint, Vec<u8>)>::new();
     loop {
         if topology.has_changed().unwrap_or(false) {
             let settings = &host.settings.transport;
@@ -72,10 +76,25 @@ async fn run_router(host: Arc<Host>, mut links: Links, mut inputs: mpsc::Receive
                 _ => {}
             }
         }
+        let mut send = |peer, frames: &mut Vec<u8>| {
+            if !frames.is_empty() {
+                links.get_outbox(LinkId { peer, lane: Lane::World }).push_frames(frames);
+            }
+        };
+        while let Some((_, peer, mut frames)) = delayed.pop_front_if(|(due, ..)| *due <= now) {
+            send(peer, &mut frames);
+        }
+        let fault = host.hooks.read_faults(|faults| faults.slow_net).filter(|it| !it.is_world_only);
         let write = |peer, frames: &mut Vec<u8>| {
-            links.get_outbox(LinkId { peer, lane: Lane::World }).push_frames(frames);
+            if let Some(fault) = fault {
+                let held = take_slow_frames(&host, fault, peer, frames);
+                delayed.push_back((now + convert_delay(fault.delay_ms), peer, held));
+                delayed.truncate(MAX_DELAYED_MESSAGE_COUNT);
+            }
+            send(peer, frames);
         };
         let deadline = router.as_mut().map_or(now + HEARTBEAT_PERIOD, |it| it.poll(now, write));
+        let deadline = delayed.front().map_or(deadline, |(due, ..)| deadline.min(*due));
         if router.as_ref().is_none_or(Router::is_idle) {
             first_input = timeout_at(start + deadline, inputs.recv()).await.ok().flatten();
         } else {
@@ -84,4 +103,23 @@ async fn run_router(host: Arc<Host>, mut links: Links, mut inputs: mpsc::Receive
             std::thread::sleep(deadline.saturating_sub(start.elapsed()));
         }
     }
+}
+
+/// Removes the `frames` for another host that `fault` affects, and returns those that it does not
+/// lose. The messages of this host's nodes stay, since their senders' faults have applied to them.
+fn take_slow_frames(host: &Host, fault: SlowNet, peer: Endpoint, frames: &mut Vec<u8>) -> Vec<u8> {
+    let local_nodes = Vec::from_iter(host.topology.borrow().list_host_nodes(host.id));
+    let mut held = Vec::new();
+    if local_nodes.contains(&peer.get_node()) {
+        return held;
+    }
+    for body in split_frames(&std::mem::take(frames)) {
+        let buffer = match find_sending_node(body) {
+            Some(node) if local_nodes.contains(&node) => &mut *frames,
+            _ if rand::random::<f64>() < fault.loss_fraction => continue,
+            _ => &mut held,
+        };
+        buffer.extend((body.len() as u32).to_le_bytes().iter().chain(body));
+    }
+    held
 }

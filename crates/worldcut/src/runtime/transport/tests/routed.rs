@@ -6,7 +6,7 @@ use worldcut_core::protocol::control::{Directive, ServerStatus};
 use worldcut_core::settings::TransportMode;
 
 use super::harness::*;
-use crate::runtime::{Delivery, Faults, Partition};
+use crate::runtime::{Delivery, Faults, Partition, SlowNet};
 
 /// Starts three machines. Server `k` attaches to the router of gateway `k`.
 fn start_cluster() -> (TestCluster, [TestNode; 3], [TestNode; 3]) {
@@ -147,4 +147,16 @@ fn servers_connect_directly_when_no_router_is_left() {
     let (_cluster, servers, gateways) = start_cluster();
     drop(gateways);
     servers[0].assert_connected(&servers[2]);
+}
+
+#[test]
+fn slow_net_delays_what_a_router_forwards_for_other_hosts() {
+    let cluster = TestCluster::new(3, TransportMode::Relay).with_separate_hosts();
+    let forwarder = cluster.start_node(NodeId::new(Role::Gateway, 2));
+    let servers = start_servers_without_direct_routes(&cluster);
+    let slow_net = Some(SlowNet { delay_ms: 150.0, ..SlowNet::default() });
+    forwarder.hooks.set_faults(Faults { slow_net, ..Faults::default() });
+    let start = Instant::now();
+    assert!(servers[0].try_reach(&servers[1], false, TIMEOUT));
+    assert!(start.elapsed() >= Duration::from_millis(150));
 }
