@@ -107,6 +107,8 @@ pub struct Gateway {
     /// The index in `connections` at which the last search for due affinity hints ended.
     hint_cursor: usize,
     affinity: Affinity,
+    /// The driver sets it. See [`GatewayStatus::retransmission_percent`].
+    pub retransmission_percent: u32,
 }
 
 impl Gateway {
@@ -115,6 +117,7 @@ impl Gateway {
             incarnation: config.incarnation,
             tickets: TicketQueue::new(config.incarnation),
             hint_cursor: 0,
+            retransmission_percent: 0,
             affinity: Affinity::new(&config),
             view: ClusterView::new(config),
             connections: IndexMap::default(),
@@ -246,6 +249,7 @@ impl Gateway {
             incarnation: self.incarnation,
             placement_version: self.view.get_placement_version(),
             connection_count: self.get_connection_count(),
+            retransmission_percent: self.retransmission_percent,
         };
         self.view.send_to_leader(Message::GatewayStatus(status), effects);
         if self.view.is_cut_off_from_leader() {

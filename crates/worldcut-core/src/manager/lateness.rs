@@ -14,6 +14,7 @@ use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::control::ServerStatus;
 use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK, TICK_PERIOD};
+use crate::topology::Topology;
 
 /// A server is late while its lag exceeds twice the median by this much.
 pub const TOLERANCE: Duration = TICK_PERIOD;
@@ -23,6 +24,9 @@ const SAMPLE_PERIOD: Duration = Duration::from_millis(20);
 /// A server is late in this time after the loss of a status, as if it had to repeat a message.
 /// Before it, the status may only have been overtaken.
 const LOSS_PENALTY: Range<Duration> = Duration::from_millis(30)..Duration::from_millis(180);
+
+/// A machine is late while its retransmissions exceed twice the median by this percentage.
+const RETRANSMISSION_TOLERANCE_PERCENT: u32 = 3;
 
 /// One silence counts for this long at most, so that only repeated ones reach a limit.
 const MAX_STALL: Duration = Duration::from_millis(550);
@@ -116,10 +120,13 @@ impl Lateness {
             (stall < MAX_STALL && !health.has_exited(*server)).then_some(sample)
         }));
         self.median_lag = find_median(lags.iter().map(|(lag, ..)| *lag), Ord::cmp);
+        let mut late_machines = list_lossy_machines(&placement.topology, health);
+        late_machines.extend(late_machine);
         let mut machines = BTreeMap::<u32, bool>::new();
         for (lag, has_loss, machine, server) in lags {
-            let is_late =
-                lag > 2 * self.median_lag + TOLERANCE || has_loss || late_machine == Some(machine);
+            let is_late = lag > 2 * self.median_lag + TOLERANCE
+                || has_loss
+                || late_machines.contains(&machine);
             server.share.add_sample(is_late, duration);
             if is_late {
                 server.late_time = health.clock;
@@ -167,6 +174,15 @@ impl Lateness {
     }
 }
 
+/// Lists the machines whose gateways report far more retransmissions than the median one.
+fn list_lossy_machines(topology: &Topology, health: &Health) -> Vec<u32> {
+    let statuses = health.gateways.iter().filter(|(gateway, _)| health.is_up(**gateway));
+    let percents = statuses.map(|(gateway, status)| (*gateway, status.retransmission_percent));
+    let median = find_median(percents.clone().map(|(_, percent)| percent), Ord::cmp);
+    let lossy = percents.filter(|(_, it)| *it > 2 * median + RETRANSMISSION_TOLERANCE_PERCENT);
+    lossy.filter_map(|(gateway, _)| topology.get_machine(gateway)).collect()
+}
+
 /// Returns the lower median.
 fn find_median<T: Copy + Default>(
     values: impl Iterator<Item = T>,
@@ -175,4 +191,46 @@ fn find_median<T: Copy + Default>(
     let mut values = Vec::from_iter(values);
     let Some(last_index) = values.len().checked_sub(1) else { return T::default() };
     *values.select_nth_unstable_by(last_index / 2, compare).1
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::ids::Role;
+    use crate::manager::build_initial_placement;
+    use crate::protocol::control::GatewayStatus;
+    use crate::settings::Settings;
+    use crate::topology::{Machine, WorldMap};
+
+    /// Returns the slow machines after 2 s of punctual statuses with these retransmissions.
+    fn find_slow_machines(percents: [u32; 3]) -> Vec<u32> {
+        let machines = vec![Machine { host: String::new(), rack: 0 }; 3];
+        let topology = Arc::new(Topology::new(machines, WorldMap::new(3, 1), |_| 0));
+        let settings = Settings::default();
+        let placement = build_initial_placement(&topology, &settings);
+        let mut health = Health::new(Time::ZERO, &settings.failure);
+        let mut lateness = Lateness::default();
+        for sequence in 1..=40 {
+            let now = TICK_PERIOD * sequence;
+            health.advance_clock(now, true);
+            for (index, retransmission_percent) in (0..).zip(percents) {
+                let status = GatewayStatus { retransmission_percent, ..Default::default() };
+                health.record_gateway(NodeId::new(Role::Gateway, index), status);
+                let status = ServerStatus { sequence: sequence.into(), ..Default::default() };
+                lateness.record_status(now, NodeId::new(Role::Server, index), &status);
+                health.record_server(NodeId::new(Role::Server, index), status);
+            }
+            lateness.take_sample(now, &placement, &health, None);
+        }
+        lateness.list_slow_machines()
+    }
+
+    #[test]
+    fn retransmissions_make_a_machine_slow_unless_most_machines_have_them() {
+        assert_eq!(find_slow_machines([1, 15, 0]), [1]);
+        assert!(find_slow_machines([0, 3, 0]).is_empty());
+        assert!(find_slow_machines([9, 15, 0]).is_empty());
+    }
 }

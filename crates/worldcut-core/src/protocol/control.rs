@@ -262,6 +262,8 @@ pub struct GatewayStatus {
     pub incarnation: Incarnation,
     pub placement_version: u64,
     pub connection_count: u32,
+    /// The share of its recent TCP segments that the gateway's host had to send again.
+    pub retransmission_percent: u32,
 }
 
 /// Pinned snapshots of which a store lacks a shard that no other store has been able to supply.

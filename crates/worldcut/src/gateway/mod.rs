@@ -3,6 +3,7 @@
 mod handshake;
 mod mailbox;
 mod pacer;
+mod retransmissions;
 mod socket;
 
 use std::cell::Cell;
@@ -19,6 +20,7 @@ use worldcut_core::settings::GatewaySettings;
 
 use self::mailbox::Mailboxes;
 use self::pacer::Pacer;
+use self::retransmissions::RetransmissionMeter;
 use crate::runtime::tls::load_acceptor;
 use crate::runtime::{
     Credentials, Driver, FaultHooks, PublicListener, bind_public_listener, block_on_with_idle_hook,
@@ -63,7 +65,9 @@ pub fn run_gateway(
             is_ready: Cell::new(false),
         });
         spawn_local(accept_sockets(listener, Rc::clone(&shared)));
+        let mut retransmissions = RetransmissionMeter::new();
         let deliver_outputs = move |gateway: &mut Gateway| {
+            gateway.retransmission_percent = retransmissions.measure_percent();
             pacer.set_connection_count(gateway.get_connection_count());
             shared.is_ready.set(gateway.is_ready());
             for (socket, output) in gateway.drain_outputs() {

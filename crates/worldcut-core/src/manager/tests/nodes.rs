@@ -115,6 +115,7 @@ impl FakeNode {
                 }))
             }
             _ => Message::GatewayStatus(GatewayStatus {
+                retransmission_percent: 0,
                 incarnation,
                 placement_version,
                 ..Default::default()
