@@ -97,45 +97,98 @@ impl ObjectChange {
     }
 }
 
-/// The objects that differ within one shard, as of each snapshot. One that has migrated is in two.
+/// The objects of one shard, before and after.
 type States = [BTreeMap<ObjectId, ObjectState>; 2];
 
+/// Counts the changes of one shard after another, and keeps the `limit` largest.
+struct ChangeRanking {
+    currency: Currency,
+    limit: usize,
+    changed_count: usize,
+    /// By the change of `currency`, and then by the number of items gained or lost.
+    largest: BTreeMap<(Reverse<(u128, usize)>, ObjectId), ObjectChange>,
+    /// The objects seen in only one snapshot so far. A later shard has those that have migrated.
+    unmatched: States,
+}
+
+impl ChangeRanking {
+    fn new(currency: Currency, limit: usize) -> Self {
+        let (largest, unmatched) = Default::default();
+        Self { currency, limit, changed_count: 0, largest, unmatched }
+    }
+
+    fn add_shard(&mut self, [old, mut new]: States) {
+        for (id, before) in old {
+            match new.remove(&id).or_else(|| self.unmatched[1].remove(&id)) {
+                Some(after) => self.add_object(id, Some(&before), Some(&after)),
+                None => _ = self.unmatched[0].insert(id, before),
+            }
+        }
+        for (id, after) in new {
+            match self.unmatched[0].remove(&id) {
+                Some(before) => self.add_object(id, Some(&before), Some(&after)),
+                None => _ = self.unmatched[1].insert(id, after),
+            }
+        }
+    }
+
+    fn add_object(
+        &mut self,
+        id: ObjectId,
+        before: Option<&ObjectState>,
+        after: Option<&ObjectState>,
+    ) {
+        let Some(change) = ObjectChange::compare_states(id, before, after) else { return };
+        let amount = match self.currency {
+            Currency::GOLD => change.gold_change,
+            currency => change.currency_changes.get(&currency).copied().unwrap_or(0),
+        };
+        let size = (amount.unsigned_abs(), change.items_gained.len() + change.items_lost.len());
+        self.changed_count += 1;
+        self.largest.insert((Reverse(size), id), change);
+        if self.largest.len() > self.limit {
+            self.largest.pop_last();
+        }
+    }
+
+    fn finish(mut self) -> (usize, Vec<ObjectChange>) {
+        let [destroyed, created] = std::mem::take(&mut self.unmatched);
+        destroyed.into_iter().for_each(|(id, state)| self.add_object(id, Some(&state), None));
+        created.into_iter().for_each(|(id, state)| self.add_object(id, None, Some(&state)));
+        (self.changed_count, self.largest.into_values().collect())
+    }
+}
+
 impl SnapshotReader {
-    /// Lists the objects that differ from `before`, the largest change of `currency` first and then
-    /// the most items gained or lost. Memory grows with the objects that changed or migrated.
+    /// Lists every object that differs from `before`, in the order of [`Self::rank_changes`].
     pub async fn list_changes(
         &self,
         before: &Self,
         currency: Currency,
     ) -> Result<Vec<ObjectChange>> {
-        let compare_shard = |after: Self, shard| {
+        Ok(self.rank_changes(before, currency, usize::MAX).await?.1)
+    }
+
+    /// Returns the number of objects that differ from `before`, and the first `limit` of them: the
+    /// largest change of `currency` first, and then the most items gained or lost. Memory grows
+    /// only with `limit` and with the objects that were created, destroyed or migrated.
+    pub async fn rank_changes(
+        &self,
+        before: &Self,
+        currency: Currency,
+        limit: usize,
+    ) -> Result<(usize, Vec<ObjectChange>)> {
+        let read_shard = |after: Self, shard| {
             let before = before.clone();
-            async move {
-                let mut states =
-                    [before.read_states(shard).await?, after.read_states(shard).await?];
-                let [old, new] = &mut states;
-                old.retain(|id, state| new.get(id) != Some(state) || new.remove(id).is_none());
-                Ok(states)
-            }
+            async move { Ok([before.read_states(shard).await?, after.read_states(shard).await?]) }
         };
-        let [mut old, mut new] = States::default();
-        let add_shard = |[old_states, new_states]: States| {
-            old.extend(old_states);
-            new.extend(new_states);
+        let mut ranking = ChangeRanking::new(currency, limit);
+        let add_shard = |states| {
+            ranking.add_shard(states);
             Ok(())
         };
-        self.map_shards(compare_shard, add_shard).await?;
-        let ids: BTreeSet<_> = old.keys().chain(new.keys()).collect();
-        let compare = |id: &ObjectId| ObjectChange::compare_states(*id, old.get(id), new.get(id));
-        let mut changes: Vec<_> = ids.into_iter().filter_map(compare).collect();
-        changes.sort_by_key(|change| {
-            let amount = match currency {
-                Currency::GOLD => change.gold_change,
-                _ => change.currency_changes.get(&currency).copied().unwrap_or(0),
-            };
-            Reverse((amount.abs(), change.items_gained.len() + change.items_lost.len()))
-        });
-        Ok(changes)
+        self.map_shards(read_shard, add_shard).await?;
+        Ok(ranking.finish())
     }
 
     async fn read_states(self, shard: ShardId) -> Result<BTreeMap<ObjectId, ObjectState>> {
@@ -148,5 +201,48 @@ impl SnapshotReader {
             Ok(states)
         };
         spawn_blocking(decode_states).await?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_states(
+        gold_by_id: impl IntoIterator<Item = (u64, u128)>,
+    ) -> BTreeMap<ObjectId, ObjectState> {
+        let build_state = |(id, gold)| {
+            let assets = Assets { gold, ..Assets::default() };
+            (ObjectId(id), ObjectState { assets, ..ObjectState::default() })
+        };
+        gold_by_id.into_iter().map(build_state).collect()
+    }
+
+    #[test]
+    fn modified_objects_beyond_the_limit_are_counted_and_not_kept() {
+        let mut ranking = ChangeRanking::new(Currency::GOLD, 2);
+        ranking.add_shard(
+            [0, 1].map(|factor| build_states((0..100).map(|id| (id, factor * u128::from(id))))),
+        );
+        assert_eq!(ranking.largest.len(), 2);
+        assert!(ranking.unmatched.iter().all(BTreeMap::is_empty));
+        let (changed_count, changes) = ranking.finish();
+        assert_eq!((changed_count, changes[0].gold_change, changes[1].gold_change), (99, 99, 98));
+    }
+
+    #[test]
+    fn migrated_objects_are_matched_in_either_direction() {
+        let mut ranking = ChangeRanking::new(Currency::GOLD, 10);
+        ranking.add_shard([build_states([(1, 10), (2, 10), (4, 3)]), build_states([(3, 1)])]);
+        ranking.add_shard([build_states([(3, 10)]), build_states([(1, 10), (2, 15), (5, 3)])]);
+        let (_, changes) = ranking.finish();
+        let actual = Vec::from_iter(changes.iter().map(|it| (it.id.0, it.change, it.gold_change)));
+        let expected = [
+            (3, ChangeKind::Modified, -9),
+            (2, ChangeKind::Modified, 5),
+            (4, ChangeKind::Destroyed, -3),
+            (5, ChangeKind::Created, 3),
+        ];
+        assert_eq!(actual, expected);
     }
 }

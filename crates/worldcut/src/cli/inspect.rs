@@ -70,10 +70,9 @@ pub(super) async fn print_diff(
 ) -> Result<()> {
     let before = admin.open_snapshot(Some(from)).await?;
     let after = open_snapshot(admin, to).await?;
-    let (to, mut changes) = (after.get_snapshot().id, after.list_changes(&before, currency).await?);
+    let to = after.get_snapshot().id;
+    let (count, changes) = after.rank_changes(&before, currency, limit).await?;
     drop(after);
-    let count = changes.len();
-    changes.truncate(limit);
     let rows = changes.iter().map(|change| {
         let [assets, gained, lost, tags] = format_change(change);
         let state = format!("{:?}", change.change).to_lowercase();
