@@ -123,8 +123,13 @@ impl Probations {
         let View { catalog, health, .. } = view;
         let previous_times = std::mem::take(&mut self.recovery_times);
         let mut changes = Vec::new();
-        for (&server, probation) in catalog.probations.iter().filter(|(_, it)| it.is_active()) {
-            let is_healthy = health.is_up(server) && self.lateness.is_punctual(server);
+        let active = catalog.probations.iter().filter(|(_, it)| it.is_active());
+        // The servers of a machine return together, so that one handoff refills them all.
+        let get_machine = |server: &NodeId| view.placement.topology.get_machine(*server);
+        let late = active.clone().filter(|(server, _)| !self.lateness.is_punctual(**server));
+        let late_machines = BTreeSet::from_iter(late.map(|(server, _)| get_machine(server)));
+        for (&server, probation) in active {
+            let is_healthy = health.is_up(server) && !late_machines.contains(&get_machine(&server));
             let recovery_time = previous_times.get(&server).filter(|_| is_healthy);
             let recovery_time = recovery_time.copied().unwrap_or(health.clock);
             self.recovery_times.insert(server, recovery_time);
