@@ -195,6 +195,7 @@ async fn exchange_frames<F: Future>(
         tokio::select! {
             message = socket.next() => match message.transpose()? {
                 Some(Message::Text(text)) => drop(deliver(LinkEvent::Frame(text.into())).await),
+                Some(Message::Binary(bytes)) => drop(deliver(LinkEvent::Frame(bytes)).await),
                 Some(_) => {}
                 None => return Ok(()),
             },

@@ -7,6 +7,7 @@ use anyhow::Result;
 
 use foldhash::quality::FixedState;
 use worldcut_client::protocol::{AffinityHint, ClientFrame, GatewayFrame, ResultFrame};
+use worldcut_client::view::View;
 use worldcut_client::{ActionId, ActionResult, ErrorCode, Event, Json, Outcome, Session};
 use worldcut_core::ids::{Epoch, Generation, ObjectId};
 use worldcut_core::topology::WorldMap;
@@ -87,6 +88,7 @@ pub struct Player {
     pub sync_count: u64,
     map: WorldMap,
     session: Session,
+    view: View,
     checker: SessionChecker,
     /// That of the last `sync`; `None` before the first one of a login.
     generation: Option<Generation>,
@@ -101,11 +103,13 @@ pub struct Player {
 impl Player {
     pub fn new(character: Character, mut session: Session, map: WorldMap) -> Self {
         session.enable_affinity();
+        session.enable_binary_views();
         Self {
             character,
             sync_count: 0,
             map,
             session,
+            view: View::default(),
             checker: SessionChecker::default(),
             generation: None,
             connected_s: None,
@@ -195,6 +199,14 @@ impl Player {
         recorder: &mut Recorder,
         follow_ups: &mut Vec<FollowUp>,
     ) -> Result<()> {
+        // The session would also convert the view to JSON, which no bot reads.
+        if let GatewayFrame::View(frame) = &frame {
+            match self.view.apply_frame(frame) {
+                Ok(()) => recorder.record_view_update(),
+                Err(error) => recorder.add_violation("view", self.character.id, error),
+            }
+            return Ok(());
+        }
         self.inspect_frame(&frame, recorder);
         let is_restored = matches!(&frame, GatewayFrame::Sync(sync) if sync.restored.is_some());
         if let Err(error) = self.session.handle_frame(frame) {
