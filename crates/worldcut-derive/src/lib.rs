@@ -9,6 +9,7 @@
 //! | `upgrade = function` | the same | A `fn(u16, &[u8]) -> Result<Self>` for older versions. |
 //! | `key = u64` | `Component` | Default `()`: one row for each object. |
 //! | `visible` | `Component` | Nearby players and objects can read it. |
+//! | `owner_only` | `Component` | Only the player of its object sees it. |
 //! | `reply = Type` | `Message` | Default `()`. |
 //! | `crate = path` | all | Default `::worldcut`: the module that has the traits. |
 
@@ -61,15 +62,20 @@ fn expand_stored(input: &DeriveInput) -> Result<TokenStream> {
 }
 
 fn expand_component(input: &DeriveInput) -> Result<TokenStream> {
-    let options = Options::parse(input, &["tag", "version", "upgrade", "key", "visible", "crate"])?;
+    let options = Options::parse(
+        input,
+        &["tag", "version", "upgrade", "key", "visible", "owner_only", "crate"],
+    )?;
     let stored = implement_stored(input, &options)?;
-    let (name, Options { crate_path, key, is_visible, .. }) = (&input.ident, options);
+    let (name, Options { crate_path, key, is_visible, is_owner_only, .. }) =
+        (&input.ident, options);
     Ok(quote! {
         #stored
         #[automatically_derived]
         impl #crate_path::Component for #name {
             type Key = #key;
             const VISIBLE: bool = #is_visible;
+            const OWNER_ONLY: bool = #is_owner_only;
         }
     })
 }

@@ -12,6 +12,7 @@ pub struct Options {
     pub upgrade: Option<Path>,
     pub key: Type,
     pub is_visible: bool,
+    pub is_owner_only: bool,
     pub reply: Type,
 }
 
@@ -25,6 +26,7 @@ impl Options {
             upgrade: None,
             key: parse_quote!(()),
             is_visible: false,
+            is_owner_only: false,
             reply: parse_quote!(()),
         };
         let mut seen_names = BTreeSet::new();
@@ -41,6 +43,7 @@ impl Options {
                     Some("upgrade") => options.upgrade = Some(meta.value()?.parse()?),
                     Some("key") => options.key = meta.value()?.parse()?,
                     Some("visible") => options.is_visible = true,
+                    Some("owner_only") => options.is_owner_only = true,
                     Some("reply") => options.reply = meta.value()?.parse()?,
                     _ => {
                         let expected = allowed_names.join("`, `");

@@ -53,6 +53,9 @@ pub struct Game {
     pub(crate) types: Map<u32, TypeEntry>,
     /// The tags of the components that replicas include.
     pub(crate) visible_tags: BTreeSet<u32>,
+    /// The tags of the components that only their object's player sees.
+    pub(crate) owner_only_tags: BTreeSet<u32>,
+    pub(crate) view_policy: Option<super::ViewPolicy>,
     actions: Map<&'static str, ActionHandler>,
     /// By message tag, then by kind; `None` matches every kind.
     handlers: Map<u32, Vec<(Option<&'static str>, MessageHandler)>>,
@@ -78,6 +81,8 @@ impl Game {
             has_builtins: false,
             types: Map::default(),
             visible_tags: BTreeSet::new(),
+            owner_only_tags: BTreeSet::new(),
+            view_policy: None,
             actions: Map::default(),
             handlers: Map::default(),
             continuations: Map::default(),
@@ -121,7 +126,9 @@ impl Game {
     pub fn add_component<C: Component>(&mut self) {
         const { assert!(C::TAG <= MAX_TAG, "the tag of a component is above MAX_TAG") };
         self.add_type::<C>();
+        const { assert!(!(C::VISIBLE && C::OWNER_ONLY), "a visible component is not owner_only") };
         self.visible_tags.extend(C::VISIBLE.then_some(C::TAG));
+        self.owner_only_tags.extend(C::OWNER_ONLY.then_some(C::TAG));
     }
 
     pub fn add_blob<B: Blob>(&mut self) {

@@ -13,6 +13,7 @@ mod output;
 mod repair;
 mod space;
 mod stored;
+mod visibility;
 mod zone;
 
 pub use assets::{Asset, MAX_ESCROW_KEY, Pocket};
@@ -24,6 +25,7 @@ pub use output::{MAX_EVENT_BYTES, MAX_OUTBOX_BYTES};
 pub use repair::{ComponentRepair, REPAIR_REASON, Repair, RepairObject};
 pub use space::{BORDER_HYSTERESIS, MAX_VIEW_RADIUS};
 pub use stored::{Blob, Component, Key, MAX_TAG, Message, Stored, decode_stored};
+pub use visibility::{Candidate, Observer};
 pub use worldcut_derive::{Component, GameError, Message, Stored};
 pub use zone::Zone;
 
@@ -34,3 +36,4 @@ pub(crate) use assets::{ATTACHED_POCKET, MAIN_POCKET};
 pub(crate) use error::check_size;
 pub(crate) use messages::{CallRow, Origin, TimerRow};
 pub(crate) use stored::shorten_type_name;
+pub(crate) use visibility::ViewPolicy;

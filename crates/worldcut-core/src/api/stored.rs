@@ -46,6 +46,8 @@ pub trait Component: Stored {
     type Key: Key;
     /// Whether nearby objects and players can read it.
     const VISIBLE: bool = false;
+    /// Whether it is in the view of its own object's player, and of no other.
+    const OWNER_ONLY: bool = false;
 }
 
 /// Names rows of raw bytes, which can be read without a copy and overwritten in part.

@@ -14,6 +14,8 @@ mod splits;
 mod tests;
 #[cfg(test)]
 mod unique_ids;
+#[cfg(test)]
+mod view_tests;
 
 use std::collections::BTreeMap;
 

@@ -16,6 +16,25 @@ const BUCKET_SIZE: f32 = 4.0;
 type Mask = u32;
 const SIDE_COUNT: usize = Mask::BITS as usize;
 
+/// The columns of each row.
+#[derive(Default)]
+pub(crate) struct BucketSet([Mask; SIDE_COUNT]);
+
+impl BucketSet {
+    /// Returns true if a point of `circle` is in one of the buckets.
+    pub fn overlaps(&self, Circle { mut rows, columns, .. }: Circle) -> bool {
+        std::iter::from_fn(|| pop_lowest_bit(&mut rows)).any(|row| self.0[row] & columns != 0)
+    }
+
+    pub fn unite_with(self, other: Self) -> Self {
+        Self(std::array::from_fn(|row| self.0[row] | other.0[row]))
+    }
+
+    fn insert_bucket(&mut self, bucket: usize) {
+        self.0[bucket / SIDE_COUNT] |= 1 << (bucket % SIDE_COUNT);
+    }
+}
+
 struct Entry<T> {
     position: Position,
     index_in_bucket: u32,
@@ -29,11 +48,17 @@ pub(crate) struct Grid<T> {
     buckets: Vec<Vec<(ObjectId, Position)>>,
     /// The buckets of each row that are not empty.
     occupied: [Mask; SIDE_COUNT],
+    changed: BucketSet,
 }
 
 impl<T> Default for Grid<T> {
     fn default() -> Self {
-        Self { entries: IndexMap::default(), buckets: Vec::new(), occupied: [0; SIDE_COUNT] }
+        Self {
+            entries: IndexMap::default(),
+            buckets: Vec::new(),
+            occupied: [0; SIDE_COUNT],
+            changed: BucketSet::default(),
+        }
     }
 }
 
@@ -66,6 +91,7 @@ impl<T> Grid<T> {
         let (old_bucket, old_index) = (find_bucket(old_position), entry.index_in_bucket);
         if old_bucket == find_bucket(position) {
             self.buckets[old_bucket][old_index as usize].1 = position;
+            self.changed.insert_bucket(old_bucket);
         } else {
             self.remove_from_bucket(old_bucket, old_index);
             self.entries[index].index_in_bucket = self.push_to_bucket(id, position);
@@ -98,14 +124,22 @@ impl<T> Grid<T> {
         })
     }
 
+    /// Returns the buckets in which an entry was added, moved or removed since the previous call.
+    /// A move to the same position counts.
+    pub fn take_changed_buckets(&mut self) -> BucketSet {
+        std::mem::take(&mut self.changed)
+    }
+
     fn push_to_bucket(&mut self, id: ObjectId, position: Position) -> u32 {
         let bucket = find_bucket(position);
         self.occupied[bucket / SIDE_COUNT] |= 1 << (bucket % SIDE_COUNT);
+        self.changed.insert_bucket(bucket);
         self.buckets[bucket].push((id, position));
         self.buckets[bucket].len() as u32 - 1
     }
 
     fn remove_from_bucket(&mut self, bucket: usize, index: u32) {
+        self.changed.insert_bucket(bucket);
         let objects = &mut self.buckets[bucket];
         objects.swap_remove(index as usize);
         if let Some((moved, _)) = objects.get(index as usize) {

@@ -39,6 +39,7 @@ pub(crate) use shard::Shard;
 pub(crate) use sorted_list::{MAX_LEAF_LENGTH, STEP_COUNT};
 pub(crate) use table::{Journal, JournalEntry};
 pub(crate) use ticking::{TickProgress, TickTask};
+pub(crate) use view::Views;
 
 /// The bytes of a row, which the table, the journal and a background writer can all hold.
 /// Balances and most items fit inline.

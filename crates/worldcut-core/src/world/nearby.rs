@@ -1,8 +1,8 @@
 //! Reads of the objects around a position: the shard's own as last committed, and others from their
 //! replicas.
 
-use super::grid::Circle;
-use super::replicas::{Replica, list_visible_rows};
+use super::grid::{BucketSet, Circle};
+use super::replicas::{Replica, list_component_rows};
 use super::{Object, Shard};
 use crate::api::Game;
 use crate::ids::ObjectId;
@@ -37,7 +37,9 @@ impl<'a> Visible<'a> {
     /// Lists the key and value of each visible row, in order of type tag.
     pub fn list_components(self, game: &'a Game) -> impl Iterator<Item = (u64, Typed<'a>)> {
         let (own, copied) = match self {
-            Self::Own(object) => (Some(list_visible_rows(game, object)), None),
+            Self::Own(object) => {
+                (Some(list_component_rows(game.visible_tags.iter(), object)), None)
+            }
             Self::Replica(replica) => (None, Some(replica.list_rows())),
         };
         let rows = own.into_iter().flatten().chain(copied.into_iter().flatten());
@@ -53,6 +55,12 @@ impl Shard {
         // The zone from which an object came still reports it for a while.
         let copied = self.replicas.store.find_nearby(circle);
         own.find_nearby(circle).chain(copied.filter(|(id, _)| own.get_position(*id).is_none()))
+    }
+
+    /// Returns where a position or a visible component has changed since the previous call.
+    pub fn take_changed_buckets(&mut self) -> BucketSet {
+        let own = self.table.indexes.positions.take_changed_buckets();
+        own.unite_with(self.replicas.store.take_changed_buckets())
     }
 
     /// Returns the position of an object of this shard, or else that of its replica.

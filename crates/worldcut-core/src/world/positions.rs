@@ -2,7 +2,7 @@
 //!
 //! Only committed writes reach it, those of loading and undo included, so it always equals the rows.
 
-use super::grid::{Circle, Grid};
+use super::grid::{BucketSet, Circle, Grid};
 use crate::ids::ObjectId;
 use crate::topology::Position;
 
@@ -61,6 +61,10 @@ impl Positions {
         {
             self.apply_change(id, Some(position), true);
         }
+    }
+
+    pub(super) fn take_changed_buckets(&mut self) -> BucketSet {
+        self.grid.take_changed_buckets()
     }
 
     /// Starts a new log. Returns the changes since the previous call, unless they were dropped.

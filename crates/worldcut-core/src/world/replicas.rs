@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::grid::{Circle, Grid};
+use super::grid::{BucketSet, Circle, Grid};
 use super::{Object, Value};
 use crate::api::Game;
 use crate::codec;
@@ -22,7 +22,8 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub(super) fn new(game: &Game, object: &Object) -> Self {
-        let rows = list_visible_rows(game, object).map(|(tag, key, row)| (tag, key, row.clone()));
+        let rows = list_component_rows(game.visible_tags.iter(), object)
+            .map(|(tag, key, row)| (tag, key, row.clone()));
         let meta = object.get_row(RowKey::META).expect("an object with a position exists").clone();
         Self { meta, rows: rows.collect() }
     }
@@ -45,12 +46,12 @@ impl Replica {
     }
 }
 
-/// Lists the type tag, key and bytes of each row of a visible component, in that order.
-pub(super) fn list_visible_rows<'a>(
-    game: &'a Game,
+/// Lists the type tag, key and bytes of each row of the components `type_tags`, in that order.
+pub(super) fn list_component_rows<'a>(
+    type_tags: impl Iterator<Item = &'a u32>,
     object: &'a Object,
 ) -> impl Iterator<Item = (u32, u64, &'a Value)> {
-    game.visible_tags.iter().flat_map(|type_tag| {
+    type_tags.flat_map(|type_tag| {
         let row_tag = tag::FIRST_COMPONENT + type_tag;
         let rows = object.list_rows(RowKey::new(row_tag, 0));
         let rows = rows.take_while(move |(key, _)| key.tag == row_tag);
@@ -74,6 +75,10 @@ impl ReplicaStore {
     #[inline]
     pub fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
         self.newest.find_nearby(circle)
+    }
+
+    pub fn take_changed_buckets(&mut self) -> BucketSet {
+        self.newest.take_changed_buckets()
     }
 
     /// Adds or replaces the copy from `source`.

@@ -87,6 +87,9 @@ struct Caller {
 impl Zone<'_> {
     /// Serves a gateway's request for an object that is believed to be in this shard.
     pub(crate) fn serve_session_request(&mut self, gateway: NodeId, request: &SessionRequest) {
+        if let RequestKind::Keyframe = request.kind {
+            return self.shard.views.reset_stream(request.actor);
+        }
         let caller = Caller { gateway, connection: request.connection };
         let Some(slot) = self.shard.table.find_object(request.actor) else {
             let (shard, kind) = match self.suggest_shard(request.actor) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::table::Table;
-use super::{Executor, Replicas, Value, list_messages};
+use super::{Executor, Replicas, Value, Views, list_messages};
 use crate::api::{Game, ZONE_KIND, Zone};
 use crate::archive::{Block, BlockError, Change, Operation, Summary, Tail};
 use crate::audit::Totals;
@@ -20,6 +20,7 @@ pub(crate) struct Shard {
     pub table: Table,
     pub summary: Summary,
     pub replicas: Replicas,
+    pub views: Views,
     /// Objects that another shard should hold, as of the last search. Each is checked again.
     pub misplaced: Vec<ObjectId>,
     /// The last epoch in which an id was requested, and the number of ids before that epoch.
@@ -33,6 +34,7 @@ impl Shard {
             table: Table::default(),
             summary: Summary::default(),
             replicas: Replicas::default(),
+            views: Views::default(),
             misplaced: Vec::new(),
             epoch_id_count: Cell::default(),
         }

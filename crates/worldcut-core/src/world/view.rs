@@ -1,182 +1,117 @@
-//! The `update` frames that tell players what is near them.
+//! The frames that tell players what is near them; see [`worldcut_client::view`].
 //!
-//! Each frame is a whole view, not a change. So a client needs no repair after a lost frame, a
-//! migration or a rollback: the next frame replaces what it shows.
+//! A zone sends each player a keyframe, and then one difference in each round. Nothing here is
+//! saved or migrates: a zone that lacks a player's [`Stream`] starts another. That covers a
+//! reconnect, a migration, a shard move and a rollback, and a gateway that misses a frame asks for
+//! the same.
 
-use std::collections::{BTreeMap, HashMap};
-use std::ops::Range;
+mod records;
+mod search;
+mod stream;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use serde::Serialize;
-use serde_json::value::RawValue;
+use indexmap::IndexMap;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Circle, Shard};
-use crate::api::{Game, MAX_VIEW_RADIUS, Zone};
+use self::records::Records;
+use self::search::{Limits, Search};
+use self::stream::Stream;
+use super::grid::BucketSet;
+use crate::api::{MAX_VIEW_RADIUS, Zone};
+use crate::codec;
 use crate::ids::ObjectId;
 use crate::protocol::session::EventKind;
-use crate::topology::{Position, WorldMap};
 
-/// A search starts at this multiple of the radius that filled the previous frame. In an even crowd
-/// that is nearly always enough, and finds under twice as many objects as a frame has.
-const SEARCH_RADIUS_RATIO: f32 = 1.3;
-const MIN_SEARCH_RADIUS: f32 = 1.0;
+/// What a zone's players were sent in the last round.
+#[derive(Default)]
+pub(crate) struct Views {
+    round_count: u64,
+    limits: Limits,
+    records: Records,
+    /// Each stream, and the last round in which its player was an observer.
+    streams: IndexMap<ObjectId, (Stream, u64), FixedState>,
+}
 
-#[derive(Serialize)]
-struct VisibleObject<'a> {
-    id: ObjectId,
-    kind: &'a str,
-    #[serde(flatten)]
-    position: Position,
-    /// By the name of the type, and then by key.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    components: BTreeMap<&'static str, BTreeMap<u64, Box<RawValue>>>,
+impl Views {
+    /// Makes the next frame of `player` a keyframe.
+    pub fn reset_stream(&mut self, player: ObjectId) {
+        self.streams.swap_remove(&player);
+    }
 }
 
 impl Zone<'_> {
-    /// Refreshes the replicas that [`crate::api::Context::find_nearby`] reads here and in adjacent
-    /// zones, and sends each player that has a position an `update` frame. The frame has the
-    /// nearest `max_object_count` objects within `radius`, which is at most [`MAX_VIEW_RADIUS`].
+    /// Refreshes the replicas that [`crate::api::Context::find_nearby`] reads in adjacent zones,
+    /// and sends each player that has a position its view: the nearest `max_object_count` objects
+    /// within `radius`, which is at most [`MAX_VIEW_RADIUS`], or those that
+    /// [`crate::api::Game::set_view_policy`] chooses.
     ///
-    /// Call it from a system at the same rate in every zone, or use [`Game::enable_views`].
+    /// Call it from a system at the same rate in every zone, or use
+    /// [`crate::api::Game::enable_views`].
     pub fn refresh_views(&mut self, radius: f32, max_object_count: usize) {
-        let radius = radius.clamp(0.0, MAX_VIEW_RADIUS);
-        self.refresh_replicas(radius);
-        let (shard, executor) = (&*self.shard, &mut *self.executor);
-        if !shard.replicas.is_complete || shard.table.indexes.connections.is_empty() {
-            return;
+        let limits = Limits { radius: radius.clamp(0.0, MAX_VIEW_RADIUS), max_object_count };
+        self.refresh_replicas(limits.radius);
+        // If game code panics, the half-updated state is dropped, and every stream restarts.
+        let mut views = std::mem::take(&mut self.shard.views);
+        if self.shard.replicas.is_complete && !self.shard.table.indexes.connections.is_empty() {
+            let changed_buckets = self.shard.take_changed_buckets();
+            self.update_streams(&mut views, limits, &changed_buckets);
+            self.send_frames(&mut views);
+            self.shard.views = views;
         }
-        let (map, generation, tick) = (executor.map, executor.generation, executor.tick);
-        let mut search = Search {
-            shard,
-            map,
-            radius,
-            first_radius: radius,
-            found: Vec::new(),
-            ranked: Vec::new(),
-        };
-        let header =
-            format!(r#"{{"type":"update","generation":{generation},"tick":{tick},"objects":["#);
-        let mut encoder = FrameEncoder::new(self.game, shard, header);
-        for (player, connection) in &self.shard.table.indexes.connections {
-            let Some(own) = shard.table.indexes.positions.get_position(*player) else { continue };
+    }
+
+    /// Chooses and refreshes the objects of each observer near whom something has changed.
+    fn update_streams(&self, views: &mut Views, limits: Limits, changed_buckets: &BucketSet) {
+        let (game, shard, executor) = (self.game, &*self.shard, &*self.executor);
+        let has_new_limits = std::mem::replace(&mut views.limits, limits) != limits;
+        views.round_count += 1;
+        let round_id = (shard.id, executor.epoch, executor.tick, views.round_count);
+        let mut search = Search::new(game, shard, executor.map, limits);
+        for (&player, connection) in &shard.table.indexes.connections {
+            let Some(center) = shard.table.indexes.positions.get_position(player) else { continue };
             // An outdated split can send a player to a shard whose frames would have a gap.
-            if self.shard.covers_object(map, *player, own) {
-                let others = search.find_nearest(*player, own, max_object_count.saturating_sub(1));
-                let objects = [(*player, own)].into_iter().chain(others).take(max_object_count);
-                let kind =
-                    EventKind::Update { actor: *player, json: encoder.encode_frame(objects) };
-                let event = connection.build_event(executor, self.shard.id, kind);
-                executor.events.extend(event);
+            if connection.generation != executor.generation
+                || !shard.covers_object(executor.map, player, center)
+            {
+                continue;
+            }
+            let (stream, last_round) = views.streams.entry(player).or_default();
+            let attachment = (connection.id, connection.generation);
+            if *last_round == 0 || stream.attachment != attachment {
+                *stream = Stream::new(attachment, xxh3_64(&codec::encode(&round_id)) as u32);
+            }
+            *last_round = views.round_count;
+            let is_current = stream.area.is_some_and(|area| !changed_buckets.overlaps(area));
+            let is_current = is_current && !has_new_limits;
+            // A write to an owner-only component changes no bucket.
+            if !is_current || !game.owner_only_tags.is_empty() {
+                stream.own_handle = views.records.refresh_own_object(game, shard, player, center);
+            }
+            if !is_current {
+                stream.area = search.choose_objects(player, center);
+                stream.handles.clear();
+                stream.handles.extend((limits.max_object_count > 0).then_some(stream.own_handle));
+                stream.handles.extend(search.list_chosen().map(|(id, position)| {
+                    views.records.refresh_visible_object(game, shard, id, position)
+                }));
+                stream.handles.sort_unstable();
             }
         }
-    }
-}
-
-/// Finds the nearest objects of one player after another.
-struct Search<'a> {
-    shard: &'a Shard,
-    map: WorldMap,
-    radius: f32,
-    /// In a crowd, searching all of `radius` for each player would take quadratic time.
-    first_radius: f32,
-    found: Vec<(ObjectId, Position)>,
-    /// The bits of a squared distance, which sorts as they do, above an index in `found`.
-    ranked: Vec<u64>,
-}
-
-impl Search<'_> {
-    /// Lists up to `count` objects other than `player` around `center`, nearest first.
-    fn find_nearest(
-        &mut self,
-        player: ObjectId,
-        center: Position,
-        count: usize,
-    ) -> impl Iterator<Item = (ObjectId, Position)> {
-        let mut radius = self.first_radius;
-        loop {
-            let circle = Circle::new(self.map, center, radius);
-            self.found.clear();
-            self.found.extend(self.shard.find_nearby(circle).filter(|(id, _)| *id != player));
-            self.ranked.clear();
-            self.ranked.extend(self.found.iter().zip(0..).map(|((_, position), index)| {
-                u64::from(circle.measure_squared_distance(*position).to_bits()) << u32::BITS | index
-            }));
-            if self.ranked.len() >= count || radius >= self.radius {
-                break;
-            }
-            radius = self.radius.min(radius * 2.0);
-        }
-        if self.ranked.len() > count {
-            self.ranked.select_nth_unstable(count);
-            self.ranked.truncate(count);
-        }
-        self.ranked.sort_unstable();
-        let farthest = self.ranked.last().filter(|_| self.ranked.len() == count);
-        let needed =
-            farthest.map_or(radius, |rank| f32::from_bits((rank >> u32::BITS) as u32).sqrt());
-        self.first_radius = (needed * SEARCH_RADIUS_RATIO).max(MIN_SEARCH_RADIUS).min(self.radius);
-        self.ranked.iter().map(|rank| self.found[*rank as u32 as usize])
-    }
-}
-
-/// Encodes each object once, and copies that text into every frame that shows it.
-struct FrameEncoder<'a> {
-    game: &'a Game,
-    shard: &'a Shard,
-    /// A frame up to its first object.
-    header: String,
-    /// The JSON of objects, each followed by a comma.
-    text: Vec<u8>,
-    /// The range of each object in `text`.
-    ranges: HashMap<ObjectId, Range<usize>, FixedState>,
-    frame: Vec<u8>,
-}
-
-impl<'a> FrameEncoder<'a> {
-    fn new(game: &'a Game, shard: &'a Shard, header: String) -> Self {
-        Self {
-            game,
-            shard,
-            header,
-            text: Vec::new(),
-            ranges: HashMap::default(),
-            frame: Vec::new(),
-        }
+        views.streams.retain(|_, (_, last_round)| *last_round == views.round_count);
     }
 
-    fn encode_frame(&mut self, objects: impl Iterator<Item = (ObjectId, Position)>) -> Bytes {
-        self.frame.clear();
-        self.frame.extend_from_slice(self.header.as_bytes());
-        for (id, position) in objects {
-            let range = self.ranges.entry(id).or_insert_with(|| {
-                let start = self.text.len();
-                encode_object(self.game, self.shard, id, position, &mut self.text);
-                self.text.push(b',');
-                start..self.text.len()
-            });
-            self.frame.extend_from_slice(&self.text[range.clone()]);
+    fn send_frames(&mut self, Views { records, streams, .. }: &mut Views) {
+        let mut frame = Vec::new();
+        for (&actor, (stream, _)) in streams {
+            frame.clear();
+            stream.encode_frame(self.executor, records, &mut frame);
+            let (sequence, frame) = (stream.sequence, Bytes::copy_from_slice(&frame));
+            let connection = &self.shard.table.indexes.connections[&actor];
+            let kind = EventKind::View { actor, sequence, frame };
+            let event = connection.build_event(self.executor, self.shard.id, kind);
+            self.executor.events.extend(event);
         }
-        self.frame.pop_if(|byte| *byte == b',');
-        self.frame.extend_from_slice(b"]}");
-        Bytes::copy_from_slice(&self.frame)
+        records.finish_round();
     }
-}
-
-/// Leaves out a component that this build cannot read.
-fn encode_object(game: &Game, shard: &Shard, id: ObjectId, position: Position, text: &mut Vec<u8>) {
-    let visible = shard.get_visible(id).expect("a search has found the object");
-    let mut components = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for (key, value) in visible.list_components(game) {
-        if let (Some(entry), Ok(json)) = (game.types.get(&value.tag), game.convert_to_json(value)) {
-            let json = serde_json::from_slice(&json).expect("serde_json wrote it");
-            components
-                .entry(crate::api::shorten_type_name(entry.name))
-                .or_default()
-                .insert(key, json);
-        }
-    }
-    let kind = visible.get_kind();
-    serde_json::to_writer(text, &VisibleObject { id, kind, position, components })
-        .expect("it is plain data");
 }

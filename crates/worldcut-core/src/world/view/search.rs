@@ -1,0 +1,116 @@
+//! Chooses the objects of each player's view.
+
+use crate::api::{Candidate, Game, Observer, ViewPolicy};
+use crate::ids::ObjectId;
+use crate::topology::{Position, WorldMap};
+use crate::world::{Circle, Shard};
+
+/// A search starts at this multiple of the radius that filled the previous frame. In an even crowd
+/// that is nearly always enough, and finds under twice as many objects as a frame has.
+const SEARCH_RADIUS_RATIO: f32 = 1.3;
+const MIN_SEARCH_RADIUS: f32 = 1.0;
+
+/// A rank has these fields, from the highest: the inverted priority, the bits of the squared
+/// distance, which is not negative and so sorts as they do, and an index in [`Search::found`].
+const INDEX_BITS: u32 = 25;
+const PRIORITY_SHIFT: u32 = u64::BITS - u8::BITS;
+
+/// The arguments of [`crate::api::Zone::refresh_views`].
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Limits {
+    pub radius: f32,
+    pub max_object_count: usize,
+}
+
+/// Searches for one player after another.
+pub(super) struct Search<'a> {
+    game: &'a Game,
+    shard: &'a Shard,
+    map: WorldMap,
+    radius: f32,
+    max_other_count: usize,
+    /// In a crowd, searching all of `radius` for each player would take quadratic time.
+    first_radius: f32,
+    found: Vec<(ObjectId, Position)>,
+    ranks: Vec<u64>,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(game: &'a Game, shard: &'a Shard, map: WorldMap, limits: Limits) -> Self {
+        let (radius, max_other_count) = (limits.radius, limits.max_object_count.saturating_sub(1));
+        let (found, ranks) = (Vec::new(), Vec::new());
+        Self { game, shard, map, radius, max_other_count, first_radius: radius, found, ranks }
+    }
+
+    /// Chooses the other objects that `player` sees from `center`. Returns the area outside which
+    /// no change can affect the choice, if there is one.
+    pub fn choose_objects(&mut self, player: ObjectId, center: Position) -> Option<Circle> {
+        let Some(policy) = &self.game.view_policy else {
+            return Some(Circle::new(self.map, center, self.choose_nearest(player, center)));
+        };
+        self.rank_by_distance(player, center, self.radius);
+        self.apply_policy(policy, player, center);
+        self.truncate_ranks();
+        None
+    }
+
+    /// Lists the result of [`Search::choose_objects`], in no particular order.
+    pub fn list_chosen(&self) -> impl Iterator<Item = (ObjectId, Position)> {
+        self.ranks.iter().map(|rank| self.found[get_index(*rank)])
+    }
+
+    /// Returns the radius that holds the chosen objects and no others.
+    fn choose_nearest(&mut self, player: ObjectId, center: Position) -> f32 {
+        let mut radius = self.first_radius;
+        self.rank_by_distance(player, center, radius);
+        while self.ranks.len() < self.max_other_count && radius < self.radius {
+            radius = self.radius.min(radius * 2.0);
+            self.rank_by_distance(player, center, radius);
+        }
+        self.truncate_ranks();
+        let farthest = self.ranks.iter().max().filter(|_| self.ranks.len() == self.max_other_count);
+        let needed = farthest.map_or(radius, |rank| get_distance(*rank));
+        self.first_radius = (needed * SEARCH_RADIUS_RATIO).max(MIN_SEARCH_RADIUS).min(self.radius);
+        needed
+    }
+
+    fn rank_by_distance(&mut self, player: ObjectId, center: Position, radius: f32) {
+        let circle = Circle::new(self.map, center, radius);
+        self.found.clear();
+        self.found.extend(self.shard.find_nearby(circle).filter(|(id, _)| *id != player));
+        self.ranks.clear();
+        self.ranks.extend(self.found.iter().zip(0..1 << INDEX_BITS).map(
+            |((_, position), index)| {
+                u64::from(circle.measure_squared_distance(*position).to_bits()) << INDEX_BITS
+                    | index
+            },
+        ));
+    }
+
+    fn apply_policy(&mut self, policy: &ViewPolicy, player: ObjectId, center: Position) {
+        let (game, shard) = (self.game, self.shard);
+        let object = shard.table.get_object(player).expect("a player has a connection row");
+        let observer = Observer { id: player, position: center, object };
+        self.ranks.retain_mut(|rank| {
+            let ((id, position), distance) = (self.found[get_index(*rank)], get_distance(*rank));
+            let priority = policy(&observer, &Candidate { id, position, distance, game, shard });
+            priority.map(|priority| *rank |= u64::from(!priority) << PRIORITY_SHIFT).is_some()
+        });
+    }
+
+    fn truncate_ranks(&mut self) {
+        if self.ranks.len() > self.max_other_count {
+            self.ranks.select_nth_unstable(self.max_other_count);
+            self.ranks.truncate(self.max_other_count);
+        }
+    }
+}
+
+fn get_index(rank: u64) -> usize {
+    (rank % (1 << INDEX_BITS)) as usize
+}
+
+/// `rank` must not have a priority yet.
+fn get_distance(rank: u64) -> f32 {
+    f32::from_bits((rank >> INDEX_BITS) as u32).sqrt()
+}

@@ -1,0 +1,70 @@
+//! The sequence of frames from one zone to one connection.
+
+use worldcut_client::view::{FLAG_BITS, Header, Scope};
+
+use super::records::{Handle, Records};
+use crate::codec::encode_into;
+use crate::ids::Generation;
+use crate::protocol::session::ConnectionId;
+use crate::world::{Circle, Executor};
+
+#[derive(Default)]
+pub(super) struct Stream {
+    pub attachment: (ConnectionId, Generation),
+    /// That of the last frame. Each stream starts at another value, so that no difference is
+    /// mistaken for the successor of another stream's frame.
+    pub sequence: u32,
+    pub own_handle: Handle,
+    /// The objects of the next frame, in ascending order.
+    pub handles: Vec<Handle>,
+    /// `handles` stays valid until something changes in this area. `None` if it is not valid.
+    pub area: Option<Circle>,
+    /// The `handles` of the last frame. `None` before the keyframe.
+    sent_handles: Option<Vec<Handle>>,
+}
+
+impl Stream {
+    pub fn new(attachment: (ConnectionId, Generation), sequence: u32) -> Self {
+        Self { attachment, sequence, ..Self::default() }
+    }
+
+    /// Appends the next frame to `frame`.
+    pub fn encode_frame(
+        &mut self,
+        executor: &Executor,
+        records: &mut Records,
+        frame: &mut Vec<u8>,
+    ) {
+        self.sequence = self.sequence.wrapping_add(1);
+        encode_into(&self.build_header(executor), frame);
+        let mut previous_handle = 0;
+        let mut push_record = |handle: Handle, (flags, body): (u32, &[u8])| {
+            let gap = handle - std::mem::replace(&mut previous_handle, handle);
+            encode_into(&(gap << FLAG_BITS | flags), frame);
+            frame.extend_from_slice(body);
+        };
+        let sent_handles = self.sent_handles.get_or_insert_default();
+        let mut known = sent_handles.iter().copied().peekable();
+        for &handle in &self.handles {
+            while let Some(removed) = known.next_if(|known| *known < handle) {
+                push_record(removed, (0, &[]));
+            }
+            records.mark_watched(handle);
+            if known.next_if_eq(&handle).is_none() {
+                push_record(handle, records.encode_entry(handle));
+            } else if let Some(record) = records.get_difference(handle) {
+                push_record(handle, record);
+            }
+        }
+        known.for_each(|removed| push_record(removed, (0, &[])));
+        sent_handles.clone_from(&self.handles);
+    }
+
+    fn build_header(&self, &Executor { tick, generation, map, .. }: &Executor) -> Header {
+        if self.sent_handles.is_some() {
+            return Header::Difference { tick };
+        }
+        let (own_handle, map_size) = (self.own_handle, [map.get_size().x, map.get_size().y]);
+        Header::Keyframe { tick, scope: Scope { generation, own_handle, map_size } }
+    }
+}
