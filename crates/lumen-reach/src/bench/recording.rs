@@ -217,6 +217,8 @@ pub enum Impact {
     Terminates,
     /// `snapshot restore`.
     Restores,
+    /// Like `Degrades`, and the nodes also miss ticks.
+    Throttles,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

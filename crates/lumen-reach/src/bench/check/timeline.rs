@@ -239,7 +239,7 @@ impl<'a> Timeline<'a> {
         self.cluster.events.iter().any(|event| {
             let Interval { start_s, end_s } = event.interval;
             // A sample's interval can be late by the time that its report took to arrive.
-            event.impact == Impact::Silences
+            matches!(event.impact, Impact::Silences | Impact::Throttles)
                 && Interval::new(start_s, end_s + SILENCE_MARGIN_S).overlaps(sample.interval)
                 && event.nodes.contains(&sample.server)
         })

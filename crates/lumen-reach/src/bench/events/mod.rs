@@ -326,9 +326,8 @@ fn get_impact(kind: &EventKind) -> Impact {
     match kind {
         _ if is_termination(kind) => Impact::Terminates,
         Pause {} | Partition { .. } => Impact::Silences,
-        FillDisk {} | SlowDisk { .. } | SlowNet { .. } | SlowCpu { .. } | Disconnect { .. } => {
-            Impact::Degrades
-        }
+        FillDisk {} | SlowDisk { .. } | SlowNet { .. } | Disconnect { .. } => Impact::Degrades,
+        SlowCpu { .. } => Impact::Throttles,
         Restore { .. } => Impact::Restores,
         _ => Impact::None,
     }
