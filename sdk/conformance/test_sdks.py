@@ -81,6 +81,26 @@ def test_pipelined_actions_take_effect_once(player: Player) -> None:
     assert driver.wait_for_event("update")["update"]["type"] == "update"
 
 
+def test_views_follow_a_player_over_borders_and_a_rollback(
+    cluster: Cluster, player: Player
+) -> None:
+    driver = player.start_driver(resubmit_lost=True)
+    generation = driver.wait_for_event("sync")["generation"]
+
+    def is_shown_after_move(x: float, y: float) -> bool:
+        # The workload also moves players, so the move may have to be repeated.
+        driver.submit_action(kind="move", x=x, y=y)
+        update = driver.wait_for_event("update")["update"]
+        own = update["objects"][0]
+        return bool(update["generation"] >= generation and (own["x"], own["y"]) == (x, y))
+
+    for x, y in [(50.1, 50.0), (50.7, 49.123), (150.25, 0.001)]:
+        wait_until(partial(is_shown_after_move, x, y))
+    cluster.kill_nodes(cluster.find_largest_server())
+    generation += 1
+    wait_until(partial(is_shown_after_move, 151.0, 3.3))
+
+
 def test_moves_between_gateways_lose_and_repeat_no_action(player: Player) -> None:
     driver = player.start_driver()
     gold = driver.inspect_gold()

@@ -275,7 +275,9 @@ namespace Worldcut
         /// <summary>Returns the frame's type.</summary>
         private string? HandleFrame(string text, CancellationToken token)
         {
-            var frame = Json.ParseFrame(text);
+            // Most frames are updates, which are passed on without being parsed.
+            var isUpdate = text.StartsWith(View.UpdatePrefix, StringComparison.Ordinal);
+            var frame = Json.ParseFrame(isUpdate ? View.UpdatePrefix + "}" : text);
             var type = (string?)frame["type"];
             Sync? sync = null;
             lock (session)

@@ -12,6 +12,7 @@ namespace Worldcut
     internal sealed class GatewaySocket : IDisposable
     {
         private readonly ClientWebSocket socket = new();
+        private readonly View view = new();
         private readonly ArraySegment<byte> receiveBuffer = new(new byte[8 << 10]);
 
         public async Task ConnectAsync(Uri gateway, TimeSpan timeout, CancellationToken token)
@@ -27,6 +28,7 @@ namespace Worldcut
             return socket.SendAsync(bytes, WebSocketMessageType.Text, true, token);
         }
 
+        /// <summary>Returns a binary message as the update frame that it stands for.</summary>
         public async Task<string> ReceiveTextAsync(CancellationToken token)
         {
             using var message = new MemoryStream();
@@ -37,7 +39,8 @@ namespace Worldcut
                 if (part.CloseStatus != null) throw new IOException("the gateway closed the socket");
                 message.Write(receiveBuffer.Array!, 0, part.Count);
             } while (!part.EndOfMessage);
-            return Encoding.UTF8.GetString(message.ToArray());
+            var (bytes, isText) = (message.ToArray(), part.MessageType == WebSocketMessageType.Text);
+            return isText ? Encoding.UTF8.GetString(bytes) : view.ConvertToUpdate(bytes);
         }
 
         public void Dispose() => socket.Dispose();

@@ -52,7 +52,7 @@ namespace Worldcut
             var affinityField = affinity ? ",\"affinity\":true" : "";
             var locationField = location == null ? "" : $",\"location\":{location}";
             return $"{{\"type\":\"hello\",\"token\":{Json.Quote(token)},\"session\":\"{id}\","
-                + $"\"ack_seq\":{ackSeq}{resumeField}{affinityField}{locationField}}}";
+                + $"\"binary_views\":true,\"ack_seq\":{ackSeq}{resumeField}{affinityField}{locationField}}}";
         }
 
         /// <summary>Like StartConnection, for the gateway that a hint named.</summary>

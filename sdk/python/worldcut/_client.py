@@ -14,6 +14,7 @@ from websockets.exceptions import WebSocketException
 from websockets.uri import parse_uri
 
 from ._session import ActionHandle, Session, Sync
+from ._view import View
 
 FIRST_RECONNECT_DELAY_S = 0.02
 MAX_RECONNECT_DELAY_S = 1.0
@@ -74,6 +75,7 @@ class Client:
         self._on_sync = on_sync
         self._on_update = on_update
         self._session = Session(resubmit_lost, affinity=len(gateways) > 1)
+        self._view = View()
         # The URL and `location` of each hint to follow.
         self._hints: asyncio.Queue[tuple[str, int]] = asyncio.Queue()
         self._next_move_time_s = 0.0
@@ -238,10 +240,15 @@ class Client:
     async def _read_until_liveness(self, socket: ClientConnection) -> None:
         async with asyncio.timeout(self._silence_timeout_s * self._silence_factor / 2):
             while True:
-                frame = json.loads(await socket.recv())
+                frame = self._decode_frame(await socket.recv())
                 self._handle_frame(frame)
                 if frame["type"] in LIVENESS_TYPES:
                     return
+
+    def _decode_frame(self, message: str | bytes) -> Any:
+        if isinstance(message, str):
+            return json.loads(message)
+        return self._view.convert_to_update(message)
 
     def _handle_frame(self, frame: dict[str, Any]) -> None:
         # Callbacks run through the event loop, so that their exceptions do not stop the client.

@@ -1,6 +1,7 @@
 /** The worldcut client SDK for browsers and Node.js. */
 
 import { type ActionHandle, type ActionResult, Session, type Sync } from "./session.js";
+import { View } from "./view.js";
 
 export type { ActionHandle, ActionResult, Outcome, Sync } from "./session.js";
 
@@ -61,6 +62,7 @@ export class Client {
 
   readonly #options: ClientOptions;
   readonly #session: Session;
+  readonly #view = new View();
   #resolveClosed!: (error: ClientError) => void;
   #resolveStarted: (() => void) | undefined;
   #error: ClientError | undefined;
@@ -121,7 +123,7 @@ export class Client {
 
   #openSocket(): void {
     const { gateways } = this.#options;
-    const socket = new WebSocket(gateways[this.#gatewayIndex++ % gateways.length]!);
+    const socket = createSocket(gateways[this.#gatewayIndex++ % gateways.length]!);
     this.#socket = socket;
     this.#setTimer(this.#silenceTimeoutMs, () => this.#reconnect());
     socket.onopen = () => {
@@ -133,8 +135,9 @@ export class Client {
 
   #readFrames(socket: WebSocket): void {
     socket.onerror = socket.onclose = () => this.#reconnect();
-    socket.onmessage = (message: MessageEvent<string>) => {
-      const frame = JSON.parse(message.data) as Frame;
+    socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
+      const isText = typeof data === "string";
+      const frame = isText ? (JSON.parse(data) as Frame) : this.#view.convertToUpdate(data);
       if (frame.type === "durable" || frame.type === "pong") this.#silenceFactor = 1;
       if (LIVENESS_TYPES.includes(frame.type)) this.#restartSilenceTimer(socket);
       this.#handleFrame(frame);
@@ -182,7 +185,7 @@ export class Client {
     if (url === undefined || performance.now() < this.#nextMoveTimeMs) return;
     this.#nextMoveTimeMs = performance.now() + FAILED_MOVE_INTERVAL_MS;
     discardSocket(this.#moveTarget);
-    const target = new WebSocket(url);
+    const target = createSocket(url);
     this.#moveTarget = target;
     target.onopen = () => this.#moveSession(this.#socket!, target, location);
   }
@@ -242,6 +245,12 @@ export class Client {
     clearTimeout(this.#timer);
     this.#timer = setTimeout(callback, delayMs);
   }
+}
+
+function createSocket(url: string): WebSocket {
+  const socket = new WebSocket(url);
+  socket.binaryType = "arraybuffer";
+  return socket;
 }
 
 function discardSocket(socket: WebSocket | undefined): void {

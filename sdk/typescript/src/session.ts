@@ -90,7 +90,8 @@ export class Session {
 
   buildHello(token: string, location?: number): string {
     const hello = { token, session: this.#id, ack_seq: this.#ackSeq, resume: this.#resume };
-    return JSON.stringify({ type: "hello", ...hello, affinity: this.affinity, location });
+    const options = { affinity: this.affinity, location, binary_views: true };
+    return JSON.stringify({ type: "hello", ...hello, ...options });
   }
 
   /** Holds actions back, and returns the `hello` for the gateway that a hint named. */

@@ -1,5 +1,6 @@
 /** The worldcut client SDK for browsers and Node.js. */
 import { Session } from "./session.js";
+import { View } from "./view.js";
 const FIRST_RECONNECT_DELAY_MS = 20;
 const MAX_RECONNECT_DELAY_MS = 1_000;
 const MAX_SILENCE_FACTOR = 32;
@@ -29,6 +30,7 @@ export class Client {
     closed;
     #options;
     #session;
+    #view = new View();
     #resolveClosed;
     #resolveStarted;
     #error;
@@ -87,7 +89,7 @@ export class Client {
     }
     #openSocket() {
         const { gateways } = this.#options;
-        const socket = new WebSocket(gateways[this.#gatewayIndex++ % gateways.length]);
+        const socket = createSocket(gateways[this.#gatewayIndex++ % gateways.length]);
         this.#socket = socket;
         this.#setTimer(this.#silenceTimeoutMs, () => this.#reconnect());
         socket.onopen = () => {
@@ -98,8 +100,9 @@ export class Client {
     }
     #readFrames(socket) {
         socket.onerror = socket.onclose = () => this.#reconnect();
-        socket.onmessage = (message) => {
-            const frame = JSON.parse(message.data);
+        socket.onmessage = ({ data }) => {
+            const isText = typeof data === "string";
+            const frame = isText ? JSON.parse(data) : this.#view.convertToUpdate(data);
             if (frame.type === "durable" || frame.type === "pong")
                 this.#silenceFactor = 1;
             if (LIVENESS_TYPES.includes(frame.type))
@@ -149,7 +152,7 @@ export class Client {
             return;
         this.#nextMoveTimeMs = performance.now() + FAILED_MOVE_INTERVAL_MS;
         discardSocket(this.#moveTarget);
-        const target = new WebSocket(url);
+        const target = createSocket(url);
         this.#moveTarget = target;
         target.onopen = () => this.#moveSession(this.#socket, target, location);
     }
@@ -206,6 +209,11 @@ export class Client {
         clearTimeout(this.#timer);
         this.#timer = setTimeout(callback, delayMs);
     }
+}
+function createSocket(url) {
+    const socket = new WebSocket(url);
+    socket.binaryType = "arraybuffer";
+    return socket;
 }
 function discardSocket(socket) {
     if (socket === undefined)

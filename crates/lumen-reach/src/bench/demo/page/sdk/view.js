@@ -1,0 +1,136 @@
+/** Builds `update` frames from binary keyframes and differences; see `docs/protocol.md`. */
+const KEYFRAME = 0;
+const FLAG_BITS = 3;
+const [FLAG_ENTERED, FLAG_MOVED, FLAG_EDITED] = [1, 2, 4];
+const [EDIT_REMOVE, EDIT_REPLACE] = [0, 1];
+const textDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
+const floatBuffer = new DataView(new ArrayBuffer(4));
+class Reader {
+    data;
+    #offset = 0;
+    constructor(data) {
+        this.data = data;
+    }
+    get isAtEnd() {
+        return this.#offset >= this.data.byteLength;
+    }
+    /** Reads a varint below 2^53. */
+    readNumber() {
+        const byte = this.data.getUint8(this.#offset++);
+        return byte < 128 ? byte : byte - 128 + 128 * this.readNumber();
+    }
+    readBigInt() {
+        const byte = BigInt(this.data.getUint8(this.#offset++));
+        return byte < 128n ? byte : byte - 128n + 128n * this.readBigInt();
+    }
+    readFloat() {
+        return this.data.getFloat32((this.#offset += 4) - 4, true);
+    }
+    readText() {
+        const length = this.readNumber();
+        const start = (this.#offset += length) - length;
+        return textDecoder.decode(new Uint8Array(this.data.buffer, start, length));
+    }
+}
+class Coordinate {
+    exact = 0;
+    /** The shortest decimal that identifies `exact` among 32-bit floats, as in a JSON frame. */
+    decimal = 0;
+    applyMove(reader) {
+        const zigzag = reader.readNumber();
+        floatBuffer.setFloat32(0, this.exact);
+        floatBuffer.setInt32(0, floatBuffer.getInt32(0) + ((zigzag >>> 1) ^ -(zigzag & 1)));
+        this.exact = floatBuffer.getFloat32(0);
+        for (let digitCount = 6; digitCount <= 9; digitCount++) {
+            this.decimal = Number(this.exact.toPrecision(digitCount));
+            if (Math.fround(this.decimal) === this.exact)
+                return;
+        }
+    }
+}
+class VisibleObject {
+    id;
+    kind;
+    x = new Coordinate();
+    y = new Coordinate();
+    #rows = [];
+    constructor(id, kind) {
+        this.id = id;
+        this.kind = kind;
+    }
+    applyEdit(reader) {
+        const [operation, index] = [reader.readNumber(), reader.readNumber()];
+        if (operation === EDIT_REMOVE) {
+            this.#rows.splice(index, 1);
+        }
+        else if (operation === EDIT_REPLACE) {
+            this.#rows[index].json = reader.readText();
+        }
+        else {
+            const [name, key] = [reader.readText(), String(reader.readBigInt())];
+            this.#rows.splice(index, 0, { name, key, json: reader.readText() });
+        }
+    }
+    /** Returns a fresh copy, which the application may change. */
+    buildEntry() {
+        const entry = { id: String(this.id), kind: this.kind, x: this.x.decimal, y: this.y.decimal };
+        if (this.#rows.length === 0)
+            return entry;
+        const components = {};
+        for (const { name, key, json } of this.#rows)
+            (components[name] ??= {})[key] = JSON.parse(json);
+        return { ...entry, components };
+    }
+}
+/** What one player sees. */
+export class View {
+    #generation = 0;
+    #ownHandle = 0;
+    #mapSize = { x: 0, y: 0 };
+    #objects = new Map();
+    /** Applies `frame`, and returns the whole view. */
+    convertToUpdate(frame) {
+        const reader = new Reader(new DataView(frame));
+        const [frameType, tick] = [reader.readNumber(), reader.readNumber()];
+        if (frameType === KEYFRAME) {
+            [this.#generation, this.#ownHandle] = [reader.readNumber(), reader.readNumber()];
+            this.#mapSize = { x: reader.readFloat(), y: reader.readFloat() };
+            this.#objects.clear();
+        }
+        let handle = 0;
+        while (!reader.isAtEnd) {
+            const prefix = reader.readNumber();
+            handle += prefix >>> FLAG_BITS;
+            this.#applyRecord(handle, prefix % (1 << FLAG_BITS), reader);
+        }
+        return { type: "update", generation: this.#generation, tick, objects: this.#listObjects() };
+    }
+    #applyRecord(handle, flags, reader) {
+        if (flags & FLAG_ENTERED) {
+            this.#objects.set(handle, new VisibleObject(reader.readBigInt(), reader.readText()));
+        }
+        const object = this.#objects.get(handle);
+        if (flags & FLAG_MOVED)
+            [object.x, object.y].forEach((axis) => axis.applyMove(reader));
+        if (flags & FLAG_EDITED) {
+            for (let count = reader.readNumber(); count > 0; count--)
+                object.applyEdit(reader);
+        }
+        if (flags === 0)
+            this.#objects.delete(handle);
+    }
+    /** Lists the player, and then the other objects by distance and id. */
+    #listObjects() {
+        const own = this.#objects.get(this.#ownHandle);
+        const measureSquaredOffset = (object, axis) => {
+            const offset = Math.abs(object[axis].exact - own[axis].exact);
+            return Math.min(offset, this.#mapSize[axis] - offset) ** 2;
+        };
+        const ranked = [...this.#objects.values()].map((object) => {
+            const distance = measureSquaredOffset(object, "x") + measureSquaredOffset(object, "y");
+            return { object, rank: object === own ? -1 : distance };
+        });
+        ranked.sort((a, b) => a.rank - b.rank || Number(a.object.id - b.object.id));
+        return ranked.map(({ object }) => object.buildEntry());
+    }
+}

@@ -1,0 +1,98 @@
+"""How every SDK reads binary views, with frames that the test encodes from `docs/protocol.md`."""
+
+import json
+import struct
+from contextlib import ExitStack
+from typing import Any
+
+import pytest
+from websockets.sync.server import ServerConnection
+
+from harness import DRIVER_COMMANDS, Driver, start_mock_gateway
+
+ENTERED, MOVED, EDITED = 1, 2, 4
+REMOVE, REPLACE, INSERT = 0, 1, 2
+MAX_ID = 2**64 - 1
+KIND = 'wölf "🐺"' * 20
+
+
+def encode_values(*values: int | str | bytes) -> bytes:
+    output = bytearray()
+    for value in values:
+        if isinstance(value, int):
+            while value >= 128:
+                value, low_bits = divmod(value, 128)
+                output.append(128 + low_bits)
+            output.append(value)
+        elif isinstance(value, str):
+            output += encode_values(len(value.encode()), value.encode())
+        else:
+            output += value
+    return bytes(output)
+
+
+def encode_move(start: tuple[float, float], end: tuple[float, float]) -> bytes:
+    old_bits, new_bits = (struct.unpack("<2i", struct.pack("<2f", *it)) for it in (start, end))
+    differences = [new - old for old, new in zip(old_bits, new_bits, strict=True)]
+    return encode_values(*(2 * it if it >= 0 else -2 * it - 1 for it in differences))
+
+
+def encode_keyframe(generation: int, tick: int, own_handle: int) -> bytes:
+    return encode_values(0, tick, generation, own_handle, struct.pack("<2f", 400, 200))
+
+
+def encode_record(gap: int, flags: int, *values: int | str | bytes) -> bytes:
+    return encode_values(8 * gap + flags, *values)
+
+
+def encode_entry(gap: int, entry: dict[str, Any]) -> bytes:
+    move = encode_move((0, 0), (entry["x"], entry["y"]))
+    return encode_record(gap, ENTERED | MOVED, int(entry["id"]), entry["kind"], move)
+
+
+def list_steps() -> list[tuple[bytes, int, int, list[dict[str, Any]]]]:
+    """Returns frames, each with the expected generation, tick and objects."""
+    player = {"id": "9", "kind": "player", "x": 0.1, "y": 100.0}
+    twin = player | {"id": "8"}
+    wolf = {"id": str(MAX_ID), "kind": KIND, "x": 399.99997, "y": 100.0}
+    chests = [{"id": id, "kind": "", "x": 0.1, "y": y} for id, y in [("20", 105.0), ("100", 95.0)]]
+    keyframe = encode_keyframe(1, 2**40, 2) + encode_entry(0, chests[1]) + encode_entry(1, twin)
+    keyframe += encode_entry(1, player) + encode_entry(300, wolf) + encode_entry(1, chests[0])
+
+    insertions = encode_values(3, INSERT, 0, "Buff", MAX_ID, '{"é":[1]}')
+    insertions += encode_values(INSERT, 0, "Health", 0, "93", INSERT, 1, "Buff", 4, "null")
+    move = encode_move((399.99997, 100), (12.345678, 99.5))
+    insertion = encode_values(1, 5) + encode_record(302, MOVED | EDITED, move, insertions)
+    components = {"Health": {"0": 93}, "Buff": {"4": None, str(MAX_ID): {"é": [1]}}}
+    moved_wolf = wolf | {"x": 12.345678, "y": 99.5, "components": components}
+
+    removal = encode_values(1, 6) + encode_record(0, 0) + encode_record(1, 0)
+    removal += encode_record(301, EDITED, 3, REMOVE, 0, REPLACE, 0, '"x"', REMOVE, 1)
+    edited_wolf = moved_wolf | {"components": {"Buff": {"4": "x"}}}
+    return [
+        (keyframe, 1, 2**40, [player, twin, wolf, *chests]),
+        (encode_values(1, 4), 1, 4, [player, twin, wolf, *chests]),
+        (insertion, 1, 5, [player, twin, *chests, moved_wolf]),
+        (removal, 1, 6, [player, chests[0], edited_wolf]),
+        (encode_values(1, 7) + encode_entry(0, twin), 1, 7, [player, twin, chests[0], edited_wolf]),
+        (encode_keyframe(2, 3, 302) + encode_entry(302, player), 2, 3, [player]),
+        (encode_keyframe(2, 4, 0), 2, 4, []),
+    ]
+
+
+def send_steps(socket: ServerConnection) -> None:
+    assert json.loads(socket.recv())["binary_views"] is True
+    socket.send('{"type":"sync","generation":1,"next_seq":1,"actor":"9","resume":"r"}')
+    for frame, *_ in list_steps():
+        socket.send(frame)
+
+
+@pytest.mark.parametrize("language", DRIVER_COMMANDS)
+def test_each_binary_frame_becomes_an_update_with_the_whole_view(language: str) -> None:
+    with ExitStack() as cleanup:
+        url = start_mock_gateway(send_steps, cleanup)
+        driver = Driver(language, {"gateways": [url], "token": "", "resubmit_lost": False})
+        cleanup.callback(driver.kill_process)
+        for _, generation, tick, objects in list_steps():
+            expected = {"type": "update", "generation": generation, "tick": tick}
+            assert driver.wait_for_event("update")["update"] == expected | {"objects": objects}
