@@ -14,6 +14,7 @@ pub struct DecodeError {
 }
 
 impl DecodeError {
+    #[cold]
     pub(crate) fn new<T>(cause: impl ToString) -> Self {
         Self { type_name: std::any::type_name::<T>(), cause: cause.to_string() }
     }
@@ -35,11 +36,13 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 }
 
 /// Decodes a value that fills `bytes` exactly.
+#[inline]
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     postcard::from_bytes_exact(bytes).map_err(DecodeError::new::<T>)
 }
 
 /// Decodes a value from the start of `bytes`, and advances `bytes` past it.
+#[inline]
 pub fn decode_next<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, DecodeError> {
     let (value, rest) = postcard::take_from_bytes(bytes).map_err(DecodeError::new::<T>)?;
     *bytes = rest;

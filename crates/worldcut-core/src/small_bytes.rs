@@ -19,7 +19,12 @@ pub enum SmallBytes<const CAPACITY: usize> {
 
 impl<const CAPACITY: usize> SmallBytes<CAPACITY> {
     /// Encodes `value`, using `scratch` as a temporary buffer.
+    #[inline]
     pub fn encode(value: &impl Serialize, scratch: &mut Vec<u8>) -> Self {
+        let mut bytes = [0; CAPACITY];
+        if let Ok(encoded) = postcard::to_slice(value, &mut bytes) {
+            return Self::Inline { length: encoded.len() as u8, bytes };
+        }
         scratch.clear();
         codec::encode_into(value, scratch);
         Self::from(&scratch[..])

@@ -256,6 +256,9 @@ impl WorldMap {
         // `rem_euclid` can round up to `size`, and NaN fails the comparison too.
         let wrap = |value: f32, size| Some(value.rem_euclid(size)).filter(|value| *value < size);
         let size = self.get_size();
+        if (0.0..size.x).contains(&position.x) && (0.0..size.y).contains(&position.y) {
+            return position;
+        }
         Position {
             x: wrap(position.x, size.x).unwrap_or(0.0),
             y: wrap(position.y, size.y).unwrap_or(0.0),

@@ -81,11 +81,12 @@ fn decode_item_row(row: &[u8]) -> ItemRow<'_> {
     codec::decode(row).expect("only the engine writes item rows")
 }
 
-fn decode_balance_row(row: &[u8]) -> u64 {
+#[inline]
+pub(crate) fn decode_balance_row(row: &[u8]) -> u64 {
     codec::decode(row).expect("only the engine writes balance rows")
 }
 
-fn get_balance_key(pocket: PocketNumber, currency: Currency) -> RowKey {
+pub(crate) fn get_balance_key(pocket: PocketNumber, currency: Currency) -> RowKey {
     RowKey::new(tag::BALANCE, pack_balance_key(pocket, currency))
 }
 

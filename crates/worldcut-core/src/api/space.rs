@@ -116,7 +116,7 @@ impl Context<'_> {
     /// Puts this object in `zone`, and migrates it to `holder` when the handler returns.
     pub(crate) fn stage_migration(&mut self, zone: ShardId, holder: ShardId) -> Result<()> {
         let target = Some(holder).filter(|holder| *holder != self.shard.id);
-        if self.get_kind() == ZONE_KIND && (zone, holder) != (self.shard.id, self.shard.id) {
+        if (zone, holder) != (self.shard.id, self.shard.id) && self.get_kind() == ZONE_KIND {
             return Err(Error::new(Error::FORBIDDEN, "a zone object cannot migrate"));
         }
         if target.is_some() {

@@ -1,12 +1,12 @@
 //! A system's view of one zone.
 
-use rand::{Rng, RngExt};
+use rand::Rng;
 
 use super::{Context, Error, Game, Origin, Result, Sender};
 use crate::ids::{NodeId, ObjectId, ShardId, Tick};
 use crate::protocol::traffic::Pressure;
 use crate::topology::{Position, WorldMap};
-use crate::world::{Executor, Invocation, PREFETCH_COUNT, Shard, prefetch_objects};
+use crate::world::{Executor, Invocation, Shard};
 
 /// Access to the objects of one zone, for systems and for world creation.
 ///
@@ -69,29 +69,9 @@ impl Zone<'_> {
     /// Returns the id and kind of a uniformly chosen object, which may be the zone's own.
     pub fn pick_random_object(&mut self) -> (ObjectId, &str) {
         let (table, executor) = (&self.shard.table, &mut *self.executor);
-        let object_count = table.indexes.object_count;
-        // Slots are drawn ahead, so some are for another zone or for objects that have left.
-        loop {
-            let Some((shard, slot)) = executor.random_slots.pop() else {
-                // The batches grow, since a zone that needs few picks would waste most of a large one.
-                let (last_shard, last_count) = executor.last_slot_batch;
-                let count = if last_shard == self.shard.id { 2 * last_count } else { 4 };
-                let count = count.min(PREFETCH_COUNT);
-                executor.last_slot_batch = (self.shard.id, count);
-                let slots = (0..count).map(|_| executor.random.random_range(0..object_count));
-                executor.random_slots.extend(slots.map(|slot| (self.shard.id, slot)));
-                let slots = executor.random_slots.iter();
-                prefetch_objects(slots.map(|(_, slot)| table.get_slot(*slot).1));
-                continue;
-            };
-            if shard == self.shard.id
-                && slot < object_count
-                && let (id, object) = table.get_slot(slot)
-                && let Some(meta) = object.get_meta()
-            {
-                return (id, meta.kind);
-            }
-        }
+        let slot = executor.random_slots.take_slot(self.shard.id, table, &mut executor.random);
+        let (id, object) = table.get_slot(slot);
+        (id, object.get_meta().expect("the objects that are here have the lowest slots").kind)
     }
 
     /// Returns whether every send of a system would now fail with `overloaded`, whatever its

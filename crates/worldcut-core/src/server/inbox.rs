@@ -10,18 +10,22 @@ use smallvec::SmallVec;
 use super::Server;
 use super::fair_queue::{FairQueue, MIN_TRACKED_COST};
 use super::step::Step;
+use crate::api::Zone;
 use crate::codec;
 use crate::ids::{ObjectId, ShardId};
 use crate::node::Time;
 use crate::protocol::traffic::Flow;
 use crate::rows::{Body, Envelope};
 use crate::settings::TICK_PERIOD;
-use crate::world::{PREFETCH_COUNT, prefetch_objects};
+use crate::world::{Depth, peek_credit};
 use crate::world::{list_messages, peek_destination, peek_shard, push_message, split_message};
 
 /// What a message counts for in the limit, beside its bytes. It keeps a backlog of small messages
 /// to about a tick of work, and with it the in-flight log that every snapshot must write.
 const MESSAGE_COST: usize = 512;
+
+/// The arrivals whose objects are prefetched together.
+const PREFETCH_COUNT: usize = 32;
 
 pub(super) struct DeferredMessage {
     bytes: Box<[u8]>,
@@ -147,16 +151,32 @@ impl Server {
         // Handlers send to the executor's mail, so nothing arrives while the buffer is taken.
         let arrivals = std::mem::take(&mut self.run.inbox.arrivals);
         let queued = &arrivals[self.run.inbox.start..];
-        let destinations: SmallVec<[_; PREFETCH_COUNT]> =
-            list_messages(queued).take(PREFETCH_COUNT).map(peek_destination).collect();
-        self.prefetch_destinations(&destinations);
-        let (mut rest, mut count) = (queued, 0);
-        while step.has_time()
-            && let Some(&(shard, object)) = destinations.get(count)
+        let (mut rest, mut upcoming) = (queued, SmallVec::<[_; PREFETCH_COUNT]>::new());
+        while upcoming.len() < PREFETCH_COUNT
             && let Some(message) = split_message(&mut rest)
         {
-            count += 1;
-            if let Some(flow) = self.run.inbox.find_expensive_flow(object, message) {
+            upcoming.push((peek_destination(message), message, queued.len() - rest.len()));
+        }
+        self.prefetch_destinations(upcoming.iter().map(|(destination, ..)| *destination));
+        let (mut count, mut byte_count) = (0, 0);
+        let mut credited_shards = SmallVec::<[_; PREFETCH_COUNT]>::new();
+        while step.has_time()
+            && let Some(&((shard, object), message, end)) = upcoming.get(count)
+        {
+            (count, byte_count) = (count + 1, end);
+            let expensive_flow = self.run.inbox.find_expensive_flow(object, message);
+            if expensive_flow.is_none()
+                && let Some(cargo) = peek_credit(message)
+                && let Some(owned) = self.shards.get_mut(&shard)
+            {
+                let (game, executor) = (&*self.game, &mut self.executor);
+                Zone { game, shard: &mut owned.shard, executor }
+                    .apply_credit(message, object, cargo);
+                credited_shards.push(shard);
+                continue;
+            }
+            self.charge_credits(&std::mem::take(&mut credited_shards), step);
+            if let Some(flow) = expensive_flow {
                 self.run.inbox.defer_message(flow, message);
                 step.measure_cost();
                 continue;
@@ -168,9 +188,18 @@ impl Server {
                 }
             }
         }
-        let byte_count = queued.len() - rest.len();
+        self.charge_credits(&credited_shards, step);
+        drop(upcoming);
         self.run.inbox.arrivals = arrivals;
         self.run.inbox.remove_arrivals(count, byte_count);
+    }
+
+    /// Measures consecutive credits together: each runs no game code, and takes about as long as
+    /// two readings of the clock. The first one's shard is charged, as a sample of `shards`.
+    fn charge_credits(&mut self, shards: &[ShardId], step: &mut Step) {
+        if let Some(owned) = shards.first().and_then(|shard| self.shards.get_mut(shard)) {
+            owned.usage.busy_time += step.measure_total_cost(shards.len() as u32);
+        }
     }
 
     pub(super) fn apply_deferred_message(&mut self, flow: Flow, step: &mut Step) {
@@ -200,12 +229,14 @@ impl Server {
         step.measure_cost()
     }
 
-    fn prefetch_destinations(&self, destinations: &[(ShardId, ObjectId)]) {
-        let tables: SmallVec<[_; PREFETCH_COUNT]> = destinations
-            .iter()
-            .filter_map(|(shard, id)| Some((&self.shards.get(shard)?.shard.table, *id)))
+    fn prefetch_destinations(&self, destinations: impl Iterator<Item = (ShardId, ObjectId)>) {
+        let objects: SmallVec<[_; PREFETCH_COUNT]> = destinations
+            .filter_map(|(shard, id)| Some((&self.shards.get(&shard)?.shard.table, id)))
+            .inspect(|(table, id)| _ = table.prefetch_object(*id, Depth::Link))
             .collect();
-        prefetch_objects(tables.iter().filter_map(|(table, id)| table.get_object(*id)));
+        for depth in [Depth::Entry, Depth::Contents] {
+            objects.iter().for_each(|(table, id)| _ = table.prefetch_object(*id, depth));
+        }
     }
 }
 

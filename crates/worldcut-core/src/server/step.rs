@@ -34,8 +34,14 @@ impl Step {
 
     /// Returns the time since the previous call, or since the start of the step.
     pub fn measure_cost(&mut self) -> Duration {
+        self.measure_total_cost(1)
+    }
+
+    /// Like [`Self::measure_cost`], after `task_count` tasks.
+    pub fn measure_total_cost(&mut self, task_count: u32) -> Duration {
         let reading = (self.clock)();
-        let cost = (reading - std::mem::replace(&mut self.last_reading, reading)).max(MIN_COST);
+        let cost = (reading - std::mem::replace(&mut self.last_reading, reading))
+            .max(MIN_COST * task_count);
         self.now += cost;
         cost
     }

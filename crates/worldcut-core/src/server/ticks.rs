@@ -152,11 +152,16 @@ impl Server {
             owned.usage.busy_time += step.measure_cost();
             return Some(());
         }
-        let task_type = zone.find_task_type(task);
+        // A timer's row is gone once it has run. A tick handler's type is needed only if it was slow.
+        let timer_type = matches!(task, TickTask::Timer(..)).then(|| zone.find_task_type(task));
         let cost = self.run_tick_task(shard, task, step);
-        if let (Some(object), Some(task_type)) = (task.get_object(), task_type) {
-            self.run.ticker.handler_time += cost;
-            if cost > STEP_TIME {
+        let Some(object) = task.get_object() else { return Some(()) };
+        self.run.ticker.handler_time += cost;
+        if cost > STEP_TIME {
+            let owned = self.shards.get_mut(&shard)?;
+            let zone =
+                Zone { game: &self.game, shard: &mut owned.shard, executor: &mut self.executor };
+            if let Some(task_type) = timer_type.unwrap_or_else(|| zone.find_task_type(task)) {
                 self.run.agenda.deferred.charge_flow(Flow::Object(object), cost);
                 self.run.agenda.deferred.charge_flow(Flow::Type(shard, task_type), cost);
             }

@@ -3,11 +3,13 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use super::Value;
 use crate::api::{ATTACHED_POCKET, CallRow, Context, Error, MAIN_POCKET, MAX_OBJECT_BYTES};
 use crate::api::{MAX_SENT_BYTES, Origin, Result, Sender, Zone, check_size};
+use crate::api::{decode_balance_row, get_balance_key};
 use crate::audit::Tally;
 use crate::codec;
-use crate::ids::{ObjectId, ShardId};
+use crate::ids::{Currency, ObjectId, ShardId};
 use crate::rows::{Body, Cargo, Envelope, RowKey, Typed, tag};
 
 /// The object on which a handler runs, and why.
@@ -52,6 +54,22 @@ impl Zone<'_> {
                 None => self.forward_message(envelope),
             },
         }
+    }
+
+    /// Like [`Self::apply_message`], for a credit to `to` whose cargo [`super::peek_credit`] has
+    /// returned. It is one write that cannot fail, so it needs no staging.
+    #[inline]
+    pub(crate) fn apply_credit(&mut self, message: &[u8], to: ObjectId, cargo: (Currency, u64)) {
+        let (table, (currency, amount)) = (&mut self.shard.table, cargo);
+        let Some(slot) = table.find_object(to) else { return self.apply_message(message) };
+        self.shard.summary.outstanding += -Tally::from_bytes(message);
+        let key = get_balance_key(MAIN_POCKET, currency);
+        let balance = table.get_slot(slot).1.get_row(key).map_or(0, |row| decode_balance_row(row));
+        table.write_row(
+            to,
+            key,
+            Some(Value::encode(&(balance + amount), &mut self.executor.scratch)),
+        );
     }
 
     fn deliver_message(&mut self, slot: usize, envelope: &Envelope) {
@@ -174,7 +192,28 @@ impl Zone<'_> {
     fn commit_staging(&mut self, id: ObjectId) {
         let (staging, shard) = (&mut self.executor.staging, &mut *self.shard);
         shard.summary.counters = staging.counters;
-        shard.table.write_rows(id, staging.rows.drain());
+        match staging.rows.take_only_write() {
+            Some((key, value)) => shard.table.write_row(id, key, Some(value)),
+            None => shard.table.write_rows(id, staging.rows.drain()),
+        }
+        if staging.has_rare_effects() {
+            self.commit_rare_effects();
+        }
+        let staging = &mut self.executor.staging;
+        let (is_destroyed, migration_target) = (staging.is_destroyed, staging.migration_target);
+        if !staging.message_ends.is_empty() {
+            self.commit_messages();
+        }
+        if is_destroyed {
+            self.remove_destroyed_object(id);
+        } else if let Some(target) = migration_target {
+            self.emigrate_object(id, target);
+        }
+    }
+
+    #[inline(never)]
+    fn commit_rare_effects(&mut self) {
+        let (staging, shard) = (&mut self.executor.staging, &mut *self.shard);
         for (new_id, key, row) in staging.new_objects.drain(..) {
             shard.table.write_row(new_id, key, Some(row));
         }
@@ -188,25 +227,21 @@ impl Zone<'_> {
             Arc::make_mut(&mut shard.summary.ledger).record_destruction(holding, reason);
         }
         self.executor.events.append(&mut staging.events);
-        if let Some(allowance) = &mut self.executor.send_allowance {
-            *allowance = allowance.saturating_sub(staging.message_ends.len() as u32);
-        }
+    }
 
-        let (is_destroyed, migration_target) = (staging.is_destroyed, staging.migration_target);
-        let bytes = std::mem::take(&mut staging.message_bytes);
+    fn commit_messages(&mut self) {
+        let message_count = self.executor.staging.message_ends.len();
+        if let Some(allowance) = &mut self.executor.send_allowance {
+            *allowance = allowance.saturating_sub(message_count as u32);
+        }
+        let bytes = std::mem::take(&mut self.executor.staging.message_bytes);
         let mut start = 0;
-        for index in 0..staging.message_ends.len() {
+        for index in 0..message_count {
             let (destination, end) = self.executor.staging.message_ends[index];
             self.send_message(destination, &bytes[start..end]);
             start = end;
         }
         self.executor.staging.message_bytes = bytes;
-
-        if is_destroyed {
-            self.remove_destroyed_object(id);
-        } else if let Some(target) = migration_target {
-            self.emigrate_object(id, target);
-        }
     }
 
     /// Counts an encoded envelope as sent by this shard, and queues it.

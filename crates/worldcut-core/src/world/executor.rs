@@ -6,11 +6,12 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
+use super::BorderSet;
 use super::directory::Hints;
 use super::handler_meter::HandlerMeter;
 use super::mail::Mail;
+use super::prefetch::RandomSlots;
 use super::staging::Staging;
-use super::{BorderSet, PREFETCH_COUNT};
 use crate::api::{Error, Game, Result};
 use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
@@ -54,10 +55,7 @@ pub(crate) struct Executor {
     pub send_allowance: Option<u32>,
     pub defects: Defects,
     pub random: Pcg64Mcg,
-    /// Random slots that were drawn ahead, so that their objects could be prefetched together.
-    pub random_slots: Vec<(ShardId, usize)>,
-    /// The shard and the size of the last batch of `random_slots`.
-    pub last_slot_batch: (ShardId, usize),
+    pub random_slots: RandomSlots,
     pub hints: Hints,
     pub staging: Staging,
     pub scratch: Vec<u8>,
@@ -93,8 +91,7 @@ impl Executor {
             send_allowance: None,
             defects,
             random: Pcg64Mcg::seed_from_u64(seed),
-            random_slots: Vec::new(),
-            last_slot_batch: (ShardId(0), PREFETCH_COUNT),
+            random_slots: RandomSlots::default(),
             hints: Hints::default(),
             staging: Staging::default(),
             scratch: Vec::new(),

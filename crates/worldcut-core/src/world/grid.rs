@@ -3,9 +3,8 @@
 //! The map is tiled with copies of one small grid, so distant points can share a bucket, and a
 //! search checks each distance. Bit masks let it skip the empty buckets.
 
-use foldhash::fast::FixedState;
-use indexmap::IndexMap;
-
+use super::id_map::IdMap;
+use super::prefetch::{Depth, prefetch_slice};
 use crate::ids::ObjectId;
 use crate::topology::{Position, WorldMap};
 
@@ -43,7 +42,7 @@ struct Entry<T> {
 
 /// Objects, each with a position inside the map and a `T`.
 pub(crate) struct Grid<T> {
-    entries: IndexMap<ObjectId, Entry<T>, FixedState>,
+    entries: IdMap<Entry<T>>,
     /// Row by row. It is allocated with the first entry.
     buckets: Vec<Vec<(ObjectId, Position)>>,
     /// The buckets of each row that are not empty.
@@ -54,7 +53,7 @@ pub(crate) struct Grid<T> {
 impl<T> Default for Grid<T> {
     fn default() -> Self {
         Self {
-            entries: IndexMap::default(),
+            entries: IdMap::default(),
             buckets: Vec::new(),
             occupied: [0; SIDE_COUNT],
             changed: BucketSet::default(),
@@ -68,25 +67,36 @@ impl<T> Grid<T> {
     }
 
     pub fn get_entry(&self, id: ObjectId) -> Option<(Position, &T)> {
-        self.entries.get(&id).map(|entry| (entry.position, &entry.value))
+        self.entries.get(id).map(|entry| (entry.position, &entry.value))
     }
 
     pub fn list_entries(&self) -> impl Iterator<Item = (ObjectId, Position, &T)> {
-        self.entries.iter().map(|(id, entry)| (*id, entry.position, &entry.value))
+        self.entries.iter().map(|(id, entry)| (id, entry.position, &entry.value))
     }
 
     /// Adds an object that the grid does not have.
     pub fn insert_entry(&mut self, id: ObjectId, position: Position, value: T) {
         self.buckets.resize_with(SIDE_COUNT * SIDE_COUNT, Vec::new);
         let index_in_bucket = self.push_to_bucket(id, position);
-        let old = self.entries.insert(id, Entry { position, index_in_bucket, value });
-        assert!(old.is_none(), "object {id} is in the grid twice");
+        self.entries.push_entry(id, Entry { position, index_in_bucket, value });
+    }
+
+    /// Prefetches one link of the chain that [`Self::move_entry`] follows.
+    #[inline(always)]
+    pub fn prefetch_entry(&self, id: ObjectId, depth: Depth) {
+        let Some(entry) = self.entries.prefetch_entry(id, depth) else { return };
+        let bucket = &self.buckets[find_bucket(entry.position)];
+        match depth {
+            Depth::Contents => prefetch_slice(std::slice::from_ref(bucket)),
+            _ => prefetch_slice(std::slice::from_ref(&bucket[entry.index_in_bucket as usize])),
+        }
     }
 
     /// Returns the old position and the value, or `None` if the grid does not have `id`.
     #[inline]
     pub fn move_entry(&mut self, id: ObjectId, position: Position) -> Option<(Position, &mut T)> {
-        let (index, _, entry) = self.entries.get_full_mut(&id)?;
+        let index = self.entries.find_index(id)?;
+        let entry = &mut self.entries[index];
         let old_position = std::mem::replace(&mut entry.position, position);
         let (old_bucket, old_index) = (find_bucket(old_position), entry.index_in_bucket);
         if old_bucket == find_bucket(position) {
@@ -100,7 +110,8 @@ impl<T> Grid<T> {
     }
 
     pub fn remove_entry(&mut self, id: ObjectId) -> Option<(Position, T)> {
-        let Entry { position, index_in_bucket, value } = self.entries.swap_remove(&id)?;
+        let Entry { position, index_in_bucket, value } =
+            self.entries.swap_remove(self.entries.find_index(id)?);
         self.remove_from_bucket(find_bucket(position), index_in_bucket);
         Some((position, value))
     }
@@ -109,18 +120,22 @@ impl<T> Grid<T> {
     #[inline]
     pub fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
         let (mut rows, mut columns, mut row) = (circle.rows, 0, 0);
-        let mut candidates = [].iter();
+        let (mut bucket, mut chunk, mut matches): (&[_], &[_], Mask) = (&[], &[], 0);
         std::iter::from_fn(move || {
-            loop {
-                if let Some(found) = candidates.find(|(_, position)| circle.contains(*position)) {
-                    return Some(*found);
+            while matches == 0 {
+                if bucket.is_empty() {
+                    while columns == 0 {
+                        row = pop_lowest_bit(&mut rows)?;
+                        columns = self.occupied[row] & circle.columns;
+                    }
+                    bucket = &self.buckets[row * SIDE_COUNT + pop_lowest_bit(&mut columns)?];
                 }
-                while columns == 0 {
-                    row = pop_lowest_bit(&mut rows)?;
-                    columns = self.occupied[row] & circle.columns;
-                }
-                candidates = self.buckets[row * SIDE_COUNT + pop_lowest_bit(&mut columns)?].iter();
+                // A branch on each distance would be mispredicted half of the time.
+                (chunk, bucket) = bucket.split_at(bucket.len().min(Mask::BITS as usize));
+                let tests = chunk.iter().rev().map(|(_, position)| circle.contains(*position));
+                matches = tests.fold(0, |mask, is_inside| mask << 1 | Mask::from(is_inside));
             }
+            Some(chunk[pop_lowest_bit(&mut matches)?])
         })
     }
 
@@ -143,6 +158,7 @@ impl<T> Grid<T> {
         let objects = &mut self.buckets[bucket];
         objects.swap_remove(index as usize);
         if let Some((moved, _)) = objects.get(index as usize) {
+            let moved = self.entries.find_index(*moved).expect("it is in a bucket");
             self.entries[moved].index_in_bucket = index;
         } else if objects.is_empty() {
             self.occupied[bucket / SIDE_COUNT] &= !(1 << (bucket % SIDE_COUNT));

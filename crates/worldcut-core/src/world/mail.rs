@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::codec::{self, Slice};
-use crate::ids::{NodeId, ObjectId, Role, ShardId};
+use crate::ids::{Currency, NodeId, ObjectId, Role, ShardId};
 
 /// A batch ends with the message that takes it past this size.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
@@ -30,6 +30,19 @@ pub(crate) fn peek_shard(mut message: &[u8]) -> ShardId {
 /// Returns the first two fields of an encoded envelope.
 pub(crate) fn peek_destination(mut message: &[u8]) -> (ShardId, ObjectId) {
     codec::decode_next(&mut message).expect("only the engine writes envelopes")
+}
+
+/// Returns the cargo of an encoded envelope if that is a credit of one amount. It is the most
+/// frequent message, and this takes a fraction of the time of decoding an envelope.
+#[inline]
+pub(crate) fn peek_credit(mut message: &[u8]) -> Option<(Currency, u64)> {
+    /// An empty list of items, and [`crate::rows::Body::Credit`].
+    const CREDIT_SUFFIX: [u8; 2] = [0, 2];
+    message = message.strip_suffix(&CREDIT_SUFFIX)?;
+    let fields: (ShardId, ObjectId, Option<u64>, usize, _) =
+        postcard::from_bytes_exact(message).ok()?;
+    let (.., amount_count, amount) = fields;
+    (amount_count == 1).then_some(amount)
 }
 
 /// The messages that handlers have sent since the last flush, chained by destination.
@@ -95,6 +108,23 @@ mod tests {
     use rand_pcg::Pcg64Mcg;
 
     use super::*;
+    use crate::rows::{Body, Cargo, Envelope};
+
+    #[test]
+    fn only_a_credit_of_one_amount_is_peeked() {
+        let amount = (Currency(300), u64::MAX);
+        // The encoding of the arrival ends like that of a credit.
+        let bodies = [Body::Credit, Body::Arrival { shard: ShardId(0), migration_count: 2 }];
+        for (body, amount_count) in
+            bodies.iter().flat_map(|body| [0, 1, 2].map(|count| (body, count)))
+        {
+            let cargo = Cargo { amounts: vec![amount; amount_count].into(), items: Vec::new() };
+            let (shard, to, stamp) = (ShardId(200), ObjectId(7), Some(1));
+            let message = codec::encode(&Envelope { shard, to, stamp, cargo, body: body.clone() });
+            let expected = (*body == Body::Credit && amount_count == 1).then_some(amount);
+            assert_eq!(peek_credit(&message), expected);
+        }
+    }
 
     #[test]
     fn each_flush_gives_each_server_its_own_messages_in_order() {

@@ -9,11 +9,13 @@ mod dispatch;
 mod executor;
 mod grid;
 mod handler_meter;
+mod id_map;
 mod indexes;
 mod mail;
 mod nearby;
 mod object;
 mod positions;
+mod prefetch;
 mod replicas;
 mod replication;
 mod scan;
@@ -30,8 +32,11 @@ pub(crate) use directory::Location;
 pub(crate) use dispatch::Invocation;
 pub(crate) use executor::Executor;
 pub(crate) use grid::Circle;
-pub(crate) use mail::{list_messages, peek_destination, peek_shard, push_message, split_message};
-pub(crate) use object::{Object, PREFETCH_COUNT, prefetch_objects};
+pub(crate) use mail::{
+    list_messages, peek_credit, peek_destination, peek_shard, push_message, split_message,
+};
+pub(crate) use object::Object;
+pub(crate) use prefetch::Depth;
 pub(crate) use replication::{BorderSet, Replicas};
 pub(crate) use scan::RowImage;
 pub(crate) use shard::Shard;

@@ -1,12 +1,14 @@
 //! The rows of one object.
 
 use super::Value;
+use super::prefetch::prefetch_slice;
 use super::sorted_list::{Keyed, NEAR_COUNT, SortedList};
 use crate::codec;
 use crate::rows::{Meta, PocketNumber, RowKey, tag};
 
-/// How many objects [`prefetch_objects`] should get at once.
-pub(crate) const PREFETCH_COUNT: usize = 16;
+/// The rows at the end of an object that are prefetched for its tick handler: the position, the
+/// components, and the items that a search for those passes.
+const LAST_ROW_COUNT: usize = 10;
 
 /// The size of a row's object id, tag and key.
 const ROW_KEY_BYTES: usize = 20;
@@ -139,6 +141,19 @@ impl Object {
         self.result_cost as usize
     }
 
+    /// Prefetches the kind and the balances.
+    #[inline]
+    pub(super) fn prefetch_first_rows(&self) {
+        let leaf = self.rows.get_first_leaf();
+        prefetch_slice(&leaf[..leaf.len().min(NEAR_COUNT)]);
+    }
+
+    #[inline]
+    pub(super) fn prefetch_last_rows(&self) {
+        let leaf = self.rows.get_first_leaf();
+        prefetch_slice(&leaf[leaf.len().saturating_sub(LAST_ROW_COUNT)..]);
+    }
+
     pub(super) fn is_present(&self) -> bool {
         self.rows.get_first_leaf().first().is_some_and(|row| row.get_key() == RowKey::META)
     }
@@ -205,15 +220,4 @@ impl Object {
             .for_each(|(key, row)| pockets.update_row(key, None, Some(row)));
         pockets
     }
-}
-
-/// Brings the first rows of objects into the cache. Finding a row is a chain of up to five cache
-/// misses; short loops over independent objects let the processor overlap them.
-pub(crate) fn prefetch_objects<'a>(objects: impl Iterator<Item = &'a Object>) {
-    let mut first_rows: [&[Row]; PREFETCH_COUNT] = Default::default();
-    for (rows, object) in first_rows.iter_mut().zip(objects) {
-        let leaf = object.rows.get_first_leaf();
-        *rows = &leaf[..leaf.len().min(NEAR_COUNT)];
-    }
-    std::hint::black_box(first_rows.into_iter().flatten().fold(0, |sum, row| sum ^ row.tag));
 }

@@ -3,6 +3,7 @@
 //! Only committed writes reach it, those of loading and undo included, so it always equals the rows.
 
 use super::grid::{BucketSet, Circle, Grid};
+use super::prefetch::Depth;
 use crate::ids::ObjectId;
 use crate::topology::Position;
 
@@ -46,6 +47,11 @@ impl Positions {
     #[inline]
     pub fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
         self.grid.find_nearby(circle)
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_position(&self, id: ObjectId, depth: Depth) {
+        self.grid.prefetch_entry(id, depth);
     }
 
     /// Accounts for a write to the position row of `id`.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::grid::{BucketSet, Circle, Grid};
+use super::prefetch::Depth;
 use super::{Object, Value};
 use crate::api::Game;
 use crate::codec;
@@ -79,6 +80,11 @@ impl ReplicaStore {
 
     pub fn take_changed_buckets(&mut self) -> BucketSet {
         self.newest.take_changed_buckets()
+    }
+
+    #[inline(always)]
+    pub fn prefetch_replica(&self, id: ObjectId, depth: Depth) {
+        self.newest.prefetch_entry(id, depth);
     }
 
     /// Adds or replaces the copy from `source`.

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Shard;
 use super::grid::measure_separation;
 use super::positions::PositionChange;
+use super::prefetch::prefetch_ahead;
 use super::replicas::{Replica, ReplicaStore};
 use crate::api::{BORDER_HYSTERESIS, Zone};
 use crate::ids::{Epoch, ObjectId, ShardId, Tick};
@@ -203,7 +204,15 @@ impl Replicas {
 
     fn apply_delta(&mut self, source: ShardId, Delta { operations, replicas }: Delta) {
         let mut replicas = replicas.into_iter();
-        for (id, operation) in operations {
+        for (index, &(id, operation)) in operations.iter().enumerate() {
+            prefetch_ahead(
+                #[inline(always)]
+                |distance, depth| {
+                    if let Some((id, _)) = operations.get(index + distance) {
+                        self.store.prefetch_replica(*id, depth);
+                    }
+                },
+            );
             match operation {
                 Operation::Put(position) => {
                     let replica = replicas.next().expect("each `Put` has a replica");

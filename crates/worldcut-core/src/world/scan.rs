@@ -66,10 +66,10 @@ impl Scan {
         self.end_slot = self.end_slot.min(objects.len());
         while self.images.len() < row_limit {
             if let Some((id, cursor)) = self.cursors.pop_first() {
-                self.advance_cursor(id, objects.get(&id), cursor, row_limit);
+                self.advance_cursor(id, objects.get(id), cursor, row_limit);
             } else if let Some(slot) = self.end_slot.checked_sub(1) {
-                let (id, object) = objects.get_index_mut(slot).expect("the slot is in use");
-                self.capture_object(*id, object);
+                let id = objects.get_id(slot).expect("the slot is in use");
+                self.capture_object(id, &mut objects[slot]);
                 self.end_slot = slot;
             } else {
                 break;

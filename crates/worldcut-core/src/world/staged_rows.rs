@@ -47,6 +47,14 @@ impl StagedRows {
         removals.chain(self.writes.drain().map(|(key, value)| (key, Some(value))))
     }
 
+    /// Removes and returns the change if it is a single write, as that of most handlers is.
+    #[inline]
+    pub(super) fn take_only_write(&mut self) -> Option<(RowKey, Value)> {
+        let SortedList::Flat(writes) = &mut self.writes else { return None };
+        let is_only_change = writes.len() == 1 && self.removals.get_first_leaf().is_empty();
+        if is_only_change { writes.pop() } else { None }
+    }
+
     #[inline(always)]
     pub fn write_row(&mut self, key: RowKey, value: Value) {
         let (index, old) = self.writes.search_mut(key);
@@ -141,7 +149,11 @@ impl StagedRows {
             _ => get_row_bytes(value.map(|value| &**value)),
         };
         let list_writes = || self.writes.list_from(RowKey::META);
-        let added: usize = list_writes().map(|(key, value)| measure_row(*key, Some(value))).sum();
+        let measure_write = |(key, value): &(RowKey, Value)| measure_row(*key, Some(value));
+        let added: usize = match &self.writes {
+            SortedList::Flat(writes) => writes.iter().map(measure_write).sum(),
+            SortedList::Tree(_) => list_writes().map(measure_write).sum(),
+        };
         let upper_bound = Some(object.get_byte_count() + added).filter(|bound| *bound > limit)?;
         let removed_keys = self.removals.list_from(RowKey::META).map(|(key, ())| *key);
         let keys = list_writes().map(|(key, _)| *key).chain(removed_keys);

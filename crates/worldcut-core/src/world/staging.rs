@@ -48,12 +48,14 @@ impl Staging {
         self.rows.clear();
         self.message_bytes.clear();
         self.message_ends.clear();
-        self.events.clear();
-        self.mints.clear();
-        self.destructions.clear();
+        if self.has_rare_effects() {
+            self.events.clear();
+            self.mints.clear();
+            self.destructions.clear();
+            self.new_objects.clear();
+            self.outbox_rows.clear();
+        }
         self.minted_amounts.clear();
-        self.new_objects.clear();
-        self.outbox_rows.clear();
         self.event_bytes = 0;
         self.counters = counters;
         self.has_used_attached = false;
@@ -61,6 +63,13 @@ impl Staging {
         self.reply_type = None;
         self.migration_target = None;
         self.is_destroyed = false;
+    }
+
+    /// Returns whether anything is staged for another object, the ledger or a client.
+    #[inline]
+    pub fn has_rare_effects(&self) -> bool {
+        let ledger_count = self.mints.len() + self.destructions.len();
+        ledger_count + self.new_objects.len() + self.outbox_rows.len() + self.events.len() > 0
     }
 
     pub fn stage_message(&mut self, envelope: &Envelope) {

@@ -6,17 +6,16 @@
 
 use std::cell::Cell;
 
-use foldhash::fast::FixedState;
-use indexmap::IndexMap;
-
+use super::id_map::IdMap;
 use super::indexes::Indexes;
 use super::object::{Row, get_row_bytes};
+use super::prefetch::Depth;
 use super::scan::Scan;
 use super::{Object, RowImage, Value};
 use crate::ids::ObjectId;
 use crate::rows::RowKey;
 
-pub(super) type Objects = IndexMap<ObjectId, Object, FixedState>;
+pub(super) type Objects = IdMap<Object>;
 
 /// What one epoch did to one row.
 pub(crate) struct JournalEntry {
@@ -52,29 +51,45 @@ pub(crate) struct Table {
 
 impl Table {
     /// Returns the slot of `id` if the object itself is here. A slot is valid until the next write.
+    #[inline]
     pub fn find_object(&self, id: ObjectId) -> Option<usize> {
         self.find_slot(id).filter(|slot| self.objects[*slot].is_present())
     }
 
+    #[inline]
     fn find_slot(&self, id: ObjectId) -> Option<usize> {
-        if self.objects.get_index(self.recent_slot.get()).is_none_or(|(recent, _)| *recent != id) {
-            self.recent_slot.set(self.objects.get_index_of(&id)?);
+        if self.objects.get_id(self.recent_slot.get()) != Some(id) {
+            self.recent_slot.set(self.objects.find_index(id)?);
         }
         Some(self.recent_slot.get())
     }
 
     pub fn get_object(&self, id: ObjectId) -> Option<&Object> {
-        self.objects.get(&id)
+        self.objects.get(id)
     }
 
     pub fn get_row(&self, id: ObjectId, key: RowKey) -> Option<&Value> {
-        self.objects.get(&id)?.get_row(key)
+        self.objects.get(id)?.get_row(key)
     }
 
+    #[inline]
     pub fn get_slot(&self, slot: usize) -> (ObjectId, &Object) {
-        let (id, object) = self.objects.get_index(slot).expect("the slot is in use");
         self.recent_slot.set(slot);
-        (*id, object)
+        (self.objects.get_id(slot).expect("the slot is in use"), &self.objects[slot])
+    }
+
+    #[inline]
+    pub(super) fn prefetch_slot(&self, slot: usize) {
+        self.objects.prefetch_index(slot);
+    }
+
+    /// Prefetches one link of the chain to the first rows of `id`. At the last, it returns the object.
+    #[inline(always)]
+    pub fn prefetch_object(&self, id: ObjectId, depth: Depth) -> Option<&Object> {
+        if depth == Depth::NestedContents {
+            return None;
+        }
+        self.objects.prefetch_entry(id, depth).inspect(|object| object.prefetch_first_rows())
     }
 
     #[cfg(test)]
@@ -88,7 +103,7 @@ impl Table {
 
     pub fn list_rows(&self) -> impl Iterator<Item = (ObjectId, RowKey, &Value)> {
         self.objects.iter().flat_map(|(id, object)| {
-            object.list_rows(RowKey::META).map(|(key, value)| (*id, key, value))
+            object.list_rows(RowKey::META).map(move |(key, value)| (id, key, value))
         })
     }
 
@@ -106,7 +121,7 @@ impl Table {
         let (rows, scan_id) = (rows.into_iter(), self.scan_id);
         let slot = self.find_slot(id).unwrap_or_else(|| {
             // An object that is created, loaded or received gets all its rows in one write.
-            self.objects.insert_full(id, Object::new(rows.size_hint().0, scan_id)).0
+            self.objects.push_entry(id, Object::new(rows.size_hint().0, scan_id))
         });
         let object = &mut self.objects[slot];
         if let Some(scan) = &mut self.scan {
@@ -131,7 +146,7 @@ impl Table {
             false => self.move_slot(slot, old_count.min(new_count)),
         };
         if is_empty {
-            self.objects.swap_remove_index(slot);
+            self.objects.swap_remove(slot);
         }
     }
 
@@ -139,10 +154,10 @@ impl Table {
     /// `target`. The other one is yielded first, since it may move past the cursor of a scan.
     fn move_slot(&mut self, slot: usize, target: usize) -> usize {
         if let Some(scan) = &mut self.scan {
-            let (id, object) = self.objects.get_index_mut(target).expect("the slot is in use");
-            scan.capture_object(*id, object);
+            let id = self.objects.get_id(target).expect("the slot is in use");
+            scan.capture_object(id, &mut self.objects[target]);
         }
-        self.objects.swap_indices(slot, target);
+        self.objects.swap_entries(slot, target);
         target
     }
 
@@ -150,8 +165,9 @@ impl Table {
     /// repeat a patch whose row a later change replaces, so a range that does not exist is skipped.
     pub fn patch_row(&mut self, id: ObjectId, key: RowKey, offset: usize, bytes: &[u8]) {
         debug_assert!(self.journal.is_none() && self.scan.is_none());
-        if let Some(object) = self.objects.get_mut(&id)
-            && let Some(rest) = object.get_row_mut(key).and_then(|row| row.get_mut(offset..))
+        if let Some(slot) = self.objects.find_index(id)
+            && let Some(rest) =
+                self.objects[slot].get_row_mut(key).and_then(|row| row.get_mut(offset..))
             && let Some(range) = rest.get_mut(..bytes.len())
         {
             range.copy_from_slice(bytes);
@@ -256,7 +272,7 @@ mod tests {
             let bytes = vec![random.random(); random.random_range(0..40)];
             let value = random.random_bool(0.4).then(|| Value::from(&bytes[..]));
             table.write_row(ObjectId(random.random_range(0..30)), key, value);
-            assert!(table.objects.values().is_sorted_by_key(|object| !object.is_present()));
+            assert!(table.objects.iter().is_sorted_by_key(|(_, object)| !object.is_present()));
         }
     }
 

@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Invocation;
+use super::prefetch::prefetch_ahead;
 use crate::api::{Error, Origin, Sender, TimerRow, Zone};
 use crate::codec;
 use crate::ids::{ObjectId, Tick};
@@ -95,6 +96,18 @@ impl Zone<'_> {
             }
             tasks.reverse();
         }
+        let table = &self.shard.table;
+        prefetch_ahead(
+            #[inline(always)]
+            |distance, depth| {
+                if let Some(&TickTask::TickHandler(id)) =
+                    tasks.get(tasks.len().wrapping_sub(distance))
+                {
+                    table.prefetch_object(id, depth).inspect(|object| object.prefetch_last_rows());
+                    table.indexes.positions.prefetch_position(id, depth);
+                }
+            },
+        );
         tasks.pop()
     }
 
