@@ -22,6 +22,8 @@ use crate::protocol::traffic::{Batch, Flow, Payload, Pressure, Traffic};
 const SCAN_PERIOD: Duration = Duration::from_millis(50);
 const ACKNOWLEDGEMENT_SCANS: u64 = 4;
 const RETRANSMISSION_SCANS: u64 = 7;
+/// A single lost retransmission must not make a peer unreachable.
+const MIN_PEER_TIMEOUT: Duration = SCAN_PERIOD.saturating_mul(3 * RETRANSMISSION_SCANS as u32);
 /// A congested server says so on every scan, and its peers forget it after this many.
 const CONGESTION_SCANS: u64 = 3;
 /// A congested peer is more likely behind than missing a batch, and each copy slows it further.
@@ -45,6 +47,8 @@ struct Channel {
     /// the first such batch arrived.
     owed_color: Epoch,
     owed_scan: u64,
+    /// The peer is in [`Channels::recent_senders`].
+    is_recent_sender: bool,
 }
 
 struct SentBatch {
@@ -63,6 +67,9 @@ pub(super) struct Channels {
     channels: Vec<Channel>,
     /// The peer and sequence number of each batch that has arrived ahead of an earlier one.
     received_early: BTreeSet<(u32, u64)>,
+    /// The peers that may be owed an acknowledgement, and those that have sent a batch since this
+    /// server came under pressure. A scan visits no others.
+    recent_senders: Vec<u32>,
     /// The batches that may not have arrived, oldest first.
     sent: VecDeque<SentBatch>,
     sent_bytes: usize,
@@ -76,6 +83,9 @@ pub(super) struct Channels {
     /// See [`crate::protocol::control::Directive::min_interval_ms`].
     pub min_interval: Duration,
     pub is_transport_congested: bool,
+    pub failure_timeout: Duration,
+    /// The periods of the last scans, as many as make up the time after which a peer is unreachable.
+    scan_periods: VecDeque<Duration>,
     scan: u64,
     next_scan: Time,
 }
@@ -96,6 +106,7 @@ impl Channels {
                 *channel = Channel { id, ..Channel::default() };
                 self.received_early.retain(|(peer, _)| *peer != index);
                 self.sent.retain(|batch| batch.peer != index);
+                self.recent_senders.retain(|peer| *peer != index);
             }
         }
     }
@@ -173,6 +184,9 @@ impl Channels {
                 channel.received_below += 1;
             }
         }
+        if !std::mem::replace(&mut channel.is_recent_sender, true) {
+            self.recent_senders.push(from.index);
+        }
         if channel.owed_color == 0 {
             channel.owed_scan = self.scan;
         }
@@ -184,9 +198,7 @@ impl Channels {
     /// Sends overdue acknowledgements and retransmissions. Snapshots up to `sealed` are sealed.
     pub fn poll(&mut self, now: Time, sealed: Epoch, sends: &mut Sends) -> Time {
         if now >= self.next_scan {
-            // A batch is sealed within two intervals. In a saturated cluster that must still come
-            // before the timers, or acknowledgements and retransmissions would add to the load.
-            let period = SCAN_PERIOD.max(self.min_interval * 2 / 3);
+            let period = self.choose_scan_period();
             self.next_scan = (self.next_scan + period).max(now + period / 2);
             self.scan += 1;
             self.congested.retain(|_, (_, scan)| self.scan <= *scan + CONGESTION_SCANS);
@@ -196,6 +208,19 @@ impl Channels {
         }
         // A running server wakes for its tick before this, so a scan needs no wake-up of its own.
         self.next_scan + SCAN_PERIOD
+    }
+
+    /// A batch is sealed within two intervals. In a saturated cluster that must still come before
+    /// the timers, or acknowledgements and retransmissions would add to the load.
+    fn choose_scan_period(&mut self) -> Duration {
+        let timeout = self.failure_timeout.max(MIN_PEER_TIMEOUT);
+        let max_period = timeout / (RETRANSMISSION_SCANS + ACKNOWLEDGEMENT_SCANS) as u32;
+        let period = (self.min_interval * 2 / 3).clamp(SCAN_PERIOD, max_period);
+        self.scan_periods.push_back(period);
+        while self.scan_periods.iter().skip(1).sum::<Duration>() >= timeout {
+            self.scan_periods.pop_front();
+        }
+        period
     }
 
     fn retransmit_batches(&mut self, sealed: Epoch, sends: &mut Sends) {
@@ -222,27 +247,29 @@ impl Channels {
     }
 
     fn send_acknowledgements(&mut self, sealed: Epoch, sends: &mut Sends) {
-        for index in 0..self.channels.len() {
-            let channel = &mut self.channels[index];
+        let has_pressure = self.pressure != Pressure::Normal || !self.flow_pressures.is_empty();
+        let mut peers = std::mem::take(&mut self.recent_senders);
+        peers.retain(|&peer| {
+            let channel = &mut self.channels[peer as usize];
             if channel.owed_color <= sealed {
                 channel.owed_color = 0;
             }
-            let is_due =
-                channel.owed_color != 0 && self.scan >= channel.owed_scan + ACKNOWLEDGEMENT_SCANS;
-            if !self.flow_pressures.is_empty() && channel.id != 0 {
-                let payload = Payload::FlowPressures(self.flow_pressures.clone());
-                self.send_payload(index as u32, payload, sends);
-            } else if is_due || self.pressure != Pressure::Normal && channel.id != 0 {
-                self.send_payload(index as u32, Payload::Acknowledgement, sends);
+            let is_owed = channel.owed_color != 0;
+            let is_due = is_owed && self.scan >= channel.owed_scan + ACKNOWLEDGEMENT_SCANS;
+            channel.is_recent_sender = is_owed || has_pressure;
+            if !self.flow_pressures.is_empty() {
+                self.send_payload(peer, Payload::FlowPressures(self.flow_pressures.clone()), sends);
+            } else if is_due || has_pressure {
+                self.send_payload(peer, Payload::Acknowledgement, sends);
             }
-        }
+            is_owed || has_pressure
+        });
+        self.recent_senders = peers;
     }
 
-    /// Lists the servers that have acknowledged nothing for `timeout`.
-    pub fn list_unreachable(&self, timeout: Duration) -> Vec<NodeId> {
-        // A single lost retransmission must not be enough.
-        let duration = timeout.max(SCAN_PERIOD * 3 * RETRANSMISSION_SCANS as u32);
-        let limit = (duration.as_millis() / SCAN_PERIOD.as_millis()) as u64;
+    /// Lists the servers that have acknowledged nothing for the failure timeout.
+    pub fn list_unreachable(&self) -> Vec<NodeId> {
+        let limit = self.scan_periods.len() as u64;
         let old = self.sent.iter().take_while(|batch| self.scan - batch.scan > limit);
         let silent = old.filter(|batch| self.count_silent_scans(batch) > limit);
         let peers: BTreeSet<_> = silent.map(|batch| batch.peer).collect();
@@ -252,5 +279,53 @@ impl Channels {
     /// Returns the scans since `batch` was sent, or since its peer last acknowledged an earlier one.
     fn count_silent_scans(&self, batch: &SentBatch) -> u64 {
         self.scan - batch.scan.max(self.channels[batch.peer as usize].acknowledged_scan)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER: NodeId = NodeId::new(Role::Server, 1);
+
+    fn build_channels(min_interval: Duration) -> Channels {
+        let channels = Vec::from_iter((0..100).map(|_| Channel { id: 1, ..Channel::default() }));
+        let failure_timeout = Duration::from_secs(2);
+        Channels { channels, min_interval, failure_timeout, ..Channels::default() }
+    }
+
+    #[test]
+    fn a_silent_peer_is_reported_after_the_failure_timeout_at_any_cut_interval() {
+        for interval_ms in [0, 90, 150, 300] {
+            let mut channels = build_channels(Duration::from_millis(interval_ms));
+            let mut sends = Vec::new();
+            channels.send_batch(PEER, 1, Batch::encode(&0, &mut Vec::new()), &mut sends);
+            let mut times = (0..400).map(|index| SCAN_PERIOD * index);
+            let report_time = times.find(|now| {
+                channels.poll(*now, 0, &mut sends);
+                channels.list_unreachable() == [PEER]
+            });
+            let time_ms = report_time.unwrap().as_millis();
+            assert!(
+                (2_000..2_300).contains(&time_ms),
+                "{time_ms} ms at interval_ms = {interval_ms}"
+            );
+            assert!(sends.len() > 1, "no retransmission at interval_ms = {interval_ms}");
+        }
+    }
+
+    #[test]
+    fn pressure_is_reported_while_it_lasts_and_only_to_peers_that_have_sent_a_batch() {
+        let [mut sender, mut receiver] = [Duration::ZERO; 2].map(build_channels);
+        let mut sends = Vec::new();
+        sender.send_batch(PEER, 1, Batch::encode(&0, &mut Vec::new()), &mut sends);
+        let Some((_, Message::Traffic(traffic))) = sends.pop() else { panic!("expected a batch") };
+        receiver.receive(PEER, traffic);
+        for index in 0..20 {
+            receiver.pressure = Pressure::from_usage(if index < 10 { 100 } else { 0 }, 100);
+            receiver.poll(SCAN_PERIOD * index, 1, &mut sends);
+        }
+        assert_eq!(Vec::from_iter(sends.iter().map(|(to, _)| *to)), [PEER; 10]);
+        assert!(receiver.recent_senders.is_empty());
     }
 }

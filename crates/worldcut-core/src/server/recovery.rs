@@ -39,6 +39,7 @@ impl Server {
         self.executor.quarantined.clone_from(&placement.quarantined);
         if self.run.is_member {
             self.fatal_handler.take_if(|handler| placement.quarantined.contains(handler));
+            self.run.channels.failure_timeout = self.config.settings.failure.get_timeout();
             self.run.channels.update_members(self.config.id, &placement);
             self.update_owners();
             self.reconcile_shards(&placement, effects);

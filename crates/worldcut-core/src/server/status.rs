@@ -95,7 +95,7 @@ impl Server {
 
     fn list_unreachable(&self, now: Time) -> Vec<NodeId> {
         let timeout = self.config.settings.failure.get_timeout();
-        let mut nodes = self.run.channels.list_unreachable(timeout);
+        let mut nodes = self.run.channels.list_unreachable();
         nodes.extend(self.run.uploader.list_unreachable(now, timeout));
         let leader = self.directive.map(|(leader, _)| leader);
         nodes.extend(leader.filter(|_| now > self.reporter.last_directive + timeout));
