@@ -15,6 +15,7 @@ use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::admin::SnapshotInfo;
 use crate::protocol::control::{BatchTotal, MAX_OPEN_SNAPSHOTS, ServerStatus, StoreReport};
+use crate::settings::TICK_PERIOD;
 
 /// The most snapshots that are open while no server needs a cut. The rest are reserved for those.
 pub const USUAL_OPEN_SNAPSHOTS: u64 = MAX_OPEN_SNAPSHOTS - 4;
@@ -22,6 +23,9 @@ pub const USUAL_OPEN_SNAPSHOTS: u64 = MAX_OPEN_SNAPSHOTS - 4;
 /// Cuts are at least the age of the oldest open snapshot, divided by this, apart. Slow rounds so get
 /// evenly spaced cuts, and not a burst up to [`USUAL_OPEN_SNAPSHOTS`] and then none.
 const CUTS_PER_ROUND: u32 = 5;
+
+/// Cuts pause after this long without a change. An epoch between two ticks often has none.
+const IDLE_DELAY: Duration = TICK_PERIOD.saturating_mul(2);
 
 /// [`Catalog::id_count`] rises in steps of this size, so that few completions have to change it.
 const ID_COUNT_STEP: u64 = 1 << 24;
@@ -36,7 +40,12 @@ pub struct Rounds {
     complete: Epoch,
     pub tick: Tick,
     pub is_running: bool,
+    /// Cuts are paused, and the last one has been audited.
     pub is_idle: bool,
+    /// Nothing has changed for [`IDLE_DELAY`], so only a change or a request causes a cut.
+    is_paused: bool,
+    /// The time of the newest cut that is known to follow a change.
+    last_change_time: Option<Time>,
     is_halted: bool,
     /// See [`super::histories::is_generation_recorded`].
     is_recorded: bool,
@@ -81,6 +90,8 @@ impl Rounds {
             tick: 0,
             is_running: start >= placement.first_epoch,
             is_idle: false,
+            is_paused: false,
+            last_change_time: None,
             is_halted: catalog.get_halting_fault().is_some(),
             is_recorded: false,
             is_cut_known: !is_inherited,
@@ -256,7 +267,12 @@ impl Rounds {
         }
         self.audited_epoch = epoch;
         self.max_id_count = self.max_id_count.max(audit.max_id_count);
-        self.is_idle = snapshot.change_count == 0 && audit.in_flight.count == 0;
+        let change_time = self.last_change_time.get_or_insert(snapshot.cut_time);
+        if snapshot.change_count > 0 || audit.in_flight.count > 0 {
+            *change_time = snapshot.cut_time.max(*change_time);
+        }
+        self.is_paused = snapshot.cut_time >= *change_time + IDLE_DELAY;
+        self.is_idle = self.is_paused && epoch == self.cut;
         self.audited = Some(SnapshotInfo {
             in_flight_count: audit.in_flight.count as u64,
             object_count: audit.actual.objects.count as u64,
@@ -296,7 +312,7 @@ impl Rounds {
         match self.last_cut_time {
             _ if is_urgent || is_handoff || requested_epoch > self.cut => Some(Time::ZERO),
             None => Some(Time::ZERO),
-            Some(_) if self.is_idle && !self.has_changes => None,
+            Some(_) if self.is_paused && !self.has_changes => None,
             Some(time) => {
                 let oldest_time = self.open.values().next().map_or(time, |oldest| oldest.cut_time);
                 let spacing = time.saturating_sub(oldest_time) / CUTS_PER_ROUND;
@@ -315,6 +331,9 @@ impl Rounds {
         self.cut += 1;
         if self.get_last_epoch() == Some(self.cut) {
             self.unloaded = self.get_owners(self.cut + 1).clone();
+        }
+        if self.has_changes {
+            (self.is_paused, self.last_change_time) = (false, Some(now));
         }
         (self.needs_cut, self.has_changes, self.is_idle) = (false, false, false);
         let (id, generation, tick) = (self.cut, self.placement.generation, self.tick);
