@@ -279,6 +279,7 @@ mod tests {
             is_idle: false,
             backup_age_ms: None,
             recent_snapshots: [7, 9].map(|id| SnapshotInfo { id, ..Default::default() }).into(),
+            trace: Default::default(),
             rollbacks: Vec::new(),
             nodes: BTreeMap::new(),
             foreign_peers: Vec::new(),

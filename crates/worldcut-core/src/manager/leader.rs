@@ -444,7 +444,11 @@ impl Leader {
                 rounds.set_placement(placement.clone());
                 self.observed.health.forget_removed_nodes(&placement.topology);
             }
-            rounds => *rounds = Some(Rounds::new(placement.clone(), catalog, is_takeover)),
+            rounds => {
+                let mut tracer = rounds.take().map(|rounds| rounds.tracer).unwrap_or_default();
+                tracer.forget_uncommitted();
+                rounds.insert(Rounds::new(placement.clone(), catalog, is_takeover)).tracer = tracer;
+            }
         }
         if let Some(rounds) = &mut self.observed.rounds {
             rounds.set_complete(catalog.newest.id);
@@ -458,10 +462,13 @@ impl Leader {
         self.observed.unix_time_ms =
             self.options.unix_time_ms + (now - self.start_time).as_millis() as u64;
         self.follow_catalog(replica);
-        for (server, total) in
-            self.observed.rounds.iter_mut().flat_map(|rounds| rounds.drain_totals(self.term))
-        {
-            effects.send(server, Message::BatchTotal(total));
+        if let Some(rounds) = &mut self.observed.rounds {
+            let totals = rounds.drain_totals(self.term);
+            effects
+                .sends
+                .extend(totals.map(|(server, total)| (server, Message::BatchTotal(total))));
+            let (complete, id) = (replica.catalog.newest.id, self.observed.config.id);
+            rounds.tracer.poll(now, complete, id, &rounds.placement.topology);
         }
         if let Some(view) = self.observed.get_view(&replica.catalog) {
             self.probations.measure_lateness(now, self.observed.config.id, view, effects);

@@ -6,6 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `rounds`, `pacing` | Cut snapshots at a rate that the cluster sustains, and audit them. |
+//! | `trace` | Records which machine and step each snapshot waited for. |
 //! | `health`, `eviction` | Detect servers that are lost, or alive but unusable. |
 //! | `links`, `admission` | Probe the links of servers before they are removed or admitted. |
 //! | `lateness`, `self_test`, `probation` | Keep shards off servers that are slow or keep failing. |
@@ -58,6 +59,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod tickets;
+mod trace;
 
 use std::collections::BTreeSet;
 use std::io;

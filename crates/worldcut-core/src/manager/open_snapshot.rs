@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::trace::PartTimeline;
 use crate::audit::Audit;
 use crate::ids::{Epoch, NodeId};
 use crate::node::Time;
@@ -39,7 +40,7 @@ impl Ownership {
 
 /// One owner's progress. Delays count from the announcement of the cut.
 #[derive(Clone, Default)]
-pub struct Part {
+struct Part {
     needs_counts: bool,
     needs_seal: bool,
     needs_audit: bool,
@@ -48,9 +49,12 @@ pub struct Part {
     /// How many of its groups are not known to have it on a quorum.
     unsynced_group_count: usize,
     /// The time that the cut and the audit were under way.
-    pub round_trip: Duration,
+    round_trip: Duration,
+    audit_delay: Duration,
     /// When the leader had both its audit and its quorums.
-    pub durable_delay: Duration,
+    durable_delay: Duration,
+    /// The sender of the last of those.
+    last_reporter: Option<NodeId>,
 }
 
 pub struct OpenSnapshot {
@@ -93,8 +97,12 @@ impl OpenSnapshot {
         }
     }
 
-    pub fn list_parts(&self) -> impl Iterator<Item = (NodeId, &Part)> {
-        self.ownership.owners.iter().map(|owner| (*owner, &self.parts[owner.index as usize]))
+    pub fn list_timelines(&self) -> Vec<PartTimeline> {
+        Vec::from_iter(self.ownership.owners.iter().map(|&owner| {
+            let part = &self.parts[owner.index as usize];
+            let writer = part.last_reporter.unwrap_or(owner);
+            [(owner, part.round_trip), (owner, part.audit_delay), (writer, part.durable_delay)]
+        }))
     }
 
     /// Returns the servers that are due their totals, and those totals. The last owner's counts make
@@ -132,7 +140,8 @@ impl OpenSnapshot {
             return false;
         }
         if std::mem::take(&mut part.needs_audit) {
-            part.round_trip = (now - self.cut_time).saturating_sub(report.age);
+            part.audit_delay = now - self.cut_time;
+            part.round_trip = part.audit_delay.saturating_sub(report.age);
             self.audit.add_audit(&report.audit);
             self.change_count += report.change_count;
             self.info.byte_count += report.byte_count;
@@ -140,7 +149,7 @@ impl OpenSnapshot {
         if report.is_durable {
             part.unsynced_group_count = 0;
         }
-        self.finish_part_if_ready(now, server)
+        self.finish_part_if_ready(now, server, server)
     }
 
     /// Records that `store` holds the snapshot for every shard of the group at `index`, which needs
@@ -167,17 +176,17 @@ impl OpenSnapshot {
             let part = &mut self.parts[owner.index as usize];
             if part.unsynced_group_count > 0 {
                 part.unsynced_group_count -= 1;
-                is_last |= self.finish_part_if_ready(now, *owner);
+                is_last |= self.finish_part_if_ready(now, *owner, store);
             }
         }
         is_last
     }
 
     /// The part of `server` was pending until now. Returns whether no part is any more.
-    fn finish_part_if_ready(&mut self, now: Time, server: NodeId) -> bool {
+    fn finish_part_if_ready(&mut self, now: Time, server: NodeId, reporter: NodeId) -> bool {
         let part = &mut self.parts[server.index as usize];
         if !part.needs_audit && part.unsynced_group_count == 0 {
-            part.durable_delay = now - self.cut_time;
+            (part.durable_delay, part.last_reporter) = (now - self.cut_time, Some(reporter));
             self.pending_count -= 1;
             self.info.slowest_server = Some(server);
             self.info.duration_ms = part.durable_delay.as_secs_f32() * 1000.0;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use super::catalog::{Catalog, Change};
 use super::open_snapshot::{OpenSnapshot, Ownership};
 use super::pacing::{Pacer, find_median};
+use super::trace::Tracer;
 use crate::defect::{Defect, Defects};
 use crate::ids::{Currency, Epoch, NodeId, Tick};
 use crate::node::Time;
@@ -54,6 +55,7 @@ pub struct Rounds {
     pub is_cut_known: bool,
     last_cut_time: Option<Time>,
     pub pacer: Pacer,
+    pub tracer: Tracer,
     needs_cut: bool,
     has_changes: bool,
     /// The members that may still obey an earlier leader.
@@ -97,6 +99,7 @@ impl Rounds {
             is_cut_known: !is_inherited,
             last_cut_time: None,
             pacer: Pacer::default(),
+            tracer: Tracer::default(),
             needs_cut: false,
             has_changes: false,
             unfenced: members.filter(|_| is_inherited).collect(),
@@ -256,8 +259,9 @@ impl Rounds {
     /// Every part of the open snapshot `epoch` is durable, and has been reported.
     fn audit_snapshot(&mut self, epoch: Epoch) {
         let snapshot = &self.open[&epoch];
-        let round_trips = snapshot.list_parts().map(|(_, part)| part.round_trip);
-        self.pacer.record_round_trip(find_median(round_trips));
+        let timelines = snapshot.list_timelines();
+        self.pacer.record_round_trip(find_median(timelines.iter().map(|[(_, cut), ..]| *cut)));
+        self.tracer.record_parts(epoch, snapshot.cut_time, timelines);
         let audit = &snapshot.audit;
         if let Err(violation) = audit.check(self.placement.shards.len()) {
             return self.report_fault(epoch, violation);

@@ -7,6 +7,7 @@ use super::catalog::Catalog;
 use super::consensus::Replica;
 use super::leader::{Observations, View};
 use super::recovery::{Obstacle, Recovery};
+use super::trace::TRACE_WINDOW;
 use super::{join_names, retention, splitter};
 use crate::ids::{NodeId, Role, SERIAL_COUNT, get_serial_offset};
 use crate::node::Time;
@@ -85,6 +86,11 @@ pub fn build_status(
             .rev()
             .cloned()
             .collect(),
+        trace: observed
+            .rounds
+            .as_ref()
+            .map(|it| it.tracer.summarize(TRACE_WINDOW))
+            .unwrap_or_default(),
         rollbacks: catalog.rollbacks.iter().cloned().collect(),
         nodes,
         foreign_peers: Vec::new(),

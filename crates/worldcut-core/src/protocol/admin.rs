@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::control::{GatewayStatus, ServerLoad, StoreStatus};
 use super::telemetry::HandlerUsage;
+use super::trace::TraceSummary;
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
 use crate::lineage::HistoryId;
 use crate::node::ForeignPeer;
@@ -131,6 +132,8 @@ pub struct ClusterStatus {
     pub completed_count: u64,
     /// The most recent snapshots, oldest first.
     pub recent_snapshots: Vec<SnapshotInfo>,
+    /// The snapshots of the last minute, as far as this leader completed them.
+    pub trace: TraceSummary,
     /// The most recent rollbacks, oldest first.
     pub rollbacks: Vec<RollbackInfo>,
     pub nodes: BTreeMap<NodeId, NodeStatus>,

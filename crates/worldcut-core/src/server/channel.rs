@@ -322,7 +322,7 @@ mod tests {
         let Some((_, Message::Traffic(traffic))) = sends.pop() else { panic!("expected a batch") };
         receiver.receive(PEER, traffic);
         for index in 0..20 {
-            receiver.pressure = Pressure::from_usage(if index < 10 { 100 } else { 0 }, 100);
+            receiver.pressure = Pressure::from_usage(if index < 10 { 200 } else { 0 }, 100);
             receiver.poll(SCAN_PERIOD * index, 1, &mut sends);
         }
         assert_eq!(Vec::from_iter(sends.iter().map(|(to, _)| *to)), [PEER; 10]);

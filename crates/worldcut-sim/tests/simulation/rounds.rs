@@ -1,6 +1,9 @@
 //! What a round waits for, and what it does not.
 
+use std::cell::Cell;
+
 use worldcut_core::protocol::Message;
+use worldcut_core::protocol::trace::Step;
 use worldcut_sim::Plan;
 
 use crate::support::*;
@@ -44,5 +47,48 @@ fn a_request_in_an_idle_world_causes_one_snapshot_however_long_that_takes() -> R
     simulation.run_for(milliseconds(300))?;
     let ids = Vec::from_iter(simulation.get_status()?.recent_snapshots.iter().map(|it| it.id));
     assert!(ids.ends_with(&[epoch - 1, epoch]), "{ids:?}");
+    Ok(())
+}
+
+#[test]
+fn the_trace_names_the_node_and_the_step_that_a_snapshot_waited_for() -> Result {
+    for step in Step::ALL {
+        let mut simulation = start_cluster(build_manual_plan())?;
+        simulation.run_for(milliseconds(61_000))?;
+        assert_eq!(simulation.get_status()?.trace.snapshot_count, 0);
+        (0..3).try_for_each(|_| take_snapshot(&mut simulation).map(drop))?;
+        simulation.connect_player(0, GATEWAYS[0])?;
+        let leader = simulation.get_status()?.leader;
+        let has_written = Cell::new(false);
+        simulation.hold_messages(move |from, to, message| match (step, message) {
+            (Step::Cut, Message::Directive(_) | Message::Traffic(_)) => to == SERVERS[1],
+            (Step::Seal, Message::Traffic(_)) => to == SERVERS[2],
+            (Step::Write, Message::StoreReport(_)) => from != STORES[0],
+            // The request itself needs a commit first.
+            (Step::Commit, Message::Consensus(_)) => has_written.get(),
+            (Step::Commit, Message::Write(_)) => {
+                has_written.set(true);
+                false
+            }
+            _ => false,
+        });
+        submit_payment(&mut simulation, 0, 2);
+        simulation.run_for(milliseconds(20))?;
+        let request = simulation.request_snapshot();
+        simulation.run_for(milliseconds(120))?;
+        simulation.release_messages();
+        let id = wait_for_snapshot(&mut simulation, request)?.epoch;
+
+        let trace = simulation.get_status()?.trace;
+        let slowest = trace.slowest[0];
+        let expected_nodes =
+            [&SERVERS[1..2], &SERVERS[2..], &STORES[1..], std::slice::from_ref(&leader)]
+                [step as usize];
+        assert_eq!((slowest.id, slowest.step), (id, step), "{trace:?}");
+        assert!(expected_nodes.contains(&slowest.node), "{trace:?}");
+        // With three stores, a slow quorum delays every part alike.
+        assert_eq!(slowest.lateness_ms > 50.0, step != Step::Write, "{trace:?}");
+        assert_eq!(trace.machines[&slowest.machine][&step].max_ms, slowest.lateness_ms);
+    }
     Ok(())
 }

@@ -11,9 +11,10 @@ use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 use worldcut_core::ids::NodeId;
 use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
+use worldcut_core::protocol::trace::Lateness;
 
 use super::overview::list_replica_health;
-use crate::cluster::HandlerSummary;
+use crate::cluster::{HandlerSummary, format_machine};
 
 const TICK_GAP_BOUNDS_MS: [u32; 8] = [52, 55, 60, 75, 100, 200, 500, 1000];
 
@@ -100,6 +101,14 @@ const HANDLER_METRICS: &[Metric<HandlerSummary>] = &[
         |handler| Some(handler.is_quarantined().into())),
 ];
 
+#[rustfmt::skip]
+const TRACE_METRICS: &[Metric<Lateness>] = &[
+    Metric("snapshots_awaiting", Gauge, "Snapshots of the last minute whose latest machine and step this was",
+        |lateness| Some(lateness.awaited_count.into())),
+    Metric("snapshot_lateness_seconds", Gauge, "The last minute's mean of what the step added to the machine's delay against the median server",
+        |lateness| Some(f64::from(lateness.mean_ms) / 1e3)),
+];
+
 /// Returns the metrics that `manager` exports. `status` is `None` if no leader answers.
 pub(super) fn encode_metrics(
     manager: NodeId,
@@ -130,6 +139,7 @@ impl Collector for Scrape {
         let Some(status) = led else { return Ok(()) };
         encode_state(&mut encoder, &status.state)?;
         encode_tick_gaps(&mut encoder, status)?;
+        encode_trace(&mut encoder, status)?;
         for Metric(name, metric_type, help, get_value) in CLUSTER_METRICS {
             let mut metric = encoder.encode_descriptor(name, help, None, *metric_type)?;
             get_value(status)
@@ -173,6 +183,27 @@ fn encode_state(encoder: &mut DescriptorEncoder, state: &ClusterState) -> fmt::R
         ("blocked", matches!(state, ClusterState::Blocked { .. })),
     ] {
         metric.encode_family(&[("state", name)])?.encode_gauge(&u32::from(is_current))?;
+    }
+    Ok(())
+}
+
+fn encode_trace(encoder: &mut DescriptorEncoder, status: &ClusterStatus) -> fmt::Result {
+    let help = "The last minute's mean duration of a snapshot's step, for the median server";
+    let mut metric = encoder.encode_descriptor("snapshot_step_seconds", help, None, Gauge)?;
+    for (step, duration_ms) in &status.trace.step_durations_ms {
+        let labels = [("step", step.get_name())];
+        metric.encode_family(&labels)?.encode_gauge(&(f64::from(*duration_ms) / 1e3))?;
+    }
+    for Metric(name, metric_type, help, get_value) in TRACE_METRICS {
+        let mut metric = encoder.encode_descriptor(name, help, None, *metric_type)?;
+        for (machine, steps) in &status.trace.machines {
+            for (step, value) in steps.iter().filter_map(|(step, it)| Some((step, get_value(it)?)))
+            {
+                let labels =
+                    [("machine", format_machine(*machine)), ("step", step.get_name().into())];
+                encode_value(&mut metric.encode_family(&labels)?, *metric_type, value)?;
+            }
+        }
     }
     Ok(())
 }

@@ -33,6 +33,7 @@ mod status;
 pub(crate) mod supervisor;
 mod topology_file;
 mod topology_sync;
+mod trace;
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -49,6 +50,7 @@ pub(crate) use node::NodeOptions;
 pub use rustix::process::Signal;
 pub use splits::{CellReport, SplitReport};
 pub use status::{NodeDetails, NodeReport, State, Status};
+pub use trace::{AwaitedStep, SlowSnapshot, TraceReport};
 use worldcut_client::ClientOptions;
 use worldcut_core::gateway::format_gateway_url;
 use worldcut_core::ids::{NodeId, ObjectId, Role};

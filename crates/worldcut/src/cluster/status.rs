@@ -12,7 +12,7 @@ use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
 use worldcut_core::topology::Topology;
 
 use super::node::get_incarnation_pid;
-use super::{Cluster, HandlerSummary, SplitReport, format_machine};
+use super::{Cluster, HandlerSummary, SplitReport, TraceReport, format_machine};
 use crate::admin::AdminClient;
 use crate::runtime::format_build;
 use crate::runtime::wait_for_manager_addresses;
@@ -48,6 +48,7 @@ pub struct Status {
     pub warnings: Vec<String>,
     pub nodes: Vec<NodeReport>,
     pub split_zones: Vec<SplitReport>,
+    pub trace: TraceReport,
     pub quarantined_handlers: Vec<HandlerSummary>,
 }
 
@@ -168,6 +169,7 @@ impl Cluster {
                 .flat_map(HandlerSummary::list_from_status)
                 .filter(HandlerSummary::is_quarantined)
                 .collect(),
+            trace: view.map(|view| TraceReport::from(&view.trace)).unwrap_or_default(),
             split_zones: view.map(SplitReport::list_from_status).unwrap_or_default(),
         })
     }
