@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::counter::BatchCounter;
 use super::meter::Usage;
 use super::part::{EncodedPart, OpenPart, ShardCut};
@@ -246,15 +248,16 @@ impl Server {
         self.executor.complete = complete;
         self.run.cuts.counter.forget_epochs(complete);
         self.run.uploader.forget_parts(complete);
-        let mut journals = Vec::new();
+        let (mut journals, mut tails) = (Vec::new(), Vec::new());
         for OwnedShard { checkpoints, .. } in self.shards.values_mut() {
             while checkpoints.get(1).is_some_and(|next| next.epoch <= complete) {
-                checkpoints.pop_front();
+                tails.extend(checkpoints.pop_front().and_then(|checkpoint| checkpoint.tail));
                 journals.push(std::mem::take(&mut checkpoints[0].journal));
             }
         }
         let byte_count = journals.iter().map(|journal| journal.byte_count).sum::<usize>();
+        let message_count = tails.iter().map(|tail| tail.in_flight.len()).sum::<usize>();
         // Most of those bytes are shared rows, which cost little to release.
-        free_value(journals, byte_count / 8, effects);
+        free_value((journals, tails), byte_count / 8 + message_count * size_of::<Bytes>(), effects);
     }
 }

@@ -45,11 +45,14 @@ pub(super) struct EncodedPart {
 }
 
 impl OpenPart {
+    /// A message costs as much as a change, and every part repeats the inbox's whole backlog. A tick
+    /// thread that encoded those would have no time left to apply them (`journal/bursts.md`).
     pub fn choose_job_class(&self) -> JobClass {
         let journals = self.shards.iter().map(|cut| &cut.journal);
         let byte_count = journals.clone().map(|journal| journal.byte_count).sum::<usize>()
             + self.in_flight.len();
-        let change_count: usize = journals.map(|journal| journal.entries.len()).sum();
+        let change_count = journals.map(|journal| journal.entries.len()).sum::<usize>()
+            + list_messages(&self.in_flight).take(MAX_INLINE_CHANGES + 1).count();
         match byte_count <= MAX_INLINE_BYTES && change_count <= MAX_INLINE_CHANGES {
             true => JobClass::Inline,
             false => JobClass::Urgent,
@@ -148,6 +151,17 @@ fn find_changed_range(before: &[u8], after: &[u8]) -> std::ops::Range<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::world::push_message;
+
+    #[test]
+    fn a_backlog_of_small_messages_is_encoded_off_the_tick_thread() {
+        let is_inline = |message_count| {
+            let mut part = OpenPart { epoch: 1, shards: Vec::new(), in_flight: Vec::new() };
+            (0..message_count).for_each(|_| push_message(&mut part.in_flight, &[0; 16]));
+            matches!(part.choose_job_class(), JobClass::Inline)
+        };
+        assert_eq!([1_000, 10_000].map(is_inline), [true, false]);
+    }
 
     #[test]
     fn the_changed_range_is_exact_at_every_chunk_boundary() {
