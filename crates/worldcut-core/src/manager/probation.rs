@@ -27,8 +27,10 @@ const REPEAT_WINDOW_MS: u64 = 10 * 60 * 1000;
 /// One in this many machines, rounded up, may have servers on probation for slowness.
 const MACHINES_PER_SLOW_MACHINE: usize = 8;
 
-/// The mean share of their time for which the remaining servers may be busy.
+/// The mean share of their time for which the remaining servers may be busy when a probation for
+/// slowness starts, and at which it ends early.
 const MAX_BUSY_FRACTION: f32 = 0.8;
+const SATURATED_BUSY_FRACTION: f32 = 0.95;
 
 /// After this long on a punctual server, a shard was not the cause of its last server's lateness.
 const SETTLING_TIME: Duration = Duration::from_secs(15);
@@ -128,13 +130,16 @@ impl Probations {
         let get_machine = |server: &NodeId| view.placement.topology.get_machine(*server);
         let late = active.clone().filter(|(server, _)| !self.lateness.is_punctual(**server));
         let late_machines = BTreeSet::from_iter(late.map(|(server, _)| get_machine(server)));
+        let has_capacity = active.clone().next().is_none()
+            || has_capacity_without(view, &[], SATURATED_BUSY_FRACTION);
         for (&server, probation) in active {
             let is_healthy = health.is_up(server) && !late_machines.contains(&get_machine(&server));
             let recovery_time = previous_times.get(&server).filter(|_| is_healthy);
             let recovery_time = recovery_time.copied().unwrap_or(health.clock);
             self.recovery_times.insert(server, recovery_time);
             let is_removed = !view.placement.topology.nodes.contains_key(&server);
-            if is_removed || health.clock >= recovery_time + probation.get_duration() {
+            let is_needed = probation.cause == Cause::Slowness && !has_capacity;
+            if is_removed || is_needed || health.clock >= recovery_time + probation.get_duration() {
                 tracing::info!("the probation of {server} has ended");
                 let end_unix_time_ms = Some(view.unix_time_ms);
                 let probation = Probation { end_unix_time_ms, ..*probation };
@@ -176,7 +181,9 @@ impl Probations {
             Some("manager.balance is off")
         } else if machines.len() > topology.machines.len().div_ceil(MACHINES_PER_SLOW_MACHINE) {
             Some("the limit of machines on probation is reached")
-        } else if view.health.is_timeout_extended() || !has_capacity_without(view, servers) {
+        } else if view.health.is_timeout_extended()
+            || !has_capacity_without(view, servers, MAX_BUSY_FRACTION)
+        {
             Some("the other servers lack capacity")
         } else if self.suspects.values().any(is_involved) {
             Some("the delay has followed shards from another server")
@@ -261,7 +268,7 @@ fn list_failing_servers(view: View) -> Vec<NodeId> {
 }
 
 /// Returns whether most servers would remain in use, with time to spare.
-fn has_capacity_without(view: View, servers: &[NodeId]) -> bool {
+fn has_capacity_without(view: View, servers: &[NodeId], max_busy_fraction: f32) -> bool {
     let View { placement, catalog, health, .. } = view;
     let members = placement.members.keys();
     let remaining = members.filter(|it| catalog.is_assignable(**it) && !servers.contains(it));
@@ -270,7 +277,7 @@ fn has_capacity_without(view: View, servers: &[NodeId]) -> bool {
     let count = remaining.count();
     let mean_busy = loads.map(|load| load.busy_fraction).sum::<f32>() / count as f32;
     2 * count > placement.topology.list_nodes(Role::Server).count()
-        && mean_busy * (count + servers.len()) as f32 <= MAX_BUSY_FRACTION * count as f32
+        && mean_busy * (count + servers.len()) as f32 <= max_busy_fraction * count as f32
 }
 
 /// Returns the `repeat_count` of a probation of `server` that would start now.

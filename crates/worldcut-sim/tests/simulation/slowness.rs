@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::admin::AdminRequest;
+use worldcut_sim::game::{Operation, Work};
 use worldcut_sim::{Congestion, Fault, Plan, Simulation, StopMode};
 
 use crate::support::*;
@@ -211,6 +212,32 @@ fn a_slow_machine_keeps_its_shards_if_too_few_servers_would_remain() -> Result {
     simulation.run_for(seconds(6))?;
     assert_eq!(list_empty_servers(&simulation), [SERVERS[1]]);
     assert_warning(&mut simulation, "the other servers lack capacity: server-3")?;
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_slow_machine_returns_at_once_if_too_few_servers_remain() -> Result {
+    let mut simulation = start_loaded_cluster(build_plan(4, 4))?;
+    slow_down_machine(&mut simulation, 3, Slowness::Sending, seconds(8));
+    let slow_servers = list_servers(&simulation, &[3]);
+    wait_for_empty_servers(&mut simulation, &slow_servers)?;
+    simulation.inject_fault(Fault::Stop(vec![SERVERS[1]], StopMode::Crash), seconds(5));
+    assert!(wait_for_empty_servers(&mut simulation, &[SERVERS[1]])? < seconds(4));
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_slow_machine_keeps_its_shards_if_the_others_are_too_busy() -> Result {
+    let mut simulation = start_cluster(build_plan(3, 3))?;
+    for player in 0..3 {
+        let work = Work::Spawn(Work::Tick(160, Work::Compute { cost_us: 8_000 }.into()).into());
+        simulation.submit_action(player, Operation::Work(Work::Repeat(4, work.into())));
+    }
+    simulation.run_for(seconds(1))?;
+    slow_down_machine(&mut simulation, 2, Slowness::Sending, seconds(5));
+    simulation.run_for(seconds(4))?;
+    assert_warning(&mut simulation, "the other servers lack capacity: server-2")?;
+    assert_eq!(simulation.get_statistics().handoff_count, 0);
     simulation.finish().map(drop)
 }
 
