@@ -1,5 +1,7 @@
 //! Runs the nodes on simulated hosts: their clocks, jobs, disks, pauses and restarts.
 
+mod transport;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -9,16 +11,19 @@ use std::time::Duration;
 use slab::Slab;
 use worldcut_core::disk::MemoryDisk;
 use worldcut_core::gateway::{self, Gateway, SocketId};
-use worldcut_core::ids::{Incarnation, NodeId, Role};
+use worldcut_core::ids::{Epoch, Incarnation, NodeId, Role};
 use worldcut_core::manager::{Manager, ManagerOptions};
 use worldcut_core::node::{JobClass, NodeConfig, Time};
 use worldcut_core::origin::{Origin, OriginReader};
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::{Lane, Message};
+use worldcut_core::router::Endpoint;
 use worldcut_core::server::Server;
 use worldcut_core::store::Store;
 use worldcut_core::topology::Topology;
 
+pub use self::transport::CpuCosts;
+use self::transport::{Packet, RouterEvent, Transport};
 use crate::faults::SequentialAllocator;
 use crate::game;
 use crate::network::Network;
@@ -47,6 +52,7 @@ pub(crate) enum HostEvent {
         send_time: Time,
         message: Message,
     },
+    Packet(Packet),
     /// Has no effect once the process with this incarnation has stopped.
     Process(Incarnation, ProcessEvent),
 }
@@ -55,7 +61,8 @@ pub(crate) enum ProcessEvent {
     Poll,
     RunJob(usize),
     Local(AnyEvent),
-    Refusal(NodeId),
+    Refusal(Endpoint),
+    Router(RouterEvent),
 }
 
 /// How a process stops.
@@ -83,6 +90,12 @@ struct Process {
     work_clock: game::WorkClock,
     /// When the handlers of the last poll end. No poll starts earlier.
     busy_until: Time,
+    /// The last poll asked to be repeated at once.
+    is_busy: bool,
+    transport: Transport,
+    /// The [`CpuCosts`] that the threads of the node and of its router have paid.
+    transport_time: Duration,
+    router_time: Duration,
 }
 
 struct Host {
@@ -101,8 +114,22 @@ pub(crate) struct Outputs {
     pub sends: Vec<(NodeId, Message)>,
     pub sockets: Vec<(SocketId, gateway::Output)>,
     pub has_ticked: bool,
+    /// The caller must pass `sends` to [`Cluster::send_messages`], even if there are none.
+    pub was_polled: bool,
+    /// The newest complete snapshot in the directives that the node received.
+    pub complete: Epoch,
     /// The placements that the node received.
     pub placements: Vec<Arc<Placement>>,
+}
+
+impl Outputs {
+    fn observe_message(&mut self, message: &Message) {
+        match message {
+            Message::Placement(placement) => self.placements.push(Arc::clone(placement)),
+            Message::Directive(directive) => self.complete = self.complete.max(directive.complete),
+            _ => {}
+        }
+    }
 }
 
 pub(crate) struct Cluster {
@@ -229,8 +256,13 @@ impl Cluster {
         self.queue.schedule_event(start_time, Event::Host(node, HostEvent::Start));
     }
 
+    /// Sends `message` over a direct connection.
     pub fn send_message(&mut self, from: NodeId, to: NodeId, message: Message) {
-        let (send_time, link) = (self.get_time(), (from, to, message.get_lane()));
+        self.send_message_at(self.get_time(), from, to, message);
+    }
+
+    fn send_message_at(&mut self, send_time: Time, from: NodeId, to: NodeId, message: Message) {
+        let link = (from, to, message.get_lane());
         let Some(arrival) = self.network.draw_arrival(send_time, link, &mut self.random) else {
             return;
         };
@@ -246,6 +278,9 @@ impl Cluster {
     pub fn handle_event(&mut self, node: NodeId, event: HostEvent, outputs: &mut Outputs) {
         let now = self.get_time();
         let Some(host) = self.hosts.get(&node) else { return };
+        let is_reset = |from, send_time| {
+            self.hosts.get(&from).into_iter().chain([host]).any(|host| send_time < host.reset_time)
+        };
         match (event, &host.process) {
             (HostEvent::Start, None) if now >= host.start_time => self.start_node(node),
             (HostEvent::Resume, Some(process)) if now >= process.resume_time => {
@@ -253,12 +288,14 @@ impl Cluster {
             }
             (HostEvent::Message { from, message, .. }, None) => {
                 if host.stop_mode == StopMode::Crash && message.get_lane() != Lane::World {
-                    self.send_refusal(node, from);
+                    self.send_refusal(Endpoint::Node(node), Endpoint::Node(from));
                 }
             }
-            (HostEvent::Message { from, send_time, .. }, _)
-                if send_time < host.reset_time
-                    || self.hosts.get(&from).is_some_and(|host| send_time < host.reset_time) => {}
+            (HostEvent::Packet(packet), None) if host.stop_mode == StopMode::Crash => {
+                self.send_refusal(packet.to, packet.from);
+            }
+            (HostEvent::Message { from, send_time, .. }, _) if is_reset(from, send_time) => {}
+            (HostEvent::Packet(it), _) if is_reset(it.from.get_node(), it.send_time) => {}
             (event, _) => self.run_process(node, event, outputs),
         }
     }
@@ -273,10 +310,21 @@ impl Cluster {
         let clock = process.read_clock(now);
         let may_batch = match event {
             HostEvent::Message { from, message, .. } => {
-                if let Message::Placement(placement) = &message {
-                    outputs.placements.push(Arc::clone(placement));
+                if let Some(port) = &mut process.transport.port {
+                    port.observe_direct_message(clock, from, &message);
                 }
-                process.program.handle_message(clock, from, message);
+                process.receive_packet(now, [(from, message)], self.plan.costs, outputs);
+                true
+            }
+            HostEvent::Packet(packet @ Packet { to: Endpoint::Router(_), .. }) => {
+                return self.run_router(node, RouterEvent::Packet(packet));
+            }
+            HostEvent::Packet(packet) => {
+                let Some(port) = &mut process.transport.port else { return };
+                let mut messages = Vec::new();
+                port.handle_packet(clock, &packet.bytes, |from, it| messages.push((from, it)))
+                    .expect("routers forward frames unchanged");
+                process.receive_packet(now, messages, self.plan.costs, outputs);
                 true
             }
             HostEvent::Process(incarnation, event) if incarnation == process.incarnation => {
@@ -284,7 +332,17 @@ impl Cluster {
                     ProcessEvent::Poll if now < process.next_poll => return,
                     ProcessEvent::Poll => process.next_poll = Time::MAX,
                     ProcessEvent::Local(event) => process.program.handle_event(clock, event),
-                    ProcessEvent::Refusal(peer) => process.program.handle_refusal(clock, peer),
+                    ProcessEvent::Refusal(Endpoint::Node(peer)) => {
+                        process.program.handle_refusal(clock, peer);
+                    }
+                    ProcessEvent::Refusal(Endpoint::Router(router)) => {
+                        process
+                            .transport
+                            .port
+                            .iter_mut()
+                            .for_each(|it| it.handle_refusal(clock, router));
+                    }
+                    ProcessEvent::Router(event) => return self.run_router(node, event),
                     ProcessEvent::RunJob(index) => {
                         let result = ProcessEvent::Local(process.jobs.remove(index)());
                         let time = now + self.plan.jobs.draw_delay(&mut self.random) / 2;
@@ -312,6 +370,7 @@ impl Cluster {
         let (clock, mut jobs) = (process.read_clock(now), Vec::new());
         let deadline = process.program.poll(clock, &mut outputs.sends, &mut jobs);
         process.busy_until = now + (process.work_clock.get_time() - work_start);
+        (process.is_busy, outputs.was_polled) = (deadline <= clock, true);
         let delay = deadline.saturating_sub(clock).max(POLL_DURATION);
         process.schedule_poll(&mut self.queue, node, now.saturating_add(delay));
         outputs.has_ticked |= process.system_run_count.swap(0, Ordering::Relaxed) > 0;
@@ -338,7 +397,9 @@ impl Cluster {
         let Some(process) = &mut self.get_host(node).process else { return };
         let mut events = std::mem::take(&mut process.paused_events);
         if self.random.draw_bool(0.5) {
-            events.sort_by_key(|event| matches!(event, HostEvent::Message { .. }));
+            events.sort_by_key(|event| {
+                matches!(event, HostEvent::Message { .. } | HostEvent::Packet(_))
+            });
         }
         let now = self.get_time();
         events
@@ -346,19 +407,20 @@ impl Cluster {
             .for_each(|event| self.queue.schedule_event(now, Event::Host(node, event)));
     }
 
-    fn send_refusal(&mut self, refuser: NodeId, caller: NodeId) {
+    fn send_refusal(&mut self, refuser: Endpoint, caller: Endpoint) {
+        let event = match (caller, refuser) {
+            (Endpoint::Node(_), _) => ProcessEvent::Refusal(refuser),
+            (_, Endpoint::Router(peer)) => ProcessEvent::Router(RouterEvent::Refusal(peer)),
+            (_, Endpoint::Node(_)) => return,
+        };
+        let (refuser, caller) = (refuser.get_node(), caller.get_node());
         let (now, link) = (self.get_time(), (refuser, caller, Lane::Control));
         let process = self.hosts.get(&caller).and_then(|host| host.process.as_ref());
         let arrival = self.network.draw_arrival(now, link, &mut self.random);
         // No connection exists that could buffer a refusal during an outage.
         let arrival = arrival.filter(|time| *time <= now + self.plan.network.latency.outlier_limit);
         if let (Some(process), Some(arrival)) = (process, arrival) {
-            process.schedule_event(
-                &mut self.queue,
-                caller,
-                arrival,
-                ProcessEvent::Refusal(refuser),
-            );
+            process.schedule_event(&mut self.queue, caller, arrival, event);
         }
     }
 
@@ -368,6 +430,7 @@ impl Cluster {
             Ok(mut process) => {
                 process.schedule_poll(&mut self.queue, node, now);
                 self.get_host(node).process = Some(process);
+                self.schedule_router_poll(node, now);
             }
             Err(error) => {
                 tracing::warn!(%node, %error, "the node failed to start");
@@ -433,11 +496,43 @@ impl Cluster {
             system_run_count,
             work_clock,
             busy_until: Time::ZERO,
+            is_busy: false,
+            transport: Transport::new(node, Arc::clone(&self.topology), &self.plan),
+            transport_time: Duration::ZERO,
+            router_time: Duration::ZERO,
         })
     }
 }
 
 impl Process {
+    fn receive_packet(
+        &mut self,
+        now: Time,
+        messages: impl IntoIterator<Item = (NodeId, Message)>,
+        costs: CpuCosts,
+        outputs: &mut Outputs,
+    ) {
+        self.spend_time(now, costs.packet);
+        for (from, message) in messages {
+            self.spend_time(now, costs.message);
+            outputs.observe_message(&message);
+            if let Message::Placement(placement) = &message {
+                self.transport.observe_placement(placement);
+            }
+            self.program.handle_message(self.read_clock(now), from, message);
+        }
+    }
+
+    /// Occupies the node's thread for `cost`, and returns when that ends.
+    fn spend_time(&mut self, now: Time, cost: Duration) -> Time {
+        if cost.is_zero() {
+            return now;
+        }
+        self.transport_time += cost;
+        self.busy_until = self.busy_until.max(now) + cost;
+        self.busy_until
+    }
+
     fn read_clock(&self, now: Time) -> Time {
         self.clock_origin + (now - self.start_time)
     }

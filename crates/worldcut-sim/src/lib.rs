@@ -29,7 +29,7 @@ mod workload;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use check::{Check, Location, Snapshot, Violation};
-pub use cluster::StopMode;
+pub use cluster::{CpuCosts, StopMode};
 pub use disasters::{Backup, Disaster, DiskImages};
 pub use faults::{Fault, FaultKind};
 pub use network::{Congestion, NetworkProfile, Outage};

@@ -29,6 +29,12 @@ struct Arguments {
     /// Loses machines for good until three remain, with cold starts and stale disks in between.
     #[arg(long, global = true)]
     machine_losses: bool,
+    /// Gives every seed routers.
+    #[arg(long, global = true)]
+    routers: bool,
+    /// Gives every seed this many servers, with four on each machine, and routers.
+    #[arg(long, global = true)]
+    server_count: Option<u32>,
     /// Adds these disasters to every seed, in this order, instead of those that it chooses.
     #[arg(long, global = true, value_delimiter = ',')]
     disasters: Option<Vec<Disaster>>,
@@ -41,6 +47,12 @@ impl Arguments {
             None => Plan::from_seed(seed),
         };
         plan.disasters = self.disasters.clone().unwrap_or(plan.disasters);
+        if let Some(count) = self.server_count {
+            (plan.server_count, plan.machine_count) = (count, count.div_ceil(4).max(3));
+        }
+        if self.routers || self.server_count.is_some() {
+            plan = plan.with_routers();
+        }
         if self.machine_losses { plan.with_machine_losses() } else { plan }
     }
 }

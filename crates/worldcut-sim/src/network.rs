@@ -65,6 +65,9 @@ pub struct Congestion {
     pub loss_probability: f64,
 }
 
+/// A sender, a receiver and a lane.
+type Link = (NodeId, NodeId, Lane);
+
 pub(crate) struct Network {
     pub profile: NetworkProfile,
     /// Each outage with its end time.
@@ -86,31 +89,25 @@ impl Network {
     }
 
     /// Returns when a message that is sent `now` arrives, or `None` if it is lost.
-    pub fn draw_arrival(
-        &mut self,
-        now: Time,
-        (from, to, lane): (NodeId, NodeId, Lane),
-        random: &mut Random,
-    ) -> Option<Time> {
-        if from == to {
-            return Some(now + MIN_DELAY);
+    pub fn draw_arrival(&mut self, now: Time, link: Link, random: &mut Random) -> Option<Time> {
+        let arrival = self.find_local_arrival(now, link)?;
+        if link.0 == link.1 {
+            return Some(arrival);
         }
+        let is_lost = random.draw_bool(self.profile.loss_probability);
+        (!is_lost).then(|| arrival + self.profile.latency.draw_delay(random))
+    }
+
+    /// The same within a host, where only outages apply.
+    pub fn find_local_arrival(&mut self, now: Time, (from, to, lane): Link) -> Option<Time> {
         self.outages.retain(|(_, end_time)| *end_time > now);
         let mut departure = now;
         for (outage, end_time) in &self.outages {
-            if outage.interrupts(from, to, lane) {
+            if from != to && outage.interrupts(from, to, lane) {
                 departure = outage.is_buffered.then_some(departure.max(*end_time))?;
             }
         }
-        self.congestions.retain(|(_, end_time)| *end_time > now);
-        for (congestion, _) in &self.congestions {
-            if congestion.senders.contains(&from) && congestion.receivers.contains(&to) {
-                let is_lost = random.draw_bool(congestion.loss_probability);
-                departure += (!is_lost).then_some(congestion.delay)?;
-            }
-        }
-        let is_lost = random.draw_bool(self.profile.loss_probability);
-        (!is_lost).then(|| departure + MIN_DELAY + self.profile.latency.draw_delay(random))
+        Some(departure + MIN_DELAY)
     }
 
     /// Returns when a second copy of a message arrives, if there is one.

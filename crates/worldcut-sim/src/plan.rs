@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use worldcut_core::defect::{Defect, Defects};
 use worldcut_core::ids::{ObjectId, ShardId};
-use worldcut_core::settings::Settings;
+use worldcut_core::settings::{Settings, TransportMode};
 use worldcut_core::topology::{Machine, Topology, WorldMap};
 
+use crate::cluster::CpuCosts;
 use crate::disasters::Disaster;
 use crate::faults::FaultKind;
 use crate::network::NetworkProfile;
@@ -32,6 +33,9 @@ pub struct Plan {
     pub defects: Defects,
     pub network: NetworkProfile,
     pub jobs: Latency,
+    /// The cores of each machine, from which routers derive their periods. Each thread has its own.
+    pub core_count: usize,
+    pub costs: CpuCosts,
     /// How long actions and faults go on after the first snapshot.
     pub load_duration: Duration,
     pub mean_action_gap: Duration,
@@ -57,7 +61,7 @@ const fn milliseconds(count: u64) -> Duration {
 }
 
 impl Plan {
-    /// Returns three machines and three servers under a mixed load, with default settings and no
+    /// Returns three machines and three servers under a mixed load, with direct connections and no
     /// faults. Directed scenarios start from it.
     pub fn without_faults(seed: u64) -> Self {
         Self {
@@ -69,10 +73,12 @@ impl Plan {
             canvas_bytes: 600,
             has_views: true,
             credits_per_tick: 0,
-            settings: Settings::default(),
+            settings: build_direct_settings(),
             defects: Defects::default(),
             network: NetworkProfile::RELIABLE,
             jobs: Latency::without_outliers(milliseconds(1)),
+            core_count: 4,
+            costs: CpuCosts::default(),
             load_duration: milliseconds(1_000),
             mean_action_gap: milliseconds(10),
             operation_weights: OperationKind::ALL.map(|kind| (kind, 1)).into(),
@@ -97,7 +103,7 @@ impl Plan {
         // Two of the largest rows make a layer of several blocks, and a fetch of several chunks.
         let canvas_bytes =
             random.choose_weighted(&[(64, 400), (600, 500), (5_000, 99), (600_000, 1)]);
-        Self {
+        let plan = Self {
             seed,
             machine_count: random.choose_one(&[2, 3, 3, 3, 4, 4, 5]),
             server_count: random.choose_one(&[2, 2, 2, 3, 3, 3, 4, 5, 6]),
@@ -110,6 +116,8 @@ impl Plan {
             defects: Defects::default(),
             network: draw_network(random),
             jobs: draw_latency(random),
+            core_count: 4,
+            costs: CpuCosts::default(),
             load_duration,
             mean_action_gap: load_duration / random.choose_one(&[10, 20, 40, 100]),
             operation_weights: draw_weights(&OperationKind::ALL, 0.7, random),
@@ -121,7 +129,26 @@ impl Plan {
             has_splits: random.draw_bool(0.05),
             disasters: draw_disasters(random),
             hashes_messages: false,
+        };
+        if random.draw_bool(0.3) { plan.draw_routers(random) } else { plan }
+    }
+
+    /// Routers form one row on up to 12 machines, so a few plans have more.
+    fn draw_routers(mut self, random: &mut Random) -> Self {
+        if random.draw_bool(0.03) {
+            self.machine_count = random.choose_one(&[13, 14, 16]);
+            self.server_count = random.choose_one(&[6, self.machine_count]);
         }
+        self.core_count = random.choose_one(&[1, 4, 32]);
+        self.settings.transport.relay_count = random.choose_one(&[0, 0, 0, 0, 1, 2]);
+        self.settings.transport.relay_control = random.draw_bool(0.1).then_some(false);
+        self.costs = random.choose_one(&[CpuCosts::default(), CpuCosts::TYPICAL]);
+        self.with_routers()
+    }
+
+    pub fn with_routers(mut self) -> Self {
+        self.settings.transport.mode = TransportMode::Relay;
+        self
     }
 
     /// Replaces the fault mix by `kinds`, with equal weights.
@@ -197,8 +224,14 @@ fn draw_network(random: &mut Random) -> NetworkProfile {
     }
 }
 
-fn draw_settings(random: &mut Random) -> Settings {
+fn build_direct_settings() -> Settings {
     let mut settings = Settings::default();
+    settings.transport.mode = TransportMode::Direct;
+    settings
+}
+
+fn draw_settings(random: &mut Random) -> Settings {
+    let mut settings = build_direct_settings();
     settings.snapshot.interval_ms = random.choose_one(&[10, 30, 30, 100, 100, 100, 300, 300_000]);
     settings.failure.timeout_ms = random.choose_one(&[500, 500, 500, 1_000, 2_000]);
     settings.server.max_queue_bytes = random.choose_one(&[64 << 20, 64 << 20, 1_000]);

@@ -4,15 +4,19 @@ use std::any::Any;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
 
 use worldcut_core::disk::{Disk, MemoryDisk};
-use worldcut_core::ids::NodeId;
+use worldcut_core::ids::{Generation, NodeId};
 use worldcut_core::node::{Effects, JobClass, Node, Time};
 use worldcut_core::protocol::Message;
+use worldcut_core::protocol::control::BatchCounts;
+use worldcut_core::topology::Topology;
 
 /// A value of some node's [`Node::Event`] type.
 pub(crate) type AnyEvent = Box<dyn Any>;
 pub(crate) type AnyJob = Box<dyn FnOnce() -> AnyEvent>;
+type TransportEffects = (Vec<(Generation, BatchCounts)>, Option<Arc<Topology>>);
 
 /// The object-safe form of [`Node`].
 pub(crate) trait Program {
@@ -26,6 +30,9 @@ pub(crate) trait Program {
         sends: &mut Vec<(NodeId, Message)>,
         jobs: &mut Vec<(JobClass, AnyJob)>,
     ) -> Time;
+    /// Takes the batch counts and the topology that polls have produced.
+    fn take_transport_effects(&mut self) -> TransportEffects;
+    fn set_transport_delay(&mut self, delay: Duration);
     fn get_node(&mut self) -> &mut dyn Any;
 }
 
@@ -64,6 +71,14 @@ impl<N: Node + 'static> Program for Driver<N> {
             jobs.push((job.class, Box::new(move || Box::new((job.work)()))));
         }
         deadline
+    }
+
+    fn take_transport_effects(&mut self) -> TransportEffects {
+        (std::mem::take(&mut self.effects.batch_counts), self.effects.topology.take())
+    }
+
+    fn set_transport_delay(&mut self, delay: Duration) {
+        self.node.set_transport_delay(delay);
     }
 
     fn get_node(&mut self) -> &mut dyn Any {

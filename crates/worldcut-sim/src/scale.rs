@@ -1,6 +1,7 @@
 //! Measures the snapshot rounds of a large cluster without faults, clients or checkers.
 //!
-//! Nodes take no time to compute, so a duration is that of the protocol on the given links.
+//! Threads pay [`CpuCosts`] for the transport, and each has a core to itself. Handlers and state
+//! machines take no simulated time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,16 +16,16 @@ use worldcut_core::protocol::{Lane, Message};
 use worldcut_core::settings::TICK_PERIOD;
 use worldcut_core::topology::WorldMap;
 
-use crate::cluster::{Cluster, HostEvent, Outputs};
+use crate::cluster::{Cluster, CpuCosts, Outputs};
+use crate::network::NetworkProfile;
 use crate::plan::Plan;
-use crate::random::{Latency, Random, Stream};
+use crate::random::Latency;
 use crate::simulation::{Event, LIVENESS_TIMEOUT};
 
 /// The time from the world's start until the measurement's.
 const WARMUP_DURATION: Duration = Duration::from_millis(400);
 
-/// A cluster and its load. The default delays are those of 32 virtual machines with relays. Each
-/// message takes 0.5 to 1.5 times the mean.
+/// A cluster and its load. Each delay is uniform between zero and twice its mean.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ScaleOptions {
     #[arg(long, default_value_t = 250)]
@@ -40,15 +41,18 @@ pub struct ScaleOptions {
     /// Default: that of `snapshot.interval_ms`.
     #[arg(long)]
     pub interval_ms: Option<u64>,
-    /// The mean delay between two servers.
-    #[arg(long, default_value_t = 16.0)]
-    pub world_delay_ms: f64,
-    /// The mean delay between a manager and a node of another role.
-    #[arg(long, default_value_t = 8.0)]
-    pub control_delay_ms: f64,
-    /// The mean delay of deltas and Raft messages, which is also about the time of an `fsync`.
-    #[arg(long, default_value_t = 3.5)]
-    pub direct_delay_ms: f64,
+    /// The cores of each machine, from which routers derive their periods.
+    #[arg(long, default_value_t = 8)]
+    pub cores: usize,
+    /// The mean delay between two machines.
+    #[arg(long, default_value_t = 1.0)]
+    pub link_delay_ms: f64,
+    /// The mean time of a job, such as an `fsync`.
+    #[arg(long, default_value_t = 1.5)]
+    pub job_delay_ms: f64,
+    /// The CPU time of each write to a socket, and of each read.
+    #[arg(long, default_value_t = CpuCosts::TYPICAL.packet.as_micros() as u64)]
+    pub packet_cost_us: u64,
     /// The simulated time that is measured.
     #[arg(long, default_value_t = 2_000)]
     pub duration_ms: u64,
@@ -64,6 +68,8 @@ pub struct ScaleReport {
     pub max_wait_ms: f64,
     /// The real time that the managers' state machines took, without encoding and transport.
     pub manager_cpu_ms: f64,
+    /// The share of its time that the busiest thread of each kind spent on the transport.
+    pub max_transport_load: BTreeMap<String, f64>,
     /// What the managers sent and received.
     pub manager: Volume,
     /// What all nodes sent, divided by the number of servers.
@@ -108,8 +114,8 @@ impl Measurement {
     }
 
     fn record_completion(&mut self, arrival: Time, gateway: NodeId, complete: Epoch) {
-        let known = self.gateway_epochs.insert(gateway, complete).unwrap_or(complete);
-        for epoch in known + 1..=complete {
+        let known = self.gateway_epochs.entry(gateway).or_insert(complete);
+        for epoch in std::mem::replace(known, complete.max(*known)) + 1..=complete {
             let time = self.completion_times.entry(epoch).or_default();
             *time = arrival.max(*time);
         }
@@ -125,11 +131,16 @@ impl Measurement {
         durations
     }
 
-    fn build_report(self, server_count: u32) -> Option<ScaleReport> {
+    fn build_report(
+        self,
+        server_count: u32,
+        max_transport_load: BTreeMap<String, f64>,
+    ) -> Option<ScaleReport> {
         let (rounds, snapshot_count) = (self.list_durations_ms(0), self.completion_times.len());
         let divisor = snapshot_count as f64 * f64::from(server_count);
         Some(ScaleReport {
             snapshot_count,
+            max_transport_load,
             median_round_ms: *rounds.get(rounds.len() / 2)?,
             max_wait_ms: *self.list_durations_ms(1).last()?,
             manager_cpu_ms: self.manager_cpu_time.as_secs_f64() * 1e3 / snapshot_count as f64,
@@ -153,7 +164,6 @@ fn classify_message(message: &Message) -> &'static str {
 struct ScaleRun {
     options: ScaleOptions,
     cluster: Cluster,
-    random: Random,
     outputs: Outputs,
     is_running: bool,
     measurement: Measurement,
@@ -168,33 +178,25 @@ impl ScaleRun {
         let start_time = (node.role == Role::Manager).then(Instant::now);
         self.cluster.handle_event(node, event, &mut self.outputs);
         self.measurement.manager_cpu_time += start_time.map_or(Duration::ZERO, |it| it.elapsed());
-        for (to, message) in std::mem::take(&mut self.outputs).sends {
-            self.send_message(node, to, message);
+        let Outputs { mut sends, was_polled, complete, .. } = std::mem::take(&mut self.outputs);
+        if node.role == Role::Gateway && complete > 0 {
+            self.measurement.record_completion(self.cluster.get_time(), node, complete);
+        }
+        sends.iter().for_each(|(to, message)| self.observe_send(node, *to, message));
+        if was_polled {
+            self.cluster.send_messages(node, &mut sends);
         }
         true
     }
 
-    fn send_message(&mut self, from: NodeId, to: NodeId, message: Message) {
-        let is_between_managers = from.role == Role::Manager && to.role == Role::Manager;
-        let mean_delay = convert_delay(match message.get_lane() {
-            Lane::World => self.options.world_delay_ms,
-            Lane::Control if !is_between_managers => self.options.control_delay_ms,
-            _ => self.options.direct_delay_ms,
-        });
-        let send_time = self.cluster.get_time();
-        let arrival = send_time + mean_delay / 2 + self.random.draw_duration(mean_delay);
-        if let Message::Directive(directive) = &message {
+    fn observe_send(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        if let Message::Directive(directive) = message {
             self.is_running |= directive.is_running;
-            self.measurement.cut_times.entry(directive.cut).or_insert(send_time);
-            if to.role == Role::Gateway {
-                self.measurement.record_completion(arrival, to, directive.complete);
-            }
+            self.measurement.cut_times.entry(directive.cut).or_insert(self.cluster.get_time());
         }
         if self.is_running {
-            self.measurement.record_message((from, to), &message);
+            self.measurement.record_message((from, to), message);
         }
-        let event = Event::Host(to, HostEvent::Message { from, send_time, message });
-        self.cluster.queue.schedule_event(arrival, event);
     }
 
     fn run_for(&mut self, duration: Duration) {
@@ -203,8 +205,8 @@ impl ScaleRun {
     }
 }
 
-fn convert_delay(delay_ms: f64) -> Duration {
-    Duration::from_secs_f64(delay_ms / 1e3)
+fn convert_delay(mean_ms: f64) -> Latency {
+    Latency::without_outliers(Duration::from_secs_f64(2.0 * mean_ms / 1e3))
 }
 
 fn build_plan(options: &ScaleOptions) -> Plan {
@@ -218,8 +220,17 @@ fn build_plan(options: &ScaleOptions) -> Plan {
         player_count: 0,
         has_views: false,
         credits_per_tick: (messages_per_tick / f64::from(shards_per_server)).ceil() as u32,
-        jobs: Latency::without_outliers(convert_delay(options.direct_delay_ms)),
-        ..Plan::without_faults(1)
+        network: NetworkProfile {
+            latency: convert_delay(options.link_delay_ms),
+            ..NetworkProfile::RELIABLE
+        },
+        jobs: convert_delay(options.job_delay_ms),
+        core_count: options.cores,
+        costs: CpuCosts {
+            packet: Duration::from_micros(options.packet_cost_us),
+            ..CpuCosts::TYPICAL
+        },
+        ..Plan::without_faults(1).with_routers()
     };
     let interval_ms = &mut plan.settings.snapshot.interval_ms;
     *interval_ms = options.interval_ms.unwrap_or(*interval_ms);
@@ -230,7 +241,6 @@ fn build_plan(options: &ScaleOptions) -> Plan {
 pub fn measure_scale(options: ScaleOptions) -> Option<ScaleReport> {
     let plan = build_plan(&options);
     let mut run = ScaleRun {
-        random: Random::new(plan.seed, Stream::Workload),
         cluster: Cluster::new(Arc::new(plan)),
         outputs: Outputs::default(),
         is_running: false,
@@ -241,6 +251,18 @@ pub fn measure_scale(options: ScaleOptions) -> Option<ScaleReport> {
     run.run_for(WARMUP_DURATION);
     let Measurement { cut_times, gateway_epochs, .. } = run.measurement;
     run.measurement = Measurement { cut_times, gateway_epochs, ..Measurement::default() };
-    run.run_for(Duration::from_millis(run.options.duration_ms));
-    run.measurement.build_report(run.options.servers)
+    let nodes = Vec::from_iter(run.cluster.topology.nodes.keys().copied());
+    let start_times = Vec::from_iter(nodes.iter().map(|node| run.cluster.get_cpu_times(*node)));
+    let duration = Duration::from_millis(run.options.duration_ms);
+    run.run_for(duration);
+    let mut loads = BTreeMap::<_, f64>::new();
+    for (node, start_times) in nodes.into_iter().zip(start_times) {
+        let kinds = [format!("{:?}", node.role).to_lowercase(), "router".into()];
+        let times = run.cluster.get_cpu_times(node).into_iter().zip(start_times);
+        for (kind, (time, start_time)) in kinds.into_iter().zip(times) {
+            let load = loads.entry(kind).or_default();
+            *load = load.max((time - start_time).div_duration_f64(duration));
+        }
+    }
+    run.measurement.build_report(run.options.servers, loads)
 }

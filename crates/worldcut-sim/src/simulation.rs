@@ -431,35 +431,38 @@ impl Simulation {
         let mut sends = std::mem::take(&mut self.outputs.sends);
         // A placement starts the generation to which the other messages of its poll refer.
         sends.sort_by_key(|(_, message)| !matches!(message, Message::Placement(_)));
-        sends.drain(..).try_for_each(|(to, message)| self.send_message(node, to, message))?;
+        sends.iter().try_for_each(|(to, message)| self.observe_send(node, *to, message))?;
+        if let Some(filter) = &mut self.filter {
+            let held = sends.extract_if(.., |(to, message)| filter(node, *to, message));
+            self.held_messages.extend(held.map(|(to, message)| (node, to, message)));
+        }
+        if std::mem::take(&mut self.outputs.was_polled) {
+            self.cluster.send_messages(node, &mut sends);
+        }
         self.outputs.sends = sends;
         Ok(())
     }
 
-    fn send_message(
+    fn observe_send(
         &mut self,
         from: NodeId,
         to: NodeId,
-        message: Message,
+        message: &Message,
     ) -> Result<(), Violation> {
         (self.get_time(), from, to).hash(&mut self.trace);
         if self.plan.hashes_messages {
-            self.trace.write(&codec::encode(&message));
+            self.trace.write(&codec::encode(message));
         }
         let generation = self.checker.catalog.get_generation();
-        self.checker.check_send(from, &message, &self.cluster)?;
+        self.checker.check_send(from, message, &self.cluster)?;
         if self.checker.catalog.get_generation() > generation.max(1) {
             self.send_admin_request(AdminRequest::GetStatus);
         }
         self.cluster.may_create_world = self.checker.catalog.get_newest_epoch() == 0;
-        if let Message::Placement(placement) = &message {
+        if let Message::Placement(placement) = message {
             self.start_added_managers(&placement.topology);
         }
-        self.faults.observe_send([from, to], &message, &mut self.cluster);
-        match self.filter.as_mut().is_some_and(|filter| filter(from, to, &message)) {
-            true => self.held_messages.push((from, to, message)),
-            false => self.cluster.send_message(from, to, message),
-        }
+        self.faults.observe_send([from, to], message, &mut self.cluster);
         Ok(())
     }
 }

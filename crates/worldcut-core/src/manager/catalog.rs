@@ -107,6 +107,8 @@ pub enum Change {
     /// Sets [`Catalog::backup_unix_time_ms`].
     RecordBackup(u64),
     SetProbation(NodeId, Probation),
+    /// Adds nodes to the placement of a catalog that `is_recovered`, which it remains.
+    ExtendTopology(Arc<Topology>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -186,6 +188,11 @@ impl Catalog {
                 _ = self.probations.insert(server, probation)
             }
             Change::SetTargetTopology(topology) => self.target_topology = topology,
+            Change::ExtendTopology(topology) => {
+                if let Some(placement) = self.placement.as_mut().map(Arc::make_mut) {
+                    (placement.version, placement.topology) = (placement.version + 1, topology);
+                }
+            }
             Change::SetHosts(hosts) => self.set_hosts(&hosts),
             Change::RecordBackup(time_ms) => self.backup_unix_time_ms = Some(time_ms),
             Change::SetOperation(key, operation) => self.set_operation(key, operation),

@@ -92,6 +92,9 @@ pub fn plan_generation(
         return Err(waiting);
     }
     let branches = collect_branches(observed, catalog);
+    if let Some(change) = plan_topology_extension(catalog, &branches) {
+        return Ok(vec![change]);
+    }
     let (branch, cause) =
         select_branch(&branches, choice, catalog.is_forked).map_err(Obstacle::Blocked)?;
     let mut next = build_placement(observed, catalog, &branches, branch, cause);
@@ -115,6 +118,16 @@ pub fn plan_generation(
     })));
     changes.extend(adopt_snapshots(catalog, &branches, branch, cause));
     Ok(changes)
+}
+
+/// An old catalog lacks the nodes that were added since, and so cannot hear them.
+fn plan_topology_extension(catalog: &Catalog, branches: &Branches) -> Option<Change> {
+    let known = &catalog.placement.as_ref()?.topology;
+    let [branch] = &branches.branches[..] else { return None };
+    let mut topology = Topology::clone(&branch.placement.topology);
+    topology.machines.extend(known.machines.clone());
+    topology.nodes.extend(known.nodes.clone());
+    (topology.nodes.len() > known.nodes.len()).then(|| Change::ExtendTopology(Arc::new(topology)))
 }
 
 /// Returns the placement that continues `branch`, without its members.
@@ -182,7 +195,9 @@ fn adopt_snapshots(
         let info = SnapshotInfo { id, name: Some(format!("{prefix}-{id}")), ..Default::default() };
         Change::Keep(KeptSnapshot { info, hold: Hold::Manual })
     };
-    let pins = &chosen.pins.snapshots;
+    // The stores that are left of a branch may know of a pin for which they lack layers.
+    let end = chosen.placement.first_epoch.max(chosen.snapshot + 1);
+    let pins = BTreeSet::from_iter(chosen.pins.snapshots.range(..end).copied());
     let is_released = |id: &&Epoch| cause == Cause::Recovery && !pins.contains(id);
     let released = catalog.kept.keys().filter(is_released).map(|id| Change::Release(*id));
     let unknown = pins.iter().filter(|id| !catalog.kept.contains_key(id));

@@ -95,8 +95,8 @@ impl Catalog {
     /// Returns the snapshots that stores must keep.
     pub fn list_kept_epochs(&self) -> BTreeSet<Epoch> {
         let pinned = self.get_placement().into_iter().flat_map(|placement| &placement.pinned);
-        let base = self.get_placement().map_or(0, |placement| placement.base);
-        let newest = self.snapshots.keys().next_back().map(|epoch| base.max(*epoch));
+        let bases = self.generations.values().map(|placement| placement.base);
+        let newest = self.snapshots.keys().next_back().map(|epoch| bases.fold(*epoch, Epoch::max));
         pinned.copied().chain(newest).collect()
     }
 

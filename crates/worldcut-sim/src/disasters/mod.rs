@@ -120,6 +120,10 @@ impl Simulation {
         self.run_random_interval()?;
         self.wait_for_repairs()?;
         let late_store = self.choose_store();
+        if self.cluster.get_disk(late_store).has_corruption() {
+            // A restart may take the store's proof of the fork.
+            return Ok(());
+        }
         self.request_snapshot();
         self.run_until("the world goes on", |it| {
             it.get_newest_snapshot().epoch > last_shared_epoch

@@ -13,9 +13,10 @@ fn the_managers_messages_for_each_server_do_not_grow_with_the_cluster() {
             shards_per_server: Some(1),
             messages_per_s: 1_000,
             interval_ms: None,
-            world_delay_ms: 16.0,
-            control_delay_ms: 8.0,
-            direct_delay_ms: 3.5,
+            cores: 8,
+            link_delay_ms: 1.0,
+            job_delay_ms: 1.5,
+            packet_cost_us: 60,
             duration_ms: 700,
         };
         let report = worldcut_sim::measure_scale(options).expect("snapshots complete");
