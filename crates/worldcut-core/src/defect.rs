@@ -57,10 +57,22 @@ pub enum Defect {
     ReuseConnectionTerms,
     /// A client is told the restored snapshot, whichever history it last saw.
     CompareRestoresByNumber,
+    /// A node sends to its own router even if that does not answer.
+    KeepLostRouter,
+    /// A router reaches another row and column only through one of the two forwarders.
+    RequireForwarder,
+    /// Control messages go only through routers.
+    SkipDirectCopies,
+    /// A server seals with a marker that does not cover every owner.
+    SealPartialMarker,
+    /// A server ignores the totals with which the leader replaces lost markers.
+    SealOnlyByMarkers,
+    /// A server takes its own seal as the acknowledgement of the batches that it sent.
+    AcknowledgeByOwnSeal,
 }
 
 impl Defect {
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 32] = [
         Self::SkipColorCheck,
         Self::SkipInFlightLog,
         Self::SkipLateMessages,
@@ -87,6 +99,12 @@ impl Defect {
         Self::RunUnrecordedGeneration,
         Self::ReuseConnectionTerms,
         Self::CompareRestoresByNumber,
+        Self::KeepLostRouter,
+        Self::RequireForwarder,
+        Self::SkipDirectCopies,
+        Self::SealPartialMarker,
+        Self::SealOnlyByMarkers,
+        Self::AcknowledgeByOwnSeal,
     ];
 }
 

@@ -90,9 +90,16 @@ impl Network {
 
     /// Returns when a message that is sent `now` arrives, or `None` if it is lost.
     pub fn draw_arrival(&mut self, now: Time, link: Link, random: &mut Random) -> Option<Time> {
-        let arrival = self.find_local_arrival(now, link)?;
+        let mut arrival = self.find_local_arrival(now, link)?;
         if link.0 == link.1 {
             return Some(arrival);
+        }
+        self.congestions.retain(|(_, end_time)| *end_time > now);
+        for (congestion, _) in &self.congestions {
+            if congestion.senders.contains(&link.0) && congestion.receivers.contains(&link.1) {
+                let is_lost = random.draw_bool(congestion.loss_probability);
+                arrival += (!is_lost).then_some(congestion.delay)?;
+            }
         }
         let is_lost = random.draw_bool(self.profile.loss_probability);
         (!is_lost).then(|| arrival + self.profile.latency.draw_delay(random))

@@ -348,6 +348,12 @@ impl Simulation {
         &self.held_messages
     }
 
+    /// Removes the filter, and loses the held messages.
+    pub fn discard_messages(&mut self) {
+        self.held_messages.clear();
+        self.filter = None;
+    }
+
     /// Removes the filter, and sends the held messages.
     pub fn release_messages(&mut self) {
         self.filter = None;

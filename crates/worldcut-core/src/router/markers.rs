@@ -10,6 +10,7 @@ use std::collections::btree_map::Entry;
 use serde::{Deserialize, Serialize};
 
 use super::grid::{Grid, RouterIndex};
+use crate::defect::{Defect, Defects};
 use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::placement::Placement;
 use crate::protocol::control::{BatchCounts, MAX_OPEN_SNAPSHOTS};
@@ -110,7 +111,13 @@ impl Combiner {
     }
 
     /// Adds `marker` to its sum, and returns the shares of that sum if it is now complete.
-    pub fn add_marker(&mut self, grid: &Grid, stage: Stage, marker: Marker) -> Vec<Output> {
+    pub fn add_marker(
+        &mut self,
+        grid: &Grid,
+        stage: Stage,
+        marker: Marker,
+        defects: Defects,
+    ) -> Vec<Output> {
         let (epoch, own_index) = (marker.epoch, self.own_index);
         if marker.generation != self.generation {
             return Vec::new();
@@ -130,6 +137,7 @@ impl Combiner {
         let owners = self.get_owners(epoch);
         let expected_count = match stage {
             Stage::Host => owners.0[own_index].len(),
+            _ if defects.contains(Defect::SealPartialMarker) => 1,
             Stage::Row { .. } => owners.list_servers(grid.list_row(own_index)).count(),
             Stage::Grid => owners.0.iter().map(Vec::len).sum(),
         };

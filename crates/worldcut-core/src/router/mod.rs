@@ -31,6 +31,7 @@ pub use self::port::Port;
 use self::queues::Queues;
 use self::routes::Routes;
 use crate::codec::{self, DecodeError};
+use crate::defect::{Defect, Defects};
 use crate::ids::NodeId;
 use crate::node::Time;
 use crate::placement::Placement;
@@ -76,6 +77,7 @@ impl fmt::Display for Endpoint {
 /// The driver passes every available packet to `handle_packet`, and calls `poll`.
 pub struct Router {
     id: NodeId,
+    pub defects: Defects,
     grid: Grid,
     own_index: RouterIndex,
     routes: Routes,
@@ -114,6 +116,7 @@ impl Router {
             own_index,
             routes: Routes::new(&grid, own_index),
             queues: Queues::new(periods, topology.list_host_nodes(id).collect()),
+            defects: Defects::default(),
             combiner: None,
             silent_period_counts: nodes.map(|node| (*node, 0)).collect(),
             detached_nodes: Vec::new(),
@@ -188,6 +191,12 @@ impl Router {
     #[inline]
     fn find_next_hop(&self, node: NodeId, hop_count: u8) -> (Endpoint, u8) {
         let next = match self.grid.find_home(node) {
+            Some(home)
+                if self.defects.contains(Defect::RequireForwarder)
+                    && !self.grid.are_neighbors(self.own_index, home) =>
+            {
+                Some((self.grid.list_forwarders(self.own_index, home)[0], 1))
+            }
             Some(home) if home != self.own_index => {
                 self.routes.find_next_hop(home, hop_count).map(|router| (router, hop_count + 1))
             }
@@ -270,7 +279,7 @@ impl Router {
 
     fn combine_marker(&mut self, stage: Stage, marker: Marker) {
         let Some(combiner) = &mut self.combiner else { return };
-        for output in combiner.add_marker(&self.grid, stage, marker) {
+        for output in combiner.add_marker(&self.grid, stage, marker, self.defects) {
             let (kind, to, payload) = match output {
                 Output::Router(router, stage, marker) if router == self.own_index => {
                     self.combine_marker(stage, marker);

@@ -9,6 +9,7 @@ use super::frame::{Header, Kind, Pong, split_frames};
 use super::uplink::Uplink;
 use super::{Grid, Periods, cost};
 use crate::codec::{self, DecodeError};
+use crate::defect::{Defect, Defects};
 use crate::ids::{Generation, NodeId, Role};
 use crate::node::Time;
 use crate::protocol::control::BatchCounts;
@@ -27,6 +28,7 @@ pub struct Port {
     id: NodeId,
     uplink: Uplink,
     pub periods: Periods,
+    pub defects: Defects,
     is_mesh_possible: bool,
     is_control_routed: bool,
     max_control_silence: Duration,
@@ -54,6 +56,7 @@ impl Port {
             id,
             uplink: Uplink::new(&grid, id),
             periods: Periods::new(id, core_count, (topology, &grid), &settings.transport),
+            defects: Defects::default(),
             is_mesh_possible: cost::is_mesh_possible(topology),
             is_control_routed: settings.transport.relay_control.unwrap_or(true),
             max_control_silence: MAX_CONTROL_SILENCE.min(settings.failure.get_timeout() / 4),
@@ -97,6 +100,7 @@ impl Port {
         }
         sends.retain(|(to, message)| match self.select_kind(*to, message) {
             Some(Kind::Message) => false,
+            Some(_) if self.defects.contains(Defect::SkipDirectCopies) => false,
             Some(_) => self.needs_direct_copy(now, *to),
             None => true,
         });
@@ -186,7 +190,9 @@ impl Port {
     ) -> Time {
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + HEARTBEAT_PERIOD;
-            self.uplink.start_period();
+            if !self.defects.contains(Defect::KeepLostRouter) {
+                self.uplink.start_period();
+            }
             let (home, router) = (self.uplink.get_home(), self.uplink.get_router());
             self.append_value(now, Kind::Ping, router, &now);
             if router != home {

@@ -176,7 +176,9 @@ impl Server {
 
     pub(super) fn handle_batch_total(&mut self, total: BatchTotal) {
         if total.generation == self.executor.generation {
-            self.run.cuts.counter.record_total(total);
+            if !self.config.defects.contains(Defect::SealOnlyByMarkers) {
+                self.run.cuts.counter.record_total(total);
+            }
             self.run.cuts.acknowledge_batches(total.sealed);
         }
     }
@@ -193,7 +195,8 @@ impl Server {
         }
         if let [(receiver, batch_count)] = marker.counts[..]
             && (marker.generation, receiver) == (self.executor.generation, self.config.id.index)
-            && marker.senders == *owners
+            && (marker.senders == *owners
+                || self.config.defects.contains(Defect::SealPartialMarker))
         {
             self.run.cuts.counter.record_marker(marker.epoch, batch_count.into());
         }

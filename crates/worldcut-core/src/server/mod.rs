@@ -44,6 +44,7 @@ pub use self::step::Clock;
 use self::ticks::{MAX_LATE_TICKS, Ticker};
 use self::upload::Uploader;
 use crate::api::{Game, Zone};
+use crate::defect::Defect;
 use crate::ids::{NodeId, ShardId};
 use crate::node::{JobClass, Node, NodeConfig, Time};
 use crate::origin::OriginReader;
@@ -278,7 +279,10 @@ impl Node for Server {
             self.run_world(now);
             self.flush_outputs(effects);
             deadline = deadline.min(self.get_work_deadline(now));
-            let sealed = self.run.cuts.sealed_everywhere;
+            let sealed = match self.config.defects.contains(Defect::AcknowledgeByOwnSeal) {
+                true => self.run.cuts.counter.get_sealed(),
+                false => self.run.cuts.sealed_everywhere,
+            };
             self.run.channels.is_transport_congested = self.is_transport_congested();
             deadline = deadline.min(self.run.channels.poll(now, sealed, &mut effects.sends));
             let counts = self.run.cuts.counter.take_new_counts(now);

@@ -58,11 +58,15 @@ impl Transport {
     pub fn new(id: NodeId, topology: Arc<Topology>, plan: &Plan) -> Self {
         let Plan { core_count, settings, .. } = plan;
         let build_router = || Router::new(id, *core_count, &topology, &settings.transport);
+        let mut router = (id.role == Role::Gateway).then(build_router).flatten();
+        let mut port = Port::new(id, *core_count, &topology, settings);
+        router.iter_mut().for_each(|router| router.defects = plan.defects);
+        port.iter_mut().for_each(|port| port.defects = plan.defects);
         Self {
             id,
             placement: None,
-            port: Port::new(id, *core_count, &topology, settings),
-            router: (id.role == Role::Gateway).then(build_router).flatten(),
+            port,
+            router,
             topology,
             next_router_poll: Time::MAX,
             router_busy_until: Time::ZERO,

@@ -4,7 +4,7 @@ use worldcut_core::defect::Defect;
 use worldcut_sim::{Check, Disaster, Plan, run_plan};
 
 use crate::support::*;
-use crate::{histories, managers, rules};
+use crate::{histories, managers, routers, rules};
 
 /// Every defect that random seeds find needs far fewer than this.
 const MAX_SEED_COUNT: u64 = 1_000;
@@ -63,6 +63,16 @@ fn get_detection(defect: Defect) -> (Check, Detector) {
         }
         Defect::ReuseConnectionTerms => (Check::ClientProtocol, SeedsWith(Disaster::LostCluster)),
         Defect::CompareRestoresByNumber => (Check::DurableResult, SeedsWith(Disaster::RestoreTree)),
+        Defect::KeepLostRouter => (Check::Liveness, Scenario(routers::lose_a_router)),
+        Defect::RequireForwarder => (Check::RollbackCause, Scenario(routers::lose_both_forwarders)),
+        Defect::SkipDirectCopies => (Check::Liveness, Scenario(routers::pause_every_router)),
+        Defect::SealPartialMarker => {
+            (Check::CommitAudit, Scenario(routers::delay_one_hosts_marker))
+        }
+        Defect::SealOnlyByMarkers => (Check::Liveness, Scenario(routers::lose_a_marker)),
+        Defect::AcknowledgeByOwnSeal => {
+            (Check::CommitAudit, Scenario(routers::lose_a_batch_of_a_sealed_sender))
+        }
         Defect::SkipRestartRule => {
             (Check::Liveness, Scenario(rules::restart_a_manager_with_an_old_disk))
         }

@@ -81,7 +81,7 @@ pub fn lose_the_catalog_after_an_unrecorded_cold_start(plan: Plan) -> Result {
     simulation.request_snapshot();
     simulation.run_for(milliseconds(200))?;
     lose_catalog(&mut simulation, &[]);
-    simulation.release_messages();
+    simulation.discard_messages();
     recover_and_finish(simulation)
 }
 
@@ -106,7 +106,7 @@ fn a_recovery_never_applies_an_action_that_a_rollback_reported_as_lost() -> Resu
     force_rollback(&mut simulation, SERVERS[2])?;
     simulation.run_for(milliseconds(500))?;
     lose_catalog(&mut simulation, &[]);
-    simulation.release_messages();
+    simulation.discard_messages();
     recover_and_finish(simulation)
 }
 

@@ -9,6 +9,7 @@ mod partitions;
 mod regressions;
 mod reports;
 mod rounds;
+mod routers;
 mod rules;
 mod scheduling;
 mod seeds;

@@ -1,0 +1,159 @@
+//! Routers on a grid, and the markers that they sum.
+
+use std::time::Duration;
+
+use worldcut_core::protocol::Message;
+use worldcut_core::router::Grid;
+use worldcut_sim::{Check, CpuCosts, Fault, Outage, Plan, Simulation, StopMode, Violation};
+
+use crate::support::*;
+
+/// Much longer than the failure timeout.
+const FAULT_DURATION: Duration = Duration::from_secs(8);
+
+/// Runs until the faults are repaired, which must cost no rollback and leave snapshots completing.
+fn expect_continuous_play(mut simulation: Simulation) -> Result {
+    simulation.run_for(FAULT_DURATION / 2)?;
+    simulation.request_snapshot();
+    let has_progress = has_progress(&mut simulation, FAULT_DURATION / 4)?;
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    let detail = "no snapshot completed during the fault".into();
+    has_progress.then_some(()).ok_or(Violation { check: Check::Liveness, detail })
+}
+
+/// Each server sends to the others on every tick, and no player acts.
+fn start_busy_cluster(plan: Plan) -> Result<Simulation> {
+    let (has_views, credits_per_tick, costs) = (false, 4, CpuCosts::TYPICAL);
+    start_cluster(Plan { has_views, credits_per_tick, costs, ..plan.with_routers() })
+}
+
+pub fn lose_a_router(plan: Plan) -> Result {
+    let faults = [
+        Fault::Stop(vec![GATEWAYS[1]], StopMode::PowerLoss),
+        Fault::Stop(vec![GATEWAYS[0]], StopMode::Crash),
+        Fault::Stop(GATEWAYS.into(), StopMode::Crash),
+        Fault::Pause(GATEWAYS[..2].into()),
+        isolate_nodes(&GATEWAYS[..1]),
+        Fault::Outage(Outage::between(vec![GATEWAYS[0]], vec![SERVERS[0], MANAGERS[0]])),
+    ];
+    faults.into_iter().try_for_each(|fault| {
+        let mut simulation = start_busy_cluster(plan.clone())?;
+        simulation.inject_fault(fault, FAULT_DURATION);
+        expect_continuous_play(simulation)
+    })
+}
+
+#[test]
+fn losing_a_router_causes_no_rollback() -> Result {
+    lose_a_router(build_manual_plan())
+}
+
+pub fn lose_both_forwarders(plan: Plan) -> Result {
+    let mut simulation = start_busy_cluster(Plan { machine_count: 13, server_count: 13, ..plan })?;
+    let settings = &simulation.get_plan().settings.transport;
+    let grid = Grid::new(&simulation.get_placement().topology, settings).expect("it has routers");
+    let forwarders = grid.list_forwarders(0, grid.get_width() + 1);
+    let gateways = Vec::from_iter(forwarders.iter().map(|router| grid.list_routers()[*router]));
+    assert_eq!(gateways.len(), 2);
+    simulation.inject_fault(Fault::Stop(gateways, StopMode::PowerLoss), FAULT_DURATION);
+    expect_continuous_play(simulation)
+}
+
+#[test]
+fn two_hosts_exchange_messages_without_either_of_their_forwarders() -> Result {
+    lose_both_forwarders(build_manual_plan())
+}
+
+pub fn pause_every_router(plan: Plan) -> Result {
+    let mut simulation = start_cluster(Plan { has_views: false, ..plan.with_routers() })?;
+    simulation.inject_fault(Fault::Pause(GATEWAYS.into()), FAULT_DURATION);
+    expect_continuous_play(simulation)
+}
+
+#[test]
+fn the_leader_tries_a_direct_path_before_it_blames_a_server() -> Result {
+    pause_every_router(build_manual_plan())
+}
+
+#[test]
+fn silent_routers_cost_a_busy_world_no_rollback() -> Result {
+    let mut simulation = start_busy_cluster(build_manual_plan())?;
+    simulation.inject_fault(Fault::Pause(GATEWAYS.into()), 2 * FAULT_DURATION);
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
+fn withhold_leader_totals(simulation: &mut Simulation) {
+    simulation.hold_messages(|_, _, message| matches!(message, Message::BatchTotal(_)));
+}
+
+#[test]
+fn markers_alone_seal_snapshots_although_packets_are_duplicated() -> Result {
+    for machine_count in [3, 14] {
+        let mut plan = Plan { machine_count, server_count: 16, ..Plan::without_faults(1) };
+        plan.network.duplicate_probability = 0.5;
+        plan.network.duplicate_delay_limit = milliseconds(1);
+        let mut simulation = start_busy_cluster(plan)?;
+        withhold_leader_totals(&mut simulation);
+        (0..20).try_for_each(|_| wait_for_completion(&mut simulation))?;
+        assert_eq!(simulation.get_placement().generation, 1);
+    }
+    Ok(())
+}
+
+/// The payee's router has the markers of the other hosts long before that of the payer's.
+pub fn delay_one_hosts_marker(plan: Plan) -> Result {
+    let mut simulation = start_cluster(Plan { has_views: false, ..plan.with_routers() })?;
+    simulation.hold_messages(|from, to, message| match message {
+        Message::Traffic(_) => from == SERVERS[0],
+        Message::Directive(_) => to == SERVERS[0],
+        _ => false,
+    });
+    submit_payment(&mut simulation, 0, 1);
+    simulation.run_for(milliseconds(20))?;
+    let request = cut_servers(&mut simulation, &SERVERS[1..])?;
+    simulation.run_for(milliseconds(20))?;
+    simulation.release_messages();
+    simulation.run_for(milliseconds(500))?;
+    assert_eq!(wait_for_snapshot(&mut simulation, request)?.in_flight_count, 1);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_server_seals_only_when_markers_cover_every_owner() -> Result {
+    delay_one_hosts_marker(build_manual_plan())
+}
+
+pub fn lose_a_marker(plan: Plan) -> Result {
+    let mut simulation = start_cluster(Plan { has_views: false, ..plan.with_routers() })?;
+    take_snapshot(&mut simulation)?;
+    let outage = Outage::between(vec![SERVERS[2]], GATEWAYS.into());
+    simulation
+        .inject_fault(Fault::Outage(Outage { is_two_way: false, ..outage }), milliseconds(90));
+    take_snapshot(&mut simulation)?;
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
+#[test]
+fn a_snapshot_completes_although_a_marker_is_lost() -> Result {
+    lose_a_marker(build_manual_plan())
+}
+
+/// The payer's server seals the snapshot while every copy of its batch is being lost.
+pub fn lose_a_batch_of_a_sealed_sender(plan: Plan) -> Result {
+    let mut simulation = start_cluster(Plan { has_views: false, ..plan.with_routers() })?;
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Traffic(_)));
+    submit_payment(&mut simulation, 0, 1);
+    wait_for_held_message(&mut simulation)?;
+    let request = cut_servers(&mut simulation, &SERVERS)?;
+    simulation.run_for(milliseconds(300))?;
+    simulation.discard_messages();
+    wait_for_snapshot(&mut simulation, request)?;
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn only_the_global_seal_acknowledges_a_batch() -> Result {
+    lose_a_batch_of_a_sealed_sender(build_manual_plan())
+}
