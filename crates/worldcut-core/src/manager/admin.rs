@@ -468,7 +468,8 @@ fn count_rewrites(view: View, rewrite_id: u64) -> (u64, u64) {
 
 /// Orders the snapshot that follows a rewrite, once every base is durable.
 pub fn finish_rewrite(view: View) -> Option<Vec<Change>> {
-    let rewrite_id = view.catalog.get_rewrite_id()?;
+    // The target of a handoff has yet to rewrite the shards that it gets.
+    let rewrite_id = view.catalog.get_rewrite_id().filter(|_| view.placement.handoff.is_none())?;
     let (finished_count, owner_count) = count_rewrites(view, rewrite_id);
     let stage = OrderStage::Rewriting { rewrite_id };
     let (key, order) = view.catalog.list_orders().find(|(_, order)| order.stage == stage)?;

@@ -54,7 +54,13 @@ impl Handoffs {
 
     fn start_handoff(&mut self, view: View, splitting: &BTreeSet<NodeId>) -> Option<Change> {
         let preload = view.catalog.newest.id;
-        if preload < view.placement.first_epoch || view.catalog.get_rewrite_id().is_some() {
+        // A full snapshot takes minutes. Only the moves off a server that must be emptied go ahead.
+        let is_leaving = |server: &NodeId| {
+            !view.catalog.is_assignable(*server) && view.rounds.is_essential(*server)
+        };
+        let is_deferred = view.catalog.get_rewrite_id().is_some()
+            && !view.placement.members.keys().any(is_leaving);
+        if preload < view.placement.first_epoch || is_deferred {
             return None;
         }
         let View { placement, catalog, health, .. } = view;

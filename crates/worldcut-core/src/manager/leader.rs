@@ -665,6 +665,8 @@ fn build_directive(
         tick: rounds.tick,
         min_interval_ms: rounds.pacer.get_min_interval().as_millis() as u32,
         rewrite_id: catalog.get_rewrite_id().unwrap_or(0),
+        is_evacuating: (catalog.probations.keys())
+            .any(|server| catalog.is_on_probation(*server) && rounds.is_essential(*server)),
         send_time,
     }
 }

@@ -55,6 +55,8 @@ pub struct Directive {
     pub min_interval_ms: u32,
     /// When nonzero, servers rewrite every shard as a new base, once for each value.
     pub rewrite_id: u64,
+    /// Snapshots wait for a slow machine until its shards have moved, so preloads are not paced.
+    pub is_evacuating: bool,
     /// On the leader's clock.
     pub send_time: Time,
 }

@@ -269,6 +269,7 @@ impl Server {
             let is_idle = loader.fetch.is_none() && loader.image.is_some();
             if is_idle && loader.get_epoch() == Some(goal) {
                 if let Some(image) = loader.image.take_if(|_| last.is_some()) {
+                    self.include_in_rewrite(shard);
                     self.activate_shard(OwnedShard::new(image.shard, goal, image.tail), goal);
                     continue;
                 }

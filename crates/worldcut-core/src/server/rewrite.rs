@@ -114,6 +114,18 @@ impl Server {
         }
     }
 
+    /// Queues `shard`, which has just been loaded, if a full snapshot is under way.
+    pub(super) fn include_in_rewrite(&mut self, shard: ShardId) {
+        let rewrite = &mut self.run.rewrite;
+        // The scan of a base from before the shard left is gone with the table that it had then.
+        rewrite.bases.retain(|base| base.layer.shard != shard);
+        let rewrite_id = self.directive.map_or(0, |(_, directive)| directive.rewrite_id);
+        if rewrite_id != 0 && rewrite_id == rewrite.requested_id {
+            rewrite.waiting.insert(shard);
+            rewrite.finished_id = 0;
+        }
+    }
+
     /// Queues the shards whose chains the stores have lacked for the failure timeout, as after the
     /// loss of two disks. Memory has every durable action, so a new base repairs that without a
     /// rollback. It only adds a layer, and so is harmless if a store with the chain returns.

@@ -39,7 +39,7 @@ impl Store {
         for (work, is_unpaced) in [
             (Work::Repair, is_stalled),
             (Work::RepairRead, is_stalled),
-            (Work::Preload, !has_play),
+            (Work::Preload, !has_play || self.get_directive().is_some_and(|it| it.is_evacuating)),
             (Work::ToolRead, !has_play),
         ] {
             self.budget.set_urgency(work, if is_unpaced { UNPACED } else { 1.0 });

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use worldcut_core::ids::ShardId;
 use worldcut_core::protocol::Message;
+use worldcut_core::protocol::admin::AdminRequest;
 use worldcut_sim::{Plan, Simulation};
 
 use crate::support::*;
@@ -25,5 +27,26 @@ fn a_full_snapshot_speeds_up_with_grants_and_finishes_without_them() -> Result {
         simulation.hold_messages(|_, _, message| matches!(message, Message::BulkGrant(_)));
     })?;
     assert!(with_grants * 2 < without_grants, "{with_grants:?}, {without_grants:?}");
+    Ok(())
+}
+
+#[test]
+fn a_drain_does_not_wait_for_a_full_snapshot_and_its_target_rewrites_the_shard() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(3))?;
+    simulation.hold_messages(|_, _, message| {
+        matches!(message, Message::Write(it) if it.is_bulk() && it.blocks[0].layer.shard == ShardId(0))
+    });
+    let full_snapshot = request_retained_snapshot(&mut simulation, true);
+    wait_for_held_message(&mut simulation)?;
+    let drain = simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[0] });
+    simulation.wait_for_reply(drain)?;
+    simulation.run_until("the target sends a base", |simulation| {
+        simulation.get_held_messages().iter().any(|(from, ..)| *from != SERVERS[0])
+    })?;
+    simulation.run_for(milliseconds(500))?;
+    let epoch_without_base = simulation.get_newest_snapshot().epoch;
+    simulation.release_messages();
+    assert!(wait_for_snapshot(&mut simulation, full_snapshot)?.epoch > epoch_without_base);
+    assert_eq!(simulation.finish()?.rollback_count, 0);
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Random seeds and directed scenarios on the simulated cluster.
 
+mod bulk;
 mod cuts;
 mod defects;
 mod histories;
