@@ -82,4 +82,6 @@ pub enum Payload {
     },
     /// An acknowledgement that also lists the flows whose messages wait long at the sender.
     FlowPressures(Vec<(Flow, Pressure)>),
+    /// An acknowledgement that also lists the batches that later ones have overtaken.
+    Missing(Vec<u64>),
 }

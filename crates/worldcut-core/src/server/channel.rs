@@ -30,6 +30,8 @@ const CONGESTION_SCANS: u64 = 3;
 const CONGESTION_BACKOFF: u64 = 2;
 /// The same for this server's transport, which would have to carry a copy of every batch.
 const TRANSPORT_BACKOFF: u64 = 4;
+/// A request for missing batches covers this many sequence numbers at most.
+const MAX_MISSING_SPAN: u64 = 64;
 
 type Sends = Vec<(NodeId, Message)>;
 
@@ -73,6 +75,8 @@ pub(super) struct Channels {
     /// The batches that may not have arrived, oldest first.
     sent: VecDeque<SentBatch>,
     sent_bytes: usize,
+    /// The peer and sequence number of each batch that has been reported missing since the last poll.
+    missing: BTreeSet<(u32, u64)>,
     /// The pressure of this server's inbox, which every packet reports.
     pub pressure: Pressure,
     /// The pressure that peers have reported, and the scan of each report.
@@ -168,6 +172,9 @@ impl Channels {
             let reports = pressures.iter().map(|(flow, pressure)| (*flow, (*pressure, self.scan)));
             self.congested_flows.extend(reports);
         }
+        if let Payload::Missing(sequences) = &traffic.payload {
+            self.missing.extend(sequences.iter().map(|sequence| (from.index, *sequence)));
+        }
         if traffic.acknowledged > channel.acknowledged_below {
             (channel.acknowledged_below, channel.acknowledged_scan) =
                 (traffic.acknowledged, self.scan);
@@ -204,7 +211,16 @@ impl Channels {
             self.congested.retain(|_, (_, scan)| self.scan <= *scan + CONGESTION_SCANS);
             self.congested_flows.retain(|_, (_, scan)| self.scan <= *scan + CONGESTION_SCANS);
             self.retransmit_batches(sealed, sends);
+            self.report_missing_batches(sends);
             self.send_acknowledgements(sealed, sends);
+        }
+        let missing = std::mem::take(&mut self.missing);
+        if !missing.is_empty() && !self.is_transport_congested {
+            for index in 0..self.sent.len() {
+                if missing.contains(&(self.sent[index].peer, self.sent[index].sequence)) {
+                    self.retransmit_batch(index, sends);
+                }
+            }
         }
         // A running server wakes for its tick before this, so a scan needs no wake-up of its own.
         self.next_scan + SCAN_PERIOD
@@ -238,11 +254,26 @@ impl Channels {
                 (false, false) => 1,
             };
             if self.count_silent_scans(batch).is_multiple_of(RETRANSMISSION_SCANS * backoff) {
-                let (sequence, color, messages) =
-                    (batch.sequence, batch.color, batch.messages.clone());
-                let payload = Payload::Batch { sequence, color, is_retransmission: true, messages };
-                self.send_payload(batch.peer, payload, sends);
+                self.retransmit_batch(index, sends);
             }
+        }
+    }
+
+    fn retransmit_batch(&mut self, index: usize, sends: &mut Sends) {
+        let SentBatch { peer, sequence, color, .. } = self.sent[index];
+        let messages = self.sent[index].messages.clone();
+        let payload = Payload::Batch { sequence, color, is_retransmission: true, messages };
+        self.send_payload(peer, payload, sends);
+    }
+
+    /// A gap shows a loss long before the sender's timeout does, and a mere delay causes none.
+    fn report_missing_batches(&mut self, sends: &mut Sends) {
+        let last_sequences = BTreeMap::from_iter(self.received_early.iter().copied());
+        for (peer, last) in last_sequences {
+            let first = self.channels[peer as usize].received_below;
+            let sequences = first..last.min(first + MAX_MISSING_SPAN);
+            let missing = sequences.filter(|it| !self.received_early.contains(&(peer, *it)));
+            self.send_payload(peer, Payload::Missing(missing.collect()), sends);
         }
     }
 
@@ -327,5 +358,24 @@ mod tests {
         }
         assert_eq!(Vec::from_iter(sends.iter().map(|(to, _)| *to)), [PEER; 10]);
         assert!(receiver.recent_senders.is_empty());
+    }
+
+    #[test]
+    fn a_gap_makes_the_sender_repeat_only_the_missing_batch_within_one_scan() {
+        let [mut sender, mut receiver] = [Duration::ZERO; 2].map(build_channels);
+        let mut sends = Vec::new();
+        for _ in 0..4 {
+            sender.send_batch(PEER, 1, Batch::encode(&0, &mut Vec::new()), &mut sends);
+        }
+        sends.remove(1);
+        for channels in [&mut receiver, &mut sender] {
+            for (_, message) in std::mem::take(&mut sends) {
+                let Message::Traffic(traffic) = message else { panic!("expected traffic") };
+                channels.receive(PEER, traffic);
+            }
+            channels.poll(Time::ZERO, 0, &mut sends);
+        }
+        let [(_, Message::Traffic(traffic))] = &sends[..] else { panic!("sent {sends:?}") };
+        assert!(matches!(traffic.payload, Payload::Batch { sequence: 1, .. }));
     }
 }

@@ -26,7 +26,8 @@ impl Server {
                     codec::decode::<Vec<_>>(&bytes).expect("only the engine writes replicas");
                 self.accept_border_sets(sets);
             }
-            Some(Payload::Acknowledgement | Payload::FlowPressures(_)) | None => {}
+            Some(Payload::Acknowledgement | Payload::FlowPressures(_) | Payload::Missing(_))
+            | None => {}
         }
     }
 
