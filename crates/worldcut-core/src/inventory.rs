@@ -65,3 +65,25 @@ impl Relation {
         if other.contains(highest) || is_recovered_twice { Self::Covered } else { Self::Diverged }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::lineage::{History, HistoryId};
+
+    fn continue_snapshot(cause: Cause, epoch: Epoch) -> Lineage {
+        let mut lineage = Lineage::default();
+        let (id, base, first) = (HistoryId(epoch), lineage.locate(epoch), *lineage.get_current());
+        lineage.set_end(first.id, Some((1, epoch)));
+        lineage.add_history(History { id, cause, base, first_epoch: 1_000 * epoch, ..first });
+        lineage
+    }
+
+    #[test]
+    fn an_epoch_that_only_a_recovery_adopted_proves_no_fork_of_another_recovery() {
+        let lineage = continue_snapshot(Cause::Recovery, 8);
+        let relations = [Cause::Recovery, Cause::ColdStart]
+            .map(|cause| Relation::between(&lineage, 8, &continue_snapshot(cause, 7)));
+        assert_eq!(relations, [Relation::Covered, Relation::Diverged]);
+    }
+}

@@ -41,3 +41,21 @@ pub type OriginReader = Arc<
         + Send
         + Sync,
 >;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_history_without_snapshots_may_have_drawn_a_higher_epoch_than_the_origin() {
+        let unfinished = Restore { snapshot: 5, generation: 2, first_epoch: 9_000 };
+        let origin = Origin {
+            restore: Restore { snapshot: 7, generation: 2_000, first_epoch: 8_000 },
+            earlier_lineage: Some(Lineage::from_restores(&[unfinished])),
+            earlier_restores: Vec::new(),
+        };
+        let lineage = origin.build_lineage(HistoryId(1));
+        let first_epochs = lineage.list_histories().iter().map(|history| history.first_epoch);
+        assert_eq!(Vec::from_iter(first_epochs), [1, 8_000]);
+    }
+}

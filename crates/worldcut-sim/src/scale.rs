@@ -68,8 +68,8 @@ pub struct ScaleReport {
     pub max_wait_ms: f64,
     /// The real time that the managers' state machines took, without encoding and transport.
     pub manager_cpu_ms: f64,
-    /// The share of its time that the busiest thread of each kind spent on the transport.
-    pub max_transport_load: BTreeMap<String, f64>,
+    /// The share of its time that the median and the busiest thread of each kind spent on the transport.
+    pub transport_load: BTreeMap<String, [f64; 2]>,
     /// What the managers sent and received.
     pub manager: Volume,
     /// What all nodes sent, divided by the number of servers.
@@ -134,13 +134,13 @@ impl Measurement {
     fn build_report(
         self,
         server_count: u32,
-        max_transport_load: BTreeMap<String, f64>,
+        transport_load: BTreeMap<String, [f64; 2]>,
     ) -> Option<ScaleReport> {
         let (rounds, snapshot_count) = (self.list_durations_ms(0), self.completion_times.len());
         let divisor = snapshot_count as f64 * f64::from(server_count);
         Some(ScaleReport {
             snapshot_count,
-            max_transport_load,
+            transport_load,
             median_round_ms: *rounds.get(rounds.len() / 2)?,
             max_wait_ms: *self.list_durations_ms(1).last()?,
             manager_cpu_ms: self.manager_cpu_time.as_secs_f64() * 1e3 / snapshot_count as f64,
@@ -255,14 +255,18 @@ pub fn measure_scale(options: ScaleOptions) -> Option<ScaleReport> {
     let start_times = Vec::from_iter(nodes.iter().map(|node| run.cluster.get_cpu_times(*node)));
     let duration = Duration::from_millis(run.options.duration_ms);
     run.run_for(duration);
-    let mut loads = BTreeMap::<_, f64>::new();
+    let mut loads = BTreeMap::<_, Vec<f64>>::new();
     for (node, start_times) in nodes.into_iter().zip(start_times) {
         let kinds = [format!("{:?}", node.role).to_lowercase(), "router".into()];
+        let thread_count = if node.role == Role::Gateway { 2 } else { 1 };
         let times = run.cluster.get_cpu_times(node).into_iter().zip(start_times);
-        for (kind, (time, start_time)) in kinds.into_iter().zip(times) {
-            let load = loads.entry(kind).or_default();
-            *load = load.max((time - start_time).div_duration_f64(duration));
+        for (kind, (time, start_time)) in kinds.into_iter().zip(times).take(thread_count) {
+            loads.entry(kind).or_default().push((time - start_time).div_duration_f64(duration));
         }
     }
-    run.measurement.build_report(run.options.servers, loads)
+    let loads = loads.into_iter().map(|(kind, mut loads)| {
+        loads.sort_by(f64::total_cmp);
+        (kind, [loads[loads.len() / 2], loads[loads.len() - 1]])
+    });
+    run.measurement.build_report(run.options.servers, loads.collect())
 }

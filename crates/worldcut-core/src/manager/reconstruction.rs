@@ -209,3 +209,35 @@ fn adopt_snapshots(
         .chain(abandoned.map(|branch| keep("abandoned", branch.snapshot)))
         .collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::inventory::Inventory;
+    use crate::lineage::{HistoryId, Lineage};
+    use crate::topology::{Machine, WorldMap};
+
+    #[test]
+    fn a_store_with_a_damaged_placement_is_no_branch_of_its_own() {
+        let machines = (0..3).map(|rack| Machine { host: format!("host-{rack}"), rack });
+        let topology = Arc::new(Topology::new(machines.collect(), WorldMap::new(3, 1), |_| 0));
+        let mut placement = build_initial_placement(&topology, &Settings::default());
+        placement.lineage = Lineage::new(HistoryId(7));
+        let statuses = topology.list_nodes(Role::Store).map(|store| {
+            let mut inventory = Box::<Inventory>::default();
+            inventory.catalog_copy.placement = (store.index > 0).then(|| placement.clone().into());
+            (
+                store,
+                StoreStatus {
+                    newest_known: (1, 9),
+                    inventory: Some(inventory),
+                    ..Default::default()
+                },
+            )
+        });
+        assert_eq!(
+            check_recovery(&topology, &Settings::default(), &statuses.collect(), None),
+            Ok(())
+        );
+    }
+}

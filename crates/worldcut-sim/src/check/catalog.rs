@@ -95,8 +95,7 @@ impl Catalog {
     /// Returns the snapshots that stores must keep.
     pub fn list_kept_epochs(&self) -> BTreeSet<Epoch> {
         let pinned = self.get_placement().into_iter().flat_map(|placement| &placement.pinned);
-        let bases = self.generations.values().map(|placement| placement.base);
-        let newest = self.snapshots.keys().next_back().map(|epoch| bases.fold(*epoch, Epoch::max));
+        let newest = self.snapshots.keys().next_back().max(self.recovered_cuts.last()).copied();
         pinned.copied().chain(newest).collect()
     }
 

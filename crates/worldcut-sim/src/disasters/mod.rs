@@ -102,15 +102,28 @@ impl Simulation {
         let first = self.random.choose_one(&managers);
         let (survivors, mut late_nodes): (Vec<_>, Vec<_>) =
             managers.iter().partition(|it| **it == first || self.random.draw_bool(0.5));
-        let count = self.checker.catalog.get_recovery_count();
-        self.recover_managers(&survivors, None)?.map_err(|reason| Check::Liveness.fail(reason))?;
-        self.wait_for_recovery(count)?;
+        let was_recovering = self.get_placement().lineage.is_recovered(self.get_placement().base);
+        self.recover_without_loss(&survivors)?;
         // The other managers' machines were lost, so their replacements are empty.
         self.replace_disks(&late_nodes, None);
         late_nodes.extend(late_store);
         let delay = self.random.draw_duration(self.plan.load_duration / 2);
         self.power_on(&late_nodes, delay);
-        self.run_for(delay)
+        self.run_for(delay)?;
+        // The late store alone may know a higher generation, from a recovery that never ran.
+        if was_recovering && late_store.is_some() {
+            self.run_for(Duration::from_secs(1))?;
+            if self.get_status()?.is_catalog_stale {
+                return self.recover_without_loss(&managers);
+            }
+        }
+        Ok(())
+    }
+
+    fn recover_without_loss(&mut self, survivors: &[NodeId]) -> Result<(), Violation> {
+        let count = self.checker.catalog.get_recovery_count();
+        self.recover_managers(survivors, None)?.map_err(|reason| Check::Liveness.fail(reason))?;
+        self.wait_for_recovery(count)
     }
 
     fn fork_history(&mut self) -> Result<(), Violation> {
@@ -145,7 +158,10 @@ impl Simulation {
         }
         // The late store alone may not have every shard of the first history.
         let second = (self.get_history(), self.get_newest_snapshot().epoch);
-        if self.random.draw_bool(0.3) || self.choose_history(first)?.is_err() {
+        let choice = if self.random.draw_bool(0.7) { first } else { second };
+        // A duplicate of an old status hides a store's inventory for a moment.
+        self.run_for(self.plan.network.duplicate_delay_limit)?;
+        if self.choose_history(choice)?.is_err() {
             self.choose_history(second)?.map_err(|reason| Check::Liveness.fail(reason))?;
         }
         Ok(())

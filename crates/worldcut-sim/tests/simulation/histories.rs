@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use worldcut_client::Outcome;
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::lineage::HistoryId;
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{AdminRequest, RecoveryChoice};
-use worldcut_sim::{Disaster, Fault, Plan, Simulation, StopMode};
+use worldcut_core::topology::{Machine, NodeAddress, Topology};
+use worldcut_sim::{Disaster, DiskImages, Fault, Plan, Simulation, StopMode};
 
 use crate::support::*;
 
@@ -125,25 +127,88 @@ fn a_client_that_misses_a_stale_cold_start_and_a_restore_learns_of_its_loss() ->
     simulation.finish().map(drop)
 }
 
+fn restart_cluster(simulation: &mut Simulation) -> Result {
+    let nodes = simulation.list_nodes();
+    simulation.inject_fault(Fault::Stop(nodes, StopMode::Crash), milliseconds(10));
+    wait_for_completion(simulation)
+}
+
+/// Continues from `images` until a late store blocks the cluster, and returns both histories.
+fn prove_fork(simulation: &mut Simulation, images: &DiskImages) -> Result<[HistoryId; 2]> {
+    simulation.run_for(milliseconds(1_000))?;
+    let first = simulation.get_history();
+    simulation.start_from_stale_disks(images, &STORES[..1])?;
+    take_snapshot(simulation)?;
+    simulation.power_on(&STORES[..1], milliseconds(1_000));
+    simulation.run_for(milliseconds(1_500))?;
+    simulation.request_snapshot();
+    assert!(!has_progress(simulation, milliseconds(3_000))?);
+    assert!(get_blocked_reason(simulation)?.contains("has forked"));
+    Ok([first, simulation.get_history()])
+}
+
+fn choose_and_finish(mut simulation: Simulation, history: HistoryId) -> Result {
+    assert_eq!(simulation.finish_recovery(RecoveryChoice { history: Some(history) })?, Ok(()));
+    simulation.finish().map(drop)
+}
+
 #[test]
 fn a_client_that_misses_both_branches_of_a_fork_learns_of_its_loss() -> Result {
     let mut simulation = start_cluster(build_manual_plan())?;
     let images = simulation.copy_disks();
     pay_durably(&mut simulation, 0)?;
     simulation.set_player_online(0, false);
-    let nodes = simulation.list_nodes();
-    simulation.inject_fault(Fault::Stop(nodes, StopMode::Crash), milliseconds(10));
-    wait_for_completion(&mut simulation)?;
-    simulation.run_for(milliseconds(1_000))?;
-    simulation.start_from_stale_disks(&images, &STORES[..1])?;
-    take_snapshot(&mut simulation)?;
+    restart_cluster(&mut simulation)?;
+    let [_, second] = prove_fork(&mut simulation, &images)?;
+    choose_and_finish(simulation, second)
+}
 
-    simulation.power_on(&STORES[..1], Duration::ZERO);
-    simulation.run_for(milliseconds(500))?;
-    simulation.request_snapshot();
-    assert!(!has_progress(&mut simulation, milliseconds(3_000))?);
-    assert!(get_blocked_reason(&mut simulation)?.contains("has forked"));
-    let history = Some(simulation.get_history());
-    assert_eq!(simulation.finish_recovery(RecoveryChoice { history })?, Ok(()));
+/// Either branch may have drawn the higher epochs, and so the higher connection ids.
+#[test]
+fn connected_clients_and_all_stores_follow_either_choice() -> Result {
+    for seed in 0..12 {
+        let mut simulation = start_cluster(Plan { seed, ..build_manual_plan() })?;
+        let images = simulation.copy_disks();
+        restart_cluster(&mut simulation)?;
+        pay_durably(&mut simulation, 0)?;
+        let histories = prove_fork(&mut simulation, &images)?;
+        choose_and_finish(simulation, histories[seed as usize % 2])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cold_start_begins_a_history_although_an_empty_server_was_admitted_first() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    simulation.power_off(&SERVERS[2..]);
+    wait_for_completion(&mut simulation)?;
+    let (images, history) = (simulation.copy_disks(), simulation.get_history());
+    simulation.start_from_stale_disks(&images, &[])?;
+    simulation.power_on(&SERVERS[..2], milliseconds(1_000));
+    wait_for_completion(&mut simulation)?;
+    assert_ne!(simulation.get_history(), history);
     simulation.finish().map(drop)
+}
+
+#[test]
+fn a_recovery_from_an_old_catalog_hears_the_stores_that_were_added_since() -> Result {
+    let mut simulation = start_cluster(Plan::without_faults(1))?;
+    let (images, expected) = (simulation.copy_disks(), simulation.get_placement().topology.clone());
+    let mut topology = Topology::clone(&expected);
+    for (machine, old_store) in (3..).zip(&STORES[..2]) {
+        topology
+            .machines
+            .insert(machine, Machine { host: format!("host-{machine}"), rack: machine });
+        let address = topology.nodes.remove(old_store).expect("the cluster has three stores");
+        topology
+            .nodes
+            .insert(NodeId::new(Role::Store, machine), NodeAddress { machine, ..address });
+    }
+    let request = AdminRequest::SetTopology { expected, topology: topology.into() };
+    let request = simulation.send_admin_request(request);
+    simulation.wait_for_reply(request)?;
+    pay_durably(&mut simulation, 0)?;
+    simulation.power_off(&MANAGERS);
+    simulation.replace_disks(&MANAGERS, Some(&images));
+    recover_and_finish(simulation)
 }
