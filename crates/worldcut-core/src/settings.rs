@@ -164,6 +164,11 @@ define_section!(GatewaySettings {
     /// the internet in clear text. Turn it on only if that network is encrypted or trusted
     /// (`journal/public-ports.md`).
     allow_plain_ws: bool = false,
+    /// Whether clients are told which gateway is on their actor's machine.
+    affinity: bool = true,
+    /// The URL at which clients reach each gateway, if that is not its machine's host and its port.
+    /// `{index}` stands for the gateway's number.
+    public_url: Option<String> = None,
 });
 
 define_section!(TransportSettings {

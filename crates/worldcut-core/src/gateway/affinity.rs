@@ -17,6 +17,8 @@ pub(super) const MAX_HINTS_PER_HEARTBEAT: usize = 20;
 /// An actor that leaves a machine again within this time causes no hint.
 const FIRST_HINT_DELAY: Duration = Duration::from_millis(500);
 const MAX_HINT_DELAY: Duration = Duration::from_secs(60);
+/// A gateway with up to this many connections has time to spare, whatever the others have.
+const MIN_MOVE_LIMIT: u32 = 500;
 
 /// Returns the URL at which clients reach `gateway`.
 pub fn format_gateway_url(
@@ -24,6 +26,9 @@ pub fn format_gateway_url(
     settings: &GatewaySettings,
     gateway: NodeId,
 ) -> String {
+    if let Some(template) = &settings.public_url {
+        return template.replace("{index}", &gateway.index.to_string());
+    }
     let scheme = if settings.tls_certificate.is_some() { "wss" } else { "ws" };
     topology.format_public_url(gateway, scheme)
 }
@@ -33,17 +38,26 @@ pub(super) struct Affinity {
     settings: GatewaySettings,
     /// For each server on another machine, that machine's gateway and its URL.
     targets: BTreeMap<NodeId, (NodeId, String)>,
+    /// That of the last ticket.
+    pub mean_connection_count: u32,
 }
 
 impl Affinity {
     pub fn new(config: &NodeConfig) -> Self {
         let settings = config.settings.gateway.clone();
-        let mut affinity = Self { id: config.id, settings, targets: BTreeMap::new() };
+        let mut affinity =
+            Self { id: config.id, settings, targets: BTreeMap::new(), mean_connection_count: 0 };
         affinity.set_topology(&config.topology);
         affinity
     }
 
     pub fn set_topology(&mut self, topology: &Topology) {
+        // A URL that all gateways share is a load balancer's, so a hint could select none of them.
+        let is_shared =
+            self.settings.public_url.as_ref().is_some_and(|url| !url.contains("{index}"));
+        if !self.settings.affinity || is_shared {
+            return;
+        }
         let gateways = topology.list_nodes(Role::Gateway);
         let mut gateways: BTreeMap<_, _> =
             gateways.map(|gateway| (topology.get_machine(gateway), gateway)).collect();
@@ -62,10 +76,11 @@ impl Affinity {
         target.filter(|_| timer.poll_expiry(now)).map(|(_, url)| url.clone())
     }
 
-    /// A crowd on one machine must leave its gateway capacity for logins, and for the clients of
-    /// a gateway that fails.
+    /// A crowd on one machine would overload its gateway's one thread (`journal/affinity.md`), and
+    /// must leave it sockets for logins and for the clients of a gateway that fails.
     pub fn check_capacity(&self, hello: &Hello, connection_count: u32) -> Result<(), GatewayError> {
-        let max_count = self.settings.max_connections / 4;
+        let fair_count = MIN_MOVE_LIMIT.max(self.mean_connection_count / 2 * 3);
+        let max_count = fair_count.min(self.settings.max_connections / 2);
         if hello.location.is_some() && connection_count > max_count {
             let message = format!(
                 "this gateway has {connection_count} connections, and takes moves up to {max_count}"
@@ -98,5 +113,31 @@ impl HintTimer {
             (self.started_at, self.hint_count) = (now, self.hint_count + 1);
         }
         is_expired
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::topology::{Machine, WorldMap};
+
+    #[test]
+    fn settings_choose_the_url_of_a_hint_or_turn_hints_off() {
+        let machines = ["a", "b"].map(|host| Machine { host: host.into(), rack: 0 });
+        let topology = Topology::new(machines.into(), WorldMap::new(2, 1), |_| 7);
+        for (json, expected) in [
+            (r#"{}"#, Some("ws://b:7")),
+            (r#"{"tls_certificate": "a.pem"}"#, Some("wss://b:7")),
+            (r#"{"public_url": "wss://g{index}.example"}"#, Some("wss://g1.example")),
+            (r#"{"public_url": "wss://play.example"}"#, None),
+            (r#"{"affinity": false}"#, None),
+        ] {
+            let (id, settings) =
+                (NodeId::new(Role::Gateway, 0), serde_json::from_str(json).unwrap());
+            let mut affinity =
+                Affinity { id, settings, targets: BTreeMap::new(), mean_connection_count: 0 };
+            affinity.set_topology(&topology);
+            assert!(affinity.targets.values().map(|(_, url)| url).eq(expected), "{json}");
+        }
     }
 }

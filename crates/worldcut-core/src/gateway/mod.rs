@@ -214,6 +214,7 @@ impl Gateway {
             return;
         }
         self.update_view(now, |view| view.observe_epoch(first.generation, first.epoch));
+        self.affinity.mean_connection_count = first.mean_connection_count;
         for (socket, id) in self.tickets.assign_ids(request_id, first.connection) {
             self.update_connection(now, socket, |connection, context| {
                 connection.handle_ticket(id, context)

@@ -134,7 +134,13 @@ impl Fixture {
     }
 
     fn grant_ticket(&mut self, connection: ConnectionId, epoch: Epoch) {
-        let first = Ticket { term: connection.term, connection, generation: 1, epoch };
+        let first = Ticket {
+            term: connection.term,
+            connection,
+            generation: 1,
+            epoch,
+            mean_connection_count: 400,
+        };
         self.deliver_message(Message::Tickets { request_id: self.ticket_request_id, first });
     }
 
@@ -534,9 +540,10 @@ fn a_move_attaches_at_its_location_if_that_is_a_shard() {
 }
 
 #[test]
-fn a_gateway_with_many_connections_declines_moves_but_not_logins() {
+fn a_gateway_far_above_the_mean_connection_count_declines_moves_but_not_logins() {
     let mut fixture = Fixture::new();
-    fixture.attach_sockets(4_096, ShardId(0), true);
+    fixture.attach_sockets(599, ShardId(0), true);
+    fixture.send_hello(SocketId(4_999), Hello { location: Some(0), ..Hello::default() });
     fixture.send_hello(SocketId(5_000), Hello::default());
     assert_eq!(fixture.take_outputs(), NOTHING);
     fixture.send_hello(SocketId(5_001), Hello { location: Some(0), ..Hello::default() });

@@ -491,7 +491,13 @@ impl Leader {
             deadline = deadline.min(self.cut_if_due(now));
         }
         let rounds = self.observed.rounds.as_ref().filter(|_| is_authoritative);
-        self.tickets.serve_requests(self.observed.author, rounds, replica, effects);
+        self.tickets.serve_requests(
+            self.observed.author,
+            rounds,
+            &self.observed.health,
+            replica,
+            effects,
+        );
         let directive = build_directive(now, self.term, rounds, &replica.catalog);
         let placement = rounds.map(|rounds| &rounds.placement);
         if let Some(placement) = placement {

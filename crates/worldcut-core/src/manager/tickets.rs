@@ -3,10 +3,12 @@
 //! A ticket from a deposed leader could carry an old epoch, and let a player who has seen a later
 //! one act inside the earlier snapshot. So a quorum confirms the leadership after each request.
 
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 
 use super::Event;
 use super::consensus::Replica;
+use super::health::Health;
 use super::histories::Author;
 use super::rounds::Rounds;
 use crate::ids::NodeId;
@@ -45,18 +47,21 @@ impl Tickets {
         &mut self,
         author: Author,
         rounds: Option<&Rounds>,
+        health: &Health,
         replica: &mut Replica,
         effects: &mut Effects<Event>,
     ) {
         let Some(rounds) = rounds.filter(|rounds| rounds.is_cut_known) else { return };
         let term = author.get_connection_term(&rounds.placement.lineage);
         let is_confirmed = |request: &mut Request| replica.is_confirmed(request.confirmation);
+        let mean_connection_count = LazyCell::new(|| compute_mean_connection_count(health));
         while let Some(request) = self.waiting.pop_front_if(is_confirmed) {
             let first = Ticket {
                 term: author.term,
                 connection: ConnectionId { term, counter: self.issued_count + 1 },
                 generation: rounds.placement.generation,
                 epoch: rounds.cut + 1,
+                mean_connection_count: *mean_connection_count,
             };
             self.issued_count += u64::from(request.count);
             effects
@@ -69,4 +74,10 @@ impl Tickets {
             replica.request_confirmation(self.last_confirmation);
         }
     }
+}
+
+fn compute_mean_connection_count(health: &Health) -> u32 {
+    let live = health.gateways.iter().filter(|(gateway, _)| health.is_up(**gateway));
+    let counts = Vec::from_iter(live.map(|(_, status)| status.connection_count));
+    counts.iter().sum::<u32>() / counts.len().max(1) as u32
 }

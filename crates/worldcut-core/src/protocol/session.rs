@@ -33,6 +33,8 @@ pub struct Ticket {
     pub generation: Generation,
     /// The current epoch: the lowest color for the connection's actions.
     pub epoch: Epoch,
+    /// Over the gateways that are up. One that is far above it declines moves.
+    pub mean_connection_count: u32,
 }
 
 /// Whom a token speaks for.
