@@ -107,9 +107,13 @@ impl Compactor {
         self.invalid_shards.retain(|_, retry_time| now < *retry_time);
         // A plan frees nothing until all its output is written.
         let free_bytes = files.space.get_free_bytes().unwrap_or(u64::MAX);
-        let max_bytes =
-            (free_bytes.saturating_sub(SHARED_RESERVE_BYTES) / 2).clamp(1, MAX_PLAN_BYTES);
-        let plan = self.build_plan(now, index, view, max_bytes);
+        let max_bytes = free_bytes.saturating_sub(SHARED_RESERVE_BYTES) / 2;
+        self.fold_budget.max_base_bytes = files.space.get_unreserved_bytes() / 2;
+        let plan = (files.space.is_full().then(|| Plan::reclaim_files(files, index, max_bytes)))
+            .filter(|plan| plan.input_bytes > 0)
+            .unwrap_or_else(|| {
+                self.build_plan(now, index, view, max_bytes.clamp(1, MAX_PLAN_BYTES))
+            });
         if plan.input_bytes == 0 {
             self.next_start = now + self.pass_delay;
             return;

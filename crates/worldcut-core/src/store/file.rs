@@ -64,7 +64,7 @@ pub(super) struct File {
     /// Set by [`FileTable::mark_sparse_files`]. Compaction moves the live blocks.
     pub is_sparse: AtomicBool,
     block_bytes: AtomicU64,
-    live_bytes: AtomicU64,
+    pub live_bytes: AtomicU64,
     /// Shared by every file of the store.
     written_bytes: Arc<AtomicU64>,
     space: Arc<Space>,
@@ -80,7 +80,7 @@ impl File {
         Ok(())
     }
 
-    fn get_garbage_bytes(&self) -> u64 {
+    pub fn get_garbage_bytes(&self) -> u64 {
         self.block_bytes.load(Relaxed).saturating_sub(self.live_bytes.load(Relaxed))
     }
 

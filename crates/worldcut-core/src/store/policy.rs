@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::file::{File, FileKind, FileTable, StoredBlock};
 use super::frame::Covers;
-use super::index::{Graph, Layer, Paths, Step};
+use super::index::{Graph, Index, Layer, Paths, Step};
 use super::view::View;
 use crate::archive::LayerId;
 use crate::ids::Epoch;
@@ -28,6 +28,9 @@ const MIN_JOINED_FAN_IN: usize = 32;
 /// With little space left, all layers up to a pin are merged once the first is at most this many
 /// times the size of the rest. Until then, the release of the pins between them has freed nothing.
 const LOW_SPACE_TIER_RATIO: u64 = 4;
+/// A full store copies at most this many live bytes to free one. The garbage that this leaves is
+/// smaller than compaction's reserve.
+const MAX_RECLAIM_RATIO: u64 = 16;
 const MAX_COVER_RANGES: usize = 32;
 /// At this multiple of `store.fold_percent` a shard gets its new base whatever the budget.
 const OVERDUE_FOLD_FACTOR: u64 = 2;
@@ -43,11 +46,13 @@ pub(super) struct FoldBudget {
     merged_bytes: u64,
     /// The bytes of old bases that may still be replaced. The last one may exceed it.
     remaining_bytes: u64,
+    /// The disk has no space to replace a larger base.
+    pub max_base_bytes: u64,
 }
 
 impl FoldBudget {
     pub fn new(fold_percent: u64) -> Self {
-        Self { fold_percent, merged_bytes: 0, remaining_bytes: 0 }
+        Self { fold_percent, merged_bytes: 0, remaining_bytes: 0, max_base_bytes: u64::MAX }
     }
 
     pub fn add_merged_bytes(&mut self, byte_count: u64) {
@@ -68,8 +73,9 @@ impl FoldBudget {
         };
         let factor = if is_head && self.remaining_bytes > 0 { 1 } else { OVERDUE_FOLD_FACTOR };
         let percent = self.fold_percent.saturating_mul(factor);
-        let is_admitted =
-            base.layer.byte_count.saturating_mul(percent) <= 100 * sum_merged_bytes(deltas);
+        let is_admitted = base.layer.byte_count.saturating_mul(percent)
+            <= 100 * sum_merged_bytes(deltas)
+            && base.layer.byte_count <= self.max_base_bytes;
         if is_admitted {
             self.remaining_bytes = self.remaining_bytes.saturating_sub(base.layer.byte_count);
         }
@@ -112,6 +118,34 @@ pub(super) fn list_draining_blocks<'a>(
 }
 
 impl Plan {
+    /// Returns a plan that moves all live blocks out of the files with the largest share of garbage.
+    ///
+    /// A file has blocks of many shards, so plans that go shard by shard can use up the last free
+    /// space before they have emptied any. This one always frees more than it writes.
+    pub fn reclaim_files(files: &FileTable, index: &Index, max_bytes: u64) -> Self {
+        let get_live_bytes = |file: &File| file.live_bytes.load(Relaxed);
+        let mut candidates = Vec::from_iter(files.list_files().filter(|file| {
+            !file.is_open.load(Relaxed)
+                && (1..file.get_garbage_bytes() * MAX_RECLAIM_RATIO).contains(&get_live_bytes(file))
+        }));
+        candidates.sort_by_cached_key(|file| {
+            100 * get_live_bytes(file) / file.get_garbage_bytes().max(1)
+        });
+        let mut byte_count = 0;
+        candidates.retain(|file| {
+            let fits = byte_count + get_live_bytes(file) <= max_bytes;
+            byte_count += if fits { get_live_bytes(file) } else { 0 };
+            fits
+        });
+        let names = BTreeSet::from_iter(candidates.iter().map(|file| &file.name));
+        let layers = index.graphs.values().flat_map(Graph::list_layers);
+        let blocks = layers.flat_map(|layer| &layer.blocks);
+        let moves =
+            Vec::from_iter(blocks.filter(|block| names.contains(&block.file.name)).cloned());
+        let input_bytes = moves.iter().map(|block| u64::from(block.entry.length)).sum();
+        Self { merges: Vec::new(), moves, input_bytes }
+    }
+
     /// Adds the work that empties the draining files of `graph`'s layers.
     pub fn add_shard(&mut self, graph: &Graph, view: &View, merges: Vec<Vec<Step>>) {
         let mut is_merged = vec![false; graph.list_layers().len()];
@@ -268,7 +302,6 @@ mod tests {
     use crate::ids::ShardId;
     use crate::node::Time;
     use crate::store::frame::{Entry, LayerKey};
-    use crate::store::index::Index;
 
     const BASE_BYTES: u32 = 1_000;
 

@@ -66,14 +66,29 @@ impl Space {
         is_low(self.free_bytes.load(Relaxed), self.archive_bytes.load(Relaxed))
     }
 
+    /// Returns whether only compaction may still write.
+    pub fn is_full(&self) -> bool {
+        self.get_unreserved_bytes() == 0
+    }
+
+    /// Returns the free bytes that a new base may take. It frees nothing while a pin needs the old one.
+    pub fn get_unreserved_bytes(&self) -> u64 {
+        let reserved_bytes = SHARED_RESERVE_BYTES + self.get_compaction_reserve();
+        self.free_bytes.load(Relaxed).saturating_sub(reserved_bytes)
+    }
+
+    fn get_compaction_reserve(&self) -> u64 {
+        (self.archive_bytes.load(Relaxed) / COMPACTION_RESERVE_DIVISOR)
+            .min(MAX_COMPACTION_RESERVE_BYTES)
+    }
+
     /// Fails if appending `byte_count` bytes to a file of `kind` would use reserved space.
     pub fn check_append(&self, disk: &dyn Disk, kind: FileKind, byte_count: u64) -> io::Result<()> {
-        let compaction_bytes = self.archive_bytes.load(Relaxed) / COMPACTION_RESERVE_DIVISOR;
         // The maximum, unlike a sum, gives an empty frame that probes the disk the same result.
         let needed_bytes = SHARED_RESERVE_BYTES
             + match kind {
                 FileKind::Pack => byte_count,
-                _ => byte_count.max(compaction_bytes.min(MAX_COMPACTION_RESERVE_BYTES)),
+                _ => byte_count.max(self.get_compaction_reserve()),
             };
         let free_bytes = self.measure_free_bytes(disk);
         if free_bytes < needed_bytes {

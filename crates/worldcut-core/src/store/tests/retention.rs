@@ -142,7 +142,11 @@ fn the_pins_survive_a_power_loss_and_an_older_placement() {
 
 #[test]
 fn a_store_that_pins_have_filled_leaves_a_reserve_and_recovers_when_they_are_released() {
-    let mut cluster = build_cluster(1, 10);
+    (1..=8).for_each(fill_store_and_release_pins);
+}
+
+fn fill_store_and_release_pins(seed: u64) {
+    let mut cluster = build_cluster(seed, 10);
     cluster.disks[0].set_capacity(SHARED_RESERVE_BYTES + (256 << 10));
     let mut has_warned = false;
     for _ in 0..1_000 {
