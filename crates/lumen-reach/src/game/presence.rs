@@ -25,6 +25,8 @@ struct Locate {}
 struct Location {
     /// Just past a border, this is still the zone that the actor came from.
     zone: ShardId,
+    /// In a split zone, the shard of the actor's cell.
+    shard: ShardId,
 }
 
 #[derive(Serialize, Deserialize, Component)]
@@ -48,7 +50,7 @@ pub fn register(game: &mut Game) {
     add_character_action(game, "enter", enter_world);
     game.add_handler(CHARACTER, check_presence);
     add_character_action(game, "locate", |context, Locate {}| {
-        context.reply(Location { zone: context.get_shard() })
+        context.reply(Location { zone: context.get_shard(), shard: context.get_host_shard() })
     });
 }
 

@@ -90,8 +90,12 @@ async function openPage() {
   return page;
 }
 
+function runWorldcut(...args) {
+  return promisify(execFile)(WORLDCUT_BINARY, ["--dir", directory, ...args]);
+}
+
 function createSnapshot() {
-  return promisify(execFile)(WORLDCUT_BINARY, ["--dir", directory, "snapshot", "create"]);
+  return runWorldcut("snapshot", "create");
 }
 
 function waitForAction(page, summary, state) {
@@ -260,6 +264,18 @@ test("each open offer has a button, and only an accepted one is shown as saved",
   await createSnapshot();
   await waitForAction(page, "an item for 12 gold", "expired");
   await buyer.close();
+});
+
+test("in a split zone the page names the server of the character's cell", async () => {
+  await runWorldcut("zone", "split", "3");
+  const [{ cells }] = JSON.parse((await runWorldcut("status", "--json")).stdout).split_zones;
+  for (const { x, y, server } of cells) {
+    const center = { x: (x[0] + x[1]) / 2, y: (y[0] + y[1]) / 2 };
+    await moveCharacter(page, center);
+    await page.locator("#location", { hasText: `zone 3, on ${server}` }).waitFor();
+    const isDrawn = ([center, name]) => `server-${gameScene.findCell(center).server}` === name;
+    await page.waitForFunction(isDrawn, [center, server]);
+  }
 });
 
 test("the instructions stay in a narrow window", async () => {

@@ -54,6 +54,11 @@ impl<'a> Context<'a> {
         self.id
     }
 
+    /// Returns the shard that holds this object. It differs from [`Self::get_shard`] in a split zone.
+    pub fn get_host_shard(&self) -> crate::ids::ShardId {
+        self.shard.id
+    }
+
     pub fn get_kind(&self) -> &'a str {
         self.object.get_meta().map_or("", |meta| meta.kind)
     }

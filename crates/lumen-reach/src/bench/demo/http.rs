@@ -114,14 +114,21 @@ async fn log_in(
     Ok(Json(json!({"actor": actor, "token": token, "gateways": cluster.list_gateway_urls()})))
 }
 
-/// Returns the map, with the server that runs each zone.
+/// Returns the map, with the server that runs each shard and cell. A whole zone is one cell.
 async fn get_world(State(service): ServiceState) -> ApiResult<Json<Value>> {
     let status = service.admin.get_status().await.map_err(convert_error)?;
     let placement = status.placement.context("the world is starting").map_err(convert_error)?;
     let map = placement.topology.map;
     let zones = map.list_shards().map(|shard| {
-        let server = placement.shards[shard.to_index()].server;
-        json!({"shard": shard, "origin": map.get_zone_origin(shard), "server": server.index})
+        let area = map.get_zone_area(shard);
+        let split = status.split_zones.iter().find(|zone| zone.split.zone == shard);
+        let cells = split.map_or(vec![(shard, area)], |zone| zone.split.layout.list_cells(area));
+        let cells = cells.iter().map(|(host, area)| {
+            let server = placement.shards[host.to_index()].server;
+            json!({"min": area.min, "max": area.max, "server": server.index})
+        });
+        let server = placement.shards[shard.to_index()].server.index;
+        json!({"shard": shard, "origin": area.min, "server": server, "cells": Vec::from_iter(cells)})
     });
     Ok(Json(json!({
         "size": map.get_size(),

@@ -26,7 +26,7 @@ const setText = (id, text) => (getElement(id).textContent = text);
 const pressedKeys = new Set();
 /** The key presses that have not caused a step yet. A tap can end between two steps. */
 const tappedKeys = [];
-let client, scene, generation, noticeTimer, playerZone, selectedId, targetId;
+let client, scene, generation, noticeTimer, playerLocation, selectedId, targetId;
 /** What remains of the walk to the last click. */
 let remainingOffset = { x: 0, y: 0 };
 let pendingStepCount = 0;
@@ -58,6 +58,8 @@ async function refreshWorld() {
 async function pollWorld() {
   try {
     await refreshWorld();
+    // A split or a merge also moves a character that stands still.
+    locatedPosition = undefined;
     if (isDemoStopped) showNotice("Reconnected. The world resumed from its last snapshot.");
     isDemoStopped = false;
   } catch (error) {
@@ -84,13 +86,14 @@ async function refreshZone({ x, y }) {
   if (locatedPosition?.x === x && locatedPosition?.y === y) return;
   locatedPosition = { x, y };
   const result = await client.submit({ kind: "locate" }).result;
-  if (result?.ok) playerZone = result.value.zone;
+  if (result?.ok) playerLocation = result.value;
 }
 
 function showLocation() {
-  const server = scene.world.zones.find(({ shard }) => shard === playerZone)?.server;
-  if (server === undefined) return;
-  setText("location", `Character ${scene.playerId} is in zone ${playerZone}, on server-${server}`);
+  if (!playerLocation) return;
+  const { zone, shard } = playerLocation;
+  const { server } = scene.world.zones[shard];
+  setText("location", `Character ${scene.playerId} is in zone ${zone}, on server-${server}`);
   Object.assign(getElement("kill"), { textContent: `Kill server-${server}`, disabled: false });
   getElement("kill").value = server;
 }

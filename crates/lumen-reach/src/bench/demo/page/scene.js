@@ -53,6 +53,17 @@ export class Scene {
     );
   }
 
+  /** Returns the cell that contains `position`. A whole zone is one cell. */
+  findCell(position) {
+    const zone = this.findZone(position);
+    const measureDistance = ({ min, max }) => {
+      const center = { x: (min.x + max.x) / 2, y: (min.y + max.y) / 2 };
+      const { x, y } = this.measureOffset(center, position);
+      return Math.max(Math.abs(x) - (max.x - center.x), Math.abs(y) - (max.y - center.y));
+    };
+    return zone.cells.reduce((a, b) => (measureDistance(a) < measureDistance(b) ? a : b));
+  }
+
   /** Returns the point of the map under a mouse event. */
   getEventPosition({ offsetX, offsetY }) {
     const { clientWidth, clientHeight } = this.canvas;
@@ -109,28 +120,34 @@ export class Scene {
     const getStart = (value) => Math.floor((value - reach) / side) * side;
     for (let x = getStart(center.x); x < center.x + reach; x += side) {
       for (let y = getStart(center.y); y < center.y + reach; y += side) {
-        this.#drawZone(this.findZone({ x, y }), x - center.x, y - center.y);
+        const { shard, origin, cells } = this.findZone({ x, y });
+        const shift = { x: x - origin.x - center.x, y: y - origin.y - center.y };
+        for (const cell of cells) this.#drawCell(shard, cell, shift);
       }
     }
   }
 
-  #drawZone({ shard, server }, left, top) {
-    const [context, side] = [this.context, this.world.zone_size];
+  #drawCell(shard, { min, max, server }, shift) {
+    const { context } = this;
+    const [left, top] = [min.x + shift.x, min.y + shift.y];
+    const [width, height] = [max.x - min.x, max.y - min.y];
     context.fillStyle = getServerColor(server, 17);
-    context.fillRect(left, top, side, side);
+    context.fillRect(left, top, width, height);
     context.fillStyle = getServerColor(server, 60, 0.09);
-    for (let offset = GRID_SPACING; offset < side; offset += GRID_SPACING) {
-      context.fillRect(left + offset, top, 0.1, side);
-      context.fillRect(left, top + offset, side, 0.1);
+    for (let offset = GRID_SPACING; offset < Math.max(width, height); offset += GRID_SPACING) {
+      if (offset < width) context.fillRect(left + offset, top, 0.1, height);
+      if (offset < height) context.fillRect(left, top + offset, width, 0.1);
     }
     context.lineWidth = 0.3;
     context.strokeStyle = getServerColor(server, 55);
-    context.strokeRect(left + 0.2, top + 0.2, side - 0.4, side - 0.4);
+    context.strokeRect(left + 0.2, top + 0.2, width - 0.4, height - 0.4);
 
-    // The label is in the part of the zone that is nearest to the player.
-    const clamp = (value, start, margin) =>
-      Math.min(Math.max(value, start + margin), start + side - margin);
-    const [x, y] = [clamp(0, left, 13), clamp(-12, top, 9)];
+    // The label is in the part of the cell that is nearest to the player.
+    const clamp = (value, start, side, margin) =>
+      side < 2 * margin
+        ? start + side / 2
+        : Math.min(Math.max(value, start + margin), start + side - margin);
+    const [x, y] = [clamp(0, left, width, 13), clamp(-12, top, height, 9)];
     context.fillStyle = getServerColor(server, 70, 0.45);
     this.#drawText(`server-${server}`, x, y, 2.6);
     this.#drawText(`zone ${shard}`, x, y + 2.4, 1.4);
@@ -156,7 +173,7 @@ export class Scene {
     const { context } = this;
     const { x, y } = this.measureOffset(this.getPlayer().drawn, drawn);
     const isPlayer = id === this.playerId;
-    const color = isPlayer ? "#fff3cf" : getServerColor(this.findZone(actual).server, 72);
+    const color = isPlayer ? "#fff3cf" : getServerColor(this.findCell(actual).server, 72);
     context.fillStyle = context.shadowColor = color;
     context.shadowBlur = isPlayer ? 36 : 16;
     context.beginPath();
@@ -184,12 +201,12 @@ export class Scene {
 
   #drawMinimap(position) {
     const context = this.minimap.getContext("2d");
-    const { zones, size, zone_size } = this.world;
+    const { zones, size } = this.world;
     context.reset();
     context.scale(this.minimap.width / size.x, this.minimap.height / size.y);
-    for (const { origin, server } of zones) {
+    for (const { min, max, server } of zones.flatMap((zone) => zone.cells)) {
       context.fillStyle = getServerColor(server, 34);
-      context.fillRect(origin.x + 2, origin.y + 2, zone_size - 4, zone_size - 4);
+      context.fillRect(min.x + 2, min.y + 2, max.x - min.x - 4, max.y - min.y - 4);
     }
     context.fillStyle = "#fff3cf";
     context.arc(position.x, position.y, size.x / 40, 0, 2 * Math.PI);
