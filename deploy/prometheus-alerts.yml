@@ -13,6 +13,15 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "The world takes no actions. `worldcut status` gives the reason." }
+      - alert: WorldcutNoGateway
+        expr: max by (job) (worldcut_gateways_up) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "Every gateway is down, so no player can connect." }
+      - alert: WorldcutCertificateExpiring
+        expr: min by (job) (worldcut_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "A certificate has {{ $value | humanizeDuration }} left. `worldcut status` names it." }
       # An idle world takes no snapshots. Raise the age if snapshot.interval_ms is above 10 s.
       - alert: WorldcutSnapshotsStalled
         expr: max by (job) (worldcut_snapshot_age_seconds unless worldcut_idle == 1) > 30

@@ -14,7 +14,7 @@ use worldcut_core::gateway::Identity;
 use worldcut_core::ids::ObjectId;
 pub use worldcut_core::protocol::session::Principal;
 
-const SECRET_FILE: &str = "token.secret";
+pub(crate) const SECRET_FILE: &str = "token.secret";
 /// RFC 7518 requires an HS256 key of at least 256 bits.
 const MIN_SECRET_BYTES: usize = 32;
 

@@ -267,6 +267,7 @@ mod tests {
     /// Returns a status in which snapshots 7 and 9 have completed.
     fn create_status() -> ClusterStatus {
         ClusterStatus {
+            certificates: Default::default(),
             state: ClusterState::Running,
             leader: NodeId::new(Role::Manager, 0),
             voters: Vec::new(),

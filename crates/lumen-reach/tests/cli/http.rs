@@ -1,16 +1,13 @@
 //! The managers' HTTP listener.
 
-use std::os::unix::fs::MetadataExt;
-use std::process::Command;
-
 use serde_json::Value;
 use ureq::Agent;
 use ureq::http::Request;
 
-use crate::support::{TestCluster, expect_success, wait_until};
+use crate::support::{TestCluster, wait_until};
 
 /// Returns the status code and the body.
-fn send_request(method: &str, url: &str, token: &str, body: &str) -> (u16, String) {
+pub fn send_request(method: &str, url: &str, token: &str, body: &str) -> (u16, String) {
     let agent: Agent =
         Agent::config_builder().http_status_as_error(false).proxy(None).build().into();
     let request = Request::builder().method(method).uri(url);
@@ -20,7 +17,7 @@ fn send_request(method: &str, url: &str, token: &str, body: &str) -> (u16, Strin
     (response.status().as_u16(), response.into_body().read_to_string().unwrap())
 }
 
-fn find_endpoint(cluster: &TestCluster) -> (String, String) {
+pub fn find_endpoint(cluster: &TestCluster) -> (String, String) {
     let url = cluster.run_json("status")["dashboard"].as_str().unwrap().to_owned();
     (url, std::fs::read_to_string(cluster.get_directory().join("credentials/admin-token")).unwrap())
 }
@@ -75,28 +72,29 @@ fn snapshots_are_created_and_deleted_and_readiness_follows_the_quorum() {
 }
 
 #[test]
-#[ignore = "needs chromium on PATH"]
-fn the_dashboard_shows_a_rollback_in_a_browser() {
-    let cluster = TestCluster::start("");
-    cluster.kill_nodes(|node| node["name"] == "server-1");
-    cluster.run_command("snapshot create");
+fn readiness_and_a_metric_follow_the_gateways() {
+    let cluster = TestCluster::start("--no-restart");
     let (url, token) = find_endpoint(&cluster);
-    let profile = tempfile::tempdir().unwrap();
-    let mut browser = Command::new("chromium");
-    browser.args([
-        "--headless",
-        "--disable-gpu",
-        "--disable-quic",
-        "--no-first-run",
-        "--disable-sync",
-    ]);
-    browser.args(["--disable-background-networking", "--disable-component-update"]);
-    // Chromium's sandbox does not start as root.
-    browser.args((profile.path().metadata().unwrap().uid() == 0).then_some("--no-sandbox"));
-    browser.arg(format!("--user-data-dir={}", profile.path().display()));
-    browser.args(["--virtual-time-budget=3000", "--dump-dom", &format!("{url}/#token={token}")]);
-    let page = expect_success(browser.output().unwrap());
-    for expected in ["stores 4/4", "<td>server-1 exited</td>", r#"<button id="kill" hidden"#] {
-        assert!(page.contains(expected), "{expected} is not in {page}");
-    }
+    let get = |path: &str| send_request("GET", &format!("{url}{path}"), &token, "");
+    cluster.kill_nodes(|node| node["role"] == "gateway");
+    wait_until(|| get("/readyz") == (503, "no gateway\n".into()));
+    let leader = cluster.list_nodes().into_iter().find(|node| node["leader"] == true).unwrap();
+    let metrics_url = format!("{}/metrics", leader["url"].as_str().unwrap());
+    assert!(send_request("GET", &metrics_url, &token, "").1.contains("worldcut_gateways_up 0"));
+    cluster.run_command("node start gateway-2");
+    wait_until(|| get("/readyz").0 == 200);
+}
+
+#[test]
+fn a_token_that_an_editor_saved_replaces_the_old_one() {
+    let cluster = TestCluster::start("");
+    let (url, old_token) = find_endpoint(&cluster);
+    let get_code = |token| send_request("GET", &format!("{url}/api/status"), token, "").0;
+    let path = cluster.get_directory().join("credentials/admin-token");
+    std::fs::write(&path, "\u{feff}new-token\r\n").unwrap();
+    wait_until(|| get_code("new-token") == 200);
+    assert_eq!(get_code(&old_token), 401);
+    std::fs::write(&path, "\n").unwrap();
+    wait_until(|| get_code("new-token") == 401);
+    assert_eq!(get_code(""), 401);
 }

@@ -1,6 +1,8 @@
 //! Drives the `worldcut` binary as an operator does: real processes, sockets and disks.
 
 mod backup;
+mod configuration;
+mod credentials;
 mod histories;
 mod http;
 mod identity;

@@ -22,6 +22,11 @@ pub trait NodeAllocator: Send + Sync {
         role: Role,
         machine: MachineIndex,
     ) -> io::Result<NodeId>;
+
+    /// Returns whether the certificate of the machine of `store` allows a manager.
+    fn allows_manager_beside(&self, _store: NodeId) -> bool {
+        true
+    }
 }
 
 #[derive(Default)]
@@ -46,7 +51,7 @@ impl Standbys {
             return None;
         }
         self.last_review_time = health.clock;
-        let machine = choose_machine(view, is_in_contact)?;
+        let machine = choose_machine(view, allocator, is_in_contact)?;
         let mut topology = Topology::clone(&placement.topology);
         let added = allocator.add_node(&mut topology, Role::Manager, machine);
         let log_error =
@@ -58,7 +63,11 @@ impl Standbys {
 }
 
 /// Returns a healthy machine without a manager, in a rack with the fewest, if too few managers remain.
-fn choose_machine(view: View, is_in_contact: impl Fn(NodeId) -> bool) -> Option<MachineIndex> {
+fn choose_machine(
+    view: View,
+    allocator: &dyn NodeAllocator,
+    is_in_contact: impl Fn(NodeId) -> bool,
+) -> Option<MachineIndex> {
     let View { placement, health, settings, .. } = view;
     let topology = &placement.topology;
     let get_machine = |node: NodeId| topology.nodes[&node].machine;
@@ -79,6 +88,7 @@ fn choose_machine(view: View, is_in_contact: impl Fn(NodeId) -> bool) -> Option<
     topology
         .list_nodes(Role::Store)
         .filter(|store| health.is_writable(*store) && health.is_responsive(*store))
+        .filter(|store| allocator.allows_manager_beside(*store))
         .map(get_machine)
         .filter(|machine| managers().all(|manager| get_machine(manager) != *machine))
         .min_by_key(|machine| racks.iter().filter(|rack| **rack == get_rack(*machine)).count())

@@ -19,6 +19,9 @@ const STALENESS_DELAY: Duration = Duration::from_millis(500);
 
 const LISTED_SNAPSHOT_COUNT: usize = 64;
 
+/// See [`NodeStatus::is_silent`].
+const MAX_SILENCE: Duration = Duration::from_secs(1);
+
 /// The share of a shard's serials from which their use is among the warnings.
 const ID_WARNING_PERCENT: u64 = 50;
 
@@ -46,11 +49,12 @@ pub fn build_status(
             Role::Manager => replica.is_in_contact(now, node),
             _ => health.is_up(node),
         },
+        is_silent: node.role != Role::Manager && health.get_silence(node) > MAX_SILENCE,
         is_drained: catalog.drained.contains(&node),
-        build: None,
         server: health.servers.get(&node).and_then(|record| record.load.clone()),
         store: health.stores.get(&node).map(|record| record.status.clone()),
         gateway: health.gateways.get(&node).copied(),
+        ..NodeStatus::default()
     };
     let nodes = observed.get_topology().nodes.keys();
     let nodes: BTreeMap<_, _> = nodes.map(|node| (*node, build_node_status(*node))).collect();
@@ -95,6 +99,7 @@ pub fn build_status(
         nodes,
         foreign_peers: Vec::new(),
         handlers: Vec::new(),
+        certificates: BTreeMap::new(),
         split_zones: observed.get_view(catalog).map(splitter::list_split_zones).unwrap_or_default(),
         warnings,
     }

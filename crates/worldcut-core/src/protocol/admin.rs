@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::control::{GatewayStatus, ServerLoad, StoreStatus};
 use super::telemetry::HandlerUsage;
 use super::trace::TraceSummary;
+use super::trust::CertificateInfo;
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
 use crate::lineage::HistoryId;
 use crate::node::ForeignPeer;
@@ -143,6 +144,8 @@ pub struct ClusterStatus {
     pub split_zones: Vec<ZoneLoad>,
     /// The totals of all servers, which the leader's driver fills in.
     pub handlers: Vec<HandlerUsage>,
+    /// The nodes that last reported each certificate, which the leader's driver fills in.
+    pub certificates: BTreeMap<CertificateInfo, Vec<NodeId>>,
     /// Conditions that need an operator, such as a failing disk or a missing replica.
     pub warnings: Vec<String>,
 }
@@ -150,13 +153,23 @@ pub struct ClusterStatus {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub is_up: bool,
+    /// The leader has not heard from it for a second, which may be less than the failure timeout.
+    pub is_silent: bool,
     /// An operator has drained this server, so it is given no shards.
     pub is_drained: bool,
-    /// A hash of its executable, which the leader's driver fills in.
+    /// A hash of its executable, which the leader's driver fills in, like the next field.
     pub build: Option<u64>,
+    /// When the certificate of the node's public port expires.
+    pub public_expiry_unix_time_s: Option<u64>,
     pub server: Option<ServerLoad>,
     pub store: Option<StoreStatus>,
     pub gateway: Option<GatewayStatus>,
+}
+
+impl NodeStatus {
+    pub fn is_responsive(&self) -> bool {
+        self.is_up && !self.is_silent
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ pub mod storage;
 pub mod telemetry;
 pub mod trace;
 pub mod traffic;
+pub mod trust;
 
 use std::sync::Arc;
 
@@ -77,6 +78,9 @@ pub enum Message {
     Probe(Box<probe::Probe>),
     /// Any node's driver to a manager's driver.
     Telemetry(Box<telemetry::Telemetry>),
+    /// Tool or manager to any node's driver. With a `request_id`, a repeat that finds `trust` applied
+    /// and saved is answered by `AdminReply::Done`.
+    Trust { request_id: Option<u64>, trust: Box<trust::Trust> },
 }
 
 /// A class of messages with its own connections, so that one class never queues behind another.

@@ -1,16 +1,22 @@
-//! What nodes' drivers tell the leader's driver for operators. No decision depends on it.
+//! What nodes' drivers tell the leader's driver, outside the state machines.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::trust::CertificateInfo;
 use crate::ids::Incarnation;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Telemetry {
     pub incarnation: Incarnation,
     /// A hash of the executable.
     pub build: u64,
+    pub certificate: CertificateInfo,
+    /// When the certificate of the node's public port expires.
+    pub public_expiry_unix_time_s: Option<u64>,
+    /// A manager whose own [`super::trust::Trust`] has another hash replies with it.
+    pub trust_hash: u64,
     /// Every handler of a server's game, in the order of their tags.
     pub handlers: Vec<HandlerUsage>,
 }

@@ -13,6 +13,7 @@ use worldcut_core::protocol::admin::{
     AdminReply, AdminRequest, ClusterState, ClusterStatus, RecoveryChoice, SnapshotInfo,
 };
 use worldcut_core::protocol::control::StoreStatus;
+use worldcut_core::protocol::trust::Trust;
 use worldcut_core::quarantine::HandlerReport;
 use worldcut_core::topology::Topology;
 
@@ -193,6 +194,29 @@ impl AdminClient {
             }
         }
         nodes
+    }
+
+    /// Sends `trust` to `nodes`, and returns those that are not running or have not saved it in the
+    /// timeout.
+    pub(crate) async fn publish_trust(&self, mut nodes: Vec<NodeId>, trust: &Trust) -> Vec<NodeId> {
+        let (mut mailbox, mut stopped) = (self.connection.open_mailbox(), Vec::new());
+        let message = Message::Trust { request_id: Some(mailbox.id), trust: trust.clone().into() };
+        let start = Instant::now();
+        while !nodes.is_empty() && start.elapsed() < self.timeout {
+            nodes.iter().for_each(|node| self.connection.send(*node, message.clone()));
+            let round_end =
+                Instant::now() + start.elapsed().clamp(REPEAT_PERIOD, MAX_REPEAT_PERIOD);
+            while let Ok(incoming) = timeout_at(round_end, mailbox.receive()).await {
+                match incoming {
+                    Incoming::Admin(from, AdminReply::Done) => nodes.retain(|node| *node != from),
+                    Incoming::Refusal(from) => {
+                        stopped.extend(nodes.extract_if(.., |it| *it == from))
+                    }
+                    _ => {}
+                }
+            }
+        }
+        [nodes, stopped].concat()
     }
 
     async fn wait_for_snapshot(&self, request: AdminRequest) -> Result<SnapshotInfo> {

@@ -10,9 +10,8 @@ use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde::{Deserialize, Serialize};
-use subtle::ConstantTimeEq;
 use tokio::sync::Mutex;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
@@ -25,16 +24,22 @@ use super::client::Rejection;
 use super::overview::Overview;
 use super::{AdminClient, SnapshotReport, metrics};
 use crate::cluster::{Cluster, Status};
+use crate::runtime::Credentials;
 
 /// Health checks and scrapes must answer while there is no leader.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_LIFETIME: Duration = Duration::from_millis(250);
 
 /// The path, media type and contents of the dashboard's files. They hold no data of the cluster.
-const DASHBOARD_FILES: [(&str, &str, &str); 3] = [
+const DASHBOARD_FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("dashboard/index.html")),
     ("/dashboard.css", "text/css", include_str!("dashboard/dashboard.css")),
     ("/dashboard.js", "text/javascript", include_str!("dashboard/dashboard.js")),
+    ("/figures.js", "text/javascript", include_str!("dashboard/figures.js")),
+    ("/format.js", "text/javascript", include_str!("dashboard/format.js")),
+    ("/health.js", "text/javascript", include_str!("dashboard/health.js")),
+    ("/map.js", "text/javascript", include_str!("dashboard/map.js")),
+    ("/tables.js", "text/javascript", include_str!("dashboard/tables.js")),
 ];
 
 #[derive(OpenApi)]
@@ -48,11 +53,15 @@ struct Service {
     cluster: Cluster,
     admin: AdminClient,
     manager: NodeId,
-    token: String,
     cached_status: Mutex<Option<(Instant, Result<ClusterStatus, String>)>>,
 }
 
 impl Service {
+    /// A manager's own certificate does not authorize changes, so they carry the caller's token.
+    fn connect_as(&self, Extension(credentials): &Caller) -> AdminClient {
+        AdminClient::new(self.admin.connection.get_topology(), credentials)
+    }
+
     /// Shares one answer among many callers, so that probes cannot keep the leader busy.
     async fn get_recent_status(&self) -> anyhow::Result<ClusterStatus> {
         let mut cached = self.cached_status.lock().await;
@@ -68,6 +77,7 @@ impl Service {
 }
 
 type ServiceState = State<Arc<Service>>;
+type Caller = Extension<Credentials>;
 type ApiResult<T> = Result<T, ApiError>;
 
 #[derive(Serialize, ToSchema)]
@@ -99,18 +109,8 @@ impl IntoResponse for ApiError {
     }
 }
 
-pub(crate) fn build_router(
-    cluster: Cluster,
-    admin: AdminClient,
-    manager: NodeId,
-) -> anyhow::Result<Router> {
-    let service = Arc::new(Service {
-        token: cluster.read_admin_token()?,
-        cluster,
-        admin,
-        manager,
-        cached_status: Mutex::default(),
-    });
+pub(crate) fn build_router(cluster: Cluster, admin: AdminClient, manager: NodeId) -> Router {
+    let service = Arc::new(Service { cluster, admin, manager, cached_status: Mutex::default() });
     let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(get_status))
         .routes(routes!(get_overview))
@@ -134,13 +134,15 @@ pub(crate) fn build_router(
             [(header::CONTENT_TYPE, media_type), (header::CONTENT_SECURITY_POLICY, policy)];
         router = router.route(path, get((headers, contents)));
     }
-    Ok(router.with_state(service))
+    router.with_state(service)
 }
 
-async fn require_token(State(service): ServiceState, request: Request, next: Next) -> Response {
+async fn require_token(State(service): ServiceState, mut request: Request, next: Next) -> Response {
     let authorization = request.headers().get(header::AUTHORIZATION);
-    let token = authorization.and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    if token.is_some_and(|token| token.ct_eq(service.token.as_bytes()).into()) {
+    let token = authorization
+        .and_then(|value| str::from_utf8(value.as_bytes()).ok()?.strip_prefix("Bearer "));
+    if let Some(credentials) = token.and_then(|token| service.cluster.verify_admin_token(token)) {
+        request.extensions_mut().insert(credentials);
         return next.run(request).await;
     }
     let error = "expected `Authorization: Bearer` with the contents of credentials/admin-token";
@@ -155,23 +157,29 @@ fn parse_server(name: &str) -> ApiResult<NodeId> {
 }
 
 /// Answers while this manager's process runs.
-#[utoipa::path(get, path = "/healthz", security(()), responses((status = OK)))]
+#[utoipa::path(get, path = "/healthz", security(()),
+    responses((status = OK, description = "Succeeded")))]
 async fn check_liveness() -> &'static str {
     "ok\n"
 }
 
-/// Succeeds while the world takes actions.
+/// Succeeds while the world runs and a gateway answers.
 #[utoipa::path(get, path = "/readyz", security(()),
-    responses((status = OK), (status = SERVICE_UNAVAILABLE)))]
+    responses((status = OK, description = "Succeeded"),
+        (status = SERVICE_UNAVAILABLE, description = "Not ready")))]
 async fn check_readiness(State(service): ServiceState) -> (StatusCode, &'static str) {
     match service.get_recent_status().await {
+        Ok(status) if metrics::count_gateways(&status) == 0 => {
+            (StatusCode::SERVICE_UNAVAILABLE, "no gateway\n")
+        }
         Ok(status) if status.state == ClusterState::Running => (StatusCode::OK, "ok\n"),
         _ => (StatusCode::SERVICE_UNAVAILABLE, "not running\n"),
     }
 }
 
 /// Metrics in the OpenMetrics format. The leader reports those of every node.
-#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
+#[utoipa::path(get, path = "/metrics",
+    responses((status = OK, description = "Succeeded", body = String)))]
 async fn get_metrics(State(service): ServiceState) -> ApiResult<impl IntoResponse> {
     let status = service.get_recent_status().await.ok();
     let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -179,22 +187,30 @@ async fn get_metrics(State(service): ServiceState) -> ApiResult<impl IntoRespons
 }
 
 /// The same as `status --json`.
-#[utoipa::path(get, path = "/api/status", responses((status = OK, body = Status)))]
+#[utoipa::path(get, path = "/api/status",
+    responses((status = OK, description = "Succeeded", body = Status)))]
 async fn get_status(State(service): ServiceState) -> ApiResult<Json<Status>> {
     Ok(Json(service.cluster.get_status(&service.admin).await?))
 }
 
 /// Everything that the dashboard shows.
-#[utoipa::path(get, path = "/api/overview", responses((status = OK, body = Overview)))]
+#[utoipa::path(get, path = "/api/overview",
+    responses((status = OK, description = "Succeeded", body = Overview)))]
 async fn get_overview(State(service): ServiceState) -> ApiResult<Json<Overview>> {
-    let answer = service.get_recent_status().await;
+    let admin = service.admin.with_timeout(PROBE_TIMEOUT);
+    let (answer, snapshots) =
+        match tokio::try_join!(service.get_recent_status(), admin.list_snapshots()) {
+            Ok((status, snapshots)) => (Ok(status), snapshots),
+            Err(error) => (Err(error), Vec::new()),
+        };
     let status = service.cluster.build_status(answer.as_ref())?;
-    Ok(Json(Overview::new(status, answer.ok(), service.cluster.is_demo())))
+    Ok(Json(Overview::new(status, answer.ok(), snapshots, &service.cluster)))
 }
 
 /// The retained snapshots and the newest complete one, oldest first.
 #[utoipa::path(get, path = "/api/snapshots",
-    responses((status = OK, body = [SnapshotReport]), (status = "default", body = ApiError)))]
+    responses((status = OK, description = "Succeeded", body = [SnapshotReport]),
+        (status = "default", description = "Failed", body = ApiError)))]
 async fn list_snapshots(State(service): ServiceState) -> ApiResult<Json<Vec<SnapshotReport>>> {
     Ok(Json(service.admin.list_snapshots().await?.into_iter().map(Into::into).collect()))
 }
@@ -211,49 +227,58 @@ struct NewSnapshot {
 
 /// Waits for a new retained snapshot.
 #[utoipa::path(post, path = "/api/snapshots", request_body = NewSnapshot,
-    responses((status = OK, body = SnapshotReport), (status = "default", body = ApiError)))]
+    responses((status = OK, description = "Succeeded", body = SnapshotReport),
+        (status = "default", description = "Failed", body = ApiError)))]
 async fn create_snapshot(
+    caller: Caller,
     State(service): ServiceState,
     Json(NewSnapshot { full, name }): Json<NewSnapshot>,
 ) -> ApiResult<Json<SnapshotReport>> {
-    Ok(Json(service.admin.create_snapshot(full, true, name).await?.into()))
+    Ok(Json(service.connect_as(&caller).create_snapshot(full, true, name).await?.into()))
 }
 
 /// Stops retaining a snapshot.
 #[utoipa::path(delete, path = "/api/snapshots/{id}", params(("id" = u64, Path)),
-    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+    responses((status = NO_CONTENT, description = "Succeeded"),
+        (status = "default", description = "Failed", body = ApiError)))]
 async fn delete_snapshot(
+    caller: Caller,
     State(service): ServiceState,
     Path(id): Path<u64>,
 ) -> ApiResult<StatusCode> {
-    service.admin.delete_snapshot(id).await?;
+    service.connect_as(&caller).delete_snapshot(id).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Rolls the whole world back, and returns the new snapshot that republishes the old one.
 #[utoipa::path(post, path = "/api/snapshots/{id}/restore", params(("id" = u64, Path)),
-    responses((status = OK, body = SnapshotReport), (status = "default", body = ApiError)))]
+    responses((status = OK, description = "Succeeded", body = SnapshotReport),
+        (status = "default", description = "Failed", body = ApiError)))]
 async fn restore_snapshot(
+    caller: Caller,
     State(service): ServiceState,
     Path(id): Path<u64>,
 ) -> ApiResult<Json<SnapshotReport>> {
-    Ok(Json(service.admin.restore_snapshot(id).await?.into()))
+    Ok(Json(service.connect_as(&caller).restore_snapshot(id).await?.into()))
 }
 
 /// Waits until every shard has moved off a server.
 #[utoipa::path(post, path = "/api/servers/{name}/drain", params(("name" = String, Path)),
-    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+    responses((status = NO_CONTENT, description = "Succeeded"),
+        (status = "default", description = "Failed", body = ApiError)))]
 async fn drain_server(
+    caller: Caller,
     State(service): ServiceState,
     Path(name): Path<String>,
 ) -> ApiResult<StatusCode> {
-    service.admin.drain_server(parse_server(&name)?).await?;
+    service.connect_as(&caller).drain_server(parse_server(&name)?).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Kills a server's process. It is forbidden unless `demo` runs the cluster.
 #[utoipa::path(post, path = "/api/servers/{name}/kill", params(("name" = String, Path)),
-    responses((status = NO_CONTENT), (status = "default", body = ApiError)))]
+    responses((status = NO_CONTENT, description = "Succeeded"),
+        (status = "default", description = "Failed", body = ApiError)))]
 async fn kill_server(
     State(service): ServiceState,
     Path(name): Path<String>,

@@ -9,12 +9,13 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
-use worldcut_core::ids::NodeId;
+use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
 use worldcut_core::protocol::trace::Lateness;
 
 use super::overview::list_replica_health;
 use crate::cluster::{HandlerSummary, format_machine};
+use crate::runtime::expiry::list_expiries;
 
 const TICK_GAP_BOUNDS_MS: [u32; 8] = [52, 55, 60, 75, 100, 200, 500, 1000];
 
@@ -27,6 +28,10 @@ const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
         |status| Some(status.placement.as_ref()?.generation.into())),
     Metric("warnings", Gauge, "The conditions in `status` that need an operator",
         |status| Some(status.warnings.len() as f64)),
+    Metric("gateways_up", Gauge, "The gateways that the leader hears from",
+        |status| Some(count_gateways(status) as f64)),
+    Metric("certificate_expiry_timestamp_seconds", Gauge, "When the first certificate of any node expires",
+        |status| Some(list_expiries(status).map(|(.., time_s)| time_s).min()? as f64)),
     Metric("snapshots_completed", Counter, "Snapshots that have completed",
         |status| Some(status.completed_count as f64)),
     Metric("snapshot_id", Gauge, "The newest complete snapshot",
@@ -108,6 +113,11 @@ const TRACE_METRICS: &[Metric<Lateness>] = &[
     Metric("snapshot_lateness_seconds", Gauge, "The last minute's mean of what the step added to the machine's delay against the median server",
         |lateness| Some(f64::from(lateness.mean_ms) / 1e3)),
 ];
+
+/// Returns how many gateways are up.
+pub(super) fn count_gateways(status: &ClusterStatus) -> usize {
+    status.nodes.iter().filter(|(id, node)| id.role == Role::Gateway && node.is_up).count()
+}
 
 /// Returns the metrics that `manager` exports. `status` is `None` if no leader answers.
 pub(super) fn encode_metrics(

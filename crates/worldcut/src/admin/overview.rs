@@ -6,17 +6,23 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use worldcut_core::ids::{NodeId, ShardId};
 use worldcut_core::placement::Placement;
-use worldcut_core::protocol::admin::ClusterStatus;
+use worldcut_core::protocol::admin::{ClusterStatus, SnapshotInfo};
 use worldcut_core::topology::ZONE_SIZE;
 
 use super::SnapshotReport;
-use crate::cluster::Status;
+use crate::cluster::{Cluster, Status};
 
 /// The lists are empty while no manager can answer.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Overview {
     status: Status,
+    /// Without a leader, every value but the addresses is unknown.
+    has_leader: bool,
     is_demo: bool,
+    /// Nothing has changed since the newest snapshot.
+    is_idle: bool,
+    snapshot_interval_ms: u64,
+    retained_snapshots: Vec<SnapshotReport>,
     completed_snapshot_count: u64,
     /// Oldest first. Each has passed the audit, or it would not have completed.
     recent_snapshots: Vec<SnapshotReport>,
@@ -67,7 +73,13 @@ pub(super) struct ReplicaHealth {
 }
 
 impl Overview {
-    pub fn new(status: Status, view: Option<ClusterStatus>, is_demo: bool) -> Self {
+    pub fn new(
+        status: Status,
+        view: Option<ClusterStatus>,
+        mut listed: Vec<SnapshotInfo>,
+        cluster: &Cluster,
+    ) -> Self {
+        listed.retain(|snapshot| snapshot.is_retained);
         let view = view.as_ref();
         let placed = view.and_then(|view| Some((view, view.placement.as_deref()?)));
         let nodes = view.iter().flat_map(|view| &view.nodes).filter(|(_, node)| node.is_up);
@@ -92,7 +104,11 @@ impl Overview {
         });
         Self {
             status,
-            is_demo,
+            has_leader: view.is_some(),
+            is_demo: cluster.is_demo(),
+            is_idle: view.is_some_and(|view| view.is_idle),
+            snapshot_interval_ms: cluster.get_config().get_settings().snapshot.interval_ms,
+            retained_snapshots: listed.into_iter().map(Into::into).collect(),
             completed_snapshot_count: view.map_or(0, |view| view.completed_count),
             recent_snapshots: snapshots.cloned().map(Into::into).collect(),
             rollbacks: rollbacks.collect(),

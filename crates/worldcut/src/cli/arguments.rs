@@ -7,6 +7,7 @@ use worldcut_core::ids::{Epoch, NodeId, ObjectId};
 use worldcut_core::topology::MachineIndex;
 
 use super::backup::BackupCommand;
+use super::credentials::CredentialsCommand;
 use super::handlers::HandlerCommand;
 use super::nodes::SHUTDOWN_TIMEOUT;
 use super::repair::RepairCommand;
@@ -59,6 +60,9 @@ pub(super) enum Command {
     /// Keep off-site copies of snapshots, and start a cluster from one
     #[command(subcommand)]
     Backup(BackupCommand),
+    /// Issue, revoke and rotate the certificates of machines and operators
+    #[command(subcommand)]
+    Credentials(CredentialsCommand),
     /// Print a client token
     Token(TokenArguments),
     /// Start or stop one node on this machine

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod backup;
+mod credentials;
 mod handlers;
 mod inspect;
 mod nodes;
@@ -90,7 +91,7 @@ impl Cli {
     }
 
     fn run_command(&self, options: &Options, command: Command) -> Result<()> {
-        let open_cluster = || Cluster::open(&options.directory);
+        let open_cluster = || self.open_cluster(options);
         match command {
             Command::Init(arguments) => up::run_init(self, options, arguments),
             Command::Up(arguments) => up::run_up(self, options, arguments),
@@ -117,8 +118,19 @@ impl Cli {
                 let build_game = || self.build_game(cluster.get_config());
                 block_on(nodes::run_admin_command(&cluster, options, command, build_game))
             }
+            Command::Credentials(command) => {
+                block_on(credentials::run_command(&open_cluster()?, options, command))
+            }
             Command::Backup(command) => block_on(backup::run_command(self, options, command)),
         }
+    }
+
+    fn open_cluster(&self, options: &Options) -> Result<Cluster> {
+        let cluster = Cluster::open(&options.directory)?;
+        let config = cluster.get_config();
+        let validation =
+            config.check_misplaced_settings().and((self.validator)(&config.get_parameters()));
+        Ok(cluster.with_valid_config(validation))
     }
 
     fn build_game(&self, config: &Config) -> Result<Game> {

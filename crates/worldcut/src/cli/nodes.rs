@@ -97,6 +97,7 @@ pub(super) async fn run_down(
         let name = format_machine(index);
         return print_result(options, json!({"name": name}), format!("Stopped {name}."));
     }
+    cluster.check_operator("down")?;
     let admin = admin.with_progress(start_progress("taking the final snapshot"));
     let id = cluster.shut_down(&admin, timeout).await?.map(|snapshot| snapshot.id);
     drop(admin);
@@ -191,7 +192,8 @@ async fn run_machine_command(
     let print_start_note = |machine, host: Option<&str>| {
         if let Some(host) = host {
             eprintln!(
-                "note: copy {} without data/, logs/ and run/ to {host}, and run `up --machine {}` there",
+                "note: copy the output of `credentials issue --machine {1}`, or {0} without data/, logs/ \
+                 and run/, to {host}, and run `up --machine {1}` there",
                 cluster.get_directory().display(),
                 format_machine(machine)
             );
@@ -289,6 +291,7 @@ fn format_summary(status: &Status) -> String {
 fn format_node(node: &NodeReport) -> [String; 6] {
     let details = match &node.details {
         _ if !node.up => String::new(),
+        _ if node.responsive == Some(false) => "not answering".into(),
         NodeDetails::Manager { leader: true, .. } => "leader".into(),
         NodeDetails::Manager { voter: true, .. } => "voter".into(),
         NodeDetails::Manager { .. } => "not voting".into(),

@@ -40,7 +40,8 @@ pub(super) fn run_init(cli: &Cli, options: &Options, arguments: InitArguments) -
     let machines = || (0..).map(format_machine).zip(hosts.iter().cloned());
     let directory = cluster.get_directory();
     let text = format!(
-        "{}\n\nCopy {} to each host, and run `up --machine NAME` there.",
+        "{}\n\nCopy {} to each host, and run `up --machine NAME` there. Each copy has an operator's \
+         rights; for production, give each host its own directory from `credentials issue` instead.",
         format_table(["NAME", "HOST"], machines().map(Into::into)),
         directory.display()
     );

@@ -9,9 +9,11 @@ use worldcut_core::topology::WorldMap;
 
 use super::{Cluster, Config, Shape, read_file, write_durably};
 
-const CONFIG_FILE: &str = "worldcut.toml";
+pub(super) const CONFIG_FILE: &str = "worldcut.toml";
 /// `[cluster]` as it was at creation. A directory of an earlier release gets it at its next `up`.
-const SHAPE_FILE: &str = "shape.json";
+pub(super) const SHAPE_FILE: &str = "shape.json";
+/// The last configuration that the engine and the game accepted.
+const VALID_CONFIG_FILE: &str = "run/valid-config.toml";
 
 /// Returns `None` if `directory` has no configuration file.
 pub(crate) fn find_config(directory: &Path) -> Result<Option<Config>> {
@@ -34,7 +36,8 @@ pub(super) fn create_config(directory: &Path, config: &Config) -> Result<()> {
 /// Ignores an edit of `[cluster]`, so that it neither keeps a crashed node from restarting nor
 /// reaches the game or a backup. [`Cluster::check_shape`] refuses it.
 pub(super) fn load_config(directory: &Path, map: WorldMap) -> Result<Config> {
-    let config = Config::load(directory.join(CONFIG_FILE))?;
+    let config = Config::load(directory.join(CONFIG_FILE))
+        .or_else(|error| load_valid_config(directory, &error).ok_or(error))?;
     let path = directory.join(SHAPE_FILE);
     let shape = match config.get_shape() {
         _ if path.try_exists()? => serde_json::from_str(&read_file(&path)?)
@@ -48,6 +51,14 @@ pub(super) fn load_config(directory: &Path, map: WorldMap) -> Result<Config> {
             config.with_shape(shape)
         }
     }
+}
+
+/// Returns the configuration to use instead of one with `error`, so that a typo disables neither
+/// commands nor the restart of a crashed node. `up` still refuses it.
+fn load_valid_config(directory: &Path, error: &anyhow::Error) -> Option<Config> {
+    let config = Config::load(directory.join(VALID_CONFIG_FILE)).ok()?;
+    eprintln!("warning: using the last valid version of {CONFIG_FILE}: {error:#}");
+    Some(config)
 }
 
 /// Keeps the comments and formatting of the keys that do not change.
@@ -103,6 +114,22 @@ fn compare_shapes(actual: Shape, expected: Shape) -> Result<()> {
 }
 
 impl Cluster {
+    /// Records the configuration if it has passed `validation`, and else uses the last that has.
+    pub(crate) fn with_valid_config(mut self, validation: Result<()>) -> Self {
+        let (path, text) = (self.directory.join(VALID_CONFIG_FILE), self.config.to_toml());
+        match validation {
+            Ok(()) if read_file(&path).is_ok_and(|recorded| recorded == text) => {}
+            // A full disk must not keep nodes from starting.
+            Ok(()) => _ = write_durably(&path, &text),
+            Err(error) => {
+                if let Some(config) = load_valid_config(&self.directory, &error) {
+                    self.config = config.into();
+                }
+            }
+        }
+        self
+    }
+
     /// Fails if `[cluster]` was edited.
     pub(crate) fn check_shape(&self) -> Result<()> {
         let shape = self.config.get_shape();

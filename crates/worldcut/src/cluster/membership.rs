@@ -14,6 +14,7 @@ use worldcut_core::manager::NodeAllocator;
 use worldcut_core::names::join_names;
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::session::Principal;
+use worldcut_core::protocol::trust::CertificateRole;
 use worldcut_core::topology::{Machine, MachineIndex, NodeAddress, Topology};
 
 use super::ports::PortAllocator;
@@ -46,6 +47,10 @@ impl NodeAllocator for Cluster {
         machine: MachineIndex,
     ) -> io::Result<NodeId> {
         Ok(self.allocate_nodes(topology, machine, &[role]).map_err(io::Error::other)?[0])
+    }
+
+    fn allows_manager_beside(&self, store: NodeId) -> bool {
+        self.credentials.get_reported_role(store) >= Some(CertificateRole::Manager)
     }
 }
 
@@ -154,8 +159,8 @@ impl Cluster {
         }
     }
 
-    /// Moves every shard, replica and vote off `machine`, and then stops its nodes. Their data
-    /// directories stay.
+    /// Moves every shard, replica and vote off `machine`, stops its nodes, and revokes its
+    /// certificates. The data directories stay.
     pub async fn remove_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
         let old = self.refresh_topology(admin).await?.topology.clone();
         let mut nodes = self.list_nodes(Some(machine))?;
@@ -169,6 +174,7 @@ impl Cluster {
                 "{machine} has the last {role_name}"
             );
         }
+        self.warn_of_operator_certificate(admin, machine).await?;
         // This client keeps the old addresses, which it needs to stop the removed nodes.
         let old_admin = self.connect_admin().await?.with_timeout(QUORUM_PROBE_TIMEOUT);
         let topology = Arc::new(topology);
@@ -178,7 +184,7 @@ impl Cluster {
         if !nodes.is_empty() {
             tracing::warn!("removed, but not reachable and so not stopped: {}", join_names(nodes));
         }
-        Ok(())
+        self.revoke_certificates(&format_machine(machine)).await
     }
 
     /// Migrates `object` to a shard of `server`, and returns a snapshot in which that is durable.

@@ -12,6 +12,7 @@
 //! | `logs/NODE.log` | Standard output and standard error. |
 //! | `run/` | Lock files, and markers of the nodes that an operator has stopped. |
 
+mod certificates;
 mod config;
 pub(crate) mod config_file;
 mod config_keys;
@@ -36,7 +37,7 @@ mod topology_sync;
 mod trace;
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -61,8 +62,9 @@ use self::ports::PortAllocator;
 use self::topology_file::StoredTopology;
 use self::topology_sync::{load_topology, write_topology};
 use crate::admin::AdminClient;
+use crate::runtime::credentials::files::{ADMIN_TOKEN_FILE, AUTHORITY_FILE, read_optional_file};
 use crate::runtime::tls::load_client_config;
-use crate::runtime::{AUTHORITY_FILE, Credentials};
+use crate::runtime::{Credentials, write_durably};
 use crate::token::TokenKey;
 
 const TOPOLOGY_FILE: &str = "topology.json";
@@ -72,7 +74,6 @@ const CREATION_MARKER_FILE: &str = "creating";
 const FAULT_HOOKS_MARKER_FILE: &str = "run/fault-hooks";
 const DEMO_MARKER_FILE: &str = "run/demo";
 const CREDENTIALS_DIRECTORY: &str = "credentials";
-const ADMIN_TOKEN_FILE: &str = "admin-token";
 pub(crate) const LOOPBACK_HOST: &str = "127.0.0.1";
 pub(crate) const DEFAULT_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -254,7 +255,14 @@ impl Cluster {
 
     /// Returns the bearer token of the HTTP admin API and the dashboard.
     pub fn read_admin_token(&self) -> Result<String> {
-        read_file(&self.directory.join(CREDENTIALS_DIRECTORY).join(ADMIN_TOKEN_FILE))
+        let path = self.directory.join(CREDENTIALS_DIRECTORY).join(ADMIN_TOKEN_FILE);
+        read_optional_file(&path)?
+            .with_context(|| format!("{} is missing or empty", path.display()))
+    }
+
+    /// Returns the credentials for requests on behalf of the bearer of `token`, if it is valid.
+    pub(crate) fn verify_admin_token(&self, token: &str) -> Option<Credentials> {
+        self.credentials.with_admin_token(token)
     }
 
     /// Returns a public name that no other cluster has.
@@ -361,19 +369,6 @@ fn create_directory(path: &Path) -> Result<PathBuf> {
 
 fn read_file(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// Replaces `path` atomically with a file that only its owner can read.
-fn write_durably(path: &Path, text: &str) -> Result<()> {
-    let write = || {
-        let directory = path.parent().expect("the path names a file in a directory");
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(directory)?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn remove_if_present(path: &Path) -> Result<()> {

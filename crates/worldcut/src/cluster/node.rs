@@ -142,7 +142,7 @@ impl Cluster {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = runtime.block_on(bind_public_listener(config))?;
         let admin = runtime.block_on(self.connect_admin())?;
-        let router = build_router(self.clone(), admin.clone(), config.id)?;
+        let router = build_router(self.clone(), admin.clone(), config.id);
         runtime.spawn(build_server(listener, router, &config.settings.manager)?);
 
         let cluster = self.clone();

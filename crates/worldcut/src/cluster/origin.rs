@@ -15,7 +15,7 @@ use crate::backup::{Location, Manifest};
 /// Managers need it for the life of the cluster.
 pub(super) const ORIGIN_FILE: &str = "origin.json";
 /// Under `credentials/`. Servers need it until the first snapshot is complete.
-const SOURCE_FILE: &str = "origin-source.json";
+pub(super) const SOURCE_FILE: &str = "origin-source.json";
 
 #[derive(Serialize, Deserialize)]
 struct Source {

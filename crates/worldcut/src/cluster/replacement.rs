@@ -65,6 +65,7 @@ impl Cluster {
             false => {
                 nodes.retain(|node| !self.get_topology().nodes.contains_key(node));
                 self.stop_nodes(&nodes)?;
+                self.revoke_certificates(&format_machine(machine)).await?;
             }
         }
         remove_if_present(&self.get_replacement_path(machine))

@@ -57,7 +57,10 @@ pub struct NodeReport {
     pub name: String,
     pub role: &'static str,
     pub machine: String,
+    /// Its process runs on this machine, or the leader hears from it on another.
     pub up: bool,
+    /// The leader has just heard from it, so it is not paused or cut off. Null without a leader.
+    pub responsive: Option<bool>,
     /// Known only on the node's own machine.
     pub pid: Option<u32>,
     /// A hash of the node's executable, while the leader hears from it.
@@ -75,6 +78,8 @@ pub enum NodeDetails {
     Manager {
         leader: bool,
         voter: bool,
+        /// Its dashboard and admin API.
+        url: String,
     },
     Server {
         object_count: u64,
@@ -144,13 +149,11 @@ impl Cluster {
         };
         let list_nodes = |role| {
             let mut listed: Vec<_> = reports().filter(|(node, _)| node.role == role).collect();
-            listed.sort_by_key(|(_, report)| !report.up);
+            listed.sort_by_key(|(_, report)| (!report.up, report.responsive == Some(false)));
             listed.into_iter().map(|(node, _)| *node)
         };
-        let has_tls = self.get_config().get_settings().manager.tls_certificate.is_some();
-        let scheme = if has_tls { "https" } else { "http" };
         let dashboard =
-            list_nodes(Role::Manager).next().map(|node| topology.format_public_url(node, scheme));
+            list_nodes(Role::Manager).next().map(|node| self.format_manager_url(&topology, node));
         let gateways =
             list_nodes(Role::Gateway).map(|node| self.format_gateway_url(&topology, node));
         Ok(Status {
@@ -174,6 +177,11 @@ impl Cluster {
         })
     }
 
+    fn format_manager_url(&self, topology: &Topology, manager: NodeId) -> String {
+        let has_tls = self.get_config().get_settings().manager.tls_certificate.is_some();
+        topology.format_public_url(manager, if has_tls { "https" } else { "http" })
+    }
+
     fn build_node_report(
         &self,
         node: NodeId,
@@ -189,6 +197,7 @@ impl Cluster {
             Role::Manager => NodeDetails::Manager {
                 leader: up && view.is_some_and(|view| view.leader == node),
                 voter: view.is_some_and(|view| view.voters.contains(&node)),
+                url: self.format_manager_url(topology, node),
             },
             Role::Store => {
                 let store = store.unwrap_or_default();
@@ -225,6 +234,7 @@ impl Cluster {
             role: node.role.get_name(),
             machine: format_machine(topology.nodes[&node].machine),
             up,
+            responsive: view.map(|_| up && reported.is_some_and(NodeStatus::is_responsive)),
             pid,
             build: reported
                 .filter(|node| up && node.is_up)

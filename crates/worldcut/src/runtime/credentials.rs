@@ -1,72 +1,230 @@
 //! The certificates with which the nodes and tools of one cluster authenticate each other.
 
-use std::fs::{self, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
-use std::sync::Arc;
+pub(crate) mod authority;
+pub(crate) mod files;
 
-use anyhow::{Context, Result};
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, Weak};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use subtle::ConstantTimeEq;
+use tokio::sync::watch;
+use worldcut_core::ids::NodeId;
+use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole, Trust};
 
+use self::authority::{Authority, DEFAULT_CERTIFICATE_LIFETIME, get_unix_time, parse_certificate};
+use self::files::{AUTHORITY_FILE, CredentialFiles, TokenProof, hash_proof, hash_token};
 use super::identity::WorldIdentity;
+use super::write_durably;
 
-/// The name in the certificate. It proves membership; the handshake names the node.
+/// The DNS name in every certificate. It proves membership; the subject names the holder.
 pub(super) const MEMBER_NAME: &str = "member.worldcut.invalid";
 
-pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
-const CERTIFICATE_FILE: &str = "member.pem";
-const KEY_FILE: &str = "member.key";
+/// The holder and role of the certificate beside the authority's key.
+pub(crate) const FIRST_OPERATOR: (&str, CertificateRole) = ("operator", CertificateRole::Operator);
 
-/// What a process presents in a handshake: the mutual TLS 1.3 certificate that all members of a
-/// cluster share, and the id of its world. Copies of one cluster directory differ only in the id.
+const RELOAD_PERIOD: Duration = Duration::from_secs(1);
+
+/// What a process presents and accepts in a handshake: certificates for mutual TLS 1.3, which follow
+/// the files of its directory, and the id of its world.
 #[derive(Clone)]
 pub struct Credentials {
-    pub(super) client: Arc<ClientConfig>,
-    pub(super) server: Arc<ServerConfig>,
+    shared: Arc<Shared>,
+    reload_thread: Thread,
+    pub(super) token_proof: Option<TokenProof>,
     pub(crate) identity: Arc<WorldIdentity>,
 }
 
-impl Credentials {
-    /// Creates a certificate authority and a member certificate in `directory`. The key of the
-    /// authority is discarded. Fails if `directory` already has credentials.
-    pub fn generate(directory: &Path) -> Result<Self> {
-        let mut parameters = CertificateParams::default();
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        parameters.distinguished_name.push(DnType::CommonName, "worldcut cluster authority");
-        let authority_key = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
-        let authority = CertifiedIssuer::self_signed(parameters, authority_key)?;
-        let key = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
-        let certificate =
-            CertificateParams::new([MEMBER_NAME.to_owned()])?.signed_by(&key, &authority)?;
+struct Shared {
+    directory: PathBuf,
+    current: watch::Sender<Arc<TlsState>>,
+    /// Every entry that this process has read or received.
+    known_trust: Mutex<Trust>,
+    /// The role that each node last reported to this manager.
+    reported_roles: Mutex<BTreeMap<NodeId, CertificateRole>>,
+    reload_lock: Mutex<()>,
+}
 
-        fs::create_dir_all(directory)
+/// One version of the files, ready for handshakes.
+pub(super) struct TlsState {
+    files: CredentialFiles,
+    is_saved: bool,
+    pub certificate: CertificateInfo,
+    pub trust_hash: u64,
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    /// Creates a certificate authority and an operator's certificate in `directory`. Fails if it
+    /// already has credentials.
+    pub fn generate(directory: &Path) -> Result<Self> {
+        let (authority, path) = (Authority::generate()?, directory.join(AUTHORITY_FILE));
+        ensure!(!path.exists(), "cannot create credentials, because {} exists", path.display());
+        std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
-        for (name, pem) in [
-            (AUTHORITY_FILE, authority.pem()),
-            (CERTIFICATE_FILE, certificate.pem()),
-            (KEY_FILE, key.serialize_pem()),
-        ] {
-            let path = directory.join(name);
-            let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
-            file.and_then(|mut file| file.write_all(pem.as_bytes()).and_then(|()| file.sync_all()))
-                .with_context(|| format!("cannot create {}", path.display()))?;
-        }
+        write_durably(&path, &authority.build_certificate()?)?;
+        authority.save(directory)?;
+        let lifetime = DEFAULT_CERTIFICATE_LIFETIME;
+        authority.issue_certificate(directory, FIRST_OPERATOR, lifetime, &Trust::default())?;
         Self::load(directory)
     }
 
-    /// Reads the files that [`Credentials::generate`] wrote.
+    /// Reads `directory` now, and again every second until the last clone is dropped.
     pub fn load(directory: &Path) -> Result<Self> {
+        let state = TlsState::new(CredentialFiles::read(directory)?, true)
+            .with_context(|| format!("invalid certificate or key in {}", directory.display()))?;
+        let shared = Arc::new(Shared {
+            directory: directory.to_owned(),
+            known_trust: Mutex::new(state.files.trust.clone()),
+            current: watch::Sender::new(Arc::new(state)),
+            reported_roles: Mutex::default(),
+            reload_lock: Mutex::default(),
+        });
+        let weak = Arc::downgrade(&shared);
+        let builder = thread::Builder::new().name("credentials".into());
+        let reload_thread = builder.spawn(move || reload_periodically(&weak))?.thread().clone();
+        Ok(Self { shared, reload_thread, token_proof: None, identity: Arc::default() })
+    }
+
+    /// Applies changed files and merged trust before it returns.
+    pub(crate) fn reload(&self) -> Result<()> {
+        self.shared.reload()
+    }
+
+    pub(super) fn get_state(&self) -> Arc<TlsState> {
+        self.shared.current.borrow().clone()
+    }
+
+    pub(crate) fn get_certificate(&self) -> CertificateInfo {
+        self.get_state().certificate.clone()
+    }
+
+    pub(crate) fn get_trust(&self) -> Trust {
+        self.get_state().files.trust.clone()
+    }
+
+    /// Starts to apply and save `trust`, without blocking. Returns whether both are already done.
+    pub(crate) fn merge_trust(&self, trust: &Trust) -> bool {
+        if self.shared.known_trust.lock().unwrap().merge(trust) {
+            self.reload_thread.unpark();
+        }
+        let state = self.get_state();
+        state.is_saved && !state.files.trust.clone().merge(trust)
+    }
+
+    pub(super) fn is_revoked(&self, certificate: &CertificateInfo) -> bool {
+        self.get_state().files.trust.is_revoked(certificate)
+    }
+
+    pub(super) async fn wait_until_revoked(&self, certificate: &CertificateInfo) {
+        let mut receiver = self.shared.current.subscribe();
+        _ = receiver.wait_for(|state| state.files.trust.is_revoked(certificate)).await;
+    }
+
+    /// Returns credentials with which a manager acts for an operator, if `token` is the admin token.
+    pub(crate) fn with_admin_token(&self, token: &str) -> Option<Self> {
+        let proof = hash_token(token);
+        self.is_valid_proof(&proof).then(|| Self { token_proof: Some(proof), ..self.clone() })
+    }
+
+    pub(super) fn is_valid_proof(&self, proof: &TokenProof) -> bool {
+        let (state, actual) = (self.get_state(), hash_proof(proof));
+        let expected = state.files.token_verifier.as_ref();
+        expected.is_some_and(|expected| expected.as_bytes().ct_eq(actual.as_bytes()).into())
+    }
+
+    /// Writes to `directory` the files, none of them secret, with which a holder of `role` checks peers.
+    pub(crate) fn export_trust(&self, directory: &Path, role: CertificateRole) -> Result<()> {
+        let files = &self.get_state().files;
+        if role != CertificateRole::Operator {
+            files.write_token_verifier(directory)?;
+        }
+        files.write_trust(directory)
+    }
+
+    pub(super) fn record_role(&self, node: NodeId, role: CertificateRole) {
+        self.shared.reported_roles.lock().unwrap().insert(node, role);
+    }
+
+    pub(crate) fn get_reported_role(&self, node: NodeId) -> Option<CertificateRole> {
+        self.shared.reported_roles.lock().unwrap().get(&node).copied()
+    }
+}
+
+/// A failure leaves the previous state in use, since the files may be in the middle of a copy.
+fn reload_periodically(shared: &Weak<Shared>) {
+    let mut previous_error = None;
+    while let Some(shared) = shared.upgrade() {
+        let result = shared.renew_certificate().and(shared.reload());
+        drop(shared);
+        let error = result.err().map(|error| format!("{error:#}"));
+        if let Some(error) = error.as_ref().filter(|_| error != previous_error) {
+            tracing::warn!("cannot update the credentials: {error}");
+        }
+        previous_error = error;
+        thread::park_timeout(RELOAD_PERIOD);
+    }
+}
+
+impl Shared {
+    fn reload(&self) -> Result<()> {
+        let _guard = self.reload_lock.lock().unwrap();
+        let mut files = CredentialFiles::read(&self.directory)?;
+        let is_file_outdated = {
+            let mut known_trust = self.known_trust.lock().unwrap();
+            known_trust.merge(&files.trust);
+            files.trust.merge(&known_trust)
+        };
+        // A revocation takes effect on a full disk too.
+        let saved = if is_file_outdated { files.write_trust(&self.directory) } else { Ok(()) };
+        let old = self.current.borrow().clone();
+        if files != old.files || saved.is_ok() != old.is_saved {
+            self.current.send_replace(Arc::new(TlsState::new(files, saved.is_ok())?));
+        }
+        saved
+    }
+
+    /// Renews a certificate past half of its lifetime, if the key that signed it is beside it.
+    fn renew_certificate(&self) -> Result<()> {
+        let state = self.current.borrow().clone();
+        let (old, trust) = (&state.certificate, &state.files.trust);
+        let lifetime = DEFAULT_CERTIFICATE_LIFETIME;
+        if old.expiry_unix_time_s < (get_unix_time() + lifetime / 2).as_secs()
+            && !trust.is_revoked(old)
+            && let Some(authority) = Authority::load(&self.directory)?
+            && authority.get_name() == old.authority
+        {
+            authority.issue_certificate(
+                &self.directory,
+                (&old.holder, old.role),
+                lifetime,
+                trust,
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl TlsState {
+    fn new(files: CredentialFiles, is_saved: bool) -> Result<Self> {
         let mut roots = RootCertStore::empty();
-        roots.add(read_pem(&directory.join(AUTHORITY_FILE))?)?;
+        let authorities = files.trust.authorities.values();
+        roots.add_parsable_certificates(
+            authorities.flat_map(|pem| CertificateDer::from_pem_slice(pem.as_bytes())),
+        );
         let roots = Arc::new(roots);
-        let chain: Vec<CertificateDer> = vec![read_pem(&directory.join(CERTIFICATE_FILE))?];
-        let key: PrivateKeyDer = read_pem(&directory.join(KEY_FILE))?;
+        let chain = vec![CertificateDer::from_pem_slice(files.identity_pem.as_bytes())?];
+        let key = PrivateKeyDer::from_pem_slice(files.identity_pem.as_bytes())?;
+        let certificate = parse_certificate(&chain[0])?;
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![aws_lc_rs::kx_group::X25519],
@@ -84,10 +242,27 @@ impl Credentials {
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(chain, key)?;
         server.send_tls13_tickets = 0;
-        Ok(Self { client: Arc::new(client), server: Arc::new(server), identity: Arc::default() })
+        let (client, server) = (Arc::new(client), Arc::new(server));
+        let trust_hash = files.trust.compute_hash();
+        Ok(Self { files, is_saved, certificate, trust_hash, client, server })
     }
 }
 
-fn read_pem<T: PemObject>(path: &Path) -> Result<T> {
-    T::from_pem_file(path).with_context(|| format!("cannot read credentials {}", path.display()))
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_certificate_beside_its_authority_is_renewed() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let credentials = Credentials::generate(directory.path())?;
+        let authority = Authority::load(directory.path())?.unwrap();
+        let trust = Trust::default();
+        authority.issue_certificate(directory.path(), FIRST_OPERATOR, Duration::ZERO, &trust)?;
+        credentials.reload()?;
+        credentials.shared.renew_certificate()?;
+        credentials.reload()?;
+        assert!(credentials.get_certificate().expiry_unix_time_s > get_unix_time().as_secs());
+        Ok(())
+    }
 }

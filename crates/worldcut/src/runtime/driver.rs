@@ -3,7 +3,6 @@
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -12,9 +11,11 @@ use tokio::time::{Instant, sleep_until};
 use worldcut_core::ids::Role;
 use worldcut_core::node::{Effects, Job, JobClass, Node, NodeConfig};
 use worldcut_core::protocol::Message;
+use worldcut_core::protocol::admin::AdminReply;
+use worldcut_core::protocol::telemetry::Telemetry;
 
 use super::builds::hash_executable;
-use super::identity::WorldIdentity;
+use super::expiry::read_public_expiry;
 use super::telemetry::TelemetryExchange;
 use super::threads::{abort_on_panic, block_on, spawn_background_job, spawn_urgent_job};
 use super::transport::{Delivery, Transport};
@@ -46,7 +47,7 @@ pub struct Driver<N: Node> {
     start: Instant,
     transport: Transport,
     telemetry: TelemetryExchange,
-    identity: Arc<WorldIdentity>,
+    credentials: Credentials,
     effects: Effects<N::Event>,
     event_sender: mpsc::Sender<N::Event>,
     events: mpsc::Receiver<N::Event>,
@@ -67,9 +68,15 @@ impl<N: Node> Driver<N> {
         }
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let (start, effects) = (Instant::now(), Effects::default());
-        let identity = credentials.identity.clone();
-        let telemetry = TelemetryExchange::new(config.id, config.incarnation, hash_executable()?);
-        Ok(Self { node, start, transport, telemetry, identity, effects, event_sender, events })
+        let credentials = credentials.clone();
+        let report = Telemetry {
+            incarnation: config.incarnation,
+            build: hash_executable()?,
+            public_expiry_unix_time_s: read_public_expiry(config),
+            ..Telemetry::default()
+        };
+        let telemetry = TelemetryExchange::new(config.id, report);
+        Ok(Self { node, start, transport, telemetry, credentials, effects, event_sender, events })
     }
 
     /// Returns the instant from which the node's times count.
@@ -132,7 +139,19 @@ impl<N: Node> Driver<N> {
                 flow = ControlFlow::Break(());
             }
             Delivery::Message { from, message: Message::Telemetry(report) } => {
+                if report.trust_hash != self.credentials.get_state().trust_hash {
+                    let trust = Box::new(self.credentials.get_trust());
+                    self.effects.send(from, Message::Trust { request_id: None, trust });
+                }
+                self.credentials.record_role(from, report.certificate.role);
                 self.telemetry.record_report(from, *report);
+            }
+            Delivery::Message { from, message: Message::Trust { request_id, trust } } => {
+                if let (true, Some(request_id)) = (self.credentials.merge_trust(&trust), request_id)
+                {
+                    self.effects
+                        .send(from, Message::AdminReply { request_id, reply: AdminReply::Done });
+                }
             }
             Delivery::Message { from, message } => {
                 self.node.handle_message(time, from, message, &mut self.effects);
@@ -140,7 +159,7 @@ impl<N: Node> Driver<N> {
             Delivery::Refusal(peer) => self.node.handle_refusal(time, peer),
             Delivery::ForeignPeer(peer) => self.node.handle_foreign_peer(time, peer),
         });
-        if let Some(world) = self.identity.get_world() {
+        if let Some(world) = self.credentials.identity.get_world() {
             self.node.set_world(world);
         }
         self.node.set_transport_delay(self.transport.get_queue_delay());
@@ -173,11 +192,12 @@ impl<N: Node> Driver<N> {
                 spawn_job(move || _ = sender.blocking_send(work()));
             }
         }
-        self.identity.adopt_world(self.effects.world.take());
+        self.credentials.identity.adopt_world(self.effects.world.take());
         if let Some(topology) = self.effects.topology.take() {
             self.transport.set_topology(topology);
         }
         let (now, mut reports) = (Instant::now(), Vec::new());
+        self.telemetry.record_credentials(&self.credentials);
         for (to, message) in &mut self.effects.sends {
             let report = self.telemetry.take_report(now, *to, || self.node.list_handler_usage());
             reports.extend(report.map(|report| (*to, report)));

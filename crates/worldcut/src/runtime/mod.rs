@@ -1,9 +1,11 @@
 //! Drives the state machines of `worldcut-core` with real time, sockets, threads and disks.
 
+mod atomic_file;
 mod builds;
-mod credentials;
+pub(crate) mod credentials;
 mod disk;
 mod driver;
+pub(crate) mod expiry;
 mod fatal_report;
 mod faults;
 mod identity;
@@ -20,8 +22,8 @@ mod transport;
 pub(crate) mod tuning;
 mod watchdog;
 
+pub(crate) use atomic_file::write_durably;
 pub(crate) use builds::{format_build, hash_executable, hash_file};
-pub(crate) use credentials::AUTHORITY_FILE;
 pub use credentials::Credentials;
 pub use disk::FileDisk;
 #[cfg(not(target_os = "linux"))]

@@ -1,13 +1,15 @@
-//! Carries each node's build and handler counters to the leader's status.
+//! Carries each node's build, certificate and handler counters to the leader's status.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use worldcut_core::ids::{Incarnation, NodeId, Role};
+use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::AdminReply;
 use worldcut_core::protocol::telemetry::{HandlerCounters, HandlerUsage, Telemetry};
+
+use super::Credentials;
 
 /// A report may be lost, and a manager that restarts forgets it, so each one is complete.
 const REPORT_PERIOD: Duration = Duration::from_secs(2);
@@ -23,9 +25,17 @@ pub(super) struct TelemetryExchange {
 }
 
 impl TelemetryExchange {
-    pub fn new(id: NodeId, incarnation: Incarnation, build: u64) -> Self {
-        let reports = [(id, Telemetry { incarnation, build, handlers: Vec::new() })].into();
+    pub fn new(id: NodeId, own_report: Telemetry) -> Self {
+        let reports = [(id, own_report)].into();
         Self { id, reports, totals: BTreeMap::new(), next_report_times: BTreeMap::new() }
+    }
+
+    pub fn record_credentials(&mut self, credentials: &Credentials) {
+        let (state, report) = (credentials.get_state(), self.reports.entry(self.id).or_default());
+        report.trust_hash = state.trust_hash;
+        if report.certificate != state.certificate {
+            report.certificate = state.certificate.clone();
+        }
     }
 
     /// Returns the report, if one is due, to send ahead of another message for `to`.
@@ -41,7 +51,7 @@ impl TelemetryExchange {
             self.next_report_times.insert(to, now + REPORT_PERIOD);
             Message::Telemetry(Box::new(Telemetry {
                 handlers: list_usage(),
-                ..self.reports[&self.id]
+                ..self.reports[&self.id].clone()
             }))
         })
     }
@@ -70,8 +80,16 @@ impl TelemetryExchange {
         if let Message::AdminReply { reply: AdminReply::Status(status), .. } = message {
             status.handlers = self.totals.values().cloned().collect();
             for (id, node) in &mut status.nodes {
-                node.build = self.reports.get(id).map(|report| report.build);
+                let Some(report) = self.reports.get(id) else { continue };
+                node.build = Some(report.build);
+                node.public_expiry_unix_time_s = report.public_expiry_unix_time_s;
+                match status.certificates.get_mut(&report.certificate) {
+                    Some(nodes) => nodes.push(*id),
+                    None => _ = status.certificates.insert(report.certificate.clone(), vec![*id]),
+                }
             }
+            let warnings = super::expiry::list_expiry_warnings(status);
+            status.warnings.extend(warnings);
         }
     }
 }
@@ -82,12 +100,13 @@ mod tests {
 
     #[test]
     fn totals_count_each_run_once_across_reordered_reports_and_restarts() {
-        let mut exchange = TelemetryExchange::new(NodeId::new(Role::Manager, 0), 1, 1);
+        let mut exchange =
+            TelemetryExchange::new(NodeId::new(Role::Manager, 0), Telemetry::default());
         let reports = [(0, 1, 5), (1, 1, 10), (0, 1, 3), (0, 1, 6), (0, 2, 1)];
         let totals = reports.map(|(index, incarnation, run_count)| {
             let counters = HandlerCounters { run_count, ..HandlerCounters::default() };
             let handlers = vec![HandlerUsage { tag: 7, name: "Pay".into(), counters }];
-            let report = Telemetry { incarnation, build: 1, handlers };
+            let report = Telemetry { incarnation, handlers, ..Telemetry::default() };
             exchange.record_report(NodeId::new(Role::Server, index), report);
             exchange.totals[&7].counters.run_count
         });

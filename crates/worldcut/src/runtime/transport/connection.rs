@@ -16,10 +16,15 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use worldcut_core::codec;
 use worldcut_core::ids::NodeId;
 use worldcut_core::lineage::WorldId;
+use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole};
 use worldcut_core::protocol::{Lane, PROTOCOL_VERSION};
+use worldcut_core::topology::Topology;
 
+use super::access::may_act_as;
 use super::link::{Endpoint, LinkId};
 use super::local::{LocalStream, end_encryption, is_same_user};
+use crate::runtime::credentials::authority::parse_certificate;
+use crate::runtime::credentials::files::TokenProof;
 use crate::runtime::credentials::{Credentials, MEMBER_NAME};
 
 /// Generous, since a manager may have a thousand handshakes queued.
@@ -42,19 +47,43 @@ impl<S: Debug + AsyncRead + AsyncWrite + Send + Unpin> Socket for S {}
 pub type ActiveStream = Box<dyn Socket>;
 
 /// A connection whose handshake has finished.
-pub enum Stream {
+pub struct Stream {
+    socket: IdleSocket,
+    pub peer: Peer,
+}
+
+/// What the other end of a connection has proved.
+#[derive(Clone)]
+pub struct Peer {
+    pub certificate: CertificateInfo,
+    /// It has an operator's certificate, or a manager's and the admin token.
+    pub is_operator: bool,
+}
+
+enum IdleSocket {
     /// rustls reads 4 KiB at a time, so the socket has a buffer of its own.
     Tls(Box<TlsStream<BufReader<TcpStream>>>),
     Local(std::os::unix::net::UnixStream),
 }
 
 impl Stream {
+    /// Fails unless the peer's certificate allows it to be `endpoint`.
+    pub fn check_claim(self, endpoint: Endpoint, topology: &Topology) -> io::Result<Self> {
+        match may_act_as(&self.peer.certificate, endpoint, topology) {
+            true => Ok(self),
+            false => Err(create_rejection(format!(
+                "the certificate of {} is not valid for {endpoint}",
+                self.peer.certificate.holder
+            ))),
+        }
+    }
+
     /// Registers the stream with the current runtime instead of the one that performed its
     /// handshake.
     pub fn activate(self, buffer_bytes: usize) -> io::Result<ActiveStream> {
-        match self {
-            Self::Local(socket) => Ok(Box::new(LocalStream::new(socket)?)),
-            Self::Tls(mut stream) => {
+        match self.socket {
+            IdleSocket::Local(socket) => Ok(Box::new(LocalStream::new(socket)?)),
+            IdleSocket::Tls(mut stream) => {
                 let socket = stream.get_mut().0;
                 let descriptor = socket.get_ref().as_fd().try_clone_to_owned()?;
                 *socket =
@@ -65,13 +94,14 @@ impl Stream {
     }
 }
 
-/// The dialer's greeting. The listener's is its `NodeId` and its world.
+/// The dialer's greeting. The listener's is its `NodeId` and its world, or why it refuses.
 #[derive(Serialize, Deserialize)]
 pub struct Hello {
     pub from: Endpoint,
     pub to: Endpoint,
     pub lane: Lane,
     world: Option<WorldId>,
+    token_proof: Option<TokenProof>,
 }
 
 pub async fn bind_listener(host: &str, port: u16) -> io::Result<TcpListener> {
@@ -92,16 +122,38 @@ async fn send_hello<S: Socket>(
     credentials: &Credentials,
     from: Endpoint,
     link: LinkId,
-) -> io::Result<TlsStream<S>> {
+) -> io::Result<(Peer, TlsStream<S>)> {
     let name = MEMBER_NAME.try_into().expect("MEMBER_NAME is a DNS name");
-    let stream = TlsConnector::from(credentials.client.clone()).connect(name, socket).await;
+    let stream =
+        TlsConnector::from(credentials.get_state().client.clone()).connect(name, socket).await;
     let mut stream = TlsStream::from(stream.map_err(explain_tls_error)?);
     let world = credentials.identity.get_world();
-    write_greeting(&mut stream, &Hello { from, to: link.peer, lane: link.lane, world }).await?;
-    let (peer, peer_world) = read_greeting(&mut stream).await?;
+    let certificate = check_certificate(&stream, credentials).map_err(create_rejection)?;
+    let token_proof =
+        credentials.token_proof.filter(|_| certificate.role >= CertificateRole::Manager);
+    let hello = Hello { from, to: link.peer, lane: link.lane, world, token_proof };
+    write_greeting(&mut stream, &hello).await?;
+    let greeting: Result<_, String> = read_greeting(&mut stream).await?;
+    let (peer, peer_world) = greeting.map_err(create_rejection)?;
     check_node(link.peer.get_node(), peer)?;
     credentials.identity.check_greeting(peer, peer_world).map_err(io::Error::other)?;
-    Ok(stream)
+    Ok((Peer { is_operator: certificate.role == CertificateRole::Operator, certificate }, stream))
+}
+
+/// Returns the certificate that TLS has verified, or why it is refused.
+fn check_certificate<S>(
+    stream: &TlsStream<S>,
+    credentials: &Credentials,
+) -> Result<CertificateInfo, String> {
+    // An intermediate of a retired authority could have the name of a current one.
+    let Some([der]) = stream.get_ref().1.peer_certificates() else {
+        return Err("expected a chain of one certificate".into());
+    };
+    let certificate = parse_certificate(der).map_err(|_| "the certificate is malformed")?;
+    match credentials.is_revoked(&certificate) {
+        true => Err(format!("the certificate of {} is revoked", certificate.holder)),
+        false => Ok(certificate),
+    }
 }
 
 /// Performs the listener's half of the handshake.
@@ -109,15 +161,21 @@ async fn receive_hello<S: Socket>(
     socket: S,
     credentials: &Credentials,
     node: NodeId,
-) -> io::Result<(Hello, TlsStream<S>)> {
-    let stream = TlsAcceptor::from(credentials.server.clone()).accept(socket).await;
+) -> io::Result<(Hello, Peer, TlsStream<S>)> {
+    let stream = TlsAcceptor::from(credentials.get_state().server.clone()).accept(socket).await;
     let mut stream = TlsStream::from(stream.map_err(explain_tls_error)?);
-    write_greeting(&mut stream, &(node, credentials.identity.get_world())).await?;
+    let certificate = check_certificate(&stream, credentials);
+    let greeting = certificate.as_ref().map(|_| (node, credentials.identity.get_world()));
+    write_greeting(&mut stream, &greeting).await?;
     let hello: Hello = read_greeting(&mut stream).await?;
+    let certificate = certificate.map_err(create_rejection)?;
     check_node(hello.to.get_node(), node)?;
     let peer = hello.from.get_node();
     credentials.identity.check_greeting(peer, hello.world).map_err(io::Error::other)?;
-    Ok((hello, stream))
+    let has_token = hello.token_proof.is_some_and(|proof| credentials.is_valid_proof(&proof));
+    let required_role =
+        if has_token { CertificateRole::Manager } else { CertificateRole::Operator };
+    Ok((hello, Peer { is_operator: certificate.role >= required_role, certificate }, stream))
 }
 
 pub async fn connect_link(
@@ -127,7 +185,8 @@ pub async fn connect_link(
     link: LinkId,
 ) -> io::Result<Stream> {
     let handshake = send_hello(configure_socket(socket)?, credentials, from, link);
-    Ok(Stream::Tls(Box::new(timeout(HANDSHAKE_TIMEOUT, handshake).await??)))
+    let (peer, stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    Ok(Stream { socket: IdleSocket::Tls(Box::new(stream)), peer })
 }
 
 pub async fn connect_local_link(
@@ -136,9 +195,11 @@ pub async fn connect_local_link(
     from: Endpoint,
     link: LinkId,
 ) -> io::Result<Stream> {
-    let handshake =
-        async { end_encryption(send_hello(socket, credentials, from, link).await?).await };
-    Ok(Stream::Local(timeout(HANDSHAKE_TIMEOUT, handshake).await??))
+    let handshake = async {
+        let (peer, stream) = send_hello(socket, credentials, from, link).await?;
+        Ok(Stream { socket: IdleSocket::Local(end_encryption(stream).await?), peer })
+    };
+    timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
 
 pub async fn accept_link(
@@ -147,8 +208,8 @@ pub async fn accept_link(
     node: NodeId,
 ) -> io::Result<(Hello, Stream)> {
     let handshake = receive_hello(configure_socket(socket)?, credentials, node);
-    let (hello, stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-    Ok((hello, Stream::Tls(Box::new(stream))))
+    let (hello, peer, stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    Ok((hello, Stream { socket: IdleSocket::Tls(Box::new(stream)), peer }))
 }
 
 pub async fn accept_local_link(
@@ -160,8 +221,8 @@ pub async fn accept_local_link(
         return Err(create_rejection("the peer is a process of another user".into()));
     }
     let handshake = async {
-        let (hello, stream) = receive_hello(socket, credentials, node).await?;
-        Ok((hello, Stream::Local(end_encryption(stream).await?)))
+        let (hello, peer, stream) = receive_hello(socket, credentials, node).await?;
+        Ok((hello, Stream { socket: IdleSocket::Local(end_encryption(stream).await?), peer }))
     };
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }

@@ -13,17 +13,19 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use worldcut_core::codec;
-use worldcut_core::ids::NodeId;
+use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::node::ForeignPeer;
+use worldcut_core::protocol::admin::AdminReply;
+use worldcut_core::protocol::trust::CertificateInfo;
 use worldcut_core::protocol::{Lane, Message};
 pub use worldcut_core::router::Endpoint;
 use worldcut_core::router::split_frames;
 
-use super::connection::{ActiveStream, Stream, connect_link, connect_local_link};
+use super::connection::{ActiveStream, Peer, Stream, connect_link, connect_local_link};
 use super::dialer::SYSTEM_DIALER;
 use super::frame::{FrameReader, Frames, append_frame};
 use super::outbox::{Batch, Outbox};
-use super::{Host, decode_message, local};
+use super::{Host, access, decode_message, local};
 use crate::runtime::threads::{Task, get_io_runtime, run_on_io_thread};
 
 /// The timeouts of consecutive connection attempts. Short ones find a healed network sooner than
@@ -74,7 +76,7 @@ impl LinkId {
 /// What tasks tell the owner of a set of links.
 pub enum Input {
     Frames(Endpoint, Frames),
-    /// The frames of the bulk lane, decoded by the thread that read them.
+    /// The frames of the bulk lane or of a machine's tool, decoded by the thread that read them.
     Messages(NodeId, Vec<Message>),
     /// The peer's host refused a connection.
     Refusal(Endpoint),
@@ -211,30 +213,38 @@ impl Worker {
     }
 
     fn start_reader(&self, stream: Stream) -> io::Result<(Task, WriteHalf<ActiveStream>)> {
+        let peer = stream.peer.clone();
         let stream = stream.activate(self.id.get_buffer_bytes().1)?;
         let (reader, writer) = tokio::io::split(stream);
-        Ok((Task::spawn(&Handle::current(), self.clone().read_stream(reader)), writer))
+        Ok((Task::spawn(&Handle::current(), self.clone().read_stream(reader, peer)), writer))
     }
 
-    async fn read_stream(self, reader: ReadHalf<ActiveStream>) {
+    async fn read_stream(
+        self,
+        reader: ReadHalf<ActiveStream>,
+        Peer { certificate, is_operator }: Peer,
+    ) {
         let LinkId { peer, lane } = self.id;
         let mut reader = FrameReader::new(reader, self.id.get_buffer_bytes().1);
         let identity = &self.host.credentials.identity;
         let mut exclusion = pin!(identity.wait_until_foreign(peer.get_node()));
+        let mut revocation = pin!(self.host.credentials.wait_until_revoked(&certificate));
+        let is_restricted = peer.get_node().role == Role::Tool && !is_operator;
         loop {
             let result = tokio::select! {
                 biased;
                 () = &mut exclusion => return,
+                () = &mut revocation => return,
                 result = reader.read_frames() => result,
             };
             let input = match result {
                 Ok(_) if self.is_partitioned() => continue,
-                Ok(frames) if lane == Lane::Bulk => {
+                Ok(frames) if lane == Lane::Bulk || is_restricted => {
                     let decode = |body| decode_message(peer.get_node(), body);
-                    Input::Messages(
-                        peer.get_node(),
-                        split_frames(&frames).filter_map(decode).collect(),
-                    )
+                    let messages = split_frames(&frames).filter_map(decode);
+                    let is_allowed =
+                        |it: &_| !is_restricted || self.authorize_request(&certificate, it);
+                    Input::Messages(peer.get_node(), messages.filter(is_allowed).collect())
                 }
                 Ok(frames) => Input::Frames(peer, frames),
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
@@ -244,6 +254,21 @@ impl Worker {
             };
             _ = self.inputs.send(input).await;
         }
+    }
+
+    /// Returns whether a tool with a machine's `certificate` may send `message`, and answers a
+    /// request that it may not.
+    fn authorize_request(&self, certificate: &CertificateInfo, message: &Message) -> bool {
+        let is_allowed =
+            access::may_request(certificate, message, self.host.id, &self.host.topology.borrow());
+        if let (false, &Message::AdminRequest { request_id, .. }) = (is_allowed, message) {
+            let reply = AdminReply::Failed(format!(
+                "the request needs an operator's certificate, and this is that of {}",
+                certificate.holder
+            ));
+            self.outbox.push_frame(&Message::AdminReply { request_id, reply });
+        }
+        is_allowed
     }
 
     /// Starts an `attempt` at once `probe_count` times, and after that whenever data is queued.
@@ -305,14 +330,15 @@ impl Worker {
     }
 
     async fn connect(&self, address: (String, u16), limit: Duration) -> io::Result<Stream> {
-        if matches!(self.id.peer, Endpoint::Router(_))
+        let stream = if matches!(self.id.peer, Endpoint::Router(_))
             && let Some(socket) = local::connect_socket(&address).await
         {
-            return connect_local_link(socket, &self.host.credentials, self.endpoint, self.id)
-                .await;
-        }
-        let socket = SYSTEM_DIALER.connect_socket(address, limit).await?;
-        connect_link(socket, &self.host.credentials, self.endpoint, self.id).await
+            connect_local_link(socket, &self.host.credentials, self.endpoint, self.id).await?
+        } else {
+            let socket = SYSTEM_DIALER.connect_socket(address, limit).await?;
+            connect_link(socket, &self.host.credentials, self.endpoint, self.id).await?
+        };
+        stream.check_claim(self.id.peer, &self.host.topology.borrow())
     }
 
     fn is_partitioned(&self) -> bool {

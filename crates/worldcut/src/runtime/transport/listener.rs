@@ -81,7 +81,10 @@ impl Acceptor {
                 (accept_local_link(socket, credentials, *id).await, "this host".into())
             }
         };
-        let (hello, stream) = match result {
+        let result = result.and_then(|(hello, stream)| {
+            Ok((stream.check_claim(hello.from, &self.host.topology.borrow())?, hello))
+        });
+        let (stream, hello) = match result {
             Ok(accepted) => accepted,
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 return tracing::warn!("rejected a connection from {source}: {error}");

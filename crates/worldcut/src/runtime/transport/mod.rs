@@ -3,6 +3,7 @@
 //! Each pair of nodes has one [`link`] for each lane, except that a large cluster sends the world
 //! lane, and most control messages, through [routers](worldcut_core::router).
 
+mod access;
 mod connection;
 mod dialer;
 mod frame;
@@ -233,7 +234,8 @@ impl Transport {
         inputs.extend((0..queued_count).map_while(|_| self.input_receiver.try_recv().ok()));
         let host = self.host.clone();
         let mut deliver = |delivery| match &delivery {
-            Delivery::Message { message, .. } if !host.admit_message(message) => {}
+            Delivery::Message { from, message }
+                if !access::may_send(from.role, message) || !host.admit_message(message) => {}
             _ => deliver(delivery),
         };
         for input in inputs.drain(..) {
@@ -255,7 +257,9 @@ impl Transport {
             Input::Frames(router @ Endpoint::Router(_), frames) => {
                 let Some(port) = &mut self.port else { return };
                 let result = port.handle_packet(now, &frames, |from, message| {
-                    if !self.host.is_partitioned_from(from) {
+                    if access::may_be_routed(&message, &self.host.settings)
+                        && !self.host.is_partitioned_from(from)
+                    {
                         deliver(Delivery::Message { from, message });
                     }
                 });

@@ -60,7 +60,7 @@ fn nodes_that_dial_each_other_at_once_lose_nothing() {
 
 #[test]
 fn a_message_larger_than_its_queue_arrives_intact() {
-    let (_cluster, [a, b]) = start_pair();
+    let [a, b] = TestCluster::new(2, TransportMode::Direct).start_nodes(Role::Manager);
     let expected: Bytes = (0..20_000_000_u32).map(|index| (index % 251) as u8).collect();
     a.send(b.id, Message::Consensus(expected.clone()));
     assert!(matches!(b.receive_message().1, Message::Consensus(bytes) if bytes == expected));
@@ -174,10 +174,11 @@ fn a_peer_of_another_cluster_or_name_is_rejected() {
 #[test]
 fn a_listener_requires_a_certificate_of_its_cluster() {
     let (cluster, [node, _]) = start_pair();
-    let mut credentials = cluster.credentials.clone();
-    let foreign_certificate = generate_credentials().client.client_auth_cert_resolver.clone();
-    std::sync::Arc::make_mut(&mut credentials.client).client_auth_cert_resolver =
-        foreign_certificate;
+    // The dialer accepts the listener's certificate, but has one of another authority.
+    let directory = tempfile::tempdir().unwrap();
+    let credentials = Credentials::generate(directory.path()).unwrap();
+    credentials.merge_trust(&cluster.credentials.get_trust());
+    credentials.reload().unwrap();
     assert!(
         block_on(connect_as_tool(cluster.get_address(node.id), &credentials, node.id)).is_err()
     );
@@ -189,7 +190,8 @@ fn a_peer_of_another_version_is_rejected() {
     let id = NodeId::new(Role::Server, 0);
     let error = block_on(async {
         let listener = tokio::net::TcpListener::bind(cluster.get_address(id)).await.unwrap();
-        let acceptor = tokio_rustls::TlsAcceptor::from(cluster.credentials.server.clone());
+        let acceptor =
+            tokio_rustls::TlsAcceptor::from(cluster.credentials.get_state().server.clone());
         tokio::spawn(async move {
             let mut stream = acceptor.accept(listener.accept().await?.0).await?;
             assert_eq!(stream.get_ref().1.server_name(), Some(MEMBER_NAME));

@@ -1,3 +1,4 @@
+mod access;
 mod direct;
 pub mod harness;
 mod routed;

@@ -1,0 +1,180 @@
+/** Uses the dashboard over HTTPS, in Chromium with touch input and in Firefox with a mouse. `scripts/test-browser` runs this file. */
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+// Playwright cannot drive a distribution's Firefox.
+import puppeteer from "puppeteer-core";
+
+const { WORLDCUT_BINARY, CHROMIUM_BINARY, FIREFOX_BINARY, DASHBOARD_SCREENSHOT_PATH } = process.env;
+const TIMEOUT_MS = 60_000;
+const WORKLOAD_PATH = fileURLToPath(new URL("../cli/workload.toml", import.meta.url));
+const LAUNCH_OPTIONS = [
+  // Chromium's sandbox does not start as root.
+  { browser: "chrome", executablePath: CHROMIUM_BINARY, args: ["--disable-gpu", "--disable-quic", ...(process.getuid() ? [] : ["--no-sandbox"])] },
+  { browser: "firefox", executablePath: FIREFOX_BINARY },
+];
+
+let directory, url;
+const [browsers, pages, pageErrors] = [[], [], []];
+
+const runProgram = promisify(execFile);
+async function runWorldcut(...args) {
+  const { stdout } = await runProgram(WORLDCUT_BINARY, ["--json", "--dir", directory, ...args]);
+  return JSON.parse(stdout);
+}
+
+before(async () => {
+  directory = await mkdtemp(join(tmpdir(), "worldcut-dashboard-"));
+  const [certificate, key] = ["public.pem", "public.key"].map((name) => join(directory, name));
+  const request = "req -x509 -newkey rsa:2048 -nodes -days 10 -subj /CN=localhost".split(" ");
+  await runProgram("openssl", [...request, "-out", certificate, "-keyout", key]);
+  const overrides = [`manager.tls_certificate=${certificate}`, `manager.tls_key=${key}`, "cluster.machines=3", "manager.balance=false"];
+  url = (await runWorldcut("up", "--detach", "--workload", WORKLOAD_PATH, ...overrides.flatMap((it) => ["--set", it]))).dashboard;
+  for (const options of LAUNCH_OPTIONS) {
+    const defaultViewport = { width: 1280, height: 1400, hasTouch: options.browser === "chrome" };
+    browsers.push(await puppeteer.launch({ ...options, defaultViewport, acceptInsecureCerts: true }));
+    const page = await browsers.at(-1).newPage();
+    page.setDefaultTimeout(TIMEOUT_MS);
+    page.on("pageerror", (error) => pageErrors.push(error));
+    await page.goto(url);
+    pages.push(page);
+  }
+});
+
+after(async () => {
+  await Promise.all(browsers.map((browser) => browser.close()));
+  await runWorldcut("down");
+  await rm(directory, { recursive: true });
+  assert.deepEqual(pageErrors, []);
+});
+
+const forEachPage = (action) => Promise.all(pages.map(action));
+const readText = (page, selector) => page.evaluate((selector) => document.querySelector(selector)?.innerText ?? "", selector);
+
+/** Waits until the first element of `selector` matches `pattern` in every browser. */
+function waitForText(selector, pattern) {
+  return forEachPage(async (page) => {
+    const deadline = Date.now() + TIMEOUT_MS;
+    for (let text; !pattern.test((text = await readText(page, selector))); ) {
+      assert.ok(Date.now() < deadline, `${selector} does not match ${pattern}: ${text}`);
+      await sleep(50);
+    }
+  });
+}
+
+/** Taps or clicks an element, at the given fractions of its width and height. */
+function pressElement(selector, [xFraction, yFraction] = [0.5, 0.5]) {
+  return forEachPage(async (page) => {
+    const { x, y, width, height } = await (await page.$(selector)).boundingBox();
+    const point = [x + xFraction * width, y + yFraction * height];
+    await (page === pages[0] ? page.touchscreen.tap(...point) : page.mouse.click(...point));
+  });
+}
+
+async function runWhilePaused(isTarget, action) {
+  const pids = (await runWorldcut("status")).nodes.filter(isTarget).map((node) => node.pid);
+  pids.forEach((pid) => process.kill(pid, "SIGSTOP"));
+  await action().finally(() => pids.forEach((pid) => process.kill(pid, "SIGCONT")));
+}
+
+test("a non-Latin token is refused, and a link's token signs an open page in", async () => {
+  await waitForText("#state", /signed out/);
+  await forEachPage((page) => page.type("#login input", "пароль"));
+  await pressElement("#login button");
+  await waitForText("#problems", /token is not valid/);
+  const token = await readFile(join(directory, "credentials/admin-token"), "utf8");
+  await forEachPage((page) => page.evaluate((token) => void (location.hash = `token=${token}`), token));
+  await waitForText("#state", /running/);
+});
+
+test("the page warns of an expiring certificate, and lists a named snapshot", async () => {
+  await waitForText("#problems", /manager.tls_certificate of manager-.* expires at/);
+  await runWorldcut("snapshot", "create", "--name", "<b>before-patch</b>");
+  await waitForText("#retained", /<b>before-patch<\/b>/);
+});
+
+test("a server that is paused now and then heads the machines that snapshots wait for", async () => {
+  const { pid, machine } = (await runWorldcut("status")).nodes.find((node) => node.name === "server-2");
+  let isFinished = false;
+  const pauseRepeatedly = async () => {
+    while (!isFinished) {
+      process.kill(pid, "SIGSTOP");
+      await sleep(400);
+      process.kill(pid, "SIGCONT");
+      await sleep(900);
+    }
+  };
+  const pattern = new RegExp(`^${machine}\\tserver-2\\t.*\\t[3-9]\\d\\d ms\\t`);
+  await Promise.all([pauseRepeatedly(), waitForText("#awaited tbody", pattern).finally(() => (isFinished = true))]);
+});
+
+test("a header sorts its table in both directions", async () => {
+  for (const expected of [/^server-3/, /^server-0/]) {
+    await pressElement("#servers th button");
+    await waitForText("#servers tbody", expected);
+  }
+});
+
+test("each cell of a split zone names its own shard and server", async () => {
+  await runWorldcut("zone", "split", "0");
+  const getFraction = ([min, max]) => (min + max) / 2 / 400;
+  const { cells } = (await runWorldcut("status")).split_zones[0];
+  // A page that lists this snapshot has the split too.
+  await runWorldcut("snapshot", "create", "--name", "after-split");
+  await waitForText("#retained", /after-split/);
+  for (const { x, y, shard, server } of cells) {
+    await pressElement("#map", [x, y].map(getFraction));
+    await waitForText("#map-details", new RegExp(`zone 0, in shard ${shard} on ${server}:`));
+  }
+});
+
+test("paused stores are shown as such, and the state says that nothing is saved", async () => {
+  await runWhilePaused((node) => node.role === "store", async () => {
+    await waitForText("#state", /not saving/);
+    await waitForText("#nodes", /stores 0\/3/);
+  });
+  await waitForText("#state", /running/);
+});
+
+test("without a quorum the values are marked with their age, and other managers are linked", async () => {
+  await runWhilePaused((node) => node.role === "manager" && node.url !== url, async () => {
+    await waitForText("#state", /no leader/);
+    await waitForText(".stale .age", /^\d+ s old$/);
+    await waitForText("#nodes", /servers unknown/);
+    await waitForText("#managers", /manager-2 \(127/);
+  });
+  await waitForText("#state", /running/);
+  await runWhilePaused((node) => node.url === url, () => waitForText("#state", /no answer/));
+  await waitForText("#state", /running/);
+});
+
+test("a double click kills one server, and every rollback is listed with its date", async () => {
+  assert.ok(await pages[0].$("#kill[hidden]"));
+  await writeFile(join(directory, "run/demo"), "");
+  const [page, requests] = [pages[0], []];
+  page.on("request", (request) => request.url().endsWith("/kill") && requests.push(request));
+  await (await page.waitForSelector("#kill", { visible: true })).click({ count: 2 });
+  await waitForText("#rollbacks", /server-\d (exited|restarted)/);
+  assert.match(await readText(page, "#kill-result"), /^Killed server-\d/);
+  assert.equal(requests.length, 1);
+  if (DASHBOARD_SCREENSHOT_PATH) await page.screenshot({ path: DASHBOARD_SCREENSHOT_PATH });
+
+  const { id } = await runWorldcut("snapshot", "create");
+  for (let count = 0; count < 7; count++) await runWorldcut("snapshot", "restore", `${id}`);
+  await waitForText("#rollbacks tbody", /(\d+ \w+ \d{4}, .*\n?){8}/);
+});
+
+test("a world without changes is idle and saved", async () => {
+  await runWorldcut("down");
+  await waitForText("#state", /unreachable/);
+  await runWorldcut("up", "--detach", "--set", "load.simulation_messages_per_s=0", "--set", "load.migrations_per_min=0");
+  await waitForText("#state", /idle, all saved/);
+});

@@ -1,0 +1,79 @@
+//! What a certificate says about its holder, and which certificates a cluster accepts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec;
+
+/// Each role may do everything that the roles before it may.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CertificateRole {
+    /// Runs the servers, store and gateway of one machine.
+    #[default]
+    Machine,
+    /// A machine that may also run a manager.
+    Manager,
+    Operator,
+}
+
+impl CertificateRole {
+    pub const ALL: [Self; 3] = [Self::Machine, Self::Manager, Self::Operator];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Machine => "machine",
+            Self::Manager => "manager",
+            Self::Operator => "operator",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CertificateInfo {
+    /// The name of a machine or of an operator.
+    pub holder: String,
+    pub role: CertificateRole,
+    pub authority: String,
+    /// The Unix time of issue, in microseconds.
+    pub serial: u64,
+    pub expiry_unix_time_s: u64,
+}
+
+/// The authorities and revocations of a cluster. It only grows, so copies merge in any order, and
+/// neither a restore nor `manager recover` can undo a revocation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trust {
+    /// Each authority's certificate in PEM, by name.
+    pub authorities: BTreeMap<String, String>,
+    /// The authorities whose certificates are all revoked.
+    pub retired_authorities: BTreeSet<String>,
+    /// For each holder, the serial up to which its certificates are revoked.
+    pub revoked_serials: BTreeMap<String, u64>,
+}
+
+impl Trust {
+    /// Adds the entries of `other`, and returns whether any was new.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let old = self.clone();
+        for (name, pem) in &other.authorities {
+            self.authorities.entry(name.clone()).or_insert_with(|| pem.clone());
+        }
+        self.retired_authorities.extend(other.retired_authorities.iter().cloned());
+        for (holder, serial) in &other.revoked_serials {
+            let highest = self.revoked_serials.entry(holder.clone()).or_default();
+            *highest = (*highest).max(*serial);
+        }
+        *self != old
+    }
+
+    pub fn is_revoked(&self, certificate: &CertificateInfo) -> bool {
+        self.retired_authorities.contains(&certificate.authority)
+            || self.revoked_serials.get(&certificate.holder) >= Some(&certificate.serial)
+    }
+
+    pub fn compute_hash(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&codec::encode(self))
+    }
+}

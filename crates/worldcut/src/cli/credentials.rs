@@ -1,0 +1,180 @@
+//! `credentials`: certificates for machines and operators.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use serde::Serialize;
+use serde_json::json;
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::names::join_names;
+use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole};
+
+use super::Options;
+use super::arguments::parse_machine;
+use super::output::{format_table, print_result};
+use crate::cluster::{Cluster, format_machine};
+use crate::runtime::credentials::authority::DEFAULT_CERTIFICATE_LIFETIME;
+use crate::runtime::expiry::format_unix_time;
+
+const MAX_LIFETIME: Duration = Duration::from_hours(100 * 366 * 24);
+
+#[derive(Subcommand)]
+pub(super) enum CredentialsCommand {
+    /// Show the certificate that each machine uses
+    List,
+    /// Write a cluster directory with a certificate of its own for each machine, or for an operator
+    Issue(IssueArguments),
+    /// Revoke all certificates of a machine or an operator, at once
+    Revoke {
+        #[arg(value_parser = parse_holder)]
+        name: String,
+    },
+    /// Start a new authority, without downtime; this also upgrades a directory of an earlier release
+    Rotate,
+    /// Finish a rotation: revoke the certificates of all earlier authorities
+    Retire,
+}
+
+#[derive(Args)]
+pub(super) struct IssueArguments {
+    /// Gets one new subdirectory for each certificate
+    #[arg(long = "output", value_name = "DIR")]
+    output_directory: PathBuf,
+    /// [default: all machines]
+    #[arg(long = "machine", value_name = "NAME", value_parser = parse_machine, value_delimiter = ',')]
+    machines: Vec<u32>,
+    /// Let these machines run a manager, even if they have none now
+    #[arg(long, requires = "machines")]
+    manager: bool,
+    /// Issue an operator's certificate instead
+    #[arg(long, value_name = "NAME", value_parser = parse_holder, conflicts_with = "machines")]
+    operator: Option<String>,
+    /// [default: 365 days]
+    #[arg(long)]
+    lifetime: Option<humantime::Duration>,
+}
+
+fn parse_holder(text: &str) -> Result<String> {
+    let is_valid = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
+    ensure!(
+        (1..=64).contains(&text.len()) && text.chars().all(is_valid),
+        "expected 1 to 64 ASCII letters, digits, hyphens or underscores"
+    );
+    let name = text.to_ascii_lowercase();
+    Ok(parse_machine(&name).map_or(name, format_machine))
+}
+
+pub(super) async fn run_command(
+    cluster: &Cluster,
+    options: &Options,
+    command: CredentialsCommand,
+) -> Result<()> {
+    let text = match command {
+        CredentialsCommand::List => return list_certificates(cluster, options).await,
+        CredentialsCommand::Issue(arguments) => {
+            return issue_directories(cluster, options, arguments).await;
+        }
+        CredentialsCommand::Revoke { name } => {
+            cluster.revoke_certificates(&name).await?;
+            let text = format!("Revoked every certificate that was issued to {name}.");
+            return print_result(options, json!({"name": name}), text);
+        }
+        CredentialsCommand::Rotate => rotate_authority(cluster).await?,
+        CredentialsCommand::Retire => {
+            cluster.retire_authorities().await?;
+            "Revoked the certificates of all earlier authorities."
+        }
+    };
+    print_result(options, json!({"authority": cluster.get_certificate().authority}), text)
+}
+
+/// Returns the text to print.
+async fn rotate_authority(cluster: &Cluster) -> Result<&'static str> {
+    let unconfirmed = cluster.rotate_authority().await?;
+    if cluster.list_nodes(None)?.into_iter().all(|node| cluster.is_local(node)) {
+        cluster.retire_authorities().await?;
+        return Ok("Started a new authority, and revoked all earlier certificates.");
+    }
+    if !unconfirmed.is_empty() {
+        eprintln!("note: not reachable, so update their hosts first: {}", join_names(unconfirmed));
+    }
+    Ok(
+        "Started a new authority. Run `credentials issue --output DIR`, replace credentials/ on each \
+        host by DIR/MACHINE/credentials/, and run `credentials retire`.",
+    )
+}
+
+async fn issue_directories(
+    cluster: &Cluster,
+    options: &Options,
+    arguments: IssueArguments,
+) -> Result<()> {
+    let lifetime = arguments.lifetime.map_or(DEFAULT_CERTIFICATE_LIFETIME, Into::into);
+    ensure!(!lifetime.is_zero() && lifetime <= MAX_LIFETIME, "--lifetime must be 1s to 100years");
+    cluster.refresh_directory().await?;
+    let mut rows = Vec::new();
+    for (holder, role) in list_holders(cluster, &arguments)? {
+        let directory = arguments.output_directory.join(&holder);
+        cluster.issue_directory(&directory, (&holder, role), lifetime)?;
+        rows.push([holder, role.get_name().into(), directory.display().to_string()]);
+    }
+    let build_entry = |[name, role, directory]: &[String; 3]| json!({"name": name, "role": role, "directory": directory});
+    let entries = Vec::from_iter(rows.iter().map(build_entry));
+    print_result(options, entries, format_table(["NAME", "ROLE", "DIRECTORY"], rows))
+}
+
+fn list_holders(
+    cluster: &Cluster,
+    arguments: &IssueArguments,
+) -> Result<Vec<(String, CertificateRole)>> {
+    if let Some(name) = &arguments.operator {
+        ensure!(parse_machine(name).is_err(), "--operator {name} is the name of a machine");
+        return Ok(vec![(name.clone(), CertificateRole::Operator)]);
+    }
+    let mut machines = BTreeSet::from_iter(arguments.machines.iter().copied());
+    if machines.is_empty() {
+        machines.extend(cluster.get_topology().machines.keys());
+    }
+    let choose_role = |machine| {
+        let has_manager =
+            cluster.list_nodes(Some(machine))?.iter().any(|it| it.role == Role::Manager);
+        let role = match has_manager || arguments.manager {
+            true => CertificateRole::Manager,
+            false => CertificateRole::Machine,
+        };
+        Ok((format_machine(machine), role))
+    };
+    machines.into_iter().map(choose_role).collect()
+}
+
+#[derive(Serialize)]
+struct MachineCertificate {
+    machine: String,
+    #[serde(flatten)]
+    certificate: CertificateInfo,
+}
+
+async fn list_certificates(cluster: &Cluster, options: &Options) -> Result<()> {
+    cluster.check_started()?;
+    let status = cluster.connect_admin().await?.get_status().await?;
+    let topology = status.placement.map_or(cluster.get_topology(), |it| it.topology.clone());
+    let find_machine = |id: &NodeId| topology.get_machine(*id).filter(|_| status.nodes[id].is_up);
+    let pairs = status.certificates.iter().flat_map(|(certificate, nodes)| {
+        nodes.iter().filter_map(find_machine).map(|machine| (machine, certificate.clone()))
+    });
+    let entries =
+        Vec::from_iter(BTreeSet::from_iter(pairs).into_iter().map(|(machine, certificate)| {
+            MachineCertificate { machine: format_machine(machine), certificate }
+        }));
+    let rows = entries.iter().map(|entry| {
+        let CertificateInfo { holder, role, authority, expiry_unix_time_s, .. } =
+            entry.certificate.clone();
+        let expiry = format_unix_time(expiry_unix_time_s);
+        [entry.machine.clone(), holder, role.get_name().into(), authority, expiry]
+    });
+    let table = format_table(["MACHINE", "HOLDER", "ROLE", "AUTHORITY", "EXPIRES"], rows);
+    print_result(options, &entries, table)
+}

@@ -1,0 +1,61 @@
+//! Warns about certificates that expire soon.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::names::join_names;
+use worldcut_core::node::NodeConfig;
+use worldcut_core::protocol::admin::ClusterStatus;
+
+use super::credentials::authority::{get_unix_time, parse_certificate};
+
+const WARNING_PERIOD: Duration = Duration::from_hours(30 * 24);
+
+/// Returns the Unix time, in seconds, at which the certificate of the node's public port expires.
+pub(super) fn read_public_expiry(config: &NodeConfig) -> Option<u64> {
+    let path = match config.id.role {
+        Role::Gateway => config.settings.gateway.tls_certificate.as_ref()?,
+        Role::Manager => config.settings.manager.tls_certificate.as_ref()?,
+        _ => return None,
+    };
+    Some(parse_certificate(&CertificateDer::from_pem_file(path).ok()?).ok()?.expiry_unix_time_s)
+}
+
+/// Lists each node's certificates: the node, whether it is for the public port, and its expiry.
+pub(crate) fn list_expiries(status: &ClusterStatus) -> impl Iterator<Item = (NodeId, bool, u64)> {
+    let cluster = status.certificates.iter().flat_map(|(certificate, nodes)| {
+        nodes.iter().map(|id| (*id, false, certificate.expiry_unix_time_s))
+    });
+    let nodes = status.nodes.iter();
+    cluster.chain(nodes.filter_map(|(id, node)| Some((*id, true, node.public_expiry_unix_time_s?))))
+}
+
+/// Returns at most two warnings for each kind of certificate: expired ones, and expiring ones.
+pub(super) fn list_expiry_warnings(status: &ClusterStatus) -> Vec<String> {
+    let now_s = get_unix_time().as_secs();
+    let mut groups = BTreeMap::<_, (u64, Vec<NodeId>)>::new();
+    for (id, is_public, expiry) in list_expiries(status) {
+        if expiry < now_s + WARNING_PERIOD.as_secs() {
+            let key = (is_public.then_some(id.role), expiry < now_s);
+            let (earliest, ids) = groups.entry(key).or_insert((expiry, Vec::new()));
+            *earliest = expiry.min(*earliest);
+            ids.push(id);
+        }
+    }
+    let warnings = groups.into_iter().map(|((section, is_expired), (earliest, ids))| {
+        let (name, remedy) = match section.map(Role::get_name) {
+            None => ("the cluster certificate".into(), "run `credentials issue`"),
+            Some(name) => (format!("{name}.tls_certificate"), "replace it and restart them"),
+        };
+        let verb = if is_expired { "expired" } else { "expires" };
+        format!("{name} of {} {verb} at {}; {remedy}", join_names(ids), format_unix_time(earliest))
+    });
+    warnings.collect()
+}
+
+pub(crate) fn format_unix_time(time_s: u64) -> String {
+    humantime::format_rfc3339(SystemTime::UNIX_EPOCH + Duration::from_secs(time_s)).to_string()
+}

@@ -1,0 +1,85 @@
+//! Authorization: which node a certificate may claim to be, and what each sender may send.
+
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::admin::AdminRequest;
+use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole};
+use worldcut_core::protocol::{Lane, Message};
+use worldcut_core::quarantine::HandlerReport;
+use worldcut_core::router::Endpoint;
+use worldcut_core::settings::Settings;
+use worldcut_core::topology::Topology;
+
+use crate::cluster::format_machine;
+
+/// Returns whether the holder of `certificate` may open or accept a connection as `endpoint`.
+///
+/// The claim to be a manager does not depend on `topology`, since a manager must be able to
+/// replace an outdated one.
+pub fn may_act_as(certificate: &CertificateInfo, endpoint: Endpoint, topology: &Topology) -> bool {
+    let node = endpoint.get_node();
+    match (endpoint, node.role) {
+        _ if certificate.role == CertificateRole::Operator => true,
+        (Endpoint::Router(_), role) if role != Role::Gateway => false,
+        (_, Role::Tool) => true,
+        (_, Role::Manager) => certificate.role == CertificateRole::Manager,
+        _ => !topology.nodes.contains_key(&node) || is_own_node(certificate, node, topology),
+    }
+}
+
+fn is_own_node(certificate: &CertificateInfo, node: NodeId, topology: &Topology) -> bool {
+    topology.get_machine(node).is_some_and(|machine| format_machine(machine) == certificate.holder)
+}
+
+/// Returns whether a node with `role` may be the sender of `message`.
+pub fn may_send(role: Role, message: &Message) -> bool {
+    match message {
+        Message::AdminRequest { .. } | Message::Stop => role == Role::Tool,
+        Message::Trust { .. } => matches!(role, Role::Tool | Role::Manager),
+        Message::Directive(_)
+        | Message::Placement(_)
+        | Message::Preload(_)
+        | Message::SplitOrder(_)
+        | Message::BatchTotal(_)
+        | Message::Tickets { .. }
+        | Message::Consensus(_) => role == Role::Manager,
+        _ => true,
+    }
+}
+
+/// Returns whether to accept `message` from a router, which cannot prove who sent it.
+pub fn may_be_routed(message: &Message, settings: &Settings) -> bool {
+    message.get_lane() == Lane::World
+        || matches!(message, Message::Marker(_))
+        || message.is_routed_control() && settings.transport.relay_control != Some(false)
+}
+
+/// Returns whether a tool with a machine's `certificate` may send `message` to `receiver`. It may
+/// do what `up`, `status`, `machine restart` and `manager recover` need on that machine.
+pub fn may_request(
+    certificate: &CertificateInfo,
+    message: &Message,
+    receiver: NodeId,
+    topology: &Topology,
+) -> bool {
+    let request = match message {
+        Message::AdminRequest { request, .. } => request,
+        Message::Stop => return is_own_node(certificate, receiver, topology),
+        _ => return matches!(message, Message::Fetch(_)),
+    };
+    match request {
+        AdminRequest::GetStatus
+        | AdminRequest::GetTopology
+        | AdminRequest::ListSnapshots
+        | AdminRequest::PinSnapshot { .. }
+        | AdminRequest::CreateSnapshot { is_full: false, is_retained: false, name: None } => true,
+        AdminRequest::DrainServer { server }
+        | AdminRequest::UndrainServer { server }
+        | AdminRequest::ReportHandler(HandlerReport { server, .. }) => {
+            is_own_node(certificate, *server, topology)
+        }
+        AdminRequest::FinishRecovery(_) | AdminRequest::RecordBackup { .. } => {
+            certificate.role == CertificateRole::Manager
+        }
+        _ => false,
+    }
+}
