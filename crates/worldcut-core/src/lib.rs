@@ -30,5 +30,6 @@ mod small_bytes;
 pub mod split;
 pub mod store;
 pub mod testing;
+mod timeouts;
 pub mod topology;
 mod world;

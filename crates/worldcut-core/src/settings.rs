@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::timeouts::{DEFAULT_FAILURE_TIMEOUT, WRITE_ACKNOWLEDGEMENT_DELAY};
+
 /// Declares a section of the configuration whose keys all have defaults.
 macro_rules! define_section {
     ($name:ident { $($(#[$attribute:meta])* $key:ident: $type:ty = $default:expr,)* }) => {
@@ -60,7 +62,7 @@ define_section!(SnapshotSettings {
 
 define_section!(FailureSettings {
     /// A node that is silent for this long is lost.
-    timeout_ms: u64 = 2_000,
+    timeout_ms: u64 = DEFAULT_FAILURE_TIMEOUT.as_millis() as u64,
 });
 
 impl FailureSettings {
@@ -77,7 +79,7 @@ impl FailureSettings {
     /// Returns how long after its arrival a store acknowledges a delta that it reports to the
     /// leader. By then a heartbeat has usually said that the snapshot is complete.
     pub fn get_acknowledgement_delay(&self) -> Duration {
-        self.get_heartbeat_period() * 3 / 2
+        WRITE_ACKNOWLEDGEMENT_DELAY.min(self.get_heartbeat_period() * 3 / 2)
     }
 }
 

@@ -12,10 +12,9 @@ use crate::protocol::Message;
 use crate::protocol::control::Directive;
 use crate::protocol::session::Ticket;
 use crate::settings::HEARTBEAT_PERIOD;
+use crate::timeouts::SILENT_HEARTBEAT_COUNT;
 use crate::topology::Topology;
 
-/// After this many heartbeats without a directive, the leader counts as silent.
-const SILENT_HEARTBEAT_COUNT: u32 = 4;
 /// Servers that are this many epochs past the last directive prove that a leader is active.
 const CUT_OFF_EPOCH_COUNT: u64 = 3;
 

@@ -14,12 +14,11 @@ use crate::ids::{Epoch, NodeId, Role};
 use crate::protocol::Lane;
 use crate::protocol::control::ServerStatus;
 use crate::protocol::probe::{Probe, ProbePath};
+use crate::timeouts::{SEAL_TIMEOUTS, SERVER_STALL_TIMEOUTS};
 
 // These are multiples of the failure timeout.
 const FIRST_BAN_TIMEOUTS: u32 = 5;
 const MAX_BAN_TIMEOUTS: u32 = 300;
-const STALL_TIMEOUTS: u32 = 5;
-const SEAL_TIMEOUTS: u32 = 30;
 
 /// What a server has failed to do. A different value means that it has made progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -205,7 +204,7 @@ impl Evictions {
             self.stalls.clear();
         }
         let is_overdue = |_: &NodeId, (_, since): &mut (Stall, Duration)| {
-            health.clock > *since + health.timeout * STALL_TIMEOUTS
+            health.clock > *since + health.timeout * SERVER_STALL_TIMEOUTS
         };
         for (server, (stall, _)) in self.stalls.extract_if(.., is_overdue).collect::<Vec<_>>() {
             let failure = match stall {

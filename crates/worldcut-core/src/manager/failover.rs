@@ -16,9 +16,7 @@ use crate::placement::{Placement, ShardPlacement};
 use crate::protocol::Message;
 use crate::protocol::control::Preload;
 use crate::settings::HEARTBEAT_PERIOD;
-
-/// A server is suspected after the failure timeout divided by this, and three missed heartbeats.
-const SUSPICION_DIVISOR: u32 = 5;
+use crate::timeouts::SUSPICION_DIVISOR;
 
 /// After a false suspicion there is no new one for this many failure timeouts. Overload silences
 /// servers briefly and often, and loading their shards each time would add to it.

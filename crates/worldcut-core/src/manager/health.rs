@@ -10,6 +10,7 @@ use crate::protocol::control::{
     GatewayStatus, ServerLoad, ServerStatus, StoreStatus, UnavailablePins,
 };
 use crate::settings::{FailureSettings, HEARTBEAT_PERIOD};
+use crate::timeouts::MIN_TAKEOVER_TIMEOUT;
 use crate::topology::Topology;
 
 /// The most that the clock advances at once. A longer gap was a pause of the leader itself.
@@ -21,9 +22,6 @@ const REORDERING_WINDOW: Duration = Duration::from_millis(200);
 
 /// A leader that hears from no server or store for this many heartbeats was cut off from them.
 const MAX_CONTACT_GAP_HEARTBEATS: u32 = 2;
-
-/// A new leader gives every node this long to report, so that no pause below a second counts.
-const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(1_400);
 
 /// The timeout is at least this many times the median server's mean heartbeat delay. On a saturated
 /// host the slowest of many servers waits far longer for a core than the median one does.

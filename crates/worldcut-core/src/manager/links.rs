@@ -13,12 +13,10 @@ use crate::ids::{Generation, NodeId};
 use crate::protocol::Lane;
 use crate::protocol::control::ServerStatus;
 use crate::protocol::probe::{Probe, ProbePath};
+use crate::timeouts::LINK_STALL_TIMEOUTS;
 
 /// The reference probes that must return, one after the other, while no other probe does.
 const REFERENCE_COUNT: u32 = 8;
-
-/// A link whose probes return counts as broken if it carries nothing for this many timeouts.
-const STALL_TIMEOUTS: u32 = 15;
 
 /// A server and one of its peers.
 pub type Link = (NodeId, NodeId);
@@ -119,7 +117,8 @@ impl LinkTests {
         let is_broken = |test: &LinkTest| {
             test.reference_count >= REFERENCE_COUNT
                 || health.clock
-                    > test.start_time.max(self.relay_failure_time) + health.timeout * STALL_TIMEOUTS
+                    > test.start_time.max(self.relay_failure_time)
+                        + health.timeout * LINK_STALL_TIMEOUTS
         };
         let broken = self.tests.iter().filter(|(_, test)| test.is_reported && is_broken(test));
         broken.map(|(server, test)| (*server, test.peer)).collect()

@@ -38,10 +38,8 @@ use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::marker::Marker;
 use crate::settings::{HEARTBEAT_PERIOD, TransportSettings};
+use crate::timeouts::MAX_SILENT_PERIOD_COUNT;
 use crate::topology::Topology;
-
-/// A peer is unreachable after this many heartbeat periods of silence.
-const MAX_SILENT_PERIOD_COUNT: u32 = 3;
 
 /// A router that gets a frame with this hop count connects to the receiving node itself.
 const LAST_HOP_COUNT: u8 = 3;

@@ -15,10 +15,8 @@ use crate::node::Time;
 use crate::protocol::control::BatchCounts;
 use crate::protocol::{Lane, Message};
 use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK, Settings};
+use crate::timeouts::MAX_CONTROL_SILENCE;
 use crate::topology::Topology;
-
-/// The longest silence of a routed control path before direct copies start.
-const MAX_CONTROL_SILENCE: Duration = Duration::from_millis(500);
 
 /// Decides which of a node's messages go through routers, and frames them.
 ///

@@ -17,13 +17,8 @@ use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::traffic::{Batch, Flow, Payload, Pressure, Traffic};
+use crate::timeouts::{ACKNOWLEDGEMENT_SCANS, MIN_PEER_TIMEOUT, RETRANSMISSION_SCANS, SCAN_PERIOD};
 
-/// Timers count scans, not time, so that a server that was paused blames no peer.
-const SCAN_PERIOD: Duration = Duration::from_millis(50);
-const ACKNOWLEDGEMENT_SCANS: u64 = 4;
-const RETRANSMISSION_SCANS: u64 = 7;
-/// A single lost retransmission must not make a peer unreachable.
-const MIN_PEER_TIMEOUT: Duration = SCAN_PERIOD.saturating_mul(3 * RETRANSMISSION_SCANS as u32);
 /// A congested server says so on every scan, and its peers forget it after this many.
 const CONGESTION_SCANS: u64 = 3;
 /// A congested peer is more likely behind than missing a batch, and each copy slows it further.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use crate::ids::{Epoch, NodeId};
 use crate::node::Time;
 use crate::protocol::control::{BatchCounts, BatchTotal};
-use crate::settings::HEARTBEAT_PERIOD;
+use crate::timeouts::MARKER_TIMEOUT;
 
 /// An epoch that this server has cut, and that is not known to be complete.
 struct EndedEpoch {
@@ -113,7 +113,7 @@ impl BatchCounter {
     ) -> Vec<BatchCounts> {
         let is_needed = |ended: &&EndedEpoch| {
             let is_overdue = ended.sent.epoch > sealed_everywhere
-                && ended.report_time.is_some_and(|time| now >= time + HEARTBEAT_PERIOD);
+                && ended.report_time.is_some_and(|time| now >= time + MARKER_TIMEOUT);
             ended.answered_term != Some(term) && (is_overdue || !self.has_markers)
         };
         self.ended.iter().filter(is_needed).map(|ended| ended.sent.clone()).collect()
@@ -176,7 +176,7 @@ mod tests {
         counter.end_epoch(1);
         assert_eq!(counter.take_new_counts(Time::ZERO).count(), 1);
         counter.record_marker(1, 0);
-        let counts = [(Time::ZERO, 0), (HEARTBEAT_PERIOD, 1), (HEARTBEAT_PERIOD, 0)]
+        let counts = [(Time::ZERO, 0), (MARKER_TIMEOUT, 1), (MARKER_TIMEOUT, 0)]
             .map(|(now, sealed)| counter.list_unanswered(now, 1, sealed).len());
         assert_eq!(counts, [0, 0, 1]);
         counter.end_epoch(2);

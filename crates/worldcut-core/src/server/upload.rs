@@ -12,6 +12,7 @@ use crate::placement::{Placement, ReplicaGroup};
 use crate::protocol::Message;
 use crate::protocol::control::PartReport;
 use crate::protocol::storage::{Write, Written};
+use crate::timeouts::{MAX_WRITE_TIMEOUT, MIN_WRITE_TIMEOUT};
 
 /// A write ends with the block that takes it past this size.
 const TARGET_WRITE_BYTES: usize = 512 << 10;
@@ -19,8 +20,6 @@ const TARGET_WRITE_BYTES: usize = 512 << 10;
 const WINDOW: usize = 32;
 /// The most writes that one timeout repeats. A slow disk causes more timeouts than loss does.
 const RETRANSMISSION_WINDOW: usize = 6;
-const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(250);
-const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a store with a gap in its chain gets for repair before it is asked again.
 const REPAIR_DELAY: Duration = Duration::from_millis(200);
 
@@ -78,7 +77,7 @@ impl Upload {
             self.record_progress(now);
         } else if first > 0 && now >= self.retransmit_at {
             (first, end) = (0, RETRANSMISSION_WINDOW);
-            self.retransmit_at = now + self.get_stall(now).min(MAX_RETRANSMISSION_TIMEOUT);
+            self.retransmit_at = now + self.get_stall(now).min(MAX_WRITE_TIMEOUT);
         }
         for (index, write) in self.writes.iter().enumerate().take(end).skip(first) {
             // A store judges a layer when it gets the last block. If that one overtakes, a delta is
@@ -94,7 +93,7 @@ impl Upload {
 
     fn record_progress(&mut self, now: Time) {
         self.last_progress = now;
-        self.retransmit_at = now + MIN_RETRANSMISSION_TIMEOUT;
+        self.retransmit_at = now + MIN_WRITE_TIMEOUT;
     }
 }
 
@@ -168,7 +167,7 @@ impl Uploader {
         {
             // The remaining uploads were queued behind that write, so they are not overdue. A write
             // with a gap is repeated and answered without end, and must not defer them.
-            uploads.for_each(|upload| upload.retransmit_at = now + MIN_RETRANSMISSION_TIMEOUT);
+            uploads.for_each(|upload| upload.retransmit_at = now + MIN_WRITE_TIMEOUT);
         }
     }
 
@@ -288,7 +287,7 @@ mod tests {
     fn a_timeout_repeats_only_the_oldest_writes() {
         let mut upload = build_upload(8, 100);
         assert_eq!(count_sends(&mut upload, Time::ZERO), WINDOW);
-        let now = Time::ZERO + MIN_RETRANSMISSION_TIMEOUT;
+        let now = Time::ZERO + MIN_WRITE_TIMEOUT;
         assert_eq!(count_sends(&mut upload, now), RETRANSMISSION_WINDOW);
         assert_eq!(count_sends(&mut upload, now), 0);
     }

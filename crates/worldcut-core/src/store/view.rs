@@ -9,10 +9,8 @@ use super::index::Graph;
 use crate::ids::{Epoch, NodeId, ShardId};
 use crate::node::Time;
 use crate::placement::Placement;
+use crate::timeouts::MAX_REPLICA_LAG;
 
-/// A snapshot completes without its slowest replica, so a store may trail `complete` by this much
-/// before it counts as having a gap.
-const MAX_LAG: Duration = Duration::from_millis(500);
 /// A partial layer of a complete snapshot is dropped when it has had no new block for this long.
 const PARTIAL_LAYER_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -29,7 +27,7 @@ pub(super) struct View {
     id: NodeId,
     /// Each `complete` received since the generation or the groups changed, oldest first.
     history: VecDeque<(Time, Epoch)>,
-    /// The oldest `complete` received within [`MAX_LAG`].
+    /// The oldest `complete` received within [`MAX_REPLICA_LAG`].
     recent: Epoch,
     /// Layers of this generation up to this epoch are old enough to merge.
     horizon: Epoch,
@@ -86,11 +84,12 @@ impl View {
     /// Advances the epochs that trail `complete` in time.
     pub fn advance_time(&mut self, now: Time, merge_delay: Duration) {
         let count_older = |age| self.history.partition_point(|(time, _)| *time + age <= now);
-        self.recent = self.history.get(count_older(MAX_LAG)).map_or(self.complete, |entry| entry.1);
+        self.recent =
+            self.history.get(count_older(MAX_REPLICA_LAG)).map_or(self.complete, |entry| entry.1);
         if let Some(index) = count_older(merge_delay).checked_sub(1) {
             self.horizon = self.history[index].1;
         }
-        self.history.drain(..count_older(merge_delay.max(MAX_LAG)));
+        self.history.drain(..count_older(merge_delay.max(MAX_REPLICA_LAG)));
     }
 
     /// Returns whether a layer that ends at `epoch` is old enough to merge or move.

@@ -21,14 +21,10 @@ use crate::manager::Event;
 use crate::manager::catalog::{Catalog, Change};
 use crate::manager::probation::is_on_slow_machine;
 use crate::node::{Effects, JobClass, NodeConfig, Time};
+use crate::timeouts::{CONTACT_TIMEOUT, ELECTION_TICKS, RAFT_HEARTBEAT_TICKS, RAFT_TICK_PERIOD};
 
-const TICK_PERIOD: Duration = Duration::from_millis(25);
-const HEARTBEAT_TICKS: usize = 2;
-const ELECTION_TICKS: std::ops::Range<usize> = 16..28;
 /// A write that takes this long counts as failed, which bounds the entries that wait behind it.
 const WRITE_TIMEOUT_TICKS: u32 = 400;
-/// A peer that has sent a Raft message within this time is in contact.
-const CONTACT_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// One write to the log file, and the messages that must not be sent before it is durable.
 #[derive(Default)]
@@ -86,7 +82,7 @@ impl Replica {
     ) -> Self {
         let config = raft::Config {
             id: to_raft_id(node_config.id),
-            heartbeat_tick: HEARTBEAT_TICKS,
+            heartbeat_tick: RAFT_HEARTBEAT_TICKS,
             election_tick: ELECTION_TICKS.start,
             max_election_tick: ELECTION_TICKS.end,
             applied: image.get_checkpoint_index(),
@@ -105,7 +101,7 @@ impl Replica {
             disk,
             rng,
             start_time: now,
-            next_tick_time: now + TICK_PERIOD,
+            next_tick_time: now + RAFT_TICK_PERIOD,
             election_ticks: ELECTION_TICKS.start,
             backoff: ElectionBackoff::default(),
             previous_leader: None,
@@ -296,7 +292,7 @@ impl Replica {
         if now < self.next_tick_time {
             return;
         }
-        let mut period = TICK_PERIOD;
+        let mut period = RAFT_TICK_PERIOD;
         if self.get_leader().is_some() {
             if self.led_term != self.get_term() {
                 self.led_term = self.get_term();
@@ -321,7 +317,7 @@ impl Replica {
             if self.node.tick() {
                 self.election_ticks = self.rng.random_range(ELECTION_TICKS);
             }
-            let is_late = self.node.raft.election_elapsed > 2 * HEARTBEAT_TICKS;
+            let is_late = self.node.raft.election_elapsed > 2 * RAFT_HEARTBEAT_TICKS;
             if let Some(leader) = self.get_leader().filter(|_| is_late) {
                 send_to_peer(leader, &PeerMessage::Ping, effects);
             }
