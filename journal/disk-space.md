@@ -31,4 +31,4 @@ Three machines had a 96 MiB tmpfs each, for a 5 MB world that was rewritten at 5
 - One experiment kept 75 MB with two retained snapshots. Its own `snapshot list` pinned a snapshot every second, for a minute each.
 - *The test of a full store showed that it recovers.* That held for its one seed: with 20 of 39 seeds the store was still full after 20 s.
   Compaction spent its reserve on new bases and on half-emptied files, which free nothing. A full store now empties whole files first, and a
-  new base may not use the reserve. With that, 3 of 99 seeds (63, 76, 81) still miss the test's 4 s.
+  new base may not use the reserve. With that, 3 of 99 seeds (63, 76, 81) still leave it full, which is not fixed.

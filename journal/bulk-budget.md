@@ -1,0 +1,39 @@
+# One budget for bulk work
+
+## Problem
+
+On 64 machines of 4 cores, with four servers each, a full snapshot of 30 million objects raised the p99 to `durable` to 2.9 s, and a repair
+raised it to 420-470 ms. Five pacers acted alone: the rewrite's, the repair's ramp, the scrubber's rate, compaction's duty cycle and the throttle for a
+slow log. Only the first saw ticks, and none saw the machine at the other end. Preloads and backups had none.
+
+## The minimum
+
+2 GB in five minutes is 6.7 MB/s of rows for each server. With four servers, a compression of 2 and three replicas, a host sends about 40 MB/s and
+writes as much. No controller can go below that. The old floor of 8 MiB/s was about this rate, but it applied to a server of any size, so
+servers of 150 MB paid over ten times what the deadline needs. The floor is now the server's size divided by 240 s.
+**At 2 GB it is therefore unchanged**, and such a host gains only from the rate staying at the floor.
+
+## Options
+
+None but the chosen ones was built.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who keeps the budget | Shared memory; the leader; the machine's store | The store. The simulator runs it, containers need nothing in common, and all bulk work passes a store anyway. |
+| How a store slows a remote writer | Late acknowledgements; grants | Grants. A late acknowledgement causes a retransmission after 250 ms. A grant is a rate, so losing or repeating it is harmless. |
+| The baseline | LEDBAT's minimum over ten minutes; a mean that rises only at low rates | The mean. After an idle world gets its players, the minimum would report congestion for ten minutes. |
+| Compaction's minimum | Fixed; proportional to the backlog; doubling with the backlog's age | Doubling. A burst that saturates the disk has a large backlog exactly when the log needs the disk ([archive.md](archive.md)). |
+
+The delay targets and weights are estimates, and were not tuned.
+
+## Mistakes
+
+- The baseline first rose only at exactly the minimum rate. In the model of `bulk/tests.rs`, a lasting foreign delay then left the rate just above
+  the minimum: too high to learn, and too close to the target to grow. It now rises up to twice the minimum.
+- No handoff started during a full snapshot. With one that lasts minutes, a slow machine would have kept its shards for as long. Moves off a server
+  that must be emptied now go ahead, and the target rewrites the shard.
+
+## Costs
+
+A full snapshot of a small world on a busy cluster can take four minutes where it took 20 s, so a rollback abandons it more often. A repair on a busy
+machine can stay at 4 MiB/s, which lengthens the time with two copies.
