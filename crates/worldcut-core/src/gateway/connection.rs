@@ -38,6 +38,9 @@ const PROBE_TIMEOUT_COUNT: u32 = 2;
 /// Added to twice the failure timeout, this is how long a server may leave a connection without
 /// an answer. The leader replaces a dead server sooner, so the fault is on this gateway's side.
 const UNREACHABLE_MARGIN: Duration = Duration::from_secs(3);
+/// After `Departed`, this many repeats go to the destination whatever a server suggests. Until the
+/// actor's home has heard of its arrival, every suggestion is older.
+pub(super) const DESTINATION_ATTEMPT_COUNT: u8 = 4;
 
 /// The parts of the gateway that a connection uses while it handles one input.
 pub(super) struct Context<'a> {
@@ -76,6 +79,8 @@ struct Session {
     ack_seq: u64,
     /// The shard that is believed to hold the actor.
     shard: ShardId,
+    /// What remains of [`DESTINATION_ATTEMPT_COUNT`].
+    destination_attempt_count: u8,
     is_attach_due: bool,
     /// Present once `sync` has been sent in the current generation.
     window: Option<Window>,
@@ -193,7 +198,7 @@ impl Connection {
             session.durable_results = window.into_durable_results();
         }
         session.view_relay.require_keyframe();
-        session.timer = RetryTimer::default();
+        (session.timer, session.destination_attempt_count) = Default::default();
         session.is_attach_due = self.id.is_some() && context.view.is_ready();
     }
 
@@ -263,6 +268,7 @@ impl Session {
             resume: resume.transpose()?,
             ack_seq: hello.ack_seq,
             shard: hinted_shard.unwrap_or(shard),
+            destination_attempt_count: 0,
             is_attach_due: false,
             window: None,
             durable_results: Vec::new(),
@@ -295,6 +301,7 @@ impl Session {
         }
         let view = context.view;
         self.timer.expire();
+        self.destination_attempt_count = self.destination_attempt_count.saturating_sub(1);
         if view.is_leader_silent() {
             self.timer.reset_timeout_count();
         }
@@ -340,10 +347,10 @@ impl Session {
         event: SessionEvent,
         context: &mut Context,
     ) -> Result<(), GatewayError> {
-        let is_new_shard = std::mem::replace(&mut self.shard, event.shard) != event.shard;
+        let is_new_shard = self.update_shard(&event);
         match event.kind {
             EventKind::Refused(refusal) => return Err(build_refusal_error(refusal, self.identity)),
-            EventKind::Moved => {
+            EventKind::Moved | EventKind::Departed => {
                 self.window.as_mut().map(Window::reset_limit);
                 self.timer.redirect(context.now, is_new_shard);
             }
@@ -388,6 +395,16 @@ impl Session {
             EventKind::Update { .. } | EventKind::View { .. } => {}
         }
         Ok(())
+    }
+
+    /// Returns whether `event` changes the shard for later requests.
+    fn update_shard(&mut self, event: &SessionEvent) -> bool {
+        self.destination_attempt_count = match event.kind {
+            EventKind::Moved if self.destination_attempt_count > 0 => return false,
+            EventKind::Departed => DESTINATION_ATTEMPT_COUNT,
+            _ => 0,
+        };
+        std::mem::replace(&mut self.shard, event.shard) != event.shard
     }
 
     /// A result that precedes `sync` is dropped here, and queried after it.

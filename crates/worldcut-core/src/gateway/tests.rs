@@ -549,3 +549,15 @@ fn a_gateway_far_above_the_mean_connection_count_declines_moves_but_not_logins()
     fixture.send_hello(SocketId(5_001), Hello { location: Some(0), ..Hello::default() });
     assert_eq!(fixture.take_outputs(), ["Declined"]);
 }
+
+#[test]
+fn actions_follow_a_departure_without_a_detour_through_the_home_shard() {
+    let mut fixture = Fixture::with_actions(1);
+    fixture.deliver_event(1, 5, 1, EventKind::Departed);
+    let attempts = (0..connection::DESTINATION_ATTEMPT_COUNT).map(|_| "1@5 action 1 ack 0");
+    for expected in attempts.chain(["0@5 action 1 ack 0"]) {
+        fixture.deliver_event(1, 5, 0, EventKind::Moved);
+        fixture.advance_time(20);
+        assert_eq!(fixture.take_requests(), [expected]);
+    }
+}

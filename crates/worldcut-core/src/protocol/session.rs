@@ -128,10 +128,12 @@ pub enum EventKind {
     },
     /// The connection must close.
     Refused(Refusal),
-    /// The actor is not in the shard that was tried, or has just left it: repeat every unanswered
+    /// The actor is not in the shard that was tried: repeat every unanswered
     /// request at the event's `shard`. If that is the shard just tried, the actor is in transit
     /// or its shard is loading, so wait a few milliseconds first.
     Moved,
+    /// The actor has just left for the event's `shard`: repeat every unanswered request there.
+    Departed,
     /// An action arrived out of order: repeat the actions from `next_seq` on.
     Expected { next_seq: u64 },
     /// The result is durable once a snapshot of this generation, or its base, reaches `epoch`.

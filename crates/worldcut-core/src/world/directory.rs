@@ -74,7 +74,7 @@ impl Zone<'_> {
             self.executor.events.extend(connection.build_event(
                 self.executor,
                 target,
-                EventKind::Moved,
+                EventKind::Departed,
             ));
         }
         self.record_departure(id);
