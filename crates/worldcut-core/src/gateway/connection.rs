@@ -350,11 +350,17 @@ impl Session {
         let is_new_shard = self.update_shard(&event);
         match event.kind {
             EventKind::Refused(refusal) => return Err(build_refusal_error(refusal, self.identity)),
-            EventKind::Moved | EventKind::Departed => {
+            EventKind::Departed => {
+                self.window.as_mut().map(Window::halve_limit);
+                self.timer.redirect(context.now, is_new_shard);
+            }
+            EventKind::Moved if self.destination_attempt_count == 0 => {
                 self.window.as_mut().map(Window::reset_limit);
                 self.timer.redirect(context.now, is_new_shard);
             }
-            EventKind::Expected { .. } => self.timer.redirect(context.now, is_new_shard),
+            EventKind::Moved | EventKind::Expected { .. } => {
+                self.timer.redirect(context.now, is_new_shard)
+            }
             EventKind::Attached { .. } if self.window.is_some() => self.timer.reset_timeout_count(),
             EventKind::Attached { next_seq, ack_seq, resume, restored } => {
                 // After a restore, the client's acknowledgement is about a void session.

@@ -561,3 +561,14 @@ fn actions_follow_a_departure_without_a_detour_through_the_home_shard() {
         assert_eq!(fixture.take_requests(), [expected]);
     }
 }
+
+#[test]
+fn only_a_series_of_departures_shrinks_the_window_to_its_minimum() {
+    let mut fixture = Fixture::with_actions(3_000);
+    for (seq, expected_count) in (1..).zip([64, 32, 16, 8, 8]) {
+        fixture.answer_action(1, seq, 5);
+        fixture.deliver_event(1, 5, 1, EventKind::Departed);
+        fixture.deliver_event(1, 5, 0, EventKind::Moved);
+        assert_eq!(fixture.take_requests().len(), expected_count);
+    }
+}

@@ -10,8 +10,9 @@ use crate::protocol::session::RequestKind;
 
 /// The most unanswered requests on their way to a server. It bounds the cost of a repeat.
 const MAX_IN_FLIGHT_COUNT: usize = 1_024;
-/// The limit on those requests right after the actor has moved.
+/// The bounds of the limit on those requests right after the actor has moved.
 pub(super) const MIN_IN_FLIGHT_LIMIT: usize = 8;
+const MAX_LIMIT_AFTER_DEPARTURE: usize = 64;
 
 pub(super) enum Slot {
     /// The action started before the last `sync`, so the server has it.
@@ -160,8 +161,14 @@ impl Window {
         }
     }
 
-    /// Restarts from a small window, as TCP's slow start does. A migration rejects every request
-    /// behind the one that caused it, and the next action may cause another.
+    /// A migration rejects every request behind the one that caused it, and the next action may
+    /// cause another. Only a series of them reaches the minimum, since growth takes round trips.
+    pub fn halve_limit(&mut self) {
+        self.in_flight_limit =
+            (self.in_flight_limit / 2).clamp(MIN_IN_FLIGHT_LIMIT, MAX_LIMIT_AFTER_DEPARTURE);
+    }
+
+    /// Restarts from a small window, as TCP's slow start does, when the actor's shard is unknown.
     pub fn reset_limit(&mut self) {
         self.in_flight_limit = MIN_IN_FLIGHT_LIMIT;
     }
