@@ -125,6 +125,13 @@ impl Config {
                 "manager.voter_count is {voter_count}; expected {min} to {max}"
             );
         }
+        if let Some(url) = &settings.gateway.public_url {
+            let scheme = url.split_once("://").map(|(scheme, _)| scheme);
+            ensure!(
+                matches!(scheme, Some("ws" | "wss")),
+                "gateway.public_url is {url:?}; expected a URL that starts with ws:// or wss://"
+            );
+        }
         Ok(Self { table, shape, settings })
     }
 
@@ -247,6 +254,7 @@ mod tests {
             ("cluster.servers.count=1", "type integer"),
             ("failure.timeout_ms=0", "failure.timeout_ms"),
             ("manager.voter_count=6", "manager.voter_count"),
+            ("gateway.public_url=https://example.com", "gateway.public_url"),
             ("event.1.at_s=1", "index below 1"),
             ("seed", "KEY=VALUE"),
         ] {
