@@ -110,11 +110,15 @@ impl Simulation {
         let delay = self.random.draw_duration(self.plan.load_duration / 2);
         self.power_on(&late_nodes, delay);
         self.run_for(delay)?;
-        // The late store alone may know a higher generation, from a recovery that never ran.
+        // The late store alone may know of recoveries that saved nothing. It then blocks the cluster.
         if was_recovering && late_store.is_some() {
             self.run_for(Duration::from_secs(1))?;
-            if self.get_status()?.is_catalog_stale {
+            let status = self.get_status()?;
+            if status.is_catalog_stale {
                 return self.recover_without_loss(&managers);
+            } else if status.is_recovery_pending {
+                let current = (self.get_history(), self.get_newest_snapshot().epoch);
+                return self.choose_history(current)?.map_err(|it| Check::Liveness.fail(it));
             }
         }
         Ok(())

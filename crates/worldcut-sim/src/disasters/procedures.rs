@@ -57,6 +57,8 @@ impl Simulation {
 
     /// Starts nodes that are off, after `delay`.
     pub fn power_on(&mut self, nodes: &[NodeId], delay: Duration) {
+        // A busy thread's last writes have a send time after the power loss.
+        nodes.iter().for_each(|node| self.cluster.reset_connections(*node));
         self.inject_fault(Fault::Stop(nodes.into(), StopMode::PowerLoss), delay);
     }
 

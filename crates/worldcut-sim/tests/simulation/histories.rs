@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use worldcut_client::Outcome;
+use worldcut_core::defect::Defect;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::lineage::HistoryId;
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{AdminRequest, RecoveryChoice};
 use worldcut_core::topology::{Machine, NodeAddress, Topology};
-use worldcut_sim::{Disaster, DiskImages, Fault, Plan, Simulation, StopMode};
+use worldcut_sim::{Check, Disaster, DiskImages, Fault, Plan, Simulation, StopMode};
 
 use crate::support::*;
 
@@ -94,12 +95,20 @@ fn no_snapshot_completes_in_a_history_that_a_recovery_would_miss() -> Result {
 
 #[test]
 fn a_recovery_never_applies_an_action_that_a_rollback_reported_as_lost() -> Result {
-    let mut simulation = start_cluster(build_manual_plan())?;
+    let plan = build_manual_plan().with_defect(Defect::RunUnrecordedGeneration);
+    let violation = lose_the_catalog_after_an_unrecorded_rollback(plan).unwrap_err();
+    assert_eq!(violation.check, Check::LostAction, "{violation}");
+    lose_the_catalog_after_an_unrecorded_rollback(build_manual_plan())
+}
+
+fn lose_the_catalog_after_an_unrecorded_rollback(plan: Plan) -> Result {
+    let mut simulation = start_cluster(plan)?;
     let payment = submit_payment(&mut simulation, 0, 1);
     wait_for_result(&mut simulation, payment)?;
     // Every layer of the payment's epoch is stored, but no node learns that.
     simulation.hold_messages(|from, to, message| match message {
-        Message::Placement(_) => to.role == Role::Store,
+        Message::Placement(_) | Message::Directive(_) => to.role == Role::Store,
+        Message::Write(write) => write.generation > 1,
         Message::StoreStatus(_) | Message::Fetched(_) => false,
         _ => from.role == Role::Store,
     });
