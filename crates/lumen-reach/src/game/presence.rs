@@ -21,12 +21,17 @@ struct Enter {
 struct Locate {}
 
 #[derive(Serialize, Deserialize, Stored)]
-#[worldcut(tag = 92)]
+#[worldcut(tag = 92, version = 1, upgrade = upgrade_location)]
 struct Location {
     /// Just past a border, this is still the zone that the actor came from.
     zone: ShardId,
     /// In a split zone, the shard of the actor's cell.
     shard: ShardId,
+}
+
+/// Version 0 had only the zone.
+fn upgrade_location(_version: u16, bytes: &[u8]) -> worldcut::Result<Location> {
+    worldcut::decode_stored(bytes).map(|zone| Location { zone, shard: zone })
 }
 
 #[derive(Serialize, Deserialize, Component)]
