@@ -51,3 +51,22 @@ answer among callers, but tools reach the leader directly. Dropping excess queri
 starve the others, and a cached answer would let `status` fall behind a `durable` notice. Queries therefore wait in a
 queue with four entries for each tool, and are answered fresh, spaced by the size of the cluster. The spacing was
 chosen by estimate, not measured.
+
+## Stale values
+
+The page used to change only when a request ended, so paused managers left it green for the request's 10 s timeout. The
+header now follows the age of the leader's last answer. With 64 servers on one busy machine, one run each, it left green
+2.4 s after all stores were paused, and 2.5 s after the other voters or its own manager were. With one server paused for
+400 ms in every 1.3 s, that server headed the list of awaited machines in 10 of 10 samples.
+
+## The first build
+
+One cold build each on 32 cores, at a load average of 45 to 130, so compare CPU time.
+
+| Profile | CPU time | Wall time | After a one-line change | `demo` uses |
+|---|---|---|---|---|
+| `dev` | 23.8 min | 165 s | 7 s | |
+| No optimization, but level 1 for `worldcut-core` | 7.7 min | 134 s | | 2.6 cores |
+| Level 1, which is now `demo` | 12.5 min | 108 s | 5 s | 1.4 cores |
+
+The second builds fastest, but its demo would saturate a small laptop.
