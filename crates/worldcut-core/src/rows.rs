@@ -3,6 +3,8 @@
 //! All state is rows, `(object, tag, key) -> bytes`. The engine's own rows have the tags below;
 //! the game's components follow them. This file is part of the archive format.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -49,10 +51,26 @@ pub mod tag {
 }
 
 /// Identifies a row within an object.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RowKey {
     pub tag: u32,
     pub key: u64,
+}
+
+/// By tag and then by key, in one comparison: a search would mispredict a branch between two.
+impl Ord for RowKey {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let pack = |row: &Self| u128::from(row.tag) << u64::BITS | u128::from(row.key);
+        pack(self).cmp(&pack(other))
+    }
+}
+
+impl PartialOrd for RowKey {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl RowKey {

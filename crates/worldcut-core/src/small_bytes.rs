@@ -18,6 +18,8 @@ pub enum SmallBytes<const CAPACITY: usize> {
 }
 
 impl<const CAPACITY: usize> SmallBytes<CAPACITY> {
+    pub const EMPTY: Self = Self::Inline { length: 0, bytes: [0; CAPACITY] };
+
     /// Encodes `value`, using `scratch` as a temporary buffer.
     #[inline]
     pub fn encode(value: &impl Serialize, scratch: &mut Vec<u8>) -> Self {
@@ -47,6 +49,22 @@ impl<const CAPACITY: usize> SmallBytes<CAPACITY> {
         {
             left_bytes.swap_with_slice(right_bytes);
             std::mem::swap(left, right);
+        }
+    }
+
+    /// Like an assignment of a clone. That would pass through the stack in overlapping pieces, and
+    /// stall the processor when it reads them back.
+    #[inline(always)]
+    pub fn copy_from(&mut self, source: &Self) {
+        match (self, source) {
+            (
+                Self::Inline { length, bytes },
+                Self::Inline { length: new_length, bytes: new_bytes },
+            ) => {
+                *length = *new_length;
+                bytes.copy_from_slice(new_bytes);
+            }
+            (target, _) => *target = source.clone(),
         }
     }
 

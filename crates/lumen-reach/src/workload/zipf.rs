@@ -40,11 +40,11 @@ impl ZipfRanks {
 
     /// Returns a rank from 1 to `count`, or `None` if `count` is 0.
     pub fn choose_rank(&self, count: u32, generator: &mut impl Rng) -> Option<u32> {
-        let steps = &self.steps[..self.steps.partition_point(|step| step.first <= count)];
+        let steps = &self.steps[..count_prefix(&self.steps, |step| step.first <= count)];
         let total_weight = steps.last()?.cumulative_weight;
         loop {
             let weight = generator.random::<f64>() * total_weight;
-            let step = &steps[steps.partition_point(|step| step.cumulative_weight < weight)];
+            let step = &steps[count_prefix(steps, |step| step.cumulative_weight < weight)];
             let rank = generator.random_range(step.first..=step.last);
             let (ratio, draw) =
                 (f64::from(step.first) / f64::from(rank), generator.random::<f64>());
@@ -56,6 +56,15 @@ impl ZipfRanks {
             }
         }
     }
+}
+
+/// Like `partition_point`, in two rounds of independent comparisons instead of eight dependent ones.
+fn count_prefix(steps: &[Step], is_in_prefix: impl Fn(&Step) -> bool) -> usize {
+    const CHUNK_LENGTH: usize = 16;
+    let chunks = steps.as_chunks::<CHUNK_LENGTH>().0.iter();
+    let start = CHUNK_LENGTH * chunks.filter(|[.., last]| is_in_prefix(last)).count();
+    let rest = &steps[start..steps.len().min(start + CHUNK_LENGTH)];
+    start + rest.iter().filter(|step| is_in_prefix(step)).count()
 }
 
 #[cfg(test)]

@@ -35,6 +35,14 @@ impl Context<'_> {
         }
         let (map, zone) = (self.get_map(), self.get_shard());
         let position = map.wrap_position(position);
+        // An earlier call may have staged a migration, which the general case then has to cancel.
+        if self.executor.staging.migration_target.is_none()
+            && self.shard.is_whole_zone()
+            && self.shard.is_in_own_zone(map, position)
+        {
+            self.write_row(RowKey::POSITION, &position);
+            return Ok(());
+        }
         let stays = map.is_near_zone(position, zone, BORDER_HYSTERESIS);
         self.stage_position(if stays { zone } else { map.find_shard(position) }, position)
     }

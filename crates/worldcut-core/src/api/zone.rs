@@ -2,11 +2,12 @@
 
 use rand::Rng;
 
-use super::{Context, Error, Game, Origin, Result, Sender};
+use super::{Context, Error, Game, MAX_VIEW_RADIUS, Origin, Result, Sender};
 use crate::ids::{NodeId, ObjectId, ShardId, Tick};
 use crate::protocol::traffic::Pressure;
+use crate::rows::RowKey;
 use crate::topology::{Position, WorldMap};
-use crate::world::{Executor, Invocation, Shard};
+use crate::world::{Circle, Executor, Invocation, Shard, Value};
 
 /// Access to the objects of one zone, for systems and for world creation.
 ///
@@ -64,6 +65,40 @@ impl Zone<'_> {
     /// Returns the position of `object`, if it is in this zone and has one.
     pub fn get_position(&self, object: ObjectId) -> Option<Position> {
         self.shard.table.indexes.positions.get_position(object)
+    }
+
+    /// Lists the objects of this zone that have a position, from a dense array.
+    pub fn list_positions(&self) -> impl Iterator<Item = (ObjectId, Position)> {
+        self.shard.table.indexes.positions.list_positions()
+    }
+
+    /// Like [`Context::find_nearby`], around any `center` in this zone.
+    pub fn find_nearby(
+        &self,
+        center: Position,
+        radius: f32,
+    ) -> impl Iterator<Item = (ObjectId, Position)> {
+        let (map, radius) = (self.get_map(), radius.clamp(0.0, MAX_VIEW_RADIUS));
+        self.shard.find_nearby(Circle::new(map, map.wrap_position(center), radius))
+    }
+
+    /// Has the effect of one handler for each of `moves` that calls [`Context::set_position`], in
+    /// less time. A move that fails changes nothing and stops no other. Returns the first error.
+    pub fn set_positions(&mut self, moves: &[(ObjectId, Position)]) -> Result<()> {
+        let (map, is_whole_zone, mut result) = (self.get_map(), self.shard.is_whole_zone(), Ok(()));
+        for (index, &(id, position)) in moves.iter().enumerate() {
+            self.shard.table.prefetch_movers(|distance| Some(moves.get(index + distance)?.0));
+            if is_whole_zone
+                && self.shard.is_in_own_zone(map, position)
+                && self.shard.table.find_object(id).is_some()
+            {
+                let row = Value::encode(&position, &mut self.executor.scratch);
+                self.shard.table.set_row(id, RowKey::POSITION, &row);
+            } else {
+                result = result.and(self.run_handler(id, |context| context.set_position(position)));
+            }
+        }
+        result
     }
 
     /// Returns the id and kind of a uniformly chosen object, which may be the zone's own.

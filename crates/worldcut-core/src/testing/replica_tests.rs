@@ -114,6 +114,39 @@ fn only_changes_near_a_border_are_sent() {
     }
 }
 
+#[test]
+fn a_batch_of_moves_migrates_skips_failures_and_rolls_back() {
+    let mut world = create_world(16, 0);
+    let [start, inside, outside, invalid] =
+        [90.0, 95.0, 110.0, f32::NAN].map(|x| Position { x, y: 50.0 });
+    let ids = [(); 3].map(|()| create_monster(&mut world, start));
+    world.take_snapshot();
+    let moves = [(ids[0], invalid), (ObjectId(77), inside), (ids[1], inside), (ids[2], outside)];
+    world.run_system(ShardId(0), |zone| {
+        assert_eq!(zone.set_positions(&moves).unwrap_err().code, Error::LIMIT_EXCEEDED);
+        assert_eq!(Vec::from_iter(zone.list_positions()), [(ids[0], start), (ids[1], inside)]);
+        assert_eq!(Vec::from_iter(zone.find_nearby(inside, 1.0)), [(ids[1], inside)]);
+    });
+    assert_eq!(world.find_shard(ids[2]), Some(ShardId(1)));
+    world.roll_back();
+    assert_eq!(world.run_system(ShardId(0), |zone| zone.find_nearby(start, 1.0).count()), 3);
+}
+
+#[test]
+fn a_handler_that_moves_into_a_split_zone_and_back_leaves_its_object_at_home() {
+    let mut world = create_world(16, 0);
+    let home = Position { x: 50.0, y: 50.0 };
+    let monster = create_monster(&mut world, home);
+    world.split_zone(ShardId(1), ShardId(9));
+    world.finish_splits();
+    let result = world.run_handler(monster, |context| {
+        context.set_position(Position { x: 190.0, y: 90.0 })?;
+        context.set_position(home)
+    });
+    assert_eq!((result, world.find_shard(monster)), (Ok(()), Some(ShardId(0))));
+    assert_eq!(world.run_handler(monster, |context| Ok(context.get_shard())), Ok(ShardId(0)));
+}
+
 /// Moves, wounds or replaces `monster`.
 fn change_monster(world: &mut TestWorld, monster: &mut ObjectId, random: &mut Pcg64Mcg) {
     let [x, y] = [(); 2].map(|()| random.random_range(-40.0..40.0));

@@ -65,11 +65,7 @@ impl Zone<'_> {
         self.shard.summary.outstanding += -Tally::from_bytes(message);
         let key = get_balance_key(MAIN_POCKET, currency);
         let balance = table.get_slot(slot).1.get_row(key).map_or(0, |row| decode_balance_row(row));
-        table.write_row(
-            to,
-            key,
-            Some(Value::encode(&(balance + amount), &mut self.executor.scratch)),
-        );
+        table.set_row(to, key, &Value::encode(&(balance + amount), &mut self.executor.scratch));
     }
 
     fn deliver_message(&mut self, slot: usize, envelope: &Envelope) {
@@ -192,8 +188,8 @@ impl Zone<'_> {
     fn commit_staging(&mut self, id: ObjectId) {
         let (staging, shard) = (&mut self.executor.staging, &mut *self.shard);
         shard.summary.counters = staging.counters;
-        match staging.rows.take_only_write() {
-            Some((key, value)) => shard.table.write_row(id, key, Some(value)),
+        match staging.rows.get_only_write() {
+            Some((key, value)) => shard.table.set_row(id, *key, value),
             None => shard.table.write_rows(id, staging.rows.drain()),
         }
         if staging.has_rare_effects() {

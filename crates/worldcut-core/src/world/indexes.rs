@@ -22,6 +22,8 @@ pub(crate) struct Indexes {
     /// The due tick, object and id of each timer.
     pub timers: BTreeSet<(Tick, ObjectId, u64)>,
     pub ticking: IndexSet<ObjectId, FixedState>,
+    /// The index in `ticking` after the one that was last found, since a tick goes through in order.
+    next_ticking_index: usize,
     pub positions: Positions,
     /// The zone of each object that is in another zone than this shard's own.
     pub guests: IndexMap<ObjectId, ShardId, FixedState>,
@@ -32,6 +34,13 @@ pub(crate) struct Indexes {
 }
 
 impl Indexes {
+    pub(super) fn is_ticking(&mut self, id: ObjectId) -> bool {
+        let next =
+            Some(self.next_ticking_index).filter(|next| self.ticking.get_index(*next) == Some(&id));
+        let index = next.or_else(|| self.ticking.get_index_of(&id));
+        index.inspect(|index| self.next_ticking_index = index + 1).is_some()
+    }
+
     /// Accounts for a row that changes from `before` to `after`.
     #[inline]
     pub(super) fn update(

@@ -8,7 +8,7 @@ use crate::rows::{Meta, PocketNumber, RowKey, tag};
 
 /// The rows at the end of an object that are prefetched for its tick handler: the position, the
 /// components, and the items that a search for those passes.
-const LAST_ROW_COUNT: usize = 10;
+const LAST_ROW_COUNT: usize = 12;
 
 /// The size of a row's object id, tag and key.
 const ROW_KEY_BYTES: usize = 20;
@@ -206,6 +206,15 @@ impl Object {
         if self.is_large() != self.pockets.is_some() {
             self.pockets = self.is_large().then(|| Box::new(self.build_pocket_index()));
         }
+    }
+
+    /// Returns the row with `key` if writing `value` to it changes no size and no pocket.
+    #[inline]
+    pub(super) fn find_overwritable_row(&mut self, key: RowKey, value: &Value) -> Option<&mut Row> {
+        if key.tag == tag::ITEM || matches!(value, Value::Shared(_)) {
+            return None;
+        }
+        self.rows.search_mut(key).1.filter(|row| row.value.len() == value.len())
     }
 
     /// Returns the bytes of a component's row, to be changed without a journal.

@@ -17,6 +17,7 @@ use super::grid::measure_separation;
 use super::positions::PositionChange;
 use super::prefetch::prefetch_ahead;
 use super::replicas::{Replica, ReplicaStore};
+use super::table::Table;
 use crate::api::{BORDER_HYSTERESIS, Zone};
 use crate::ids::{Epoch, ObjectId, ShardId, Tick};
 use crate::rows::tag;
@@ -30,9 +31,9 @@ const HEARTBEAT_ROUNDS: u64 = 4;
 const EXPIRY_ROUNDS: u64 = 20;
 /// A round starts no further full set once it has copied this many objects into them, which takes
 /// about a millisecond. After a rollback every set is due at once.
-const ROUND_COPY_COUNT: usize = 4096;
+const ROUND_COPY_COUNT: usize = 1024;
 /// The most rounds for which a shard waits for the first set of each neighbor.
-const STARTUP_ROUNDS: u64 = 8;
+const STARTUP_ROUNDS: u64 = 10;
 
 /// The epoch and round in which a set last changed. A shard's rounds restart only in a later epoch.
 type Version = (Epoch, u64);
@@ -134,12 +135,8 @@ impl Region {
 }
 
 impl Subscriber {
-    /// Returns the part of `changes` that concerns this subscriber's regions.
-    fn build_delta(
-        &mut self,
-        changes: impl Iterator<Item = PositionChange>,
-        copy_object: impl Fn(ObjectId) -> Replica,
-    ) -> Delta {
+    /// Returns the part of `changes` that concerns this subscriber's regions, without its replicas.
+    fn build_delta(&mut self, changes: impl Iterator<Item = PositionChange>) -> Delta {
         let is_near = |at: &Position| self.regions.iter().any(|region| region.contains(*at));
         let mut delta = Delta::default();
         for PositionChange { id, before, after, has_new_rows } in changes {
@@ -153,13 +150,26 @@ impl Subscriber {
                 (Some(_), Some(after)) if !has_new_rows => Operation::Move(after),
                 (before, Some(after)) => {
                     self.object_count += usize::from(before.is_none());
-                    delta.replicas.push(copy_object(id));
                     Operation::Put(after)
                 }
             };
             delta.operations.push((id, operation));
         }
         delta
+    }
+}
+
+impl Delta {
+    fn add_replicas(&mut self, table: &Table, copy_object: impl Fn(ObjectId) -> Replica) {
+        let puts =
+            self.operations.iter().filter(|(_, operation)| matches!(operation, Operation::Put(_)));
+        let ids = Vec::from_iter(puts.map(|(id, _)| *id));
+        self.replicas.extend(ids.iter().enumerate().map(|(index, id)| {
+            prefetch_ahead(|distance, depth| {
+                ids.get(index + distance).and_then(|id| table.prefetch_object(*id, depth));
+            });
+            copy_object(*id)
+        }));
     }
 }
 
@@ -343,18 +353,18 @@ impl Zone<'_> {
         let is_heartbeat_due = replicas.round_count.is_multiple_of(HEARTBEAT_ROUNDS);
         for (&to, subscriber) in &mut replicas.subscribers {
             let base = subscriber.version;
-            let delta = if base.is_some() {
-                subscriber.build_delta(changes.iter().copied(), copy_object)
+            let mut delta = if base.is_some() {
+                subscriber.build_delta(changes.iter().copied())
             } else if copy_count < ROUND_COPY_COUNT {
                 (subscriber.object_count, subscriber.full_version) = (0, new_version);
                 let departed = replicas.reported_departures.iter().copied();
                 let objects = table.indexes.positions.list_positions().chain(departed);
-                let delta = subscriber.build_delta(objects.map(describe_addition), copy_object);
-                copy_count += delta.replicas.len();
-                delta
+                subscriber.build_delta(objects.map(describe_addition))
             } else {
                 continue;
             };
+            delta.add_replicas(table, copy_object);
+            copy_count += if base.is_none() { delta.replicas.len() } else { 0 };
             let version = base.filter(|_| delta.operations.is_empty()).unwrap_or(new_version);
             subscriber.version = Some(version);
             let is_empty = subscriber.object_count == 0;

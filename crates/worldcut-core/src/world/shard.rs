@@ -1,6 +1,6 @@
 //! A shard's whole state, and the two ways to obtain it: world creation and the archive.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use crate::codec::DecodeError;
 use crate::compatibility::{BUILD_KEY, record_layouts};
 use crate::ids::{Epoch, ObjectId, ShardId};
 use crate::rows::{Holding, Meta, RowKey, visit_row_holdings};
+use crate::topology::{Area, Position, WorldMap};
 
 pub(crate) struct Shard {
     pub id: ShardId,
@@ -25,6 +26,7 @@ pub(crate) struct Shard {
     pub misplaced: Vec<ObjectId>,
     /// The last epoch in which an id was requested, and the number of ids before that epoch.
     epoch_id_count: Cell<(Epoch, u64)>,
+    zone_area: OnceCell<Area>,
 }
 
 impl Shard {
@@ -37,6 +39,7 @@ impl Shard {
             views: Views::default(),
             misplaced: Vec::new(),
             epoch_id_count: Cell::default(),
+            zone_area: OnceCell::new(),
         }
     }
 
@@ -111,6 +114,12 @@ impl Shard {
             self.epoch_id_count.set((epoch, self.summary.counters.count_unique_ids()));
         }
         self.epoch_id_count.get().1
+    }
+
+    #[inline]
+    pub fn is_in_own_zone(&self, map: WorldMap, Position { x, y }: Position) -> bool {
+        let Area { min, max } = self.zone_area.get_or_init(|| map.get_zone_area(self.id));
+        (min.x..max.x).contains(&x) && (min.y..max.y).contains(&y)
     }
 
     /// Counts the objects and assets in every row.

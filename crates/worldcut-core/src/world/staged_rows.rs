@@ -47,12 +47,13 @@ impl StagedRows {
         removals.chain(self.writes.drain().map(|(key, value)| (key, Some(value))))
     }
 
-    /// Removes and returns the change if it is a single write, as that of most handlers is.
+    /// Returns the change if it is a single write of a short row, as that of most handlers is.
     #[inline]
-    pub(super) fn take_only_write(&mut self) -> Option<(RowKey, Value)> {
-        let SortedList::Flat(writes) = &mut self.writes else { return None };
-        let is_only_change = writes.len() == 1 && self.removals.get_first_leaf().is_empty();
-        if is_only_change { writes.pop() } else { None }
+    pub(super) fn get_only_write(&self) -> Option<&(RowKey, Value)> {
+        match (self.writes.get_first_leaf(), self.removals.get_first_leaf()) {
+            ([write @ (_, Value::Inline { .. })], []) if self.writes.is_flat() => Some(write),
+            _ => None,
+        }
     }
 
     #[inline(always)]

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use super::id_map::IdMap;
 use super::indexes::Indexes;
 use super::object::{Row, get_row_bytes};
-use super::prefetch::Depth;
+use super::prefetch::{Depth, prefetch_ahead};
 use super::scan::Scan;
 use super::{Object, RowImage, Value};
 use crate::ids::ObjectId;
@@ -83,13 +83,29 @@ impl Table {
         self.objects.prefetch_index(slot);
     }
 
-    /// Prefetches one link of the chain to the first rows of `id`. At the last, it returns the object.
+    /// Prefetches one link of the chain to the first rows of `id`. At [`Depth::Contents`] it
+    /// returns the object.
     #[inline(always)]
     pub fn prefetch_object(&self, id: ObjectId, depth: Depth) -> Option<&Object> {
         if depth == Depth::NestedContents {
             return None;
         }
         self.objects.prefetch_entry(id, depth).inspect(|object| object.prefetch_first_rows())
+    }
+
+    /// Prefetches the rows and the index entries of the objects that a loop is about to move.
+    /// `get_upcoming` returns the object that is that many iterations ahead.
+    #[inline(always)]
+    pub fn prefetch_movers(&self, get_upcoming: impl Fn(usize) -> Option<ObjectId>) {
+        prefetch_ahead(
+            #[inline(always)]
+            |distance, depth| {
+                if let Some(id) = get_upcoming(distance) {
+                    self.prefetch_object(id, depth).inspect(|object| object.prefetch_last_rows());
+                    self.indexes.positions.prefetch_position(id, depth);
+                }
+            },
+        );
     }
 
     #[cfg(test)]
@@ -112,7 +128,21 @@ impl Table {
         self.write_rows(id, [(key, value)]);
     }
 
-    /// Sets or removes rows of one object. Every change to a running shard goes through here.
+    /// Like [`Self::write_row`], and faster for the most frequent write: a short row, such as a
+    /// balance or a position, that keeps its length.
+    pub fn set_row(&mut self, id: ObjectId, key: RowKey, value: &Value) {
+        if let (None, Some(slot), Some(journal)) =
+            (&self.scan, self.find_slot(id), &mut self.journal)
+            && let Some(row) = self.objects[slot].find_overwritable_row(key, value)
+        {
+            self.indexes.update(id, key, Some(&row.value), Some(value));
+            row.entry_number = journal.record(id, key, Some(row), Some(value));
+            return row.value.copy_from(value);
+        }
+        self.write_row(id, key, Some(value.clone()));
+    }
+
+    /// Sets or removes rows of one object.
     pub fn write_rows(
         &mut self,
         id: ObjectId,
@@ -137,7 +167,9 @@ impl Table {
                 self.indexes.update(id, key, before, after.as_ref());
                 self.byte_count += get_row_bytes(after.as_deref());
                 self.byte_count -= get_row_bytes(before.map(|value| &**value));
-                self.journal.as_mut().map_or(0, |journal| journal.record(id, key, old_row, after))
+                self.journal
+                    .as_mut()
+                    .map_or(0, |journal| journal.record(id, key, old_row, after.as_ref()))
             });
         }
         let (is_empty, new_count) = (object.is_empty(), self.indexes.object_count);
@@ -230,21 +262,34 @@ impl Journal {
         object: ObjectId,
         key: RowKey,
         old_row: Option<&Row>,
-        after: &Option<Value>,
+        after: Option<&Value>,
     ) -> u32 {
         if let Some(row) = old_row
             && let Some(entry) =
                 self.entries.get_mut(row.entry_number.wrapping_sub(self.first_number) as usize)
             && (entry.object, entry.key) == (object, key)
         {
-            entry.after = after.clone();
+            copy_image(&mut entry.after, after);
             return row.entry_number;
         }
-        let before = old_row.map(|row| row.value.clone());
-        let image_bytes = get_row_bytes(before.as_deref()).max(get_row_bytes(after.as_deref()));
-        self.byte_count += size_of::<JournalEntry>() + image_bytes;
-        self.entries.push(JournalEntry { object, key, before, after: after.clone() });
+        let before = old_row.map(|row| &row.value);
+        let [before_bytes, after_bytes] =
+            [before, after].map(|image| get_row_bytes(image.map(|value| &**value)));
+        self.byte_count += size_of::<JournalEntry>() + before_bytes.max(after_bytes);
+        let blank =
+            JournalEntry { object, key, before: Some(Value::EMPTY), after: Some(Value::EMPTY) };
+        let entry = self.entries.push_mut(blank);
+        copy_image(&mut entry.before, before);
+        copy_image(&mut entry.after, after);
         self.first_number.wrapping_add(self.entries.len() as u32 - 1)
+    }
+}
+
+#[inline(always)]
+fn copy_image(image: &mut Option<Value>, source: Option<&Value>) {
+    match (image, source) {
+        (Some(image), Some(source)) => image.copy_from(source),
+        (image, _) => *image = source.cloned(),
     }
 }
 
@@ -269,9 +314,13 @@ mod tests {
         for _ in 0..count {
             let key = RowKey::new(20, random.random_range(0..5));
             let key = if key.key == 0 { RowKey::META } else { key };
-            let bytes = vec![random.random(); random.random_range(0..40)];
+            let bytes = vec![random.random(); 13 * random.random_range(0..4)];
             let value = random.random_bool(0.4).then(|| Value::from(&bytes[..]));
-            table.write_row(ObjectId(random.random_range(0..30)), key, value);
+            let id = ObjectId(random.random_range(0..30));
+            match value {
+                Some(value) if random.random() => table.set_row(id, key, &value),
+                value => table.write_row(id, key, value),
+            }
             assert!(table.objects.iter().is_sorted_by_key(|(_, object)| !object.is_present()));
         }
     }

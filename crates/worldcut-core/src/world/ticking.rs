@@ -6,7 +6,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Invocation;
-use super::prefetch::prefetch_ahead;
 use crate::api::{Error, Origin, Sender, TimerRow, Zone};
 use crate::codec;
 use crate::ids::{ObjectId, Tick};
@@ -96,18 +95,9 @@ impl Zone<'_> {
             }
             tasks.reverse();
         }
-        let table = &self.shard.table;
-        prefetch_ahead(
-            #[inline(always)]
-            |distance, depth| {
-                if let Some(&TickTask::TickHandler(id)) =
-                    tasks.get(tasks.len().wrapping_sub(distance))
-                {
-                    table.prefetch_object(id, depth).inspect(|object| object.prefetch_last_rows());
-                    table.indexes.positions.prefetch_position(id, depth);
-                }
-            },
-        );
+        self.shard.table.prefetch_movers(|distance| {
+            tasks.get(tasks.len().wrapping_sub(distance))?.get_object()
+        });
         tasks.pop()
     }
 
@@ -132,7 +122,7 @@ impl Zone<'_> {
         match task {
             TickTask::Timer(object, id) => self.fire_timer(object, id),
             TickTask::TickHandler(object) => {
-                if self.shard.table.indexes.ticking.contains(&object) {
+                if self.shard.table.indexes.is_ticking(object) {
                     // A tick handler has no caller to report an error to.
                     _ = self.run_handler(object, |context| game.run_tick_handler(context));
                 }
