@@ -1,0 +1,37 @@
+# The actions that follow a rollback
+
+## The problem
+
+On 64 machines at 132,000 actions/s, `0d98a56` started the new generation 2.0 s after a silent loss, and play resumed after 4.8 s.
+
+## Roofline
+
+About 300,000 actions must run again, whoever repeats them. At an estimated 35 µs each in client, gateway and server, that is 10 core-seconds:
+under 0.1 s on the idle half of 256 cores, and about 1 s on the 9 idle cores of one machine that runs `local-250`. Then come four round trips:
+attach, `sync`, the actions, and their messages. With [affinity](affinity.md), only the last leaves the machine.
+
+`resume_ms` is a high quantile: the sixth slowest of 40,000 players, if one machine of 64 is lost. The report now
+has `sync_ms` and the medians beside it, which separate the backlog from that tail.
+
+## The tail was migrations
+
+A backlog of 60 actions includes moves, and a player at a border crosses it several times. Each crossing rejects the actions behind it.
+
+- The source told the gateway the destination, and then answered each rejected action with "ask the home shard". The last answer won, so the gateway
+  alternated between home and source until the home had heard of the arrival. `Departed` now outranks those answers for four attempts.
+- Each crossing cut the window to 8, which took three round trips to reach 64 again. It is now halved from 64, so only a series of crossings reaches 8.
+
+100 players at 30 actions/s each, 12 ms of delay on every message, and a silent loss. Three seeds, the variants side by side on a busy host, development build:
+
+| | Slowest player's resume less the median's, ms |
+|---|---|
+| Before | 375 / 233 / 182 |
+| `Departed` | 322 / 149 / 172 |
+| And a window of 64 after a crossing (fixed in this experiment) | 144 / 147 / 59 |
+
+## Not built
+
+- **A gateway that holds and repeats actions.** It saves one frame and one round trip to the client for each backlog, and none of the servers' work.
+  But `sync` promises that a lost action has no effect, so every client would need a second kind of action.
+- **New actions first.** Actions start in the order of submission. Sending the benchmark's probe first would improve only the figure.
+- **Attaching in batches.** A gateway already sends one message to each server. The median `sync` of `peak-64` came 85 ms after the timeout.
