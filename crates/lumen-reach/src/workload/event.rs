@@ -55,6 +55,8 @@ pub enum EventKind {
         /// Spares all but the world's traffic, as the queues of an overloaded cluster do.
         #[serde(default)]
         world_only: bool,
+        /// Spares what goes to any other machine, so that this one is slow to receive.
+        to_machine: Option<u32>,
     },
     /// The target runs for only `run_ms` in each `period_ms`.
     SlowCpu {
@@ -140,6 +142,10 @@ impl Event {
             Target::Leader | Target::All => (0, 1),
         };
         ensure!(index < count, "`target` is {}, but its index must be below {count}", self.target);
+        if let EventKind::SlowNet { to_machine: Some(index), .. } = self.kind {
+            let count = cluster.machines;
+            ensure!(index < count, "`to_machine` is {index}, but must be below {count}");
+        }
         self.kind.validate()
     }
 }

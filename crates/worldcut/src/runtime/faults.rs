@@ -12,6 +12,7 @@ use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 use worldcut_core::ids::NodeId;
+use worldcut_core::topology::Topology;
 
 use super::threads::get_io_runtime;
 
@@ -48,6 +49,14 @@ pub struct SlowNet {
     pub loss_fraction: f64,
     /// Spares every lane but the world lane.
     pub is_world_only: bool,
+    /// Spares what goes to any other machine.
+    pub to_machine: Option<u32>,
+}
+
+impl SlowNet {
+    pub(super) fn affects_receiver(&self, node: NodeId, topology: &Topology) -> bool {
+        self.to_machine.is_none() || self.to_machine == topology.get_machine(node)
+    }
 }
 
 impl Faults {

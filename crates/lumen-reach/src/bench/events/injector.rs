@@ -150,10 +150,12 @@ impl Injector {
                     faults.partition =
                         Some(if is_alone { Partition::All } else { Partition::Nodes(others) });
                 }
-                EventKind::SlowNet { delay_ms, loss_fraction, world_only } => {
-                    let slow_net = SlowNet { is_world_only: true, ..SlowNet::default() };
+                EventKind::SlowNet { delay_ms, loss_fraction, world_only, to_machine } => {
+                    let slow_net =
+                        SlowNet { is_world_only: true, to_machine, ..SlowNet::default() };
                     let slow_net = faults.slow_net.get_or_insert(slow_net);
                     slow_net.is_world_only &= world_only;
+                    slow_net.to_machine.take_if(|machine| Some(*machine) != to_machine);
                     slow_net.delay_ms += delay_ms;
                     slow_net.loss_fraction += (1.0 - slow_net.loss_fraction) * loss_fraction;
                 }

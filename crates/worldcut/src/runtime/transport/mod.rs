@@ -168,7 +168,9 @@ impl Transport {
     pub fn send_messages(&mut self, now: Instant, sends: &mut Vec<(NodeId, Message)>) {
         if let Some(fault) = self.host.hooks.read_faults(|faults| faults.slow_net) {
             let is_affected = |(to, message): &mut (NodeId, Message)| {
-                *to != self.host.id && (!fault.is_world_only || message.get_lane() == Lane::World)
+                *to != self.host.id
+                    && fault.affects_receiver(*to, &self.host.topology.borrow())
+                    && (!fault.is_world_only || message.get_lane() == Lane::World)
             };
             for (to, message) in sends.extract_if(.., is_affected) {
                 let is_lost = rand::random::<f64>() < fault.loss_fraction;

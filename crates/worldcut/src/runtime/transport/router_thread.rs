@@ -108,9 +108,10 @@ async fn run_router(host: Arc<Host>, mut links: Links, mut inputs: mpsc::Receive
 /// Removes the `frames` for another host that `fault` affects, and returns those that it does not
 /// lose. The messages of this host's nodes stay, since their senders' faults have applied to them.
 fn take_slow_frames(host: &Host, fault: SlowNet, peer: Endpoint, frames: &mut Vec<u8>) -> Vec<u8> {
-    let local_nodes = Vec::from_iter(host.topology.borrow().list_host_nodes(host.id));
+    let (topology, peer) = (host.topology.borrow(), peer.get_node());
+    let local_nodes = Vec::from_iter(topology.list_host_nodes(host.id));
     let mut held = Vec::new();
-    if local_nodes.contains(&peer.get_node()) {
+    if local_nodes.contains(&peer) || !fault.affects_receiver(peer, &topology) {
         return held;
     }
     for body in split_frames(&std::mem::take(frames)) {

@@ -122,7 +122,7 @@ fn a_link_closes_when_one_end_adopts_another_world_and_does_not_reopen() {
 fn slow_net_delays_and_drops_what_a_node_sends() {
     let (_cluster, [a, b]) = start_pair();
     let set_slow_net = |delay_ms, loss_fraction| {
-        let slow_net = Some(SlowNet { delay_ms, loss_fraction, is_world_only: false });
+        let slow_net = Some(SlowNet { delay_ms, loss_fraction, ..SlowNet::default() });
         a.hooks.set_faults(Faults { slow_net, ..Faults::default() });
     };
     set_slow_net(150.0, 0.0);
