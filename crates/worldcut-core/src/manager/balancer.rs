@@ -145,7 +145,9 @@ impl Layout {
             }
             let is_leaving = !view.catalog.is_assignable(id);
             // A server that crashes soon after each start would cause a rollback each time.
-            let is_stable = health.is_responsive(id) && health.get_uptime(id) > health.timeout / 2;
+            // A new leader knows no uptimes, but the crash of an owner causes one in any case.
+            let is_stable = health.is_responsive(id)
+                && (view.rounds.is_essential(id) || health.get_uptime(id) > health.timeout / 2);
             servers.insert(
                 id,
                 Server { is_leaving, is_target: !is_leaving && is_stable, ..Server::default() },

@@ -118,8 +118,7 @@ fn a_slow_machine_loses_its_shards_and_the_leadership_and_quorums_hide_the_rest(
             slow_down_machine(&mut simulation, machine, slowness, seconds(11));
             let servers = list_servers(&simulation, &[machine]);
             let delay = wait_for_empty_servers(&mut simulation, &servers)?;
-            println!("{slowness:?} at offset {leader_offset} from the leader: {delay:?}");
-            assert!(delay < seconds(7));
+            assert!(delay < milliseconds(3_300), "{slowness:?} on machine {machine}: {delay:?}");
             assert_fast_snapshots(&mut simulation)?;
             assert_ne!(find_leader_machine(&mut simulation)?, machine);
             assert_warning(&mut simulation, &format!("of machine-{machine}"))?;

@@ -223,6 +223,16 @@ impl Replica {
         }
     }
 
+    /// The library orders the successor to campaign only once, and a transfer blocks all proposals.
+    fn repeat_transfer(&mut self) {
+        let raft = &mut self.node.raft;
+        let last_index = raft.raft_log.last_index();
+        let is_current = |id: &u64| raft.prs().get(*id).is_some_and(|it| it.matched == last_index);
+        if let Some(successor) = raft.lead_transferee.filter(is_current) {
+            raft.send_timeout_now(successor);
+        }
+    }
+
     /// Campaigns soon if `peer`, whose process has exited, was the leader.
     pub fn handle_refusal(&mut self, peer: NodeId) {
         if !self.is_leader() && self.get_leader() == Some(peer) {
@@ -310,6 +320,7 @@ impl Replica {
         self.write_tick_count += u32::from(self.writing.is_some());
         if self.is_leader() {
             self.resume_after_checkpoints();
+            self.repeat_transfer();
             self.node.tick();
         } else if self.can_campaign() {
             // This replaces the library's own draw, which is not seeded.
