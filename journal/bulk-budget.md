@@ -37,3 +37,16 @@ The delay targets and weights are estimates, and were not tuned.
 
 A full snapshot of a small world on a busy cluster can take four minutes where it took 20 s, so a rollback abandons it more often. A repair on a busy
 machine can stay at 4 MiB/s, which lengthens the time with two copies.
+
+## Measurements on one busy machine
+
+Eight servers with 76 MB each ran on four cores that other work used too, at a load average of 40 to 64. The figures are the p99 to `durable` in ms, for
+each 10 s. A full snapshot started at 20 s. The runs alternated, and the disk filled up during the second pair.
+
+| Pair | Five pacers | One budget |
+|---|---|---|
+| 1 | 50, 155, 227, 307 | 215, 207, 293, 277 |
+| 2 | 260, 227, 19,218, 16,392 | 1,001, 1,288, 1,534, 1,640; not valid, with a tick gap of 131 ms |
+
+The first two windows differ too much for this to show a gain or a loss. The last run took 166 s instead of about 60, which fits a full snapshot that
+stayed at its floor.
