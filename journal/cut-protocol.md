@@ -66,7 +66,7 @@ adds the columns and answers each server with one number, while the batches are 
   may have missed its total. Cumulative counts would avoid that, but are dense and three times the size.
 - **A directive to all servers counts as their heartbeat.** That is included above, and was not measured alone.
 
-Considered and not built:
+Considered and not built then. Store reports and sums in routers came [later](#a-round-that-waits-for-each-host-once).
 
 | Option | Why not |
 |---|---|
@@ -132,6 +132,65 @@ earlier commit without it, where cuts were 118 ms apart. It stays for the cores.
 The stores searched every shard's layers for every pin on each heartbeat, which was 0.21 of their 1.5 cores in a profile
 of `local-250`. They now remember the result until a layer is removed. That gain was not timed.
 
+## A round that waits for each host once
+
+On real machines a round waited for the slowest host three times, and each cut for a status of every owner. Markers took the leader out of
+the seal. These changes remove the other waits. The roofline becomes c + max(d, marker) + write + `fsync` + c + r + c.
+
+| Change | Messages of a server in a round | Note |
+|---|---|---|
+| Markers alone | 11 | |
+| Pipelined cuts | 10 | The status at the cut is gone. A report says how long the server held its part, which gives the round trip without it. |
+| Store reports | 7 | A store adds one report for each sync that makes a group whole. |
+
+- **Open snapshots.** Up to 12 are open, not 3. A limit alone would give a slow round a burst of cuts and then none, so cuts are
+  also a fifth of the oldest one's age apart.
+- **Saturation** is now the round trip above its minimum. Three whole round trips would have been 20 to 45 ms on healthy machines.
+- **A store reports groups, not shards,** and a set of epochs, not its newest: a base makes an epoch reachable without the one before.
+- **Acknowledgements are deferred, not removed.** After 150 ms without a completion the store sends them, and the server reports as before.
+  So a store that cannot reach the leader costs that delay, and only if its quorum needs it. Gaps, large writes and repeats are answered at once.
+- **The commit delay** was free only while every store waited for the same last write. One lost packet held up a store's other writers for
+  25 ms, so the wait is now at most a quarter of the interval.
+- **Raft is unchanged.** The leader already syncs while its followers do, and a completion that waits for the previous one is superseded
+  by the next. A commit took 1.8 ms on one machine.
+
+### What a round costs
+
+16 servers of 16 shards and four stores, with routers and without clients, on a busy machine. These are CPU times from `/proc`, one run each.
+
+| Build, window | Cuts/s | Cores: servers, stores, managers, gateways | Disk writes, MB/s | A store's memory, MB |
+|---|---|---|---|---|
+| `0d98a56`, 8 s | 6.7 | 0.54, 0.06, 0.06, 0.20 | 4.5 | |
+| | 60.9 | 0.85, 0.41, 0.26, 0.20 | 12.0 | |
+| New, 8 s | 6.6 | 0.56, 0.06, 0.06, 0.19 | 4.5 | |
+| | 62.4 | 0.83, 0.37, 0.19, 0.29 | 12.2 | |
+| New, 45 s with compaction | 14.1 | 0.56, 0.14, 0.07, 0.19 | 7.6 | 90 to 100 |
+| | 62.0 | 0.77, 0.47, 0.16, 0.25 | 13.7 | 160 to 188 |
+
+So a round costs 0.91 ms for each server, against 0.98, which is within the noise. I had expected more from three fewer messages, but on loopback
+they are cheap, and the markers cost the routers as much. The profile is flat: half is the kernel, mostly wake-ups, and no function of ours has 2%.
+Much less would need one layer for each part instead of each shard, which is a new archive format. A layer takes about 160 bytes before any change.
+Three kills of a server took 0.17 to 0.23 s to resume at 15 ms, and 0.09 to 0.21 s at 70 ms.
+
+The cost model keeps the earlier 1.4 ms, adds four packets between hosts, and gives rounds an eighth of a host's cores.
+That is 15 ms for four servers on four cores, and 87 ms for 250 on 32. The leader's term, 60 ms at 1,000 servers, is from the simulator's CPU times.
+
+| 10 s on an idle machine, fewer objects, three alternating runs | Main number, ms | Cores | Snapshots | Archive writes, MB/s |
+|---|---|---|---|---|
+| `local-250`, markers alone | 453 / 412 / 419 | 18.1 / 16.8 / 17.0 | 35 | 86 |
+| With all three changes | 180 / 181 / 180 | 18.6 / 18.6 / 18.5 | 114 | 130 |
+| `slice`, markers alone | 89 / 89 / 87 | 5.3 / 5.3 / 5.1 | 142 | 6 |
+| With all three changes | 31 / 31 / 31 | 5.6 / 5.7 / 5.5 | 631 | 10 |
+
+The first row is no fair baseline. It cut about every 300 ms, the old pacer's maximum, probably because that still timed the counts, which markers
+had made late. The three changes were not timed apart here.
+
+### The trace
+
+The leader already has each part's round trip, audit and quorum, so the trace needs no message and no synchronized clock. Its first version
+named only a machine that was late against the median, and so named noise when two of three stores were slow. A step that is slow everywhere
+now counts too. One blind spot remains: a single delayed marker or batch shows as a slow `seal` at its receivers, not at its sender.
+
 ## Auditing messages without counters for each epoch
 
 The first sketch had sent and received counts for each epoch, reset with each generation and kept
@@ -152,3 +211,5 @@ can recheck it from stored bytes. An injected message is simply still outstandin
   destination. At 8 M/s, twice the load, there was no rollback and memory was 3.5 GB, against 5.6.
 - **A limit in bytes.** 32 MiB is 2 M small messages, or seconds of work. Each message now also
   counts 512 bytes, which keeps the backlog near one tick.
+- **One empty snapshot means an idle world.** At 15 ms most epochs have no tick, so cuts would pause and resume at each one. A requested
+  snapshot was also followed by others, since cuts ran until its audit. A backup test found that. Cuts now pause after two ticks without a change.

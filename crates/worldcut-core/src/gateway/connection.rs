@@ -58,7 +58,7 @@ impl Context<'_> {
     }
 
     fn estimate_answer_delay(&self) -> Duration {
-        self.view.estimate_action_time().max(self.answer_delay.estimate_bound())
+        self.answer_delay.estimate_bound()
     }
 }
 

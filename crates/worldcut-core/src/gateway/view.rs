@@ -33,8 +33,6 @@ pub(super) struct ClusterView {
     topology: Arc<Topology>,
     failure_timeout: Duration,
     defects: Defects,
-    /// See [`Directive::min_interval_ms`].
-    min_interval: Duration,
     term: u64,
     leader: Option<NodeId>,
     /// Heartbeats since the last directive. A clock would blame the leader for our own pauses.
@@ -51,7 +49,6 @@ impl ClusterView {
             topology: config.topology,
             failure_timeout: config.settings.failure.get_timeout(),
             defects: config.defects,
-            min_interval: Duration::ZERO,
             term: 0,
             leader: None,
             silent_heartbeat_count: 0,
@@ -66,7 +63,6 @@ impl ClusterView {
             return;
         }
         (self.term, self.leader, self.silent_heartbeat_count) = (directive.term, Some(from), 0);
-        self.min_interval = Duration::from_millis(directive.min_interval_ms.into());
         self.observe_announcement(directive.generation, directive.cut + 1);
         if directive.generation == self.generation {
             self.epochs.is_running |= directive.is_running;
@@ -122,11 +118,6 @@ impl ClusterView {
 
     pub fn get_failure_timeout(&self) -> Duration {
         self.failure_timeout
-    }
-
-    /// Returns about how long the hops of an action take in this cluster.
-    pub fn estimate_action_time(&self) -> Duration {
-        self.min_interval
     }
 
     pub fn has_shard(&self, shard: ShardId) -> bool {

@@ -13,9 +13,6 @@ use crate::protocol::Message;
 use crate::protocol::control::Directive;
 use crate::settings::HEARTBEAT_PERIOD;
 
-/// The heartbeat period grows by [`HEARTBEAT_PERIOD`] for each multiple of this many nodes.
-const NODES_PER_HEARTBEAT_PERIOD: usize = 800;
-
 /// The shortest time between two copies of a placement to one node.
 const PLACEMENT_RESEND_DELAY: Duration = Duration::from_millis(200);
 
@@ -96,8 +93,6 @@ impl Broadcaster {
         // A new leader sends its placement only to those who need it, which their status shows.
         let last = self.directive.replace(directive).unwrap_or(directive);
         let new_placement = placement.filter(|new| new.version != last.placement_version);
-        let period =
-            HEARTBEAT_PERIOD * (1 + topology.nodes.len() / NODES_PER_HEARTBEAT_PERIOD) as u32;
         let is_handoff = placement.is_some_and(|placement| placement.handoff.is_some());
         for (role, heartbeat_time) in ROLES.into_iter().zip(&mut self.next_heartbeat_times) {
             let recipient_count = match now >= *heartbeat_time || new_placement.is_some() {
@@ -105,7 +100,7 @@ impl Broadcaster {
                 false => count_recipients(role, last, directive, is_handoff),
             };
             if recipient_count == usize::MAX {
-                *heartbeat_time = now + period;
+                *heartbeat_time = now + HEARTBEAT_PERIOD;
             }
             // A gateway that only receives must stop answering pings, so that its clients leave.
             // It needs no directive to come back, since it then reports to every manager.
@@ -134,5 +129,29 @@ fn count_recipients(role: Role, old: Directive, new: Directive, is_handoff: bool
         Role::Server if is_instruction || is_handoff && is_completion => usize::MAX,
         Role::Store if is_completion => WITNESS_COUNT,
         _ => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::manager::build_initial_placement;
+    use crate::topology::{Machine, Topology, WorldMap};
+
+    #[test]
+    fn a_node_that_sends_a_status_for_every_round_gets_few_copies_of_a_placement() {
+        let machines = vec![Machine { host: "host".into(), rack: 0 }];
+        let topology = Arc::new(Topology::new(machines, WorldMap::new(1, 1), |_| 0));
+        let placement = Arc::new(build_initial_placement(&topology, &Default::default()));
+        let (mut broadcaster, mut effects) = (Broadcaster::default(), Effects::default());
+        for now in (0..20).map(|index| Time::from_millis(15 * index)) {
+            broadcaster.resend_placement(
+                now,
+                NodeId::new(Role::Server, 0),
+                &placement,
+                &mut effects,
+            );
+        }
+        assert_eq!(effects.sends.len(), 2);
     }
 }

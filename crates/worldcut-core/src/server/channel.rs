@@ -341,6 +341,25 @@ mod tests {
     }
 
     #[test]
+    fn saturation_and_congestion_thin_out_retransmissions() {
+        let conditions =
+            [(0, false, false), (150, false, false), (0, true, false), (0, false, true)];
+        let counts = conditions.map(|(interval_ms, is_peer_congested, is_transport_congested)| {
+            let mut channels = build_channels(Duration::from_millis(interval_ms));
+            channels.is_transport_congested = is_transport_congested;
+            channels.send_batch(PEER, 1, Batch::encode(&0, &mut Vec::new()), &mut Vec::new());
+            let mut sends = Vec::new();
+            for index in 0..60 {
+                let report = (Pressure::from_usage(200, 100), channels.scan);
+                channels.congested.extend(is_peer_congested.then_some((PEER, report)));
+                channels.poll(SCAN_PERIOD * index, 0, &mut sends);
+            }
+            sends.len()
+        });
+        assert_eq!(counts, [8, 4, 4, 2]);
+    }
+
+    #[test]
     fn pressure_is_reported_while_it_lasts_and_only_to_peers_that_have_sent_a_batch() {
         let [mut sender, mut receiver] = [Duration::ZERO; 2].map(build_channels);
         let mut sends = Vec::new();

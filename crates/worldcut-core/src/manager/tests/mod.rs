@@ -4,6 +4,7 @@
 mod admin;
 mod cluster;
 mod consensus;
+mod health;
 mod nodes;
 mod placement;
 mod quarantine;

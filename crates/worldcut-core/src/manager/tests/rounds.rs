@@ -1,6 +1,6 @@
 //! The conditions for cutting, sealing and completing a snapshot.
 
-use super::{Cluster, SECOND, to_server};
+use super::{Cluster, SECOND, to_server, to_store};
 use crate::audit::Tally;
 use crate::manager::rounds::USUAL_OPEN_SNAPSHOTS;
 use crate::protocol::admin::ClusterState;
@@ -159,4 +159,14 @@ fn an_idle_world_is_cut_only_when_it_changes() {
     assert!(cluster.nodes[&to_server(0)].directive.is_idle);
     cluster.status_edits.remove(&to_server(2));
     cluster.expect_progress(SECOND / 4);
+}
+
+#[test]
+fn stores_hear_of_each_completion_without_waiting_for_a_heartbeat() {
+    let mut cluster = Cluster::launch(3, 3);
+    for _ in 0..10 {
+        let complete = cluster.newest.complete;
+        cluster.run_for(SECOND / 50);
+        assert!(cluster.nodes[&to_store(0)].newest_known.1 >= complete);
+    }
 }

@@ -75,6 +75,19 @@ fn a_base_that_no_complete_snapshot_has_yet_is_repaired_for_the_next_delta() {
 }
 
 #[test]
+fn a_replica_that_trails_the_quorum_briefly_fetches_nothing() {
+    let mut cluster = build_cluster(1, 2);
+    cluster.run_for(SECOND);
+    let blocks = cluster.build_snapshot(false);
+    cluster.send_write(&[0, 1], &blocks);
+    cluster.complete += 1;
+    cluster.run_for(SECOND / 4);
+    cluster.post_write(&[2], &blocks);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_status(2).repaired_bytes, 0);
+}
+
+#[test]
 fn the_deltas_of_one_snapshot_share_one_sync() {
     let mut cluster = build_cluster(1, 2);
     let blocks = cluster.build_snapshot(false);

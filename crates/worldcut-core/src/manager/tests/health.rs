@@ -1,0 +1,49 @@
+//! The failure detector blames no node for a fault of the leader, or for reordered messages.
+
+use super::{SECOND, to_server};
+use crate::manager::health::Health;
+use crate::node::Time;
+use crate::protocol::control::ServerStatus;
+use crate::settings::FailureSettings;
+
+/// Returns a detector that has just heard servers 0 and 1.
+fn build_health() -> Health {
+    let mut health = Health::new(Time::ZERO, &FailureSettings::default());
+    (0..2).for_each(|index| record_status(&mut health, index, 1));
+    health
+}
+
+fn record_status(health: &mut Health, index: u32, sequence: u64) {
+    health.record_server(to_server(index), ServerStatus { sequence, ..ServerStatus::default() });
+}
+
+fn run_clock(health: &mut Health, second_count: u32) {
+    (1..=20 * second_count).for_each(|index| health.advance_clock(SECOND / 20 * index, true));
+}
+
+#[test]
+fn a_pause_of_the_leader_is_no_silence_of_a_server() {
+    let mut health = build_health();
+    health.advance_clock(10 * SECOND, true);
+    assert!(health.is_responsive(to_server(0)));
+}
+
+#[test]
+fn a_time_in_which_the_leader_heard_nobody_is_excused_by_the_first_status() {
+    let mut health = build_health();
+    run_clock(&mut health, 2);
+    assert!(health.is_nearly_lost(to_server(1)));
+    record_status(&mut health, 0, 2);
+    assert!(health.is_responsive(to_server(1)));
+}
+
+#[test]
+fn neither_a_delayed_refusal_nor_a_delayed_status_reverses_a_start_or_an_exit() {
+    let mut health = build_health();
+    assert!(!health.record_refusal(to_server(0)));
+    run_clock(&mut health, 1);
+    assert!(health.record_refusal(to_server(0)));
+    health.advance_clock(SECOND + SECOND / 20, true);
+    record_status(&mut health, 0, 2);
+    assert!(health.has_exited(to_server(0)));
+}
