@@ -39,11 +39,14 @@ A 32-core virtual machine, thin LTO, shortened runs, **one run each**.
 The medians include a rollback. The host took a quarter to a third of the processor time away in both runs, so they
 show only which side of saturation each was on.
 
+Moves do not show in the p99. With 5,000 migrations a minute among only 1,500 players, 5 ms of delay on every message and about 2,250 moves
+in each run, it was 181 / 151 ms against 280 / 183 without affinity, and no action was lost (two seeds, side by side on a busy host).
+
 ## A crowd must not share one gateway
 
 I first let a gateway take moves up to 4,096 connections. With players migrating to one server of `hotspot`,
 its gateway's one thread then made the main number worse than without affinity: 65 ms against 40, and still rising.
-A ticket now carries the mean connection count, and a gateway declines moves above 1.5 times that.
+A ticket now carries the mean connection count, and a gateway declines moves above 1.5 times that. That limit was not measured.
 
 ## Packet loss
 

@@ -29,4 +29,11 @@ A pause of the hot server for 1.5 s builds the same backlog on fewer cores. One 
 | Before | 5,913 ms | 258 ms | 46,009 |
 | After | 1,716 ms | 61 ms | 727 |
 
+Bursts of 150,000 messages on 16 servers, three seeds, alternating on the same host. The two builds also differ by a few unrelated commits.
+
+| | Valid | p99 to `durable`, ms | Refused |
+|---|---|---|---|
+| Before | no / no / no | 454 / 737 / 724 | 672 / 7,738 / 1,661 |
+| After | yes / yes / yes | 247 / 94 / 125 | 0 / 0 / 0 |
+
 Each cut still copies the backlog, and writes it again. A log that refers to its parent's messages would avoid that, but needs another archive format.

@@ -13,6 +13,15 @@ attach, `sync`, the actions, and their messages. With [affinity](affinity.md), o
 `resume_ms` is a high quantile: the sixth slowest of 40,000 players, if one machine of 64 is lost. The report now
 has `sync_ms` and the medians beside it, which separate the backlog from that tail.
 
+With affinity and routers, before the changes below; one run each on 32 cores, with 1 M objects:
+
+| Silent loss of a machine | Median `sync` | Median resume | `resume_ms` (target 2,500) |
+|---|---|---|---|
+| `peak-64` at 33,000 actions/s | 2,085 | 2,188 | 2,386 |
+| `local-250`, whose host took a third of the processor time away | 2,354 | 2,678 | **3,995** |
+
+A profile of the second was flat: no function had more than 3% of the samples.
+
 ## The tail was migrations
 
 A backlog of 60 actions includes moves, and a player at a border crosses it several times. Each crossing rejects the actions behind it.
