@@ -135,6 +135,13 @@ class Nemesis:
         await self.clear_hooks()
         await self.start_nodes(self._killed)
 
+    async def end_probations(self, warnings: list[str]) -> None:
+        """Acts as an operator does after a repair. Otherwise each fault would lengthen the wait."""
+        for text in warnings:
+            if text.startswith("on probation"):
+                for name in re.findall(r"server-\d+", text):
+                    await self.cluster.try_command("server", "undrain", name)
+
     async def wait_until_healthy(self) -> None:
         """Waits for progress, for every node to rejoin, and for three intact replicas."""
         await self.players.wait_for_progress()
@@ -142,6 +149,7 @@ class Nemesis:
         async def is_healthy() -> bool:
             status = await self.cluster.get_status()
             warnings = [text for text in status["warnings"] if not LASTING_WARNING.search(text)]
+            await self.end_probations(warnings)
             voter_count = sum(node.get("voter", False) for node in status["nodes"])
             is_complete = voter_count == self.cluster.read_voter_count()
             if status["state"] != "running" or warnings or not is_complete:

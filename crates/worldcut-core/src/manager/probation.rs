@@ -34,7 +34,7 @@ const SATURATED_BUSY_FRACTION: f32 = 0.95;
 
 /// After this long on a punctual server, a shard was not the cause of its last server's lateness.
 const SETTLING_TIME: Duration = Duration::from_secs(15);
-/// Nor was it if that server is still late this long after the move.
+/// A server's lateness outlasts its cause by this long at most.
 const RELIEF_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -161,12 +161,13 @@ impl Probations {
         start_probations(view, &servers, Cause::Slowness)
     }
 
-    /// Lists, for each slow machine, its slow servers that may still be given shards.
+    /// Lists, for each slow machine that has not just recovered, its slow assignable servers.
     fn list_candidates(&self, view: View) -> impl Iterator<Item = Vec<NodeId>> {
         self.lateness.list_slow_machines().into_iter().filter_map(move |machine| {
             let mut servers = self.lateness.list_slow_servers(machine, view.placement);
             servers.retain(|it| view.catalog.is_assignable(*it) && view.health.is_up(*it));
-            (!servers.is_empty()).then_some(servers)
+            let time = view.health.clock.saturating_sub(RELIEF_TIME);
+            servers.iter().any(|it| self.lateness.was_late_after(*it, time)).then_some(servers)
         })
     }
 

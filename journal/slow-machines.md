@@ -1,0 +1,77 @@
+# Leaving a slow machine
+
+## Problem
+
+A cut waits for every server that has shards. On 64 machines, one host that sent 150 ms late put everyone's p99 to `durable` at
+0.9 to 1.6 s for as long as it lasted, and one that lost 15% of its packets at 1.2 to 3.4 s. A server that crashed whenever it
+had shards was refilled a second after each restart: 10 rollbacks in 40 s.
+
+## The signal
+
+| Option | Result |
+|---|---|
+| Lateness in the snapshot trace | Not built. A slow host delays every seal, only complete snapshots count, and an emptied machine has no entry, so nothing would say when it may return. |
+| The time to acknowledge a cut | Not built. Servers no longer send a status at the cut, and an idle world has no cuts. |
+| **A timestamp in each directive, echoed in each status** | Chosen. It adds no message, covers both directions, and works without shards. |
+
+Three cases need more than that round trip:
+
+- **A slow leader** sees every other machine late. Resigning on that alone would rotate the leadership under any overload, so two
+  probes compare its own link with a link between two other machines. One test was not enough: with three of five machines slow,
+  a healthy pair of witnesses blamed the leader. Three of the last five tests must agree.
+- **Lost messages** show as gaps in the statuses' sequence numbers. A late status fills its gap, so reordering does not count.
+- **Lost packets** are mostly repaired by TCP within a round trip. Gateways report their host's retransmission rate. This kernel has no
+  `netem`, so that signal has unit tests only.
+
+Two moving averages of "is late", over 5 s and 30 s, work like the two windows of a burn-rate alert.
+
+## The remedy
+
+A probation is a catalog entry that makes a server unassignable, so the balancer, failover and splitter needed no new rule, and a new
+leader does not refill the machine. Crashes need no state of their own: the catalog's rollbacks already name the lost servers.
+
+Load that makes a server late moves with its shards. A limit on busy time would miss load on the network or the allocator, so the leader
+watches the moved shards instead: their new owner is excused until it has been punctual with them, or the old one is late without them.
+The first version forgot the shard when it moved home after the probation, and then emptied the server that it had just left.
+
+## Measurements
+
+Real processes: 9 machines and 27 servers on one host, 4,000 players, 3,000 actions/s, 200,000 objects, the dev profile. The host's load
+average was 35 to 75 on 32 cores, and undisturbed windows were at 30 to 230 ms. One run each; no rollback in any.
+
+| Fault | Emptied after, s | p99 to `durable` in the first 10 s, ms | In the next 10 s |
+|---|---|---|---|
+| A machine sends 150 ms late | 2.5 | 653 | 45 |
+| The leader's machine does | 4, then 3 | 1,001, then 1,116 | 83, 122 |
+| A machine receives 150 ms late | 2.5 | 740 | 378, not traced |
+| A machine loses 15% of its messages | 4, then 3 | 2,120, then 1,040 | 67, 202 |
+| The leader's machine does | 4 | 1,419 | 151 |
+| One late and one lossy machine at once | 3.5 | 1,114 | 100 |
+| A server runs 30 ms in each 1.5 s | 7.5, 4.5 | 2,673, 2,759 | 29, 67 |
+| A machine stops 400 ms in each 2 s | 22 | 503 | 441 |
+
+- The handoff of about 50 shards took 1.0 to 1.3 s from a late machine, and 0.15 s between two stalls. So it is bound by round trips, not bytes.
+- A lost batch waited 350 ms for each retransmission, and a snapshot for the longest of many such chains. Receivers now report gaps.
+  That is the change between the two figures for loss.
+- A new leader waited 1 s before it trusted any target's uptime. Removing that shortened the evacuation, but did not lower the p99.
+- A lost `MsgTimeoutNow` blocked proposals for 400 ms and delayed the transfer by 2 s. It is now repeated; the gain was not measured.
+- A server that was killed whenever it had shards caused rollbacks at 0.2, 2.5 and 13.4 s of 40.
+
+## The failure timeout stays at 2 s
+
+Runs with a rollback, of 100 in the simulator, on 3 machines and 6 servers:
+
+| `failure.timeout_ms` | 600 | 1,000 | 1,100 | 1,250 | 1,500 | 1,750 | 2,000 |
+|---|---|---|---|---|---|---|---|
+| 15% of all messages lost | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| A server pauses for 999 ms | 100 | 22 | 0 | 0 | 0 | 0 | 0 |
+| A machine does | 73 | 18 | 0 | 0 | 0 | 0 | 0 |
+| The loss and the server's pause | 100 | 51 | 3 | 0 | 0 | 0 | 0 |
+| A server pauses for 1,470 ms | 100 | 100 | 100 | 100 | 7 | 0 | 0 |
+
+Real processes had no rollback at 1,100, 1,250, 1,500 or 2,000 ms under 30 pauses of 980 ms, 500 ms added to each `fsync`, and 15%
+message loss. The busy host may have extended the timeout there.
+
+So 1,250 ms keeps the promises in these models. Neither has TCP's backoff, under which three losses of one segment are a silence of 1.4 s,
+and a starved server can be emptied only if its stalls stay below the timeout. Covering those leaves 1,750 ms with no slack, for a gain
+of 250 ms. The default is unchanged.
