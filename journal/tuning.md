@@ -53,7 +53,7 @@ The relays' rules went with the relays, and the five bulk pacers with the bulk b
 
 ## Kept, with a new test
 
-No test had needed these. The new tests were not run against the scratch build.
+No test had needed these. Each new test fails when its mechanism is disconnected.
 
 | Mechanism | Test |
 |---|---|
