@@ -47,3 +47,32 @@ prefetch, so tables and grids now use `IdMap`, and loops prefetch each link of t
 **Wrong guess: a prefetch is free.** In these virtual machines the samples moved to the prefetch of the rows, at 30 to 45 ns each,
 probably for its page walk. **Wrong guess: the row write was missing the cache.** Two thirds of its samples were on reloads of a 24-byte value that had
 just been stored in pieces. Short rows of unchanged length are now overwritten in place, through the same journal.
+
+## Measurements
+
+All are `--profile quick` builds on an otherwise idle virtual machine with 32 AMD EPYC cores. Changes were timed in two groups, not one by one.
+
+Thousands of transfers a second for each core of all roles: `peer-slice` at 3.5 M/s for 7 s without its event, in alternating runs.
+The rows come from different machines and intervals, so compare only within a row.
+
+| Changes | `snapshot.interval_ms` | Before | After |
+|---|---|---|---|
+| `IdMap`, prefetching, credits without staging or a clock reading of their own (`d5ea146`) | 15 | 388 (missed its rate) / 425 / 441 | 527 / 537 / 554 |
+| Writes in place, one comparison for row keys, a flatter Zipf search (`dda2375`, with the unrelated commits between) | 70 | 656 / 662 / 661 | 679 / 716 / 693 |
+
+The target of 1,000 is missed. After the first group the profile was flat: no function had more than 8%, and gateways, managers and stores took a fifth of the cores.
+
+`cargo bench -p worldcut-core --bench space` at `dda2375`, one run. It has the journal and the replicas, but no scheduler, network or snapshot encoding.
+
+| For each object and tick | 10,000 objects | 100,000 | Target |
+|---|---|---|---|
+| A tick handler takes a step | 339 ns; 392 among 110,000 motionless objects | 347 ns | 200 |
+| A system calls `set_positions` | 196 ns | 215 ns | 200 |
+| A tick handler searches 5 units around it and takes a step | 591 ns | 1,164 ns | 1,000 |
+
+A tick of 16 zones took 24 µs with 120,000 motionless objects, and 20 µs with none.
+
+One full run of `living-slice` at `dda2375` was valid: a main number of 49 ms, a resume after 259 ms, and a longest tick gap of 93 ms, which leaves little margin.
+Each server took 0.86 cores, so 0.46 beside the game's 0.4, against a target of 0.3. In the profile of `d5ea146` a walker's step took about 1 µs on a real server,
+with its component, the scheduler and cold caches. A position is still a row, and each epoch journals and encodes it as one.
+Columns for positions and hot components, with deltas of their own, were not built.
