@@ -98,6 +98,7 @@ impl Game {
         super::repair::register_repairs(&mut game);
         super::builtin::register_builtins(&mut game);
         super::output::register_output(&mut game);
+        super::presence::register_presence(&mut game);
         game.has_builtins = true;
         game
     }

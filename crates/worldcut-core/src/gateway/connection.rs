@@ -398,7 +398,7 @@ impl Session {
                     }
                 }
             }
-            EventKind::Update { .. } | EventKind::View { .. } => {}
+            EventKind::Update { .. } | EventKind::View { .. } | EventKind::Probe { .. } => {}
         }
         Ok(())
     }

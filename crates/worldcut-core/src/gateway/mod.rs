@@ -232,8 +232,9 @@ impl Gateway {
                 self.update_connection(now, socket, |connection, context| {
                     connection.handle_session_event(event, context)
                 });
-            } else if let EventKind::Update { actor, .. } | EventKind::View { actor, .. } =
-                event.kind
+            } else if let EventKind::Update { actor, .. }
+            | EventKind::View { actor, .. }
+            | EventKind::Probe { actor } = event.kind
             {
                 // The first `Detach` was lost, or the connection ended with an earlier process.
                 let (shard, connection, kind) =

@@ -145,6 +145,8 @@ pub enum EventKind {
     /// A frame of [`worldcut_client::view`]. A difference applies only to the frame whose
     /// `sequence` is one less. `actor` is as in `Update`.
     View { actor: ObjectId, sequence: u32, frame: Bytes },
+    /// Asks for `Detach` if the gateway does not have the connection.
+    Probe { actor: ObjectId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,8 @@ mod large_objects;
 #[cfg(test)]
 mod misuse;
 #[cfg(test)]
+mod presence_tests;
+#[cfg(test)]
 mod replica_tests;
 mod sessions;
 #[cfg(test)]

@@ -61,6 +61,12 @@ impl TestWorld {
         assert!(self.attach_client(actor), "actor {actor} does not exist");
     }
 
+    /// Closes the connection of the client of `actor`, and forgets that client and its actions.
+    pub fn disconnect_client(&mut self, actor: ObjectId) {
+        self.send_request(actor, RequestKind::Detach);
+        self.clients.remove(&actor);
+    }
+
     /// Runs the first step of `action`, whose JSON form has a `kind`, on `actor`.
     pub fn submit_action(&mut self, actor: ObjectId, action: impl Serialize) -> ActionId {
         if !self.clients.contains_key(&actor) {
@@ -122,7 +128,9 @@ impl TestWorld {
     /// Passes what handlers have sent to the clients.
     pub(super) fn route_events(&mut self) {
         for (_, event) in std::mem::take(&mut self.executor.events) {
-            self.get_client(ObjectId(event.connection.counter)).handle_event(event.kind);
+            if let Some(client) = self.clients.get_mut(&ObjectId(event.connection.counter)) {
+                client.handle_event(event.kind);
+            }
         }
     }
 
@@ -172,7 +180,7 @@ impl Client {
                 let update = self.view.convert_to_update(&frame).expect("no frame is lost");
                 self.updates.push(parse(&update));
             }
-            EventKind::Moved | EventKind::Departed => {}
+            EventKind::Probe { .. } | EventKind::Moved | EventKind::Departed => {}
             event => panic!("a test client got {event:?}"),
         }
     }

@@ -2,6 +2,7 @@
 //! and a snapshot itself says which actions had finished, had started, or are lost.
 
 mod action_rows;
+mod presence;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -154,9 +155,7 @@ impl Context<'_> {
                     self.repeat_result(caller, connection.session_number, seq)?;
                 }
             }
-            (RequestKind::Detach, Some(connection)) => {
-                self.write_row(CONNECTION_KEY, &ConnectionRow { is_open: false, ..connection });
-            }
+            (RequestKind::Detach, Some(connection)) => self.close_connection(connection),
             (RequestKind::Keyframe, _) | (_, None) => {}
         }
         Ok(None)
@@ -242,6 +241,9 @@ impl Context<'_> {
         self.write_row(CONNECTION_KEY, &ConnectionRow { session_number: number, ..connection });
         if let Some(previous) = previous.filter(|row| row.is_open && row.id != caller.connection) {
             self.notify_connection(&previous, EventKind::Refused(Refusal::Replaced));
+        }
+        if previous.is_none_or(|row| !row.is_open) {
+            self.report_presence(crate::api::ClientConnected);
         }
         Ok(EventKind::Attached {
             next_seq: session.next_seq,

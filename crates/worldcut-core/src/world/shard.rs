@@ -12,7 +12,7 @@ use crate::archive::{Block, BlockError, Change, Operation, Summary, Tail};
 use crate::audit::Totals;
 use crate::codec::DecodeError;
 use crate::compatibility::{BUILD_KEY, record_layouts};
-use crate::ids::{Epoch, ObjectId, ShardId};
+use crate::ids::{Epoch, Generation, ObjectId, ShardId};
 use crate::rows::{Holding, Meta, RowKey, visit_row_holdings};
 use crate::topology::{Area, Position, WorldMap};
 
@@ -22,6 +22,8 @@ pub(crate) struct Shard {
     pub summary: Summary,
     pub replicas: Replicas,
     pub views: Views,
+    /// The generation of the last [`Zone::check_connections`].
+    pub checked_generation: Generation,
     /// Objects that another shard should hold, as of the last search. Each is checked again.
     pub misplaced: Vec<ObjectId>,
     /// The last epoch in which an id was requested, and the number of ids before that epoch.
@@ -37,6 +39,7 @@ impl Shard {
             summary: Summary::default(),
             replicas: Replicas::default(),
             views: Views::default(),
+            checked_generation: 0,
             misplaced: Vec::new(),
             epoch_id_count: Cell::default(),
             zone_area: OnceCell::new(),

@@ -69,6 +69,7 @@ impl Zone<'_> {
                 Phase::Finished => {
                     *phase = Phase::Timers;
                     self.migrate_misplaced_objects();
+                    self.check_connections();
                     let start = timer_cursor.take().map_or(Unbounded, Excluded);
                     let timers = self.shard.table.indexes.timers.range((start, Unbounded));
                     for timer in timers.take_while(|timer| timer.0 <= self.get_tick()) {
