@@ -8,6 +8,8 @@ for `find_nearby`. The transport between servers, and from a server to a gateway
 
 ## Whole states, not changes
 
+This was the first design. [Differences](#differences) have replaced its frames.
+
 | Option | Why not, or why |
 |---|---|
 | Enter, change and leave events | Not built. Each lost packet, migration of the observer, shard move and rollback needs a resynchronization protocol, and the per-player "already sent" set has to migrate. |
@@ -69,3 +71,44 @@ the test world, three alternating runs, load average near 280:
 My first measurement of the last row gave 72 to 152 ms for both. That program used the system's allocator, whose
 cleanup after the test client's parsed frames fell into the timed step. A refresh still copies every positioned object,
 even if none moved.
+
+## Differences
+
+Whole JSON frames cost a player in a crowd of 64 from 74 to 97 KB/s, whether or not anything moved.
+
+| Option | Why not, or why |
+|---|---|
+| The gateway computes differences from whole frames | Not built. The server's work, and its traffic to the gateway, would still follow the size of the view. |
+| The server encodes JSON or binary, as each connection asks | Not built. The connection row is stored, so it cannot gain a field, and there would be two encoders. |
+| Quantized positions | Not built. Exact ones fit the budget of 9 bytes an object, and SDK users see the same numbers as JSON clients. |
+| **The server encodes only binary differences** | The gateway forwards them unparsed, or applies them for a JSON client with the SDK's decoder. |
+
+The resynchronization that the first design avoided is one rule: a zone without a stream for a player sends a keyframe.
+A gateway that sees a gap in the sequence numbers, or drops a frame for a slow client, asks the zone to forget the stream.
+A lost frame therefore costs at least two refreshes instead of one.
+
+In the unit test's crowd of 64, without components, a frame has 2 bytes when all stand still (4 once the tick has three
+bytes), and from 448 to 511 when all walk. An empty frame is still sent, because its tick is the client's clock and the
+workload counts frames.
+
+The grids mark the buckets that change, and a zone searches again only for observers whose area overlaps one. My first
+plan also skipped the encoding for the others. That is wrong when an immigrant hides its own replica in an unmarked
+bucket: another observer refreshes the shared record, and the skipped one misses that difference for good. So all
+searches precede all encoding, and every frame looks at each of its handles. These changes were not timed one by one.
+
+### The gateway's profile
+
+The roofline is one `send` for each view, and one `recv` and at most two `send` for each action. `perf record` for 8 s on
+the 3 gateways of `local-250` cut to 24 servers and 3,750 players, with 37,500 views and 7,500 actions a second and no
+simulation; `quick` profile, one run, load average near 70. They used 1.25 cores:
+
+| Part | Share |
+|---|---|
+| `sendto` | 56%; loopback's receive path, mostly inside it, is 36% |
+| `recvfrom`, `epoll_wait` | 2.7%, 0.9% |
+| All user space | 31%, with no function above 2% |
+| serde's and the frames' encoding functions, without their allocations | 1.9% |
+
+Binary actions, results and `durable` notices could save about that 1.9%, so they were not built. Frames that are
+queued for a socket together already share one write. Batched submission would save the entry into the kernel, but not
+the TCP processing, which is nearly all of `sendto`. What remains is to send fewer packets, by omitting empty frames.
