@@ -183,8 +183,6 @@ define_section!(TransportSettings {
     /// The shortest time between two writes of a router to a peer on another host, or in a
     /// cluster on one host to a server. By default it follows the host's links and cores.
     linger_us: Option<u64> = None,
-    /// Sends small frames over both routes, and delivers the first copy.
-    use_both_routes: bool = false,
 });
 
 /// How messages travel between servers and gateways.

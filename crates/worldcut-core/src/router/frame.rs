@@ -55,8 +55,6 @@ pub(super) struct Header {
     pub kind: Kind,
     /// How many links between routers the frame has crossed.
     pub hop_count: u8,
-    /// Another copy takes the other route.
-    pub is_duplicated: bool,
     pub from: NodeId,
     pub to: NodeId,
 }
@@ -82,7 +80,7 @@ fn unpack_node(bytes: &[u8]) -> Option<NodeId> {
 
 impl Header {
     pub fn new(kind: Kind, from: NodeId, to: NodeId) -> Self {
-        Self { kind, hop_count: 0, is_duplicated: false, from, to }
+        Self { kind, hop_count: 0, from, to }
     }
 
     /// Appends a frame with the payload that `write_payload` appends.
@@ -90,7 +88,7 @@ impl Header {
     pub fn append_frame(self, buffer: &mut Vec<u8>, write_payload: impl FnOnce(&mut Vec<u8>)) {
         let start = buffer.len();
         let mut prefix = [0; 4 + HEADER_BYTES];
-        prefix[4] = self.hop_count << 4 | u8::from(self.is_duplicated) << 3 | self.kind as u8;
+        prefix[4] = self.hop_count << 4 | self.kind as u8;
         prefix[5..9].copy_from_slice(&pack_node(self.from));
         prefix[9..].copy_from_slice(&pack_node(self.to));
         buffer.extend_from_slice(&prefix);
@@ -107,9 +105,9 @@ impl Header {
     #[inline]
     pub fn parse(body: &[u8]) -> Option<(Self, &[u8])> {
         let (bytes, payload) = body.split_first_chunk::<HEADER_BYTES>()?;
-        let (kind, hop_count) = (*KINDS.get(usize::from(bytes[0] & 7))?, bytes[0] >> 4);
+        let (kind, hop_count) = (*KINDS.get(usize::from(bytes[0] & 15))?, bytes[0] >> 4);
         let (from, to) = (unpack_node(&bytes[1..])?, unpack_node(&bytes[5..])?);
-        Some((Self { kind, hop_count, is_duplicated: bytes[0] & 8 != 0, from, to }, payload))
+        Some((Self { kind, hop_count, from, to }, payload))
     }
 }
 

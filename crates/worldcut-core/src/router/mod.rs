@@ -44,9 +44,6 @@ use crate::topology::Topology;
 /// A router that gets a frame with this hop count connects to the receiving node itself.
 const LAST_HOP_COUNT: u8 = 3;
 
-/// The largest payload that takes both routes.
-const MAX_DUPLICATED_BYTES: usize = 2048;
-
 /// One end of a link. A router is a thread of a gateway, and has that gateway's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Endpoint {
@@ -86,9 +83,6 @@ pub struct Router {
     silent_period_counts: Vec<(NodeId, u32)>,
     detached_nodes: Vec<NodeId>,
     next_heartbeat: Time,
-    uses_both_routes: bool,
-    /// The hashes of the frames of which one copy has arrived, in this period and the last.
-    first_copies: [foldhash::HashSet<u64>; 2],
     /// When the next poll is due if the router is busy, and how late the last two were.
     step_time: Option<Time>,
     step_delays: [Duration; 2],
@@ -119,8 +113,6 @@ impl Router {
             silent_period_counts: nodes.map(|node| (*node, 0)).collect(),
             detached_nodes: Vec::new(),
             next_heartbeat: Time::ZERO,
-            uses_both_routes: settings.use_both_routes,
-            first_copies: Default::default(),
             step_time: None,
             step_delays: Default::default(),
             grid,
@@ -211,64 +203,22 @@ impl Router {
         }
     }
 
-    /// Returns whether this router sends a frame that it has from its sender over both routes.
-    fn is_duplicating(&self, header: Header, payload: &[u8]) -> bool {
-        self.uses_both_routes && header.hop_count == 0 && payload.len() <= MAX_DUPLICATED_BYTES
-    }
-
-    /// Lists the next hops of a frame, with their hop counts and whether it has another copy.
-    #[inline]
-    fn list_next_hops(
-        &mut self,
-        header: Header,
-        payload: &[u8],
-    ) -> [Option<(Endpoint, u8, bool)>; 2] {
-        let (peer, hop_count) = self.find_next_hop(header.to, header.hop_count);
-        if header.is_duplicated
-            && matches!(peer, Endpoint::Node(_))
-            && self.is_second_copy(header, payload)
-        {
-            return [None, None];
-        }
-        let home = self.grid.find_home(header.to).filter(|_| self.is_duplicating(header, payload));
-        let second = home.and_then(|home| self.routes.find_second_hop(home));
-        let second =
-            second.map(|router| (Endpoint::Router(self.grid.list_routers()[router]), 1, true));
-        [Some((peer, hop_count, header.is_duplicated || second.is_some())), second]
-    }
-
-    fn is_second_copy(&mut self, Header { from, to, .. }: Header, payload: &[u8]) -> bool {
-        let hash = std::hash::BuildHasher::hash_one(
-            &foldhash::quality::FixedState::default(),
-            (from, to, payload),
-        );
-        let is_known = self.first_copies.iter_mut().any(|hashes| hashes.remove(&hash));
-        is_known || !self.first_copies[0].insert(hash)
-    }
-
     #[inline]
     fn forward_frame(&mut self, header: Header, payload: &[u8]) {
-        for (peer, hop_count, is_duplicated) in
-            self.list_next_hops(header, payload).into_iter().flatten()
-        {
-            let buffer = self.queues.get_buffer(peer, header.kind.is_urgent());
-            Header { hop_count, is_duplicated, ..header }
-                .append_frame(buffer, |it| it.extend_from_slice(payload));
-        }
+        let (peer, hop_count) = self.find_next_hop(header.to, header.hop_count);
+        let buffer = self.queues.get_buffer(peer, header.kind.is_urgent());
+        Header { hop_count, ..header }.append_frame(buffer, |it| it.extend_from_slice(payload));
     }
 
     /// Sends one copy of `message` on each link that leads to any of `receivers`.
     fn forward_multicast(&mut self, header: Header, receivers: Vec<NodeId>, message: &[u8]) {
-        let mut hops = Vec::new();
-        for to in receivers {
-            let next_hops = self.list_next_hops(Header { to, ..header }, message);
-            hops.extend(next_hops.into_iter().flatten().map(|hop| (hop, to)));
-        }
+        let find_hop = |node| (self.find_next_hop(node, header.hop_count), node);
+        let mut hops = Vec::from_iter(receivers.into_iter().map(find_hop));
         hops.sort_unstable();
         for share in hops.chunk_by(|a, b| a.0 == b.0) {
-            let (peer, hop_count, is_duplicated) = share[0].0;
+            let (peer, hop_count) = share[0].0;
             let buffer = self.queues.get_buffer(peer, true);
-            Header { hop_count, is_duplicated, ..header }.append_frame(buffer, |payload| {
+            Header { hop_count, ..header }.append_frame(buffer, |payload| {
                 codec::encode_into(&Vec::from_iter(share.iter().map(|(_, node)| node)), payload);
                 payload.extend_from_slice(message);
             });
@@ -320,8 +270,6 @@ impl Router {
 
     fn run_heartbeat(&mut self, now: Time) {
         self.next_heartbeat = now + HEARTBEAT_PERIOD;
-        self.first_copies.swap(0, 1);
-        self.first_copies[0].clear();
         for (node, count) in &mut self.silent_period_counts {
             if *count == MAX_SILENT_PERIOD_COUNT {
                 self.detached_nodes.push(*node);

@@ -24,8 +24,6 @@ struct Link {
     is_probed: bool,
     /// The first hop toward the peer, or `None` if its nodes must be reached without routers.
     first_hop: Option<RouterIndex>,
-    /// The other forwarder, for a peer that is no neighbor.
-    second_hop: Option<RouterIndex>,
 }
 
 impl Link {
@@ -60,10 +58,6 @@ impl Routes {
             1 => (link.silent_period_count <= MAX_SILENT_PERIOD_COUNT).then_some(target),
             _ => None,
         }
-    }
-
-    pub fn find_second_hop(&self, target: RouterIndex) -> Option<RouterIndex> {
-        self.links[target].second_hop
     }
 
     /// Returns a neighbor that answers. `seed` spreads the choices.
@@ -126,11 +120,7 @@ impl Routes {
             // A forwarder that cannot reach the target still reaches the target's nodes.
             let is_live = |router: &RouterIndex| self.links[*router].get_round_trip().is_some();
             let last_resort = forwarders.iter().copied().find(is_live);
-            let others = forwarders.iter().filter_map(measure).map(|(router, _)| router);
-            let second_hop =
-                others.filter(|_| !is_neighbor).find(|it| Some(*it) != best.map(|best| best.0));
             let link = &mut self.links[target];
-            link.second_hop = second_hop;
             link.first_hop = best.or(direct).map(|(router, _)| router).or(last_resort);
             link.is_probed = is_neighbor || best.is_none();
         }
