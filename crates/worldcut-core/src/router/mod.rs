@@ -32,7 +32,7 @@ use self::queues::Queues;
 use self::routes::Routes;
 use crate::codec::{self, DecodeError};
 use crate::defect::{Defect, Defects};
-use crate::ids::NodeId;
+use crate::ids::{NodeId, Role};
 use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::Message;
@@ -206,7 +206,9 @@ impl Router {
     #[inline]
     fn forward_frame(&mut self, header: Header, payload: &[u8]) {
         let (peer, hop_count) = self.find_next_hop(header.to, header.hop_count);
-        let buffer = self.queues.get_buffer(peer, header.kind.is_urgent());
+        // Reports from every node converge on the leader's host, which a packet for each would saturate.
+        let is_urgent = header.kind.is_urgent() && header.to.role != Role::Manager;
+        let buffer = self.queues.get_buffer(peer, is_urgent);
         Header { hop_count, ..header }.append_frame(buffer, |it| it.extend_from_slice(payload));
     }
 
