@@ -249,6 +249,7 @@ impl Gateway {
         self.view.count_heartbeat();
         let status = GatewayStatus {
             incarnation: self.incarnation,
+            generation: self.view.get_generation(),
             placement_version: self.view.get_placement_version(),
             connection_count: self.get_connection_count(),
             retransmission_percent: self.retransmission_percent,

@@ -82,7 +82,7 @@ pub fn plan_generation(
 ) -> Result<Vec<Change>, Obstacle> {
     let (health, topology) = (&observed.health, observed.get_topology());
     let has_reported = |node: NodeId| match node.role {
-        Role::Server => health.is_up(node),
+        Role::Server | Role::Gateway => health.is_up(node),
         Role::Store => health.is_up(node) && health.stores[&node].status.inventory.is_some(),
         _ => true,
     };
@@ -152,10 +152,11 @@ fn build_placement(
     let servers = servers.map(|it| (it.generation, it.epoch, it.placement_version));
     let stores = health.stores.values().map(|record| &record.status);
     let stores = stores.map(|it| (it.newest_known.0, it.newest_known.1, it.placement_version));
+    let gateways = health.gateways.values().map(|it| (it.generation, 0, it.placement_version));
     let placements = branches.branches.iter().map(|branch| &branch.placement);
     let placements = Vec::from_iter(placements.chain(catalog.placement.as_deref()));
     let known = placements.iter().map(|it| (it.generation, it.first_epoch, it.version));
-    for (generation, epoch, version) in servers.chain(stores).chain(known) {
+    for (generation, epoch, version) in servers.chain(stores).chain(gateways).chain(known) {
         next.generation = next.generation.max(generation + SKIPPED_GENERATIONS);
         next.first_epoch = next.first_epoch.max(epoch).max(catalog.highest_epoch);
         next.version = next.version.max(version + SKIPPED_VERSIONS);

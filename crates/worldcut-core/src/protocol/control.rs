@@ -262,6 +262,7 @@ pub struct StoreStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayStatus {
     pub incarnation: Incarnation,
+    pub generation: Generation,
     pub placement_version: u64,
     pub connection_count: u32,
     /// The share of its recent TCP segments that the gateway's host had to send again.

@@ -58,6 +58,9 @@ fn get_cost(request: &SessionRequest) -> usize {
     }
 }
 
+/// No gateway of the same history is this many epochs ahead of a server.
+const MAX_COLOR_LEAD: u64 = 1 << 16;
+
 impl Server {
     pub(super) fn handle_requests(
         &mut self,
@@ -65,7 +68,9 @@ impl Server {
         SessionRequests { generation, color, requests }: SessionRequests,
         effects: &mut Effects,
     ) {
-        if !self.run.is_member || generation != self.executor.generation {
+        // Two recoveries may start the same generation, if the second did not hear this gateway.
+        let is_sibling = color > self.executor.epoch + MAX_COLOR_LEAD;
+        if !self.run.is_member || generation != self.executor.generation || is_sibling {
             return;
         }
         // A gateway sends nothing in a generation until the leader has said that it runs.

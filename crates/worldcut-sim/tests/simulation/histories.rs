@@ -221,3 +221,22 @@ fn a_recovery_from_an_old_catalog_hears_the_stores_that_were_added_since() -> Re
     simulation.replace_disks(&MANAGERS, Some(&images));
     recover_and_finish(simulation)
 }
+
+#[test]
+fn a_second_recovery_skips_a_generation_that_only_gateways_know() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    hide_placements_from_stores(&mut simulation);
+    for _ in 0..2 {
+        let (history, generation) =
+            (simulation.get_history(), simulation.get_placement().generation);
+        simulation.power_off(&MANAGERS);
+        simulation.replace_disks(&MANAGERS, None);
+        simulation.inject_fault(Fault::Stop(SERVERS.into(), StopMode::Crash), milliseconds(10));
+        assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+        simulation.run_until("a history begins", |it| it.get_history() != history)?;
+        assert!(simulation.get_placement().generation > generation);
+        simulation.run_for(milliseconds(50))?;
+    }
+    simulation.discard_messages();
+    simulation.finish().map(drop)
+}

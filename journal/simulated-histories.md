@@ -1,0 +1,46 @@
+# Histories in the simulator
+
+## Problem
+
+The code of [histories.md](histories.md) had only directed tests. The simulator's checkers assumed one timeline.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Recoveries as one more random fault | An operator's command has steps that wait for each other, and a disk loss beside it leaves the fault model. Not built. |
+| *Disasters*: procedures that start at a random instant of the other faults | Built. For a stale cold start, the checker returns to its own copy of the catalog from the instant of the disk images. |
+
+The new check knows no lineage. It keeps the actions that each player believes to be durable, and compares them with the world at every `sync`.
+
+## What it found
+
+At first, 45 of 150 seeds with a lost quorum failed, and 42 of 150 with a stale cold start. About half of the latter were errors of the simulator.
+The first three rows and the last but one were found by reading, and then reproduced by scenarios.
+
+| Fault | Repair |
+|---|---|
+| Stores acknowledged a new history's writes before they had saved its placement. A recovery then discarded complete snapshots. | A generation runs once two holders of a shard have synced its placement. |
+| After a rollback that no store had heard of, a recovery applied actions that had been reported as lost. | The same. |
+| A client that missed a stale cold start and a restore was told that lost actions had survived. | `restored` is lowered unless the session row has what the client acknowledges. |
+| A recovered epoch may have one copy, and its actions were reported as durable. | Gateways wait for the first snapshot after a recovery. |
+| A stale leader that first admitted an empty server saw no cold start, and reused epochs. | Only a survivor with shards counts. |
+| A second recovery reused a generation that only a gateway knew. Servers cut toward that gateway's epoch until memory ran out. | A recovery hears gateways. Servers drop requests of an impossible epoch. |
+| After a choice between branches, connected clients got `replaced`, and a store blocked the cluster. | Connection ids and epochs are not compared across siblings. |
+| Clients reported an applied action as revoked, by an epoch of a sibling. | An expired session forgets its epoch. |
+| A backup from just after a restore could make the new cluster's managers panic. | The origin drops histories above its first epoch. |
+| A recovery from an old catalog ignored the stores that were added since. | It extends its topology from the stores. |
+| A client that missed both branches of a fork was told that lost actions had survived. | Merged lineages keep the later end. |
+| A damaged `pins` file, or two recoveries that adopted different epochs, looked like forks. | Neither is a branch. |
+
+## Wrong guess
+
+I first let no generation run without two synced stores. `missing_shards_block_without_an_older_base` then failed: a world with one
+live store is meant to play on. So it runs once every store that can write has synced. If that store is then missing from a
+recovery, an action that was reported as lost may be applied.
+
+## Left as it is
+
+- A late store that alone knows of recoveries which saved nothing blocks the cluster until `manager recover` runs again.
+- A recovery takes its term from the wall clock. The simulator gives it a correct one, because running nodes ignore a lower term.
+- In 1 of 3,000 stale cold starts, the leader found the same fork again right after the choice. The cause is not traced.
