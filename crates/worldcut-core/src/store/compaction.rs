@@ -107,13 +107,11 @@ impl Compactor {
         self.invalid_shards.retain(|_, retry_time| now < *retry_time);
         // A plan frees nothing until all its output is written.
         let free_bytes = files.space.get_free_bytes().unwrap_or(u64::MAX);
-        let max_bytes = free_bytes.saturating_sub(SHARED_RESERVE_BYTES) / 2;
-        self.fold_budget.max_base_bytes = files.space.get_unreserved_bytes() / 2;
-        let plan = (files.space.is_full().then(|| Plan::reclaim_files(files, index, max_bytes)))
-            .filter(|plan| plan.input_bytes > 0)
-            .unwrap_or_else(|| {
-                self.build_plan(now, index, view, max_bytes.clamp(1, MAX_PLAN_BYTES))
-            });
+        let free_bytes = free_bytes.saturating_sub(SHARED_RESERVE_BYTES);
+        let plan =
+            (files.space.is_low().then(|| Plan::reclaim_files(files, index, free_bytes / 2)))
+                .filter(|plan| plan.input_bytes > 0)
+                .unwrap_or_else(|| self.build_plan(now, index, view, free_bytes));
         if plan.input_bytes == 0 {
             self.next_start = now + self.pass_delay;
             return;
@@ -130,7 +128,8 @@ impl Compactor {
         effects.spawn(JobClass::Background, || StoreEvent(Event::Compacted(writer.run_plan(plan))));
     }
 
-    fn build_plan(&mut self, now: Time, index: &mut Index, view: &View, max_bytes: u64) -> Plan {
+    fn build_plan(&mut self, now: Time, index: &mut Index, view: &View, free_bytes: u64) -> Plan {
+        let max_bytes = (free_bytes / 2).clamp(1, MAX_PLAN_BYTES);
         let mut plan = Plan::default();
         for (shard, graph) in index.graphs.range_mut(self.next_shard.take().unwrap_or_default()..) {
             if plan.input_bytes >= max_bytes {
@@ -144,7 +143,7 @@ impl Compactor {
                 view.collect_garbage(now, graph);
                 let merges = match self.invalid_shards.contains_key(shard) {
                     true => Vec::new(),
-                    false => select_merges(graph, view, &mut self.fold_budget),
+                    false => select_merges(graph, view, &mut self.fold_budget, free_bytes),
                 };
                 plan.add_shard(graph, view, merges);
             }

@@ -31,6 +31,8 @@ const LOW_SPACE_TIER_RATIO: u64 = 4;
 /// A full store copies at most this many live bytes to free one. The garbage that this leaves is
 /// smaller than compaction's reserve.
 const MAX_RECLAIM_RATIO: u64 = 16;
+/// The same for a store that is only low on space.
+const LOW_SPACE_RECLAIM_RATIO: u64 = 4;
 const MAX_COVER_RANGES: usize = 32;
 /// At this multiple of `store.fold_percent` a shard gets its new base whatever the budget.
 const OVERDUE_FOLD_FACTOR: u64 = 2;
@@ -124,9 +126,10 @@ impl Plan {
     /// space before they have emptied any. This one always frees more than it writes.
     pub fn reclaim_files(files: &FileTable, index: &Index, max_bytes: u64) -> Self {
         let get_live_bytes = |file: &File| file.live_bytes.load(Relaxed);
+        let ratio = if files.space.is_full() { MAX_RECLAIM_RATIO } else { LOW_SPACE_RECLAIM_RATIO };
         let mut candidates = Vec::from_iter(files.list_files().filter(|file| {
             !file.is_open.load(Relaxed)
-                && (1..file.get_garbage_bytes() * MAX_RECLAIM_RATIO).contains(&get_live_bytes(file))
+                && (1..file.get_garbage_bytes() * ratio).contains(&get_live_bytes(file))
         }));
         candidates.sort_by_cached_key(|file| {
             100 * get_live_bytes(file) / file.get_garbage_bytes().max(1)
@@ -199,6 +202,7 @@ pub(super) fn select_merges<'a>(
     graph: &'a Graph,
     view: &View,
     budget: &mut FoldBudget,
+    free_bytes: u64,
 ) -> Vec<Vec<Step<'a>>> {
     let paths = graph.find_kept_paths();
     let head = view.find_head(graph);
@@ -218,7 +222,7 @@ pub(super) fn select_merges<'a>(
         let is_head = Some(end) == head;
         if view.is_low_on_space && !is_head && may_free_space(&segment) {
             // There may not be the space for the output of a second merge.
-            return vec![segment];
+            return vec![find_fitting_run(&segment, free_bytes).to_vec()];
         }
         // The head gets a base of its own, even across pins, or restores would slow down with age.
         let fold = if is_head { keep_settled(paths.build_path(end)) } else { segment.clone() };
@@ -255,6 +259,23 @@ fn find_boundaries(
         boundaries.extend(shared_step.map(|step| step.get_to()));
     }
     boundaries
+}
+
+/// Returns the longest run of `steps` with at most `free_bytes`. If no two steps fit, it returns
+/// all, whose output may still be small enough.
+fn find_fitting_run<'a, 'b>(steps: &'b [Step<'a>], free_bytes: u64) -> &'b [Step<'a>] {
+    let (mut longest, mut start, mut byte_count) = (&steps[..0], 0, 0);
+    for (index, step) in steps.iter().enumerate() {
+        byte_count += step.layer.byte_count;
+        while byte_count > free_bytes {
+            byte_count -= steps[start].layer.byte_count;
+            start += 1;
+        }
+        if index + 1 - start > longest.len() {
+            longest = &steps[start..=index];
+        }
+    }
+    if longest.len() > 1 { longest } else { steps }
 }
 
 fn may_free_space(segment: &[Step]) -> bool {

@@ -84,11 +84,13 @@ impl Space {
 
     /// Fails if appending `byte_count` bytes to a file of `kind` would use reserved space.
     pub fn check_append(&self, disk: &dyn Disk, kind: FileKind, byte_count: u64) -> io::Result<()> {
-        // The maximum, unlike a sum, gives an empty frame that probes the disk the same result.
+        // A frame may take a quarter of compaction's reserve, so an empty one that probes the disk
+        // gets the same result as any but the largest.
+        let reserve = self.get_compaction_reserve();
         let needed_bytes = SHARED_RESERVE_BYTES
             + match kind {
                 FileKind::Pack => byte_count,
-                _ => byte_count.max(self.get_compaction_reserve()),
+                _ => reserve + byte_count.saturating_sub(reserve / 4),
             };
         let free_bytes = self.measure_free_bytes(disk);
         if free_bytes < needed_bytes {

@@ -159,6 +159,13 @@ impl View {
             || graph.list_reachable(self.complete).next().filter(|_| self.is_low_on_space);
         let Some(head) = self.find_head(graph).or_else(stale_head) else { return };
         let last_missing_pin = self.list_missing_pins(graph).last().unwrap_or(0);
+        // A repair of a pin after the head starts at the head. With little space, such a pin keeps
+        // no earlier layer: otherwise merges would free none of their inputs, and fill the disk.
+        let last_gap = match self.is_low_on_space {
+            true => self.list_missing_pins(graph).filter(|pin| *pin < head).last().unwrap_or(0),
+            false => last_missing_pin,
+        };
+        let is_fragment = |to| to <= if to > head { last_missing_pin } else { last_gap };
         let open_epochs = graph.list_reachable(Epoch::MAX).take_while(|e| self.is_after(*e, head));
         let paths = graph.find_kept_paths();
         let mut is_needed = vec![false; graph.list_layers().len()];
@@ -175,7 +182,7 @@ impl View {
         let mut is_needed = is_needed.into_iter();
         graph.retain_layers(|layer| {
             let to = layer.key.id.to;
-            is_needed.next() == Some(true) || self.is_after(to, head) || to <= last_missing_pin
+            is_needed.next() == Some(true) || self.is_after(to, head) || is_fragment(to)
         });
         self.check_pins(graph);
     }

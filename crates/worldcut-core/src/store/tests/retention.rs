@@ -142,7 +142,7 @@ fn the_pins_survive_a_power_loss_and_an_older_placement() {
 
 #[test]
 fn a_store_that_pins_have_filled_leaves_a_reserve_and_recovers_when_they_are_released() {
-    (1..=8).for_each(fill_store_and_release_pins);
+    (1..=8).chain([63, 76, 81]).for_each(fill_store_and_release_pins);
 }
 
 fn fill_store_and_release_pins(seed: u64) {
