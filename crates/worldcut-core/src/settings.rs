@@ -36,6 +36,9 @@ pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 /// tick, so a running server's heartbeats cost neither a wake-up nor, behind a router, a packet.
 pub const HEARTBEAT_SLACK: Duration = TICK_PERIOD;
 
+/// Whatever the bulk budget grants, a server rewrites its state fast enough to end in this time.
+pub const MAX_REWRITE_DURATION: Duration = Duration::from_secs(240);
+
 /// The supported numbers of voting managers.
 pub const VOTER_COUNTS: RangeInclusive<usize> = 3..=5;
 

@@ -30,6 +30,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use worldcut::admin::AdminClient;
 use worldcut::cli::{DEFAULT_DIRECTORY, Options, print_json, print_line, start_progress};
 use worldcut::cluster::{Cluster, Config};
+use worldcut_core::settings::MAX_REWRITE_DURATION;
 
 use self::load::Share;
 use self::recording::{RecordingWriter, SnapshotId};
@@ -41,8 +42,10 @@ use crate::workload::Workload;
 const TOKEN_LIFETIME: Duration = Duration::from_secs(50 * 365 * 24 * 60 * 60);
 /// How long an operation waits for managers that a fault has left without a leader.
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long an operation may take once the load has ended.
-const OPERATION_TIMEOUT: Duration = Duration::from_secs(180);
+/// How long an operation may take once the load has ended. The longest is a full snapshot that a
+/// rollback restarts at its end.
+const OPERATION_TIMEOUT: Duration =
+    MAX_REWRITE_DURATION.saturating_mul(2).saturating_add(ADMIN_TIMEOUT);
 
 #[derive(Subcommand)]
 pub enum Command {

@@ -11,9 +11,8 @@ use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::bulk::{BulkGrant, BulkReport, Signal};
+use crate::settings::MAX_REWRITE_DURATION;
 
-/// Whatever the grants are, a rewrite runs fast enough to end in this time.
-const MAX_REWRITE_DURATION: Duration = Duration::from_secs(240);
 const MIN_BYTES_PER_S: f64 = MIB / 2.0;
 
 #[derive(Default)]
