@@ -269,10 +269,12 @@ impl<'a> Evaluator<'a> {
         if catalog.newest.id == 0 {
             return Err("no snapshot is complete yet".into());
         }
+        let start_lease =
+            if id.is_some() { Retention::renew_lease } else { Retention::offer_lease };
         let id = id.unwrap_or(catalog.newest.id);
         let info = match self.find_snapshot(id) {
             Ok(info) => {
-                self.retention.renew_lease(id, health.clock);
+                start_lease(self.retention, id, health.clock);
                 if !catalog.kept.contains_key(&id) {
                     let kept = KeptSnapshot { info: info.clone(), hold: Hold::Reading };
                     return Ok(Step::Propose(vec![Change::Keep(kept)]));

@@ -21,6 +21,9 @@ const MAX_PERIODIC_COUNT: u64 = 24 * 60;
 
 /// How long a pin keeps a snapshot readable.
 const LEASE_DURATION: Duration = Duration::from_secs(60);
+/// The same while space is limited, for a pin that no reader has confirmed. Each `snapshot list`
+/// adds such a pin, so a script that polls would keep a minute of deltas from being merged.
+const SHORT_LEASE_DURATION: Duration = Duration::from_secs(5);
 
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 
@@ -93,6 +96,18 @@ fn is_any_store_low_on_space(view: View) -> bool {
     stores.any(|(store, record)| record.status.is_low_on_space() && is_in_service(view, *store))
 }
 
+/// Returns whether a store fills half of the space that it could have, or of its budget. Periodic
+/// snapshots are removed only later.
+fn is_space_limited(view: View) -> bool {
+    let mut stores = view.health.stores.iter().filter(|(store, _)| is_in_service(view, **store));
+    stores.any(|(_, record)| {
+        let StoreStatus { disk_bytes, free_bytes, .. } = record.status;
+        record.status.is_low_on_space()
+            || free_bytes.is_some_and(|free_bytes| free_bytes < disk_bytes)
+            || disk_bytes > view.settings.retention.max_store_bytes / 2
+    })
+}
+
 /// Stops retaining a snapshot. It stays readable while a tool has it pinned.
 pub fn stop_retaining(info: &SnapshotInfo) -> Change {
     Change::Keep(KeptSnapshot { info: info.clone(), hold: Hold::Reading })
@@ -101,6 +116,8 @@ pub fn stop_retaining(info: &SnapshotInfo) -> Change {
 #[derive(Default)]
 pub struct Retention {
     lease_end_times: BTreeMap<Epoch, Duration>,
+    /// When each lease began that no reader has renewed by its snapshot's id.
+    unconfirmed_start_times: BTreeMap<Epoch, Duration>,
     next_review_time: Duration,
     next_reclaim_time: Duration,
 }
@@ -108,6 +125,15 @@ pub struct Retention {
 impl Retention {
     pub fn renew_lease(&mut self, id: Epoch, clock: Duration) {
         self.lease_end_times.insert(id, clock + LEASE_DURATION);
+        self.unconfirmed_start_times.remove(&id);
+    }
+
+    /// Like [`Self::renew_lease`], for a tool that may never read snapshot `id`.
+    pub fn offer_lease(&mut self, id: Epoch, clock: Duration) {
+        let is_new = self.lease_end_times.insert(id, clock + LEASE_DURATION).is_none();
+        if is_new || self.unconfirmed_start_times.contains_key(&id) {
+            self.unconfirmed_start_times.insert(id, clock);
+        }
     }
 
     pub fn plan_changes(&mut self, view: View) -> Option<Vec<Change>> {
@@ -142,11 +168,15 @@ impl Retention {
             expired.extend(oldest);
         }
         self.lease_end_times.retain(|_, end_time| clock < *end_time);
+        self.unconfirmed_start_times.retain(|id, _| self.lease_end_times.contains_key(id));
         // Leases are not replicated, so a new leader waits until its predecessor's have ended.
         // With little space left it does not: a read can be repeated, and a full disk stops saving.
         let may_release = clock > LEASE_DURATION || is_any_store_low_on_space(view);
-        let is_unread =
-            |info: &&SnapshotInfo| may_release && !self.lease_end_times.contains_key(&info.id);
+        let is_limited = is_space_limited(view);
+        let is_unread = |info: &&SnapshotInfo| match self.unconfirmed_start_times.get(&info.id) {
+            Some(start_time) => is_limited && clock >= *start_time + SHORT_LEASE_DURATION,
+            None => may_release && !self.lease_end_times.contains_key(&info.id),
+        };
         let released =
             with_hold(Hold::Reading).filter(is_unread).map(|info| Change::Release(info.id));
         let changes: Vec<_> = expired.into_iter().map(stop_retaining).chain(released).collect();

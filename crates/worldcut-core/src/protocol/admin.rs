@@ -40,7 +40,8 @@ pub enum AdminRequest {
     DeleteSnapshot { id: Epoch },
     /// Keeps a snapshot, or the newest complete one, readable for the next minute.
     /// Answered by `Pinned`. One that was superseded seconds ago gets that answer too, but is not
-    /// kept: stores may merge it while it is being read.
+    /// kept: stores may merge it while it is being read. Without `id`, the pin lasts only seconds if
+    /// disk space is limited, so a reader repeats the request with the id.
     PinSnapshot { id: Option<Epoch> },
     /// Answered by `Snapshot` when the old snapshot has been republished under a new epoch.
     RestoreSnapshot { id: Epoch },

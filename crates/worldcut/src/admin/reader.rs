@@ -56,9 +56,21 @@ impl BlockSink for Vec<Block> {
 }
 
 impl AdminClient {
-    /// Pins snapshot `id`, or the newest complete one.
+    /// Keeps the newest complete snapshot readable for a minute, or seconds if disk space is limited.
+    pub async fn pin_newest_snapshot(&self) -> Result<SnapshotInfo> {
+        match self.send_request(AdminRequest::PinSnapshot { id: None }).await? {
+            AdminReply::Pinned { snapshot, .. } => Ok(snapshot),
+            reply => Err(describe_unexpected(reply)),
+        }
+    }
+
+    /// Pins snapshot `id`, or the newest complete one, for as long as the reader exists.
     pub async fn open_snapshot(&self, id: Option<Epoch>) -> Result<SnapshotReader> {
-        let reply = self.send_request(AdminRequest::PinSnapshot { id }).await?;
+        let id = match id {
+            Some(id) => id,
+            None => self.pin_newest_snapshot().await?.id,
+        };
+        let reply = self.send_request(AdminRequest::PinSnapshot { id: Some(id) }).await?;
         let AdminReply::Pinned { snapshot, owners, placement } = reply else {
             return Err(describe_unexpected(reply));
         };

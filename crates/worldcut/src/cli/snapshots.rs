@@ -82,13 +82,12 @@ pub(super) async fn run_command(
 /// Lists the snapshots and pins the newest one, which would otherwise be superseded before the
 /// operator could name it in another command.
 async fn list_readable_snapshots(admin: &AdminClient) -> Result<Vec<SnapshotInfo>> {
-    let pinned = tokio::time::timeout(PIN_TIMEOUT, admin.open_snapshot(None)).await;
+    let pinned = tokio::time::timeout(PIN_TIMEOUT, admin.pin_newest_snapshot()).await;
     let mut snapshots = admin.list_snapshots().await?;
-    if let Ok(Ok(reader)) = pinned {
-        let newest = reader.get_snapshot();
+    if let Ok(Ok(newest)) = pinned {
         snapshots.retain(|snapshot| snapshot.is_retained);
         if snapshots.last().is_none_or(|last| last.id < newest.id) {
-            snapshots.push(newest.clone());
+            snapshots.push(newest);
         }
     }
     Ok(snapshots)

@@ -115,6 +115,30 @@ fn a_deleted_snapshot_stays_readable_with_its_owners_while_it_is_pinned() {
 }
 
 #[test]
+fn with_limited_space_only_a_reader_keeps_its_pin_for_a_minute() {
+    for (free_bytes, expected_counts) in [(70 << 30, 30..=30), (6 << 30, 5..=7)] {
+        let mut cluster = Cluster::launch(3, 3);
+        cluster.edit_store_status(to_store(0), move |status| {
+            (status.disk_bytes, status.free_bytes) = (7 << 30, Some(free_bytes));
+        });
+        let mut ids = Vec::new();
+        for _ in 0..30 {
+            let reply = cluster.run_request(AdminRequest::PinSnapshot { id: None });
+            let AdminReply::Pinned { snapshot, .. } = reply else { panic!("{reply:?}") };
+            if ids.is_empty() {
+                cluster.run_request(AdminRequest::PinSnapshot { id: Some(snapshot.id) });
+            }
+            ids.push(snapshot.id);
+            cluster.run_for(SECOND);
+        }
+        let pinned = cluster.get_placement().pinned.clone();
+        let pinned_count = ids.iter().filter(|id| pinned.contains(id)).count();
+        assert!(expected_counts.contains(&pinned_count), "pinned_count = {pinned_count}");
+        assert!(pinned.contains(&ids[0]));
+    }
+}
+
+#[test]
 fn a_superseded_snapshot_can_be_opened_for_some_seconds_without_being_pinned() {
     let mut cluster = Cluster::launch(3, 3);
     let owners: Vec<_> = cluster.get_placement().shards.iter().map(|shard| shard.server).collect();
