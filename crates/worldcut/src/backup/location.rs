@@ -72,8 +72,8 @@ impl Location {
     fn open_with_timeout(&self, read_timeout: Duration) -> Result<Backup> {
         let (bucket, prefix, credentials) = match self.clone() {
             Self::Directory(path) => {
-                let store = LocalFileSystem::new_with_prefix(path)?.with_fsync(true);
-                return Ok(Backup::new(store));
+                let store = LocalFileSystem::new_with_prefix(&path)?.with_fsync(true);
+                return Ok(Backup::new(store, Some(path)));
             }
             Self::S3 { bucket, prefix, credentials } => (bucket, prefix, credentials),
         };
@@ -103,7 +103,7 @@ impl Location {
             .with_region(region)
             .with_bucket_name(bucket)
             .build()?;
-        Ok(Backup::new(PrefixStore::new(store, prefix)))
+        Ok(Backup::new(PrefixStore::new(store, prefix), None))
     }
 }
 

@@ -15,8 +15,10 @@ mod objects;
 mod prune;
 mod push;
 mod restore;
+mod staging;
 mod upload;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -42,6 +44,8 @@ const MAX_CONCURRENT_REQUESTS: usize = 8;
 pub struct Backup {
     store: Arc<dyn ObjectStore>,
     uploading_bytes: Arc<Semaphore>,
+    /// The root of `store`, unless it is a bucket.
+    directory: Option<PathBuf>,
 }
 
 /// The copies in a backup, oldest first.
@@ -54,9 +58,9 @@ pub struct Listing {
 }
 
 impl Backup {
-    fn new(store: impl ObjectStore) -> Self {
+    fn new(store: impl ObjectStore, directory: Option<PathBuf>) -> Self {
         let uploading_bytes = Arc::new(Semaphore::new(objects::MAX_UPLOADING_BYTES));
-        Self { store: Arc::new(store), uploading_bytes }
+        Self { store: Arc::new(store), uploading_bytes, directory }
     }
 
     /// Reads every manifest, and no layer.

@@ -13,6 +13,7 @@ use worldcut_core::ids::Epoch;
 
 use super::check::describe_damage;
 use super::manifest::parse_layer_epochs;
+use super::staging::delete_staging_files;
 use super::{Backup, LAYERS_PREFIX, MAX_CONCURRENT_REQUESTS, SNAPSHOTS_PREFIX, get_json_path};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -40,6 +41,10 @@ impl Backup {
         // A damaged manifest may be a named snapshot's, and may be repairable.
         let (mut kept_ids, warnings): (BTreeSet<_>, _) = listing.damaged.into_iter().unzip();
         let mut report = PruneReport { warnings, ..PruneReport::default() };
+        if let Some(directory) = self.directory.clone() {
+            let delete = tokio::task::spawn_blocking(move || delete_staging_files(&directory));
+            report.deleted_bytes += delete.await??;
+        }
         let Some((newest, _)) = listing.copies.last() else { return Ok(report) };
         let mut days = BTreeSet::new();
         for (rank, (snapshot, _)) in listing.copies.iter().rev().enumerate() {

@@ -121,8 +121,16 @@ impl Push<'_> {
         let last_id = last_retained.map(|it| it.id).filter(|id| is_sufficient(lineage.locate(*id)));
         let last_reader = self.admin.open_snapshot(last_id).await?;
         let last_id = last_reader.get_snapshot().id;
+        let is_behind = last_id < next_id.max(highest_id);
+        if is_behind && last_id < last_reader.placement.lineage.get_current().first_epoch {
+            // During a restore, the newest snapshot is the restored one, under its old id.
+            let snapshot = self.admin.create_snapshot(false, false, None).await;
+            return snapshot.map(|_| None).with_context(|| {
+                format!("the cluster has not finished restoring snapshot {last_id}")
+            });
+        }
         ensure!(
-            last_id >= next_id.max(highest_id),
+            !is_behind,
             "the backup has snapshot {highest_id}, which this cluster does not have (its newest is \
              {last_id}); {FORK_ADVICE}"
         );

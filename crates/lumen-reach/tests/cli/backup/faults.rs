@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
 use serde_json::Value;
 use worldcut_core::archive::{Block, LayerWriter};
@@ -182,4 +182,44 @@ fn a_push_that_is_overtaken_by_a_push_and_a_prune_leaves_only_whole_copies() {
     send_signal("CONT");
     expect_success(push.wait_with_output().unwrap());
     backup.verify_all_copies();
+}
+
+#[test]
+fn a_push_during_a_restore_waits_for_it() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    let id = cluster.run_json("snapshot create")["id"].take();
+    for _ in 0..3 {
+        cluster.run_command("snapshot create");
+        backup.push_from(&cluster);
+        let mut command = cluster.build_command(&format!("snapshot restore {id}"));
+        let mut restore = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        while restore.try_wait().unwrap().is_none() {
+            backup.push_from(&cluster);
+        }
+        expect_success(restore.wait_with_output().unwrap());
+    }
+    backup.verify_all_copies();
+}
+
+#[test]
+fn a_prune_deletes_only_abandoned_staging_files() {
+    let backup = TestBackup::new();
+    let files = [
+        ("layers/cluster/0/0-1.ab#1", 3_600, false),
+        ("snapshots/1.json#2", 3_600, false),
+        ("snapshots/2.json#1", 0, true),
+        ("snapshots/notes#draft", 3_600, true),
+        ("unrelated#1", 3_600, true),
+    ];
+    for (name, age_s, _) in files {
+        let path = backup.0.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        let file = File::create(path).unwrap();
+        file.set_len(10).unwrap();
+        file.set_modified(SystemTime::now() - Duration::from_secs(age_s)).unwrap();
+    }
+    assert_eq!(backup.prune_old_copies()["deleted_bytes"], 20);
+    for (name, _, is_kept) in files {
+        assert_eq!(backup.0.path().join(name).exists(), is_kept, "{name}");
+    }
 }
