@@ -20,6 +20,9 @@ use crate::settings::TICK_PERIOD;
 
 /// The most snapshots that are open while no server needs a cut. The rest are reserved for those.
 pub const USUAL_OPEN_SNAPSHOTS: u64 = MAX_OPEN_SNAPSHOTS - 4;
+/// The most that are open while no server has to repair a lost chain. Any other cut can wait for a
+/// completion, but then nothing completes before the cut.
+const URGENT_OPEN_SNAPSHOTS: u64 = MAX_OPEN_SNAPSHOTS - 2;
 
 /// Cuts are at least the age of the oldest open snapshot, divided by this, apart. Slow rounds so get
 /// evenly spaced cuts, and not a burst up to [`USUAL_OPEN_SNAPSHOTS`] and then none.
@@ -57,6 +60,7 @@ pub struct Rounds {
     pub pacer: Pacer,
     pub tracer: Tracer,
     needs_cut: bool,
+    needs_repair_cut: bool,
     has_changes: bool,
     /// The members that may still obey an earlier leader.
     unfenced: BTreeSet<NodeId>,
@@ -101,6 +105,7 @@ impl Rounds {
             pacer: Pacer::default(),
             tracer: Tracer::default(),
             needs_cut: false,
+            needs_repair_cut: false,
             has_changes: false,
             unfenced: members.filter(|_| is_inherited).collect(),
             uninformed: BTreeSet::new(),
@@ -219,6 +224,7 @@ impl Rounds {
 
     fn handle_current_status(&mut self, server: NodeId, status: &ServerStatus) {
         self.needs_cut |= status.needs_cut;
+        self.needs_repair_cut |= status.needs_repair_cut;
         self.has_changes |= status.has_changes;
         if status.is_loaded {
             self.unloaded.remove(&server);
@@ -300,7 +306,11 @@ impl Rounds {
     /// `requested_epoch` is the highest epoch that an admin request waits for.
     pub fn get_next_cut_time(&self, interval: Duration, requested_epoch: Epoch) -> Option<Time> {
         let is_urgent = self.needs_cut || !self.is_cut_known;
-        let max_open_count = if is_urgent { MAX_OPEN_SNAPSHOTS } else { USUAL_OPEN_SNAPSHOTS };
+        let max_open_count = match is_urgent {
+            true if self.needs_repair_cut => MAX_OPEN_SNAPSHOTS,
+            true => URGENT_OPEN_SNAPSHOTS,
+            false => USUAL_OPEN_SNAPSHOTS,
+        };
         let is_handoff = self.get_last_epoch() == Some(self.cut + 1);
         // A new world is cut before it runs: once for its bases, and then as its servers ask.
         let is_creation = self.placement.base == 0 && (self.last_cut_time.is_none() || is_urgent);
@@ -340,6 +350,7 @@ impl Rounds {
             (self.is_paused, self.last_change_time) = (false, Some(now));
         }
         (self.needs_cut, self.has_changes, self.is_idle) = (false, false, false);
+        self.needs_repair_cut = false;
         let (id, generation, tick) = (self.cut, self.placement.generation, self.tick);
         let info = SnapshotInfo { id, generation, tick, ..SnapshotInfo::default() };
         self.open.insert(id, OpenSnapshot::new(now, self.get_ownership(id).clone(), info));

@@ -95,6 +95,8 @@ pub struct ServerStatus {
     pub has_changes: bool,
     /// The server needs a cut now, to start a base or to bound its journal.
     pub needs_cut: bool,
+    /// The stores have lost a chain, so no snapshot can complete without that cut.
+    pub needs_repair_cut: bool,
     /// See [`crate::router::compute_cut_interval`].
     pub host_interval: Duration,
     /// The counts for which the leader of `term` has sent no [`BatchTotal`], oldest first.

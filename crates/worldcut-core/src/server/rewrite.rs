@@ -41,6 +41,9 @@ pub(super) struct Rewrite {
     is_awaited: bool,
     /// Since when the stores have lacked a chain, with no base in progress.
     chain_loss_time: Option<Time>,
+    /// Since when awaited bases have needed nothing but a cut.
+    cut_wait_start: Option<Time>,
+    pub needs_repair_cut: bool,
 }
 
 struct Base {
@@ -67,7 +70,7 @@ pub(super) struct EncodedRows {
 
 impl Rewrite {
     pub fn needs_cut(&self) -> bool {
-        !self.waiting.is_empty()
+        if self.is_awaited { self.needs_repair_cut } else { !self.waiting.is_empty() }
     }
 
     /// Returns the shard whose base is being written.
@@ -133,12 +136,20 @@ impl Server {
         let rewrite = &mut self.run.rewrite;
         let groups = self.run.uploader.list_broken_groups(placement);
         rewrite.is_awaited = !groups.is_empty();
+        // Only a few cuts remain while no snapshot completes. The request is delayed, so that the
+        // other servers queue their bases too, and one cut starts them all.
+        let timeout = self.config.settings.failure.get_timeout();
+        let is_ready =
+            rewrite.is_awaited && !rewrite.waiting.is_empty() && rewrite.bases.is_empty();
+        rewrite.cut_wait_start = is_ready.then(|| rewrite.cut_wait_start.unwrap_or(now));
+        rewrite.needs_repair_cut =
+            rewrite.cut_wait_start.is_some_and(|start| now - start > timeout / 4);
         if groups.is_empty() || !rewrite.waiting.is_empty() || !rewrite.bases.is_empty() {
             rewrite.chain_loss_time = None;
             return;
         }
         let loss_time = *rewrite.chain_loss_time.get_or_insert(now);
-        if now - loss_time > self.config.settings.failure.get_timeout() {
+        if now - loss_time > timeout {
             tracing::warn!("the stores of groups {groups:?} have lost shards: writing new bases");
             let is_lost =
                 |shard: &&ShardId| groups.contains(&placement.shards[shard.to_index()].group);
@@ -149,6 +160,7 @@ impl Server {
     /// At a cut, starts the scans of the queued shards and of those that have no base yet.
     pub(super) fn start_bases(&mut self, part: &OpenPart) {
         let waiting = std::mem::take(&mut self.run.rewrite.waiting);
+        self.run.rewrite.needs_repair_cut = false;
         for cut in part.shards.iter().filter(|cut| cut.parent == 0 || waiting.contains(&cut.shard))
         {
             let layer = LayerId { shard: cut.shard, from: 0, to: part.epoch };

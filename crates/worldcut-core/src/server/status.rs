@@ -148,6 +148,7 @@ impl Server {
             load_error: self.loaders.values().find_map(|loader| loader.blockage.clone()),
             has_changes: self.has_changes(),
             needs_cut: self.needs_cut(),
+            needs_repair_cut: self.run.rewrite.needs_repair_cut,
             host_interval: self.reporter.host_interval,
             batch_counts: self.run.cuts.counter.list_unanswered(
                 now,

@@ -109,6 +109,22 @@ fn running_servers_refill_empty_stores_whether_the_world_is_busy_or_idle() -> Re
 }
 
 #[test]
+fn neither_many_servers_nor_full_journals_use_up_the_cuts_that_refill_empty_stores() -> Result {
+    for (server_count, max_journal_bytes) in [(12, 1 << 30), (3, 2_000)] {
+        let mut plan = Plan { server_count, ..Plan::without_faults(6) };
+        plan.settings.server.max_journal_bytes = max_journal_bytes;
+        let mut simulation = start_loaded_cluster(plan)?;
+        for store in STORES {
+            simulation.inject_fault(Fault::WipeDisk(store), milliseconds(500));
+        }
+        simulation.run_for(milliseconds(400))?;
+        assert!(has_progress(&mut simulation, milliseconds(8_000))?, "{server_count} servers");
+        assert_eq!(simulation.get_placement().generation, 1);
+    }
+    Ok(())
+}
+
+#[test]
 fn with_every_archive_disk_empty_the_cluster_blocks_and_creates_no_world() -> Result {
     let mut simulation = start_cluster(Plan::without_faults(6))?;
     let base = simulation.get_newest_snapshot().epoch;

@@ -106,6 +106,12 @@ fn open_snapshots_are_bounded_and_their_epochs_are_never_reused() {
         status.parts.clear();
         status.needs_cut = true;
     });
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.newest.cut, cluster.newest.complete + MAX_OPEN_SNAPSHOTS - 2);
+    cluster.edit_server_status(to_server(0), |status| {
+        status.parts.clear();
+        (status.needs_cut, status.needs_repair_cut) = (true, true);
+    });
     cluster.run_for(2 * SECOND);
     let cut = cluster.newest.cut;
     assert_eq!(cut, cluster.newest.complete + MAX_OPEN_SNAPSHOTS);
