@@ -100,18 +100,18 @@ impl Evictions {
                 .then_some((*server, status))
         });
         let statuses: Statuses = statuses.collect();
-        // If most servers lack a working relay, no ban or rollback would deliver their messages.
-        let congested = statuses.values().filter(|status| status.is_relay_congested);
-        let are_relays_failing = 2 * congested.count() > statuses.len();
-        if are_relays_failing {
-            self.link_tests.relay_failure_time = health.clock;
+        // If most servers lack a working router, no ban or rollback would deliver their messages.
+        let congested = statuses.values().filter(|status| status.is_transport_congested);
+        let are_routers_failing = 2 * congested.count() > statuses.len();
+        if are_routers_failing {
+            self.link_tests.router_failure_time = health.clock;
         }
         let mut probes = self.review_links(view, &statuses);
         self.review_stalls(view, &statuses);
         probes.extend(self.review_newcomers(view, &statuses));
         let is_unexplained = rounds.sealed < rounds.cut
             && statuses.len() == placement.members.len()
-            && !are_relays_failing;
+            && !are_routers_failing;
         let last = self.unsealed.filter(|(epoch, _)| *epoch == rounds.sealed + 1);
         self.unsealed = is_unexplained.then(|| last.unwrap_or((rounds.sealed + 1, health.clock)));
         probes

@@ -153,7 +153,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Chooses a store to join `stores`. A retiring one already has most of the data. Ties go to
-    /// the last machines, because snapshots wait for the managers and relays on the first ones.
+    /// the last machines, because snapshots wait for the managers on the first ones.
     fn choose_store(&self, stores: &[NodeId], retiring: &[NodeId]) -> Option<NodeId> {
         let topology = &self.view.placement.topology;
         let machines: Vec<_> = stores.iter().map(|store| topology.get_machine(*store)).collect();

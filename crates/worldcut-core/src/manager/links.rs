@@ -1,7 +1,7 @@
 //! Tells broken links between servers from overloaded ones.
 //!
 //! A server reports a peer that acknowledges nothing, but full queues cause that too. So the leader
-//! probes the link on the control lane, which bypasses the relays and the world's queues. It counts
+//! probes the link on the control lane, which bypasses the routers and the world's queues. It counts
 //! the link as broken only if those probes fail while reference probes through both servers return.
 //! Overload slows both kinds alike, so the wait grows with the load.
 
@@ -65,8 +65,8 @@ struct LinkTest {
 #[derive(Default)]
 pub struct LinkTests {
     tests: BTreeMap<NodeId, LinkTest>,
-    /// When most servers last lacked a working relay. A link's stall counts only from then on.
-    pub relay_failure_time: Duration,
+    /// When most servers last lacked a working router. A link's stall counts only from then on.
+    pub router_failure_time: Duration,
 }
 
 impl LinkTests {
@@ -117,7 +117,7 @@ impl LinkTests {
         let is_broken = |test: &LinkTest| {
             test.reference_count >= REFERENCE_COUNT
                 || health.clock
-                    > test.start_time.max(self.relay_failure_time)
+                    > test.start_time.max(self.router_failure_time)
                         + health.timeout * LINK_STALL_TIMEOUTS
         };
         let broken = self.tests.iter().filter(|(_, test)| test.is_reported && is_broken(test));

@@ -114,7 +114,7 @@ pub struct ServerStatus {
     /// The recent mean of how late the server has sent its heartbeats, as when it lacks CPU time.
     pub heartbeat_delay_ms: u32,
     /// The delay from [`crate::node::Node::set_transport_delay`] is above the server's target.
-    pub is_relay_congested: bool,
+    pub is_transport_congested: bool,
     /// The nodes that have been silent for the failure timeout: servers that owe an acknowledgement,
     /// stores that a part waits for, and the leader.
     pub unreachable: Vec<NodeId>,

@@ -160,7 +160,7 @@ impl Server {
             finished_rewrite_id: self.run.rewrite.finished_id,
             echo_time: self.directive.map(|(_, directive)| directive.send_time + directive_age),
             heartbeat_delay_ms: self.reporter.mean_delay.as_millis() as u32,
-            is_relay_congested: self.is_transport_congested(),
+            is_transport_congested: self.is_transport_congested(),
             unreachable,
             failed_stores: self.reporter.failed_stores.clone(),
             fault: self.run.fault.clone(),

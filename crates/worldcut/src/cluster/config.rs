@@ -23,7 +23,7 @@ pub struct Shape {
     /// Without it, every machine is a rack of its own.
     pub machines_per_rack: Option<u32>,
     pub shards_per_server: Option<u32>,
-    /// This many of the first machines get no server, which leaves them to managers and relays.
+    /// This many of the first machines get no server, which leaves them to managers.
     #[serde(default)]
     pub serverless_machines: u32,
 }

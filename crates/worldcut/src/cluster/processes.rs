@@ -64,7 +64,7 @@ impl Cluster {
         self.config.check_misplaced_settings()?;
         self.reap_children();
         let mut started = Vec::new();
-        // Servers that find no relay connect to each other directly, so gateways start first.
+        // Servers that find no router connect to each other directly, so gateways start first.
         let mut nodes = nodes.to_vec();
         nodes.sort_by_key(|node| node.role != Role::Gateway);
         for node in nodes {

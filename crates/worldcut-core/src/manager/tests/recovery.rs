@@ -89,13 +89,13 @@ fn one_rollback_covers_a_machine_although_a_status_arrives_after_its_first_exit(
 }
 
 #[test]
-fn an_outage_of_every_relay_bans_no_server_and_is_no_inconsistency() {
+fn an_outage_of_every_router_bans_no_server_and_is_no_inconsistency() {
     let mut cluster = Cluster::launch(3, 3);
     let servers = [0, 1, 2].map(to_server);
     for server in servers {
         cluster.edit_server_status(server, move |status| {
             status.unreachable = servers.into_iter().filter(|peer| *peer != server).collect();
-            (status.is_relay_congested, status.sealed, status.parts) = (true, 0, Vec::new());
+            (status.is_transport_congested, status.sealed, status.parts) = (true, 0, Vec::new());
         });
     }
     cluster.run_for(70 * SECOND);
