@@ -185,6 +185,9 @@ That is 15 ms for four servers on four cores, and 87 ms for 250 on 32. The leade
 The first row is no fair baseline. It cut about every 300 ms, the old pacer's maximum, probably because that still timed the counts, which markers
 had made late. The three changes were not timed apart here.
 
+With the routers included, `local-250` had 180 / 173 / 180 ms on 17.9 / 17.3 / 17.7 cores, and `0d98a56` had 218 / 205 / 206 ms on 19.3 / 17.5 / 18.1.
+`hotspot` followed in the same runs. The old build finished both in 44 to 49 s, and the new one reached the limit of 60 s each time. I did not find out why.
+
 ### The trace
 
 The leader already has each part's round trip, audit and quorum, so the trace needs no message and no synchronized clock. Its first version
