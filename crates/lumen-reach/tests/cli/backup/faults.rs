@@ -8,11 +8,12 @@ use std::time::{Duration, Instant, SystemTime};
 use serde_json::Value;
 use worldcut_core::archive::{Block, LayerWriter};
 use worldcut_core::codec;
+use worldcut_core::protocol::admin::ClusterState;
 
 use super::{
     IDLE_OPTIONS, TestBackup, export_contents, get_leader_status, list_layers, wait_until_idle,
 };
-use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success};
+use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success, wait_until};
 
 /// Flips a bit as a failing medium does, without a change to the file's metadata.
 fn corrupt_silently(path: &Path) {
@@ -185,19 +186,25 @@ fn a_push_that_is_overtaken_by_a_push_and_a_prune_leaves_only_whole_copies() {
 }
 
 #[test]
-fn a_push_during_a_restore_waits_for_it() {
+fn a_push_during_a_restore_reports_no_fork() {
     let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
     let id = cluster.run_json("snapshot create")["id"].take();
-    for _ in 0..3 {
-        cluster.run_command("snapshot create");
-        backup.push_from(&cluster);
-        let mut command = cluster.build_command(&format!("snapshot restore {id}"));
-        let mut restore = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-        while restore.try_wait().unwrap().is_none() {
-            backup.push_from(&cluster);
-        }
-        expect_success(restore.wait_with_output().unwrap());
-    }
+    cluster.run_command("snapshot create");
+    backup.push_from(&cluster);
+    let change_stores = |verb: &str| {
+        (1..4).for_each(|index| drop(cluster.run_command(&format!("node {verb} store-{index}"))));
+    };
+    // With one store, the restore starts but cannot complete its first snapshot.
+    change_stores("stop");
+    let mut command = cluster.build_command(&format!("snapshot restore {id}"));
+    let restore = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until(|| id == get_leader_status(&cluster).newest_complete_snapshot);
+    let is_blocked = || matches!(get_leader_status(&cluster).state, ClusterState::Blocked { .. });
+    wait_until(is_blocked);
+    cluster.expect_error(&format!("backup push {backup}"), "has not finished restoring");
+    change_stores("start");
+    expect_success(restore.wait_with_output().unwrap());
+    backup.push_from(&cluster);
     backup.verify_all_copies();
 }
 
