@@ -32,3 +32,13 @@ Three machines had a 96 MiB tmpfs each, for a 5 MB world that was rewritten at 5
 - *The test of a full store showed that it recovers.* That held for its one seed: with 20 of 39 seeds the store was still full after 20 s.
   Compaction spent its reserve on new bases and on half-emptied files, which free nothing. A full store now empties whole files first, and a
   new base may not use the reserve. With that, 3 of 99 seeds (63, 76, 81) still leave it full, which is not fixed.
+- *Those three were only slow.* They were stuck for good, with 0.3 to 7 kB free and a merge of 14 to 25 kB planned on every pass.
+  A store that had missed a pin kept every layer before it, merged or not, so each merge only added bytes. In seed 76 one repaired frame also
+  took most of compaction's reserve. Fixing both left 5 of 400 seeds failing. Merging the longest run that fits, and emptying files as soon as
+  space is low, left none of 600.
+
+## Pins of `snapshot list`
+
+A pin that no reader has confirmed by its id ends after 5 s once a store fills half of its space. With one listing a second, 5 to 7 pins then
+exist after 30 s instead of 30. A fixed number of such pins was not built, because a script would evict the operator's. Nor was a shared pin,
+because the list would not show the newest snapshot.

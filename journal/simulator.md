@@ -87,3 +87,12 @@ Seed 593,971 rolled back without a cause. Two managers could not send to any oth
 themselves. Servers and stores kept reporting to the old leader, but gateways report to every manager when they hear
 none. So the new leader never saw a gap in its contacts, and after the repair it blamed the servers that reported last.
 Only servers and stores now count as contact.
+
+## Long runs before the routers
+
+All of seeds 3,000,000 to 3,999,999 pass at `c344201`. The run takes about four core-hours, and the table counts it.
+All of seeds 4,000,000 to 4,399,999 pass at `8c37df9`.
+
+| Faults | Rollbacks | Handoffs | Snapshots checked | Durable actions | Lost actions |
+|---|---|---|---|---|---|
+| 7,095,905 | 977,693 | 417,050 | 13,692,125 | 38,706,325 | 11,198,929 |

@@ -17,7 +17,7 @@ from ..nemesis import Fault, Nemesis
 FLOOD_ACTION_COUNT = 20_000
 UNREAD_ACTION_COUNT = 10_000
 HEAVY_LOAD = {"simulation_messages_per_s": 600_000, "migrations_per_min": 0}
-# Several times what one core can do, with or without relays.
+# Several times what one core can do, with or without routers.
 SATURATING_LOAD = {"simulation_messages_per_s": 3_000_000, "tick_cpu_ms": 20}
 SATURATION_S = 10.0
 MEMORY_PERIOD_S = 5.0

@@ -1,4 +1,4 @@
-//! A cluster directory of format 1, which the binary of commit 0d98a56 wrote and exported.
+//! A cluster directory of format 1, which a released binary wrote and exported.
 //!
 //! Players paid and looted before each of the snapshots `restored`, `revoked` and `final`, and
 //! `restored` was restored after `revoked`. Never regenerate these files.
