@@ -22,7 +22,7 @@ use crate::simulation::Event;
 pub enum FaultKind {
     Partition,
     PartialPartition,
-    RelayOutage,
+    WorldLaneOutage,
     ConnectionReset,
     Pause,
     Crash,
@@ -43,7 +43,7 @@ impl FaultKind {
     pub const ALL: [Self; 17] = [
         Self::Partition,
         Self::PartialPartition,
-        Self::RelayOutage,
+        Self::WorldLaneOutage,
         Self::ConnectionReset,
         Self::Pause,
         Self::Crash,
@@ -153,7 +153,7 @@ impl FaultGenerator {
                 let sides = [target, peer].map(|node| self.widen_target(node, topology));
                 self.draw_outage(sides, None)
             }
-            FaultKind::RelayOutage => {
+            FaultKind::WorldLaneOutage => {
                 let sides =
                     [list_neighbors(target, topology), topology.nodes.keys().copied().collect()];
                 self.draw_outage(sides, Some(Lane::World))

@@ -32,7 +32,7 @@ fn a_cold_restart_keeps_every_durable_action() {
 #[test]
 fn payments_and_escrow_follow_objects_that_never_stop_migrating() {
     use OperationKind::{OpenChest, Pay, PayChest, Tip, Wander};
-    let faults = [FaultKind::Pause, FaultKind::RelayOutage, FaultKind::ConnectionReset];
+    let faults = [FaultKind::Pause, FaultKind::WorldLaneOutage, FaultKind::ConnectionReset];
     let operations = [Wander, Wander, Pay, Tip, OpenChest, PayChest];
     let total = run_seeds(0..30, |seed| focus_operations(focus_faults(seed, &faults), &operations));
     assert!(total.migrating_object_count > 0 && total.parked_message_count > 0);
