@@ -51,6 +51,8 @@ class Nemesis:
     cluster: Cluster
     players: Players
     random: Random
+    # A sender of requests, and the object, for each quarantine that has not been released.
+    quarantines: list[tuple[str, str]] = field(default_factory=list)
     _paused: list[Json] = field(default_factory=list)
     _killed: list[Json] = field(default_factory=list)
 

@@ -17,6 +17,8 @@ SITES = ("action", "request", "timer")
 TIMER_DELAY_TICKS = 20
 TICKS_PER_S = 20
 RESTART_DELAY_S = 0.1
+# A third object would extend the quarantine to all objects.
+MAX_QUARANTINED_OBJECT_COUNT = 2
 
 
 def build_action(site: str, failure: str | None, target: str) -> Json:
@@ -56,11 +58,35 @@ async def restart_servers(nemesis: Nemesis, culprit: str, exited: list[Json]) ->
         await asyncio.sleep(RESTART_DELAY_S)
 
 
+async def request_quarantined_handlers(nemesis: Nemesis, expected: str) -> None:
+    for sender, culprit in nemesis.quarantines:
+        await expect_answer(nemesis, sender, build_action("request", None, culprit), expected)
+
+
+async def release_quarantines(nemesis: Nemesis) -> None:
+    """Each quarantine has outlasted every fault since its own, and ends with `handler release`."""
+
+    async def is_released() -> bool:
+        warnings = (await nemesis.cluster.get_status())["warnings"]
+        return not any("quarantined" in text for text in warnings)
+
+    await request_quarantined_handlers(nemesis, "quarantined")
+    for _, culprit in nemesis.quarantines:
+        await expect_answer(nemesis, culprit, {"kind": "disable_failures"}, "ok")
+    await nemesis.cluster.run_command("handler", "release", "Fail")
+    await wait_until("`status` names no quarantine", is_released)
+    await nemesis.players.wait_for_progress()
+    await request_quarantined_handlers(nemesis, "ok")
+    nemesis.quarantines.clear()
+
+
 async def provoke_quarantine(
-    nemesis: Nemesis, site: str, failure: str, exit_count: int = 1, has_cold_start: bool = False
+    nemesis: Nemesis, site: str, failure: str, exit_count: int = 1
 ) -> None:
-    """`exit_count` servers exit. The handler then fails on that object only, until released."""
+    """`exit_count` servers exit. The handler then fails on that object, and on no other."""
     cluster = nemesis.cluster
+    if len(nemesis.quarantines) == MAX_QUARANTINED_OBJECT_COUNT:
+        await release_quarantines(nemesis)
     sender, culprit = take_characters(nemesis)
     actor = sender if site == "request" else culprit
     exited: list[Json] = []
@@ -84,17 +110,15 @@ async def provoke_quarantine(
     cluster.history.record_observation("P6", subject, len(exited), [exit_count])
     await expect_answer(nemesis, sender, build_action("request", failure, culprit), "quarantined")
     await expect_answer(nemesis, sender, build_action("action", None, culprit), "ok")
-    if has_cold_start:
-        await kill_cluster(nemesis)
-        await nemesis.wait_until_healthy()
-    # Otherwise the third such fault would quarantine the handler on all objects.
-    await expect_answer(nemesis, culprit, {"kind": "disable_failures"}, "ok")
-    await cluster.run_command("handler", "release", "Fail")
+    nemesis.quarantines.append((sender, culprit))
 
 
 async def restart_with_quarantine(nemesis: Nemesis) -> None:
     """The timer is still due after a cold start of the same binary, and must not run again."""
-    await provoke_quarantine(nemesis, "timer", "abort", has_cold_start=True)
+    await provoke_quarantine(nemesis, "timer", "abort")
+    await kill_cluster(nemesis)
+    await nemesis.wait_until_healthy()
+    await request_quarantined_handlers(nemesis, "quarantined")
 
 
 FAULTS: dict[str, Fault] = {

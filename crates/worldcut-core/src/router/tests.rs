@@ -185,6 +185,58 @@ fn a_directive_reaches_each_receiver_once_and_needs_no_copy_once_they_answer() {
 }
 
 #[test]
+fn only_a_manager_answers_a_direct_copy_with_one() {
+    let (topology, directive) = (build_topology(3, 3, 3), Message::Directive(Directive::default()));
+    let [manager, server] = [Role::Manager, Role::Server].map(|role| NodeId::new(role, 0));
+    for (id, peer, expected) in [(manager, server, [1, 0]), (server, manager, [0, 0])] {
+        let mut port = Port::new(id, 4, &topology, &Settings::default()).unwrap();
+        let mut packet = Vec::new();
+        Header::new(Kind::Urgent, peer, id).append_value(&mut packet, &directive);
+        port.handle_packet(SECOND, &packet, |_, _| {}).unwrap();
+        port.observe_direct_message(SECOND, peer, &directive);
+        let copy_counts = [SECOND, SECOND + 400 * STEP].map(|now| {
+            let mut sends = vec![(peer, directive.clone())];
+            port.route_messages(now, &mut sends);
+            sends.len()
+        });
+        assert_eq!(copy_counts, expected, "{id}");
+    }
+}
+
+#[test]
+fn failovers_back_off_until_a_router_answers() {
+    let grid = Grid::new(&build_topology(3, 3, 3), &TransportSettings::default()).unwrap();
+    let mut uplink = uplink::Uplink::new(&grid, to_server(0));
+    for _ in 0..2 {
+        assert!(!uplink.is_searching());
+        let failover_periods = Vec::from_iter((0..50).filter(|_| {
+            let previous_router = uplink.get_router();
+            uplink.start_period();
+            uplink.get_router() != previous_router
+        }));
+        assert_eq!(failover_periods, [3, 6, 12, 24, 48]);
+        assert!(uplink.is_searching());
+        uplink.handle_pong(uplink.get_home());
+    }
+}
+
+#[test]
+fn a_mesh_replaces_silent_routers_unless_a_host_would_have_too_many_sockets() {
+    let message =
+        Message::SessionEvents(SessionEvents { generation: 1, color: 1, events: Vec::new() });
+    let direct_counts =
+        [(1, 250), (1, 1_000), (4, 1_000), (50, 1_000)].map(|(host_count, server_count)| {
+            let topology = build_topology(host_count, host_count, server_count);
+            let mut port = Port::new(to_server(0), 4, &topology, &Settings::default()).unwrap();
+            (0..=100).for_each(|period| _ = port.poll(period * 100 * STEP, false, |_, _| {}));
+            let mut sends = vec![(to_server(1), message.clone())];
+            port.route_messages(10 * SECOND, &mut sends);
+            sends.len()
+        });
+    assert_eq!(direct_counts, [1, 0, 0, 1]);
+}
+
+#[test]
 fn markers_give_each_owner_its_total_without_the_hosts_that_own_nothing() {
     for host_count in [3, 18] {
         let mut network = Network::new(host_count);
