@@ -266,6 +266,12 @@ def quarantine_handler(run: Run, object_id: str, omitted_event: str = "") -> Non
     add_warning(run, f"quarantined after a hang: the handler on object {object_id}")
 
 
+def start_probation(run: Run, *killed_names: str) -> None:
+    nodes = [{"name": name, "role": "server", "pid": 9} for name in killed_names]
+    run.insert_events("status", *(run.events["kill"] | {"nodes": [node]} for node in nodes))
+    add_warning(run, "on probation for repeated failures, until healthy for 10 s: server-1")
+
+
 def exit_after_quarantine(run: Run, delay_s: int) -> None:
     quarantine_handler(run, "16384", "handler_failure")
     time = list(run.events).index("status") + 1 + delay_s
@@ -376,6 +382,7 @@ FALSIFICATIONS: list[tuple[str, Callable[[Run], object]]] = [
     ("explains the warning", lambda run: quarantine_handler(run, "16384", "fatal_request")),
     ("explains the warning", lambda run: quarantine_handler(run, "16384", "handler_failure")),
     ("explains the warning", lambda run: exit_after_quarantine(run, 3)),
+    ("fewer than two failures", lambda run: start_probation(run, "server-1", "server-2")),
     ("has generation 0, after 3", lambda run: restore_backup(run, "running", 2000)),
     ("had 5 rollbacks for 2 causes", lambda run: restore_backup(run, "starting", 6)),
     ("had 2 rollbacks for 1 causes", lambda run: run.events["kill"].update(nodes=[])),
@@ -404,6 +411,7 @@ VARIATIONS: list[Callable[[Run], object]] = [
     lambda run: quarantine_handler(run, "16384"),
     lambda run: exit_after_quarantine(run, 2),
     lambda run: send_marked_gold(run, "C"),
+    lambda run: start_probation(run, "server-1", "server-1"),
 ]
 
 

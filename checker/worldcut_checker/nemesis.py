@@ -60,13 +60,13 @@ class Nemesis:
         """Returns disjoint random nodes for each of `targets`.
 
         A target is a role, `leader`, `follower`, `machine`, `leader_machine` or `all`. It can also
-        be the largest `minority` or the smallest `majority` of the voters, with the leader first.
+        be the largest `minority` of the voters, or one more as `majority`, with the leader first.
         """
         nodes = await self.cluster.list_nodes()
         self.random.shuffle(nodes)
         # Servers that own shards come first, because only their loss causes a rollback.
         nodes.sort(key=lambda node: node.get("shard_count") == 0)
-        minority_count = self.cluster.read_voter_count() // 2
+        minority_count = (self.cluster.read_voter_count() - 1) // 2
         selections = []
         for target in targets:
             selection = [node for node in nodes if matches_target(node, target)]

@@ -14,7 +14,8 @@ from .connection import CONNECTION_ERRORS
 def enable_tls(cluster: Cluster) -> list[str]:
     """Makes the checker's clients use TLS, and returns the options that make the nodes serve it."""
     certificate, key = (cluster.history.directory / name for name in ("tls.pem", "tls.key"))
-    command = "openssl req -x509 -noenc -newkey ec -pkeyopt ec_paramgen_curve:P-256"
+    # `status` warns about a certificate with the default validity of 30 days.
+    command = "openssl req -x509 -days 365 -noenc -newkey ec -pkeyopt ec_paramgen_curve:P-256"
     names = "-subj /CN=checker -addext subjectAltName=IP:127.0.0.1"
     constraints = "-addext basicConstraints=critical,CA:FALSE"
     arguments = [

@@ -41,6 +41,7 @@ def check_history(directory: Path, max_tick_gap_ms: float) -> tuple[Report, list
     if any(event["event"] == "baseline" for event in events):
         timeline.check_statuses(events, report)
         timeline.check_warnings(events, report)
+        timeline.check_probations(events, report)
         timeline.check_tick_gaps(events, max_tick_gap_ms, report)
         costs = check_faults(events, actions, report)
         for name in REQUIRED_COUNTS:

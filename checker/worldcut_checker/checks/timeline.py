@@ -3,6 +3,7 @@
 import bisect
 import math
 import re
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -180,6 +181,23 @@ def check_warnings(events: list[Json], report: Report) -> None:
                 unexplained.add(text)
     for text in sorted(unexplained):
         report.require(False, "P6", f"no fault explains the warning {text!r}")
+
+
+def check_probations(events: list[Json], report: Report) -> None:
+    """The nemesis ends every probation, so one for failures that did not occur must fail here."""
+    failure_counts: Counter[str] = Counter()
+    unexplained: set[str] = set()
+    for event in events:
+        if event["event"] == "fault_start" and event["name"] == "external":
+            break
+        if event["event"] == "handler_failure" or event.get("kind") in ROLLBACK_DISRUPTIONS:
+            failure_counts.update(node.get("name") for node in event.get("nodes", []))
+        for text in get_status_output(event).get("warnings", []):
+            if text.startswith("on probation for repeated failures"):
+                names = re.findall(r"server-\d+", text)
+                unexplained.update(name for name in names if failure_counts[name] < 2)
+    for name in sorted(unexplained):
+        report.require(False, "P6", f"{name} is on probation after fewer than two failures")
 
 
 def check_status_shape(status: Json, report: Report) -> bool:

@@ -52,7 +52,7 @@ async def restart_servers(nemesis: Nemesis, culprit: str, exited: list[Json]) ->
     """Acts as the supervisor, and adds each server that the handler ends to `exited`."""
     while True:
         for server in await nemesis.cluster.list_nodes(role="server", up=False):
-            nemesis.cluster.history.record_event("handler_failure", object=culprit)
+            nemesis.cluster.history.record_event("handler_failure", object=culprit, nodes=[server])
             exited.append(server)
             await nemesis.start_nodes([server])
         await asyncio.sleep(RESTART_DELAY_S)
