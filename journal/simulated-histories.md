@@ -35,9 +35,10 @@ The first three rows and the last but one were found by reading, and then reprod
 
 ## Wrong guess
 
-I first let no generation run without two synced stores. `missing_shards_block_without_an_older_base` then failed: a world with one
-live store is meant to play on. So it runs once every store that can write has synced. If that store is then missing from a
-recovery, an action that was reported as lost may be applied.
+With the rule that no generation runs without two synced stores, `missing_shards_block_without_an_older_base` failed: its fake
+servers reported durable parts with one live store. An exception for that case let a later recovery apply an action that had been
+reported as lost, so it was removed again. Such a world could save nothing anyway. The test now expects the blockage, and starts a
+second store.
 
 ## Left as it is
 

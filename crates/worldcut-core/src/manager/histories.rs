@@ -63,8 +63,6 @@ impl Author {
 /// Until then the generation does not run. Otherwise that recovery could miss its snapshots, or
 /// continue an epoch that it abandoned, with actions that were reported as lost. A recovery hears
 /// all holders but one of every shard, so the quorum of any one shard is enough.
-///
-/// While too few stores can write, nothing becomes durable, and the world runs once those have it.
 pub fn is_generation_recorded(View { placement, health, author, .. }: View) -> bool {
     let generation = Some((placement.lineage.get_current().id, placement.generation));
     let has_synced = |store: &NodeId| {
@@ -73,8 +71,4 @@ pub fn is_generation_recorded(View { placement, health, author, .. }: View) -> b
     let mut groups = placement.topology.map.list_shards().map(|shard| placement.get_group(shard));
     groups.any(|group| group.list_holders().filter(has_synced).count() >= group.get_quorum())
         || author.defects.contains(Defect::RunUnrecordedGeneration)
-        || health.clock > health.timeout
-            && health.stores.iter().all(|(store, record)| {
-                has_synced(store) || !health.is_up(*store) || record.status.disk_error.is_some()
-            })
 }

@@ -52,7 +52,7 @@ pub struct Rounds {
     last_change_time: Option<Time>,
     is_halted: bool,
     /// See [`super::histories::is_generation_recorded`].
-    is_recorded: bool,
+    pub is_recorded: bool,
     /// No earlier leader has announced a cut above `cut`. After a takeover this holds only once
     /// this leader has cut: its predecessor's last announcement may have reached gateways alone.
     pub is_cut_known: bool,

@@ -11,6 +11,7 @@ use super::trace::TRACE_WINDOW;
 use super::{join_names, retention, splitter};
 use crate::ids::{NodeId, Role, SERIAL_COUNT, get_serial_offset};
 use crate::node::Time;
+use crate::placement::ReplicaGroup;
 use crate::protocol::admin::{ClusterState, ClusterStatus, NodeStatus};
 
 /// A deposed leader loses its quorum, and so its clock stops, well within this time. One that is
@@ -147,7 +148,7 @@ pub fn find_blockage(
             fault.description
         ));
     }
-    let View { placement, health, .. } = observed.get_view(catalog)?;
+    let View { placement, health, rounds, .. } = observed.get_view(catalog)?;
     let servers = placement.members.keys().filter(|server| health.is_up(**server));
     let statuses = servers.filter_map(|server| health.get_member_status(placement, *server));
     // The target of a handoff is not loading a shard of its own, and so blocks nothing.
@@ -157,6 +158,15 @@ pub fn find_blockage(
         return Some(error);
     }
     let shards: BTreeSet<_> = statuses.flat_map(|status| &status.missing_shards).collect();
+    let can_record = |group: &ReplicaGroup| {
+        group.list_holders().filter(|store| health.is_writable(*store)).count()
+            >= group.get_quorum()
+    };
+    let is_waiting = !rounds.is_running && !rounds.is_recorded && health.clock > health.timeout;
+    if shards.is_empty() && is_waiting && !placement.groups.iter().any(can_record) {
+        let generation = placement.generation;
+        return Some(format!("too few stores can record generation {generation}; start another"));
+    }
     let holders = shards.iter().flat_map(|shard| placement.get_group(**shard).list_holders());
     let holders = join_names(holders.collect::<BTreeSet<_>>());
     (!shards.is_empty()).then(|| {

@@ -256,6 +256,9 @@ fn missing_shards_block_without_an_older_base() {
     cluster.expect_blockage("no store can supply shards 2");
     assert!(!cluster.nodes[&to_server(2)].directive.is_running);
     cluster.status_edits.clear();
+    cluster.expect_no_progress(SECOND);
+    cluster.expect_blockage("too few stores can record generation 2");
+    cluster.start_node(to_store(0));
     cluster.expect_progress(SECOND);
     assert_eq!((cluster.newest.generation, cluster.get_status().state), (2, ClusterState::Running));
 }
