@@ -1,5 +1,9 @@
 # One budget for bulk work
 
+## A regression
+
+Pacing tools' reads like any other bytes added about 22 s to the check of a shortened `local-250`, in three runs of three. Their bytes now count a thirty-second.
+
 ## Problem
 
 On 64 machines of 4 cores, with four servers each, a full snapshot of 30 million objects raised the p99 to `durable` to 2.9 s, and a repair

@@ -10,6 +10,10 @@ use crate::node::Time;
 use crate::protocol::bulk::{BulkGrant, BulkReport, Signal};
 use crate::settings::StoreSettings;
 
+/// A tool's read writes and syncs nothing, and an operator waits for it. It also visits each store
+/// too briefly to raise the rate, so this many of its bytes count as one.
+const TOOL_READ_DISCOUNT: u64 = 32;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Work {
     /// Copying from other stores.
@@ -118,6 +122,7 @@ impl Budget {
     }
 
     pub fn charge_bytes(&mut self, work: Work, byte_count: u64) {
+        let byte_count = byte_count / if work == Work::ToolRead { TOOL_READ_DISCOUNT } else { 1 };
         self.accounts.entry(work).or_default().bucket.charge_bytes(byte_count);
     }
 

@@ -1,0 +1,67 @@
+# Routers on a grid
+
+## Problem
+
+With relays, a message between hosts crossed the network three times, an action made four such trips, and a round waited for the slowest
+host three times. On 64 hosts the main number was about 200 ms, and the median result took 52 ms.
+
+## Roofline
+
+On these hosts a crossing takes about 2 ms under load. An action needs two trips of two crossings and the client's round trip: 12 ms, and
+about 7 ms of lingers. A round needs two crossings each for the cut, the markers, the reports, Raft and the completion, and one for the write:
+22 ms, and two syncs. With half of a 15 ms interval, the median cannot fall below about 50 ms.
+
+## Design choices
+
+| Choice | Reason |
+|---|---|
+| No attachment state. The last router that a message reaches connects to the node if that node's router is down. | Advertisements would have to cross the grid. This also replaced the relays' detours. |
+| Grid positions follow the topology, not the membership. | A failure would otherwise change every link, and add handshakes to the rollback. Markers skip hosts without shards. |
+| Markers are optional, and the leader computes overdue totals. | A lost router or two views of the grid then cost only time, and direct clusters use the same path. |
+| Unix sockets after a TLS handshake. | Local links get the same authentication as all others. Tokio's stream would wake on each read of its peer, so it is not used. |
+
+## Measurements
+
+`local-250` with 300,000 or 600,000 objects, on 64 virtual machines of 4 cores, for 20 or 30 s. Each figure is one run's main number and median, in ms.
+Blank rows separate sets of machines. The first two sets kept their data on a loop device, which the third showed to cost about 13 ms.
+
+| Variant | Main number | Median | Packets/s at the leader's host, thousands |
+|---|---|---|---|
+| Relays (0d98a56) | 211 | 126 | 38 |
+| Grid, one route | 228 | 120 | 39 |
+| Both routes for every small frame (4ec82f1) | 164 | 97 | 53 |
+| One replica group for each machine | 128 | 78 | 29 |
+| Linger 5 ms, interval 30 ms | 479 (other windows 152) | 90 | 37 |
+| | | | |
+| Grid, one route | 177, 206 | 109, 105 | 40, 39 |
+| Reports to the leader wait for the linger | 144, 211 | 91, 102 | 34, 31 |
+| That, and both routes for the round's frames | 208, 276 | 111, 116 | 31, 31 |
+| That, and markers sent to each router without summing | 195, 243 | 101, 122 | 33, 29 |
+| Steps of 1.5 ms for 0.5 | 164, 256 | 90, 118 | 25, 35 |
+| One replica group for each machine | 207 | 100 | 38 |
+| | | | |
+| Reports wait; loop device | 190 | 97 | 34 |
+| That, with a linger of 8 ms and an interval of 25 | 226 | 105 | 26 |
+| Reports wait; root disk | 149 | 84 | 34 |
+| Reports wait; data in memory | 280 (other window 130) | 81 | 36 |
+| Relays; root disk | 191 | 127 | 49 |
+
+The packet counts are TCP segments received, and include the tunnel's own. Runs with equal settings differ as much as most variants do, and follow the
+steal time of the worst few hosts, which was 0.5 to 1.4 cores. So the comparisons are weak.
+
+- **Both routes** won their one run against one route on the first set, and lost both runs of the narrower variant on the second. They add a fifth to a
+  median host's packets, and hosts are short of CPU time at peak load. One route with switching stays.
+- **Reports wait for the linger,** because that reliably takes a sixth of the packets off the busiest host.
+- **Shared memory** in place of Unix sockets was not built, so that comparison is missing. Nor were markers, affinity and store reports timed apart on real hosts.
+
+## Wrong guesses
+
+- I expected the first run to halve the main number, and it was no better than the relays. The result latency had fallen from 51 to 21 ms, but the round had grown.
+  The trace then showed the loop device's syncs, which a 15 ms interval multiplies.
+- A store's main thread at 0.4 cores looked like a cost that grows with unmerged layers. It was the benchmark's own recount.
+
+## What limits it now
+
+For the median server, the cut and its report take 13 ms, the seal 19, the write 11 and the commit 5. Each host handles about 19,000 packets a second,
+for which the tunnel takes 1.1 cores, so every hop also queues for a core. The p99 is 40 to 60 ms above the median, and the trace attributes that to stalls of 40 to 170 ms
+on changing hosts. They are too short and too scattered for an evacuation.
