@@ -186,6 +186,23 @@ fn a_push_that_is_overtaken_by_a_push_and_a_prune_leaves_only_whole_copies() {
 }
 
 #[test]
+fn a_push_during_a_restore_waits_for_it() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    let id = cluster.run_json("snapshot create")["id"].take();
+    for _ in 0..3 {
+        cluster.run_command("snapshot create");
+        backup.push_from(&cluster);
+        let mut command = cluster.build_command(&format!("snapshot restore {id}"));
+        let mut restore = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        while restore.try_wait().unwrap().is_none() {
+            backup.push_from(&cluster);
+        }
+        expect_success(restore.wait_with_output().unwrap());
+    }
+    backup.verify_all_copies();
+}
+
+#[test]
 fn a_push_during_a_restore_reports_no_fork() {
     let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
     let id = cluster.run_json("snapshot create")["id"].take();

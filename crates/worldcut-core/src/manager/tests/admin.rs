@@ -173,7 +173,8 @@ fn a_restore_outlasts_a_crash_and_keeps_later_snapshots() {
         (3, old, 2)
     );
     let mut named = list_named(&mut cluster);
-    named.retain(|(id, name)| *id <= later || *name != format!("before-restore-of-{old}"));
+    let (replaced_id, name) = named.pop().unwrap();
+    assert_eq!((replaced_id > later, name), (true, format!("before-restore-of-{old}")));
     assert_eq!(named, [(old, "old".into()), (later, "later".into())]);
 }
 
