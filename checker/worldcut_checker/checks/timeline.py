@@ -187,12 +187,15 @@ def check_probations(events: list[Json], report: Report) -> None:
     """The nemesis ends every probation, so one for failures that did not occur must fail here."""
     failure_counts: Counter[str] = Counter()
     unexplained: set[str] = set()
-    for event in events:
-        if event["event"] == "fault_start" and event["name"] == "external":
+    for period in split_periods(events):
+        if period.name == "external":
             break
-        if event["event"] == "handler_failure" or event.get("kind") in ROLLBACK_DISRUPTIONS:
-            failure_counts.update(node.get("name") for node in event.get("nodes", []))
-        for text in get_status_output(event).get("warnings", []):
+        # A poll may find a server's exit after the warning, so the whole fault counts.
+        for event in period.events:
+            if event["event"] == "handler_failure" or event.get("kind") in ROLLBACK_DISRUPTIONS:
+                failure_counts.update(node.get("name") for node in event.get("nodes", []))
+        statuses = map(get_status_output, period.events)
+        for text in {text for status in statuses for text in status.get("warnings", [])}:
             if text.startswith("on probation for repeated failures"):
                 names = re.findall(r"server-\d+", text)
                 unexplained.update(name for name in names if failure_counts[name] < 2)

@@ -149,25 +149,29 @@ async def compare_memory_with_archive(nemesis: Nemesis, has_long_undo: bool = Fa
         expected = await cluster.export_new_snapshot()
         if has_long_undo:
             await rewrite_without_saving(nemesis)
-        await crash_server(nemesis)
-        await nemesis.clear_hooks()
+        await crash_server(nemesis, are_stores_full=has_long_undo)
         records = await cluster.export_snapshot(await cluster.create_snapshot("--full"))
         ids = list_different_objects(expected, records)
         cluster.history.record_observation("P2", "objects that differ in memory", ids, [[]])
 
 
-async def crash_server(nemesis: Nemesis) -> None:
+async def crash_server(nemesis: Nemesis, are_stores_full: bool = False) -> None:
     """Kills a server, and waits for the rollback without relying on the players' actions."""
     cluster = nemesis.cluster
     generation = (await cluster.get_status())["generation"]
     [servers] = await nemesis.select_nodes("server")
     nemesis.kill_nodes(servers)
 
-    async def has_recovered() -> bool:
+    async def has_state(state: str, reason: str = "") -> bool:
         status = await cluster.get_status()
-        return bool(status["generation"] > generation and status["state"] == "running")
+        is_new = status["generation"] > generation
+        return is_new and status["state"] == state and reason in status.get("reason", "")
 
-    await wait_until("the world runs in a new generation", has_recovered)
+    if are_stores_full:
+        is_blocked = partial(has_state, "blocked", "too few stores can record")
+        await wait_until("a new generation waits for the stores", is_blocked)
+        await nemesis.clear_hooks()
+    await wait_until("the world runs in a new generation", partial(has_state, "running"))
 
 
 FAULTS: dict[str, Fault] = {
