@@ -402,3 +402,68 @@ No run distinguishes the new rules from those of 44cae27, which had no wrong qua
 Since 155f8b2 the checker waits before a split until enough servers have objects, which removes [the race above](#a-split-before-the-refill).
 A model that had not written that change accepted it as being as strict. The command still has one attempt, the count of cells is still checked,
 and too few owners after 60 s is a violation of P6. Seed 6 again ran `merge_and_kill_leader_machine` directly after `split_in_half`.
+
+At that commit the checker had also caught each of 13 deliberate defects; the two of view replicas were not tried. Of the 149 fault scenarios,
+run directly and with relays, 297 of 298 were valid; `short-pause-server` missed [two background rates](benchmark.md#low-rates-in-short-runs).
+
+## After the redesign
+
+Since 0d98a56 the engine got histories, a scheduler by time, routers and markers, store reports, gateway affinity, binary views, a spatial index,
+probations, a bulk budget and certificates with roles. A model that had written none of it checked P1 to P6, the client protocol's rules,
+the rollbacks that each failure may cost, the outbox and the upgrade from 0d98a56. The builds used the dev profile, on 32 cores that other work shared.
+
+| Commit | Clusters | Load average | Runs | Faults | Rollbacks | Durable actions | Exports |
+|---|---|---|---|---|---|---|---|
+| 9659999 | Mostly three voters and routers | 50 to 87 | 13 | 180 | 126 | 400,736 | 1,759 |
+| 625263f | Mostly four voters, direct; 14 routers; TLS | 57 to 87 | 15 | 200 | 123 | 296,886 | 1,396 |
+| 0f520ab | Overlaps with four and five voters; 14 and 16 routers; saturation | 10 to 25 | 14 | 137 | 186 | 211,831 | 1,445 |
+| 1bc0ec9 | Every fault but saturation, with seeds 21 and 22 | About 25 to 40 | 28 | 415 | 278 | 628,254 | 2,848 |
+
+No run gave a wrong answer, lost a durable action or exported an inconsistent snapshot. `checker/check` passed in one run at the first and the last
+commit. The six upgrades passed, and so did 0d98a56's 12 conformance tests of its Python SDK against 625263f.
+
+### Failures
+
+| Commit | Report | Cause |
+|---|---|---|
+| 9659999 | Two runs timed out waiting for `status` to have no warning. | Probations of 160 s. 230f00a makes the checker end them. |
+| 9659999 | The same with TLS. | `status` now warns about the checker's certificate of 30 days. It now has 365. |
+| 9659999 | Five tick gaps of 101 to 117 ms in `hosts`. | Not isolated. Its user namespace has no real-time priority, and the host was overloaded. |
+| 625263f | `kill_minority` and `pause_minority` blocked four voters. | The checker took two of four for a minority. It now takes one, and both runs pass. |
+| 625263f | One rollback in `delay_cuts`. | The server was silent for 2 s. The checker stalled repeatedly during its partition of 0.25 s, which probably stretched it; the history has no time of the heal. |
+| 0f520ab | Six tick gaps of 100 to 124 ms. | The host: all were in one second, in five separate clusters. |
+| 1bc0ec9 | `compare_after_long_undo` timed out with both seeds. | That commit blocks a rollback while every store is full. The fault now requires that state and its reason, and the same comparison once the disks are freed. Both runs pass. |
+| 1bc0ec9 | Two probations without a cause. | The new check took the warning for early, because the checker's poll found the exit later. The same history now passes. |
+| 1bc0ec9 | A tick gap of 108 ms in `hosts`. | Not isolated. The checker itself stalled for 0.26 s just before. |
+
+The checking model made these four corrections of the checker itself.
+
+Of 57 fault scenarios at 625263f and 16 at 1bc0ec9, two were not valid, each for [two low background rates](benchmark.md#low-rates-in-short-runs):
+`wipe-disk-then-restore` with 77 of 80 spawns, and `slow-disk-then-power-loss` with 38 of 40. To look for a regression, these two and `short-pause-server`
+then ran six times with each build. All 18 were valid with 0d98a56, and 17 with 1bc0ec9, which again had 38 of 40. That is too few to tell.
+
+### Checks that were changed after they failed
+
+| Change | Verdict | Now |
+|---|---|---|
+| Each fatal handler's fault ends with `handler release`. | Weaker: no quarantine met a later fault, and the release was not checked. | Two quarantines stay until a third is due. Each must still refuse a request, also after a cold start, and accept one after the release. |
+| The checker's workload has three voters. | The same cluster as before, but no longer the default. | Half of the full check's parts have four. |
+| The checker ends probations with `server undrain`. | Weaker: it hid the probation of a healthy server. | One for failures needs two faults of that server. One for slowness is not judged, since a loaded host causes it too. |
+| The outbox's order is checked within each branch. | The same without a restore. | |
+| `fair_queue` forgets a flow within 1,200 ticks instead of 100. | A looser bound, for a cost that now decays by 1/256 a tick on purpose. A flow that is never forgotten still fails it. | |
+| A test of the configured repair rate replaces that of the ramp. | As strict: the same tolerance, and the ramp is gone. Another test covers late ticks. | |
+| `a_message_larger_than_its_queue_arrives_intact` uses managers. | As strict: the same message, lane and size. | |
+| `routed.rs` replaces `relayed.rs`. | Eight tests are the same. Weaker: the limit on a mesh's sockets, the backoff of failovers and the answers to direct copies lost their tests. | `router/tests.rs` has those three. |
+| The same, for `retransmissions_and_their_answers_bypass_an_isolated_relay`. | Its successor breaks two links instead of five, because servers no longer open detours. | Nothing tests those five links. |
+| `a_restore_outlasts_a_crash_and_keeps_later_snapshots` ignores `before-restore-of-N`. | Weaker: it allowed any number of them. | Exactly one. |
+| `a_push_during_a_restore_reports_no_fork` replaces `a_push_during_a_restore_waits_for_it`. | Deterministic, but no push had to succeed during a restore. | Both. The earlier one passed five times out of five. |
+| `missing_shards_block_without_an_older_base` starts a second store. | Stricter: it also requires the new blockage. | |
+| `open_snapshots_are_bounded…` expects 12 instead of 3. | As strict: exact counts, and the limit is still 16. | |
+| The stores' harness takes a `StoreReport` for a reply. | As strict about durability. It does not require the deferred acknowledgement; `the_servers_reports_suffice_when_no_store_report_arrives` does. | |
+| The managers' fake stores keep their placement across a restart. | No assertion changed, and real stores now sync their generation. | |
+| [Two tests of stores](histories.md#checks-changed-after-they-failed) leave out the `pins` file. | The same for every other file. | |
+| The benchmark excuses tick gaps under `slow_cpu`. | Right: that new event throttles the process. | |
+| d643e88, before 0d98a56: the simulator excuses the tick gaps of a server whose shards are all exchanged. | Right for the time without a shard, but it excuses that server for the whole handoff. | Unchanged. |
+| 3208225, before 0d98a56: the simulator damages another store only once the last has repaired its corruption. | A narrower schedule, with the same checks. Two damaged replicas at once are outside the fault model. | Unchanged. |
+
+Tests that were deleted with the scheduler's, the throttle's and the relays' other mechanisms were not compared one by one.

@@ -115,5 +115,24 @@ are small, so that tails and keys weigh more, and that it retains a snapshot eve
 ## The soak at `c344201`
 
 With six cores of its own it was valid, with gaps of at most 72 ms, and resumed in 80 to 132 ms instead of about 400. So the cores were the cause.
-Archive writes fell to 2.87 times the changed bytes; [archive.md](archive.md) has those changes. The figures are in
-[guarantees.md](../docs/guarantees.md#soak).
+Archive writes fell to 2.87 times the changed bytes; [archive.md](archive.md) has those changes.
+
+At `c344201` this 30-minute run with six crashes was valid: all 1,511,668 actions became durable, with one rollback for each
+crash and no tick gap above 72 ms. It had six cores of a 32-core AMD EPYC virtual machine, and shared the disk with the fault tests.
+The median window had a p99 of 80 ms to `durable`. One had 873 ms, for an unknown reason, and no other had over 150 ms.
+
+Memory is anonymous resident memory, read from `/proc`. The world ended with 82 MB of rows.
+
+| Minute | 3 | 8 | 13 | 18 | 23 | 28 | 30 |
+|---|---|---|---|---|---|---|---|
+| Eight servers, MiB | 546 | 561 | 567 | 608 | 621 | 622 | 629 |
+| Four stores, MiB | 333 | 383 | 407 | 427 | 435 | 440 | 440 |
+| Gateways and managers, MiB | 124 | 126 | 126 | 126 | 130 | 130 | 130 |
+| The stores' disks, MB | 325 | 757 | 1,140 | 1,545 | 1,580 | 1,522 | 1,571 |
+| Resume after the crash a minute earlier, ms | 101 | 113 | 87 | 105 | 80 | 132 | |
+
+Disk use grows with retained snapshots until it reaches the budget of 1,600 MB. It peaked at 1,701 MB in minute 20, and stayed between
+1,497 and 1,604 from minute 22 on. The managers' logs stay under 1 MB, and resume time has no trend.
+
+Memory rose by 2 to 3% in the last ten minutes, so it is nearly level, and not quite. The cause is the allocator's pages for each thread, which
+restores add to, and not live data. In a run with over 110 crashes the rise ended by the 44th, at 27 MiB a server.
