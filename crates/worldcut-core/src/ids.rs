@@ -1,7 +1,7 @@
 //! Identifiers of objects, items, shards and nodes.
 //!
 //! The id of an object or an item is a 50-bit *serial* followed by its shard. The serial is the sum
-//! of [`get_serial_offset`] and a saved counter of the shard. A rollback or a restore lowers the
+//! of `get_serial_offset` and a saved counter of the shard. A rollback or a restore lowers the
 //! counter, and raises the offset by more, so a shard's serials only increase.
 
 use std::fmt;

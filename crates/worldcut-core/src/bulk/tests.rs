@@ -134,7 +134,7 @@ fn a_lasting_delay_that_bulk_work_does_not_cause_becomes_the_baseline() {
 #[test]
 fn new_work_does_not_inherit_an_unused_rate() {
     let mut machine = Machine::new(1_000.0);
-    assert!(machine.run_for(20, &[Work::ToolRead]).mib_per_s[&Work::ToolRead] > 200.0);
+    assert!(machine.run_for(20, &[Work::Preload]).mib_per_s[&Work::Preload] > 200.0);
     machine.run_for(20, &[]);
-    assert!(machine.run_for(1, &[Work::ToolRead]).mib_per_s[&Work::ToolRead] < 10.0);
+    assert!(machine.run_for(1, &[Work::Preload]).mib_per_s[&Work::Preload] < 10.0);
 }

@@ -1,4 +1,4 @@
-//! Messages about a machine's budget for bulk work ([`crate::bulk`]).
+//! Messages about a machine's budget for bulk work (the `bulk` module).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
