@@ -268,7 +268,7 @@ earlier binaries were a10e39d and b46cedc. No run was repeated to get a pass.
 | `checker/check 1` | 207 | 129 | 267,333 | 1,146 | 93 ms | A tick gap of 138 ms by b46cedc |
 | `checker/check 4` | 207 | 118 | 266,636 | 1,265 | 80 ms | None |
 | `kill_machine`, 50 times in each of 12 parallel runs | 600 | 561 | 315,981 | 1,440 | 68 ms | None |
-| `attach` on [five machines](../docs/performance-cluster.md#the-independent-check-on-5-machines), twice | 14 | 12 | 61,688 | 278 | 60 ms | None |
+| `attach` on five machines, twice | 14 | 12 | 61,688 | 278 | 60 ms | None |
 
 The gap of 138 ms was reported 5.5 s into an upgrade run, before the change of binary. That release does not log gaps, and the cause was not isolated.
 
@@ -317,7 +317,7 @@ The engine was 32c6e33 with thin LTO, on 32 cores. No run gave a wrong answer or
 |---|---|---|---|---|---|
 | `checker/check 1` | 207 | 120 | 258,792 | 1,236 | A timeout in `saturate` |
 | `checker/check 5` | 207 | 119 | 263,305 | 1,192 | None |
-| `attach` on [five machines](../docs/performance-cluster.md#the-independent-check-on-5-machines), twice | 14 | 14 | 58,647 | 217 | Two tick gaps of 102 ms, on a host with 29% steal time |
+| `attach` on five machines, twice | 14 | 14 | 58,647 | 217 | Two tick gaps of 102 ms, on a host with 29% steal time |
 
 `block_in_timer` is now a fault of the checker. The others below were scratch faults.
 
@@ -363,7 +363,7 @@ The engine was 44cae27 with thin LTO, on 32 cores. No run gave a wrong answer or
 |---|---|---|---|---|---|---|
 | `checker/check 1` | 208 | 124 | 256,825 | 1,231 | 64 ms | None |
 | `checker/check 6` | 196 | 116 | 254,708 | 1,316 | 72 ms | A refused `zone split`, and two of coverage in the run that it ended |
-| `attach` on [five machines](../docs/performance-cluster.md#the-independent-check-on-5-machines), twice | 14 | 12 | 60,000 | 290 | 61 ms | None |
+| `attach` on five machines, twice | 14 | 12 | 60,000 | 290 | 61 ms | None |
 
 The author of the fixes repeated the two failures above with the same scratch faults, and this check confirmed the figures from those logs.
 
@@ -393,7 +393,7 @@ The engine was 8c37df9 with thin LTO, on 32 cores. Each run was made once, and n
 |---|---|---|---|---|---|
 | `checker/check 1` | 208 | 122 | 258,155 | 1,262 | 63 ms |
 | `checker/check 6` | 208 | 121 | 267,345 | 1,391 | 71 ms |
-| `attach` on [five machines](../docs/performance-cluster.md#the-independent-check-on-5-machines), twice | 14 | 12 | 60,682 | 249 | 61 ms |
+| `attach` on five machines, twice | 14 | 12 | 60,682 | 249 | 61 ms |
 | Three starved servers without real-time priority, 20 runs at once | 80 | 392 | 208,322 | 1,211 | 13.6 s, with no limit |
 
 The change's author ran the last row, and this check confirmed it from the logs. No node's log in the last two rows has a panic or a quarantine.
@@ -418,9 +418,10 @@ the rollbacks that each failure may cost, the outbox and the upgrade from 0d98a5
 | 625263f | Mostly four voters, direct; 14 routers; TLS | 57 to 87 | 15 | 200 | 123 | 296,886 | 1,396 |
 | 0f520ab | Overlaps with four and five voters; 14 and 16 routers; saturation | 10 to 25 | 14 | 137 | 186 | 211,831 | 1,445 |
 | 1bc0ec9 | Every fault but saturation, with seeds 21 and 22 | About 25 to 40 | 28 | 415 | 278 | 628,254 | 2,848 |
+| 167f782 | The same with seed 23; no failure | About 27 to 50 | 13 | 201 | 132 | 274,573 | 1,195 |
 
-No run gave a wrong answer, lost a durable action or exported an inconsistent snapshot. `checker/check` passed in one run at the first and the last
-commit. The six upgrades passed, and so did 0d98a56's 12 conformance tests of its Python SDK against 625263f.
+No run gave a wrong answer, lost a durable action or exported an inconsistent snapshot. `checker/check` passed in one run at the first and the last two
+commits. The seven upgrades passed, and so did 0d98a56's 12 conformance tests of its Python SDK against 625263f.
 
 ### Failures
 
@@ -436,11 +437,12 @@ commit. The six upgrades passed, and so did 0d98a56's 12 conformance tests of it
 | 1bc0ec9 | Two probations without a cause. | The new check took the warning for early, because the checker's poll found the exit later. The same history now passes. |
 | 1bc0ec9 | A tick gap of 108 ms in `hosts`. | Not isolated. The checker itself stalled for 0.26 s just before. |
 
-The checking model made these four corrections of the checker itself.
+The checking model made these four corrections of the checker itself. Another accepted that of `compare_after_long_undo`; the rest had no second reader.
 
 Of 57 fault scenarios at 625263f and 16 at 1bc0ec9, two were not valid, each for [two low background rates](benchmark.md#low-rates-in-short-runs):
 `wipe-disk-then-restore` with 77 of 80 spawns, and `slow-disk-then-power-loss` with 38 of 40. To look for a regression, these two and `short-pause-server`
 then ran six times with each build. All 18 were valid with 0d98a56, and 17 with 1bc0ec9, which again had 38 of 40. That is too few to tell.
+By calculation, the zones' rounding gives 38 spawns in a sixth of the spans that have 39 ticks instead of 40.
 
 ### Checks that were changed after they failed
 
@@ -462,6 +464,7 @@ then ran six times with each build. All 18 were valid with 0d98a56, and 17 with 
 | The stores' harness takes a `StoreReport` for a reply. | As strict about durability. It does not require the deferred acknowledgement; `the_servers_reports_suffice_when_no_store_report_arrives` does. | |
 | The managers' fake stores keep their placement across a restart. | No assertion changed, and real stores now sync their generation. | |
 | [Two tests of stores](histories.md#checks-changed-after-they-failed) leave out the `pins` file. | The same for every other file. | |
+| `new_work_does_not_inherit_an_unused_rate` uses a preload instead of a tool's read. | As strict: the same bounds, on work that is charged in full. | The discount of a tool's read has no test. |
 | The benchmark excuses tick gaps under `slow_cpu`. | Right: that new event throttles the process. | |
 | d643e88, before 0d98a56: the simulator excuses the tick gaps of a server whose shards are all exchanged. | Right for the time without a shard, but it excuses that server for the whole handoff. | Unchanged. |
 | 3208225, before 0d98a56: the simulator damages another store only once the last has repaired its corruption. | A narrower schedule, with the same checks. Two damaged replicas at once are outside the fault model. | Unchanged. |
