@@ -72,6 +72,31 @@ pub(crate) fn get_serial_offset(generation: Generation, first_epoch: Epoch) -> u
     u64::from(generation) * GENERATION_STRIDE + (first_epoch - 1)
 }
 
+/// Serializes a `u64` id as its text in human-readable formats, and as a number in others.
+macro_rules! impl_id_serde {
+    ($name:ident) => {
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                match serializer.is_human_readable() {
+                    true => serializer.collect_str(self),
+                    false => serializer.serialize_u64(self.0),
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+                } else {
+                    u64::deserialize(deserializer).map(Self)
+                }
+            }
+        }
+    };
+}
+pub(crate) use impl_id_serde;
+
 /// Declares a `u64` id that is a decimal string in JSON, whose numbers are not exact to 64 bits.
 macro_rules! define_unique_id {
     ($(#[$attribute:meta])* $name:ident) => {
@@ -93,24 +118,7 @@ macro_rules! define_unique_id {
             }
         }
 
-        impl Serialize for $name {
-            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                match serializer.is_human_readable() {
-                    true => serializer.collect_str(self),
-                    false => serializer.serialize_u64(self.0),
-                }
-            }
-        }
-
-        impl<'de> Deserialize<'de> for $name {
-            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                if deserializer.is_human_readable() {
-                    String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
-                } else {
-                    u64::deserialize(deserializer).map(Self)
-                }
-            }
-        }
+        impl_id_serde!($name);
     };
 }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec;
-use crate::ids::{Epoch, Generation};
+use crate::ids::{Epoch, Generation, impl_id_serde};
 
 #[cfg(test)]
 mod tests;
@@ -40,24 +40,7 @@ macro_rules! define_random_id {
             }
         }
 
-        impl Serialize for $name {
-            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                match serializer.is_human_readable() {
-                    true => serializer.collect_str(self),
-                    false => serializer.serialize_u64(self.0),
-                }
-            }
-        }
-
-        impl<'de> Deserialize<'de> for $name {
-            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                if deserializer.is_human_readable() {
-                    String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
-                } else {
-                    u64::deserialize(deserializer).map(Self)
-                }
-            }
-        }
+        impl_id_serde!($name);
     };
 }
 
