@@ -65,7 +65,9 @@ struct LatencyReport {
 struct WindowReport {
     start_s: u32,
     action_count: u64,
+    durable_p50_ms: f64,
     durable_p99_ms: f64,
+    result_p50_ms: f64,
     result_p99_ms: f64,
     has_rollback: bool,
 }
@@ -236,7 +238,9 @@ impl WindowReport {
         Self {
             start_s: index * WINDOW_S as u32,
             action_count: window.durable.get_count(),
+            durable_p50_ms: window.durable.get_quantile_ms(0.5).unwrap_or(0.0),
             durable_p99_ms: window.durable.get_quantile_ms(0.99).unwrap_or(0.0),
+            result_p50_ms: window.result.get_quantile_ms(0.5).unwrap_or(0.0),
             result_p99_ms: window.result.get_quantile_ms(0.99).unwrap_or(0.0),
             has_rollback: *has_rollback,
         }
