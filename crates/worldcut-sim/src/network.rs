@@ -1,5 +1,6 @@
 //! Decides whether and when each message arrives.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use worldcut_core::ids::NodeId;
@@ -10,6 +11,9 @@ use crate::random::{Latency, Random};
 
 /// The smallest delay, so that an exchange of messages always advances the clock.
 const MIN_DELAY: Duration = Duration::from_micros(20);
+
+/// TCP's first retransmission timeout, which doubles with each further loss of a segment.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
 
 /// What the network does to every message, outages aside.
 #[derive(Clone, Copy, Debug)]
@@ -57,12 +61,14 @@ impl Outage {
 }
 
 /// Delays or loses the messages from `senders` to `receivers`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Congestion {
     pub senders: Vec<NodeId>,
     pub receivers: Vec<NodeId>,
     pub delay: Duration,
     pub loss_probability: f64,
+    /// As on a TCP connection, a lost message is sent again, and later ones on its link wait for it.
+    pub is_retransmitted: bool,
 }
 
 /// A sender, a receiver and a lane.
@@ -73,11 +79,18 @@ pub(crate) struct Network {
     /// Each outage with its end time.
     outages: Vec<(Outage, Time)>,
     congestions: Vec<(Congestion, Time)>,
+    /// When the last retransmission on each link succeeds.
+    retransmission_times: BTreeMap<Link, Time>,
 }
 
 impl Network {
     pub fn new(profile: NetworkProfile) -> Self {
-        Self { profile, outages: Vec::new(), congestions: Vec::new() }
+        Self {
+            profile,
+            outages: Vec::new(),
+            congestions: Vec::new(),
+            retransmission_times: BTreeMap::new(),
+        }
     }
 
     pub fn start_outage(&mut self, outage: Outage, end_time: Time) {
@@ -96,10 +109,21 @@ impl Network {
         }
         self.congestions.retain(|(_, end_time)| *end_time > now);
         for (congestion, _) in &self.congestions {
-            if congestion.senders.contains(&link.0) && congestion.receivers.contains(&link.1) {
-                let is_lost = random.draw_bool(congestion.loss_probability);
-                arrival += (!is_lost).then_some(congestion.delay)?;
+            if !congestion.senders.contains(&link.0) || !congestion.receivers.contains(&link.1) {
+                continue;
             }
+            if congestion.is_retransmitted {
+                let time = self.retransmission_times.entry(link).or_default();
+                if *time < arrival {
+                    let losses =
+                        (0..8).take_while(|_| random.draw_bool(congestion.loss_probability));
+                    *time = arrival + RETRANSMISSION_TIMEOUT * ((1 << losses.count()) - 1);
+                }
+                arrival = *time;
+            } else if random.draw_bool(congestion.loss_probability) {
+                return None;
+            }
+            arrival += congestion.delay;
         }
         let is_lost = random.draw_bool(self.profile.loss_probability);
         (!is_lost).then(|| arrival + self.profile.latency.draw_delay(random))
@@ -115,6 +139,13 @@ impl Network {
             }
         }
         Some(departure + MIN_DELAY)
+    }
+
+    /// Returns the share of the segments of `node` that TCP sends again.
+    pub fn get_retransmission_percent(&self, node: NodeId) -> u32 {
+        let congestions = self.congestions.iter().map(|(congestion, _)| congestion);
+        let lossy = congestions.filter(|it| it.is_retransmitted && it.senders.contains(&node));
+        lossy.map(|it| (100.0 * it.loss_probability) as u32).max().unwrap_or(0)
     }
 
     /// Returns when a second copy of a message arrives, if there is one.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use worldcut_core::gateway::Gateway;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::node::Time;
 use worldcut_core::placement::Placement;
@@ -99,6 +100,9 @@ impl Cluster {
         let process = process.expect("the node was just polled");
         let (clock, mut packets) = (process.read_clock(now), Vec::new());
         process.spend_time(now, plan.costs.message * sends.len() as u32);
+        if let Some(gateway) = process.program.get_node().downcast_mut::<Gateway>() {
+            gateway.retransmission_percent = self.network.get_retransmission_percent(node);
+        }
         let (counts, topology) = process.program.take_transport_effects();
         let topology = topology.filter(|topology| *topology != process.transport.topology);
         if let Some(port) = &mut process.transport.port {

@@ -20,7 +20,9 @@ const fn seconds(count: u64) -> Duration {
 enum Slowness {
     Sending,
     Receiving,
-    Loss,
+    MessageLoss,
+    /// TCP repairs it.
+    PacketLoss,
 }
 
 fn build_plan(machine_count: u32, server_count: u32) -> Plan {
@@ -40,9 +42,11 @@ fn slow_down_machine(
     let (senders, receivers, delay, loss_probability) = match slowness {
         Slowness::Sending => (local, remote, DELAY, 0.0),
         Slowness::Receiving => (remote, local, DELAY, 0.0),
-        Slowness::Loss => (local, list_all_nodes(simulation), Duration::ZERO, 0.15),
+        Slowness::MessageLoss => (local, list_all_nodes(simulation), Duration::ZERO, 0.15),
+        Slowness::PacketLoss => (local, remote, Duration::ZERO, 0.15),
     };
-    let congestion = Congestion { senders, receivers, delay, loss_probability };
+    let is_retransmitted = matches!(slowness, Slowness::PacketLoss);
+    let congestion = Congestion { senders, receivers, delay, loss_probability, is_retransmitted };
     simulation.inject_fault(Fault::Congestion(congestion), duration);
 }
 
@@ -111,7 +115,9 @@ fn stall_server(
 
 #[test]
 fn a_slow_machine_loses_its_shards_and_the_leadership_and_quorums_hide_the_rest() -> Result {
-    for slowness in [Slowness::Sending, Slowness::Receiving, Slowness::Loss] {
+    for slowness in
+        [Slowness::Sending, Slowness::Receiving, Slowness::MessageLoss, Slowness::PacketLoss]
+    {
         for leader_offset in [0, 1] {
             let mut simulation = start_loaded_cluster(build_plan(3, 6))?;
             let machine = (find_leader_machine(&mut simulation)? + leader_offset) % 3;
@@ -266,7 +272,7 @@ fn a_delay_that_follows_a_shard_empties_only_one_machine() -> Result {
         let owner = simulation.get_placement().shards[5].server;
         owners.insert(owner);
         let (senders, receivers) = (vec![owner], list_all_nodes(&simulation));
-        let congestion = Congestion { senders, receivers, delay: DELAY, loss_probability: 0.0 };
+        let congestion = Congestion { senders, receivers, delay: DELAY, ..Congestion::default() };
         simulation.inject_fault(Fault::Congestion(congestion), milliseconds(100));
         simulation.run_for(milliseconds(100))?;
     }
