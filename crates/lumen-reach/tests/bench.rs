@@ -227,8 +227,8 @@ fn a_killed_benchmark_leaves_no_process_and_no_directory() {
 #[test]
 fn bad_input_names_its_cause_and_removes_nothing() {
     let directory = TempDir::new().unwrap();
-    let precious = directory.path().join("precious");
-    std::fs::write(&precious, "").unwrap();
+    let existing_file = directory.path().join("existing_file");
+    std::fs::write(&existing_file, "").unwrap();
     for (arguments, expected) in [
         (&["--set", "load.playerz=1"][..], "playerz"),
         (&["--set", "duration_s=0"], "duration_s"),
@@ -239,6 +239,6 @@ fn bad_input_names_its_cause_and_removes_nothing() {
     ] {
         let output = run_bench(directory.path(), arguments);
         assert!(!output.status.success() && get_error(&output).contains(expected), "{output:?}");
-        assert!(precious.exists());
+        assert!(existing_file.exists());
     }
 }

@@ -267,30 +267,30 @@ async fn a_late_hello_on_an_older_socket_never_replaces_a_newer_one() {
 async fn a_flood_that_is_never_acknowledged_is_overloaded() {
     let world = World::start().await;
     let mut flooder = world.log_in(get_character(0)).await;
-    let mut bystander = world.log_in(get_character(2)).await;
+    let mut other_player = world.log_in(get_character(2)).await;
     let flood = async {
         for _ in 0..17_000 {
             flooder.submit_action(json!({"kind": "no_such_action"})).await;
         }
         flooder.expect_error("overloaded", "16384 actions").await;
     };
-    assert!(tokio::join!(flood, bystander.inspect_gold()).1 >= 1_000);
+    assert!(tokio::join!(flood, other_player.inspect_gold()).1 >= 1_000);
 }
 
 #[tokio::test]
 async fn a_client_that_stops_reading_is_dropped_while_others_are_served() {
     let world = World::start().await;
     let mut stalled = world.log_in(get_character(0)).await;
-    let mut bystander = world.log_in(get_character(2)).await;
+    let mut other_player = world.log_in(get_character(2)).await;
     let gold = stalled.inspect_gold().await;
     // Each repeat of the action is answered with its result again: a list of about 200 items.
     let repeat = Message::from(build_action(1, json!({"kind": "inspect"})).to_string());
     let fill_buffers = async { while stalled.stream.send(repeat.clone()).await.is_ok() {} };
     let (filled, _) =
-        tokio::join!(tokio::time::timeout(TIMEOUT, fill_buffers), bystander.inspect_gold());
+        tokio::join!(tokio::time::timeout(TIMEOUT, fill_buffers), other_player.inspect_gold());
     filled.expect("the gateway closes the connection");
 
-    assert!(bystander.inspect_gold().await >= 1_000);
+    assert!(other_player.inspect_gold().await >= 1_000);
     assert_eq!(world.log_in(get_character(0)).await.inspect_gold().await, gold);
 }
 

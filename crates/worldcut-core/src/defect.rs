@@ -17,10 +17,10 @@ pub enum Defect {
     KeepMessageCounts,
     /// A rollback skips the oldest journal, as if it had been merged into the base snapshot.
     CoalesceUndo,
-    /// A server reads replicas of a later epoch without cutting first.
-    SkipReplicaColor,
-    /// A rollback keeps the replicas of the abandoned generation.
-    KeepReplicas,
+    /// A server reads mirrors of a later epoch without cutting first.
+    SkipMirrorColor,
+    /// A rollback keeps the mirrors of the abandoned generation.
+    KeepMirrors,
     /// A directory home parks a bounced message whatever its migration count.
     ParkStaleBounce,
     /// A player's object accepts a connection that is older than its current one.
@@ -45,7 +45,7 @@ pub enum Defect {
     SkipColdStartHistory,
     /// The leader goes on although a store has proved a fork.
     IgnoreFork,
-    /// A recovery continues from whichever stores it has heard.
+    /// A recovery continues from whichever stores have reported.
     RecoverWithoutProof,
     /// A recovery continues the newest snapshot that a store has recorded as complete.
     RecoverRecordedSnapshot,
@@ -79,8 +79,8 @@ impl Defect {
         Self::LogInOneSnapshot,
         Self::KeepMessageCounts,
         Self::CoalesceUndo,
-        Self::SkipReplicaColor,
-        Self::KeepReplicas,
+        Self::SkipMirrorColor,
+        Self::KeepMirrors,
         Self::ParkStaleBounce,
         Self::AcceptStaleHello,
         Self::SkipActionColor,

@@ -1,10 +1,10 @@
 //! Keeps a handler that hangs or ends its process from doing so again after each rollback.
 //!
-//! The server publishes the running handler in a [`Probe`]. If the handler never returns, the
+//! The server publishes the running handler in a [`HandlerTracker`]. If the handler never returns, the
 //! driver has the managers add it to the placement, and only then ends the process: the rollback
 //! may find its timer or message in the snapshot. From then on it fails at once, as if it had
 //! returned an error. If no leader answers in time, the restarted server reports the handler.
-//! If the process ends without notice, its supervisor reads the probe instead.
+//! If the process ends without notice, its supervisor reads the tracker instead.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -68,7 +68,7 @@ impl fmt::Display for HandlerId {
 
 /// What a server's watchdog or supervisor knows of a handler that has not returned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
+pub enum HandlerFault {
     /// The process is about to end because of it.
     Fatal,
     /// It is asleep after this many timeouts, perhaps only on a lock that a starved thread holds.
@@ -82,7 +82,7 @@ pub struct HandlerReport {
     pub server: NodeId,
     pub incarnation: Incarnation,
     pub handler: HandlerId,
-    pub verdict: Verdict,
+    pub fault: HandlerFault,
 }
 
 /// Tells another thread, or a signal handler, what the tick thread is running.
@@ -90,35 +90,35 @@ pub struct HandlerReport {
 /// Only the tick thread writes, and a reader acts only on values that have stopped changing, so
 /// relaxed ordering is enough.
 #[derive(Default)]
-pub struct Probe {
-    private_state: ProbeState,
-    shared_state: OnceLock<&'static ProbeState>,
+pub struct HandlerTracker {
+    private_state: TrackerState,
+    shared_state: OnceLock<&'static TrackerState>,
     topology: Mutex<Option<Arc<Topology>>>,
 }
 
-/// The part of a [`Probe`] that can be in shared memory: a sequence number, which is odd while a
+/// The part of a [`HandlerTracker`] that can be in shared memory: a sequence number, which is odd while a
 /// handler runs, and then that handler's object, tag and tick.
-pub type ProbeState = [AtomicU64; 4];
+pub type TrackerState = [AtomicU64; 4];
 
-/// Returns the running handler and its tick, given the values of a [`ProbeState`].
-pub fn decode_probe_state([sequence, object, tag, tick]: [u64; 4]) -> Option<(HandlerId, Tick)> {
+/// Returns the running handler and its tick, given the values of a [`TrackerState`].
+pub fn decode_tracker_state([sequence, object, tag, tick]: [u64; 4]) -> Option<(HandlerId, Tick)> {
     (sequence % 2 == 1).then_some((HandlerId { object: ObjectId(object), tag: tag as u32 }, tick))
 }
 
-impl Probe {
+impl HandlerTracker {
     /// Moves the state to memory that outlives the process. Call it before any handler runs.
-    pub fn share_state(&self, state: &'static ProbeState) {
+    pub fn share_state(&self, state: &'static TrackerState) {
         self.shared_state.get_or_init(|| state);
     }
 
-    fn get_state(&self) -> &ProbeState {
+    fn get_state(&self) -> &TrackerState {
         self.shared_state.get().copied().unwrap_or(&self.private_state)
     }
 
     /// Returns the running handler, with a number that is different for each of its runs.
     pub fn get_running_handler(&self) -> Option<(u64, HandlerId)> {
         let values @ [sequence, ..] = self.get_state().each_ref().map(|value| value.load(Relaxed));
-        decode_probe_state(values).map(|(handler, _)| (sequence, handler))
+        decode_tracker_state(values).map(|(handler, _)| (sequence, handler))
     }
 
     /// Returns the newest placement's topology, which may have other managers than at the start.

@@ -76,7 +76,7 @@ impl PartialOrd for RowKey {
 impl RowKey {
     pub const META: Self = Self::new(tag::META, 0);
     pub const POSITION: Self = Self::new(tag::POSITION, 0);
-    pub const GUEST_ZONE: Self = Self::new(tag::POSITION, 1);
+    pub const OFFLOADED_ZONE: Self = Self::new(tag::POSITION, 1);
 
     pub const fn new(tag: u32, key: u64) -> Self {
         Self { tag, key }
@@ -135,7 +135,7 @@ impl Cargo<'_> {
 /// A counted message between objects: every one is applied exactly once or saved as in flight.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Envelope<'a> {
-    /// The shard that is believed to hold `to`.
+    /// The shard that is expected to hold `to`.
     pub shard: ShardId,
     pub to: ObjectId,
     /// The migration count under which the home of `to` last forwarded this message.

@@ -1,7 +1,7 @@
 //! The timeouts that depend on each other. The compiler checks their order.
 //!
-//! A fault is handled by the cheapest remedy first: another route, a retransmission, a preload, a
-//! rollback, a ban. So each remedy must have had its chance before the next one starts. A timeout
+//! A fault is handled by the cheapest mitigation first: another route, a retransmission, a preload, a
+//! rollback, a ban. So each one must have had time to work before the next starts. A timeout
 //! that no other depends on stays in its module.
 
 use std::ops::Range;
@@ -19,7 +19,7 @@ pub const MAX_SILENT_PERIOD_COUNT: u32 = 3;
 /// The longest silence of a routed control path before direct copies start.
 pub const MAX_CONTROL_SILENCE: Duration = Duration::from_millis(500);
 
-// Channels between servers. They count scans, so that a server that was paused blames no peer.
+// Channels between servers. They count scans, so that a server that was paused times no peer out.
 
 pub const SCAN_PERIOD: Duration = TICK_PERIOD;
 pub const ACKNOWLEDGEMENT_SCANS: u64 = 4;
@@ -82,7 +82,7 @@ const FAILURE_MS: u64 = to_ms(1, DEFAULT_FAILURE_TIMEOUT);
 const HEARTBEAT_GAP_MS: u64 = to_ms(1, HEARTBEAT_PERIOD) + to_ms(1, HEARTBEAT_SLACK);
 const REROUTE_MS: u64 = to_ms(MAX_SILENT_PERIOD_COUNT as u64, HEARTBEAT_PERIOD);
 
-// A lost router is bypassed, by another route and then directly, long before anyone is blamed.
+// A lost router is bypassed, by another route and then directly, long before a server is evicted.
 assert_ascending!(HEARTBEAT_GAP_MS, REROUTE_MS, to_ms(1, MAX_CONTROL_SILENCE), FAILURE_MS / 2);
 // The leader's seal can still replace an acknowledgement, which in turn precedes a retransmission.
 // One lost retransmission does not make a peer unreachable.
@@ -103,8 +103,8 @@ assert_ascending!(
     to_ms(1, MAX_REPLICA_LAG),
     FAILURE_MS
 );
-// A leader without a quorum stops blaming others before it can have a successor. That one is
-// elected, and has heard the nodes, within the failure timeout.
+// A leader without a quorum stops removing nodes before it can have a successor. That one is
+// elected, and has the nodes' statuses, within the failure timeout.
 assert_ascending!(
     to_ms(2 * RAFT_HEARTBEAT_TICKS as u64, RAFT_TICK_PERIOD),
     to_ms(1, CONTACT_TIMEOUT),

@@ -26,7 +26,7 @@ pub(crate) struct Operator {
     pub store_statuses: BTreeMap<NodeId, StoreStatus>,
     last_request_id: RequestId,
     /// The id of the requests to stores.
-    survey_id: RequestId,
+    store_query_id: RequestId,
 }
 
 impl Operator {
@@ -59,15 +59,15 @@ impl Operator {
     }
 
     /// Forgets the stores' answers, and ignores those that are in transit.
-    pub fn start_survey(&mut self) {
+    pub fn start_store_query(&mut self) {
         self.last_request_id += 1;
-        self.survey_id = self.last_request_id;
+        self.store_query_id = self.last_request_id;
         self.store_statuses.clear();
     }
 
     pub fn poll_stores(&self, cluster: &mut Cluster) {
         for store in cluster.topology.clone().list_nodes(Role::Store) {
-            let (request_id, request) = (self.survey_id, AdminRequest::GetStatus);
+            let (request_id, request) = (self.store_query_id, AdminRequest::GetStatus);
             cluster.send_message(OPERATOR, store, Message::AdminRequest { request_id, request });
         }
     }
@@ -76,7 +76,7 @@ impl Operator {
     pub fn handle_message(&mut self, from: NodeId, message: Message, cluster: &mut Cluster) {
         let Message::AdminReply { request_id, reply } = message else { return };
         match (self.pending.get(&request_id), &reply) {
-            (_, AdminReply::Store(status)) if request_id == self.survey_id => {
+            (_, AdminReply::Store(status)) if request_id == self.store_query_id => {
                 return drop(self.store_statuses.insert(from, *status.clone()));
             }
             (None, _) | (_, AdminReply::NotLeader { .. } | AdminReply::Pending { .. }) => return,

@@ -23,7 +23,7 @@ pub struct Plan {
     pub server_count: u32,
     pub shards_per_server: u32,
     pub player_count: usize,
-    /// The size of the row that `scribble` actions patch in each player.
+    /// The size of the row that `patch_row` actions patch in each player.
     pub canvas_bytes: usize,
     /// Whether replicas cross borders and clients get updates. That traffic forces cuts too.
     pub has_views: bool,

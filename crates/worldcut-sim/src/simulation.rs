@@ -125,7 +125,7 @@ impl Simulation {
             self.run_disaster(disaster)?;
             statistics = self.finish()?;
         }
-        let machine = self.faults.choose_expendable_machine(&self.cluster.topology);
+        let machine = self.faults.choose_removable_machine(&self.cluster.topology);
         match machine.filter(|_| self.plan.loses_a_machine) {
             Some(nodes) => self.lose_machine(nodes),
             None => Ok(statistics),
@@ -282,7 +282,7 @@ impl Simulation {
             in_flight_count: sum_snapshots(|snapshot| snapshot.in_flight_count),
             migrating_object_count: sum_snapshots(Snapshot::count_migrating_objects),
             parked_message_count: sum_snapshots(|snapshot| snapshot.parked_count),
-            guest_count: sum_snapshots(|snapshot| snapshot.guest_count),
+            offloaded_count: sum_snapshots(|snapshot| snapshot.offloaded_count),
             durable_action_count: count_outcomes(|o| matches!(o, Outcome::Durable(_))) as u64,
             lost_action_count: count_outcomes(|o| matches!(o, Outcome::Lost)) as u64,
             trace_hash: self.trace.finish(),

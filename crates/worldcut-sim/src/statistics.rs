@@ -17,7 +17,7 @@ pub struct Statistics {
     pub in_flight_count: u64,
     pub migrating_object_count: u64,
     pub parked_message_count: u64,
-    pub guest_count: u64,
+    pub offloaded_count: u64,
     pub durable_action_count: u64,
     pub lost_action_count: u64,
     /// Covers the time, sender and receiver of every message; see
@@ -38,7 +38,7 @@ impl Statistics {
         self.in_flight_count += other.in_flight_count;
         self.migrating_object_count += other.migrating_object_count;
         self.parked_message_count += other.parked_message_count;
-        self.guest_count += other.guest_count;
+        self.offloaded_count += other.offloaded_count;
         self.durable_action_count += other.durable_action_count;
         self.lost_action_count += other.lost_action_count;
         self.trace_hash ^= other.trace_hash;

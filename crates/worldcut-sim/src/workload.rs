@@ -20,7 +20,7 @@ pub enum OperationKind {
     Consume,
     Wander,
     OpenChest,
-    Scribble,
+    PatchRow,
     Abort,
 }
 
@@ -34,7 +34,7 @@ impl OperationKind {
         Self::Consume,
         Self::Wander,
         Self::OpenChest,
-        Self::Scribble,
+        Self::PatchRow,
         Self::Abort,
     ];
 }
@@ -90,7 +90,7 @@ impl Workload {
                 shard: self.draw_shard(),
                 lifetime_ticks: delay_ticks,
             },
-            OperationKind::Scribble => Operation::Scribble {
+            OperationKind::PatchRow => Operation::PatchRow {
                 offset: self.random.draw_index(self.plan.canvas_bytes),
                 length: self.random.choose_one(&[1, 8, 100]),
             },

@@ -204,10 +204,10 @@ pub struct EventRecord {
     pub is_external: bool,
 }
 
-/// What an event excuses.
+/// Which checks an event suspends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Impact {
-    /// An ordinary operation, which excuses nothing.
+    /// An ordinary operation, which suspends no check.
     None,
     /// Rates may drop while the fault lasts.
     Degrades,

@@ -8,7 +8,7 @@ use serde::Serialize;
 use worldcut_core::settings::Settings;
 
 use super::check::Violations;
-use super::check::pace::{self, QuietTime};
+use super::check::pace::{self, SteadyState};
 use super::check::recount::SnapshotReport;
 use super::check::timeline::{EventReport, Timeline};
 use super::cohorts::Cohort;
@@ -110,10 +110,10 @@ impl Report {
         let samples = &observations.server_samples;
         let gap_samples = samples.iter().filter(|sample| !timeline.spans_own_fault(sample));
         let gaps = pace::check_tick_gaps(gap_samples, &mut violations);
-        let quiet_time = QuietTime { duration_s, disturbances: timeline.list_disturbances() };
-        let server_rates = pace::check_server_rates(samples, &quiet_time, &mut violations);
+        let steady_state = SteadyState { duration_s, disturbances: timeline.list_disturbances() };
+        let server_rates = pace::check_server_rates(samples, &steady_state, &mut violations);
         let rate_logs = clients.iter().map(|summary| &summary.rates).chain([&cluster.rates]);
-        let rates_reached = pace::check_rates(rate_logs, &quiet_time, &mut violations);
+        let rates_reached = pace::check_rates(rate_logs, &steady_state, &mut violations);
 
         let outages = timeline.list_outages();
         let windows = merge_windows(clients, duration_s, &outages);
@@ -222,12 +222,12 @@ impl LatencyReport {
             p99s.extend(window.get_quantile_ms(0.99).map(|p99| (p99, *has_rollback)));
         }
         let worst_of_all = p99s.iter().map(|(p99, _)| *p99).reduce(f64::max);
-        let quiet_p99s = p99s.iter().filter(|(_, has_rollback)| !has_rollback);
+        let steady_p99s = p99s.iter().filter(|(_, has_rollback)| !has_rollback);
         Self {
             p50: all.get_quantile_ms(0.5),
             p99: all.get_quantile_ms(0.99),
             max: all.get_quantile_ms(1.0),
-            worst_window_p99: quiet_p99s.map(|(p99, _)| *p99).reduce(f64::max).or(worst_of_all),
+            worst_window_p99: steady_p99s.map(|(p99, _)| *p99).reduce(f64::max).or(worst_of_all),
             worst_window_p99_with_rollbacks: worst_of_all,
         }
     }

@@ -39,7 +39,7 @@ pub fn register(game: &mut Game) {
     for kind in Kind::ALL.map(Kind::get_name) {
         game.add_handler(kind, receive_payment);
         game.add_handler(kind, receive_gift);
-        game.add_handler(kind, surrender_gold);
+        game.add_handler(kind, handle_steal);
     }
     game.add_handler(Kind::Shop.get_name(), sell_stock);
     game.add_handler(Kind::Shop.get_name(), buy_stock);
@@ -85,7 +85,7 @@ fn start_theft(context: &mut Context, steal: Steal) -> Outcome<Steal> {
     context.call(steal.from, steal, &[])
 }
 
-fn surrender_gold(context: &mut Context, steal: Steal) -> Outcome<Steal> {
+fn handle_steal(context: &mut Context, steal: Steal) -> Outcome<Steal> {
     let amount = steal.max_amount.min(context.get_balance(Main, GOLD));
     context.move_assets(Main, Attached, &[Asset::Amount(GOLD, amount)])?;
     context.reply(Payment { amount })

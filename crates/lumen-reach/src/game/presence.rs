@@ -1,5 +1,5 @@
 //! Characters that people play. They all start in one area, so one whose client has gone is moved
-//! away until it returns; otherwise such characters would fill every newcomer's view.
+//! away until it returns; otherwise such characters would fill every new player's view.
 
 use serde::{Deserialize, Serialize};
 use worldcut::{Component, Context, Game, Message, Outcome, Position, ShardId, Stored};

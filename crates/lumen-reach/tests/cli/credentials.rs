@@ -73,17 +73,17 @@ fn a_machine_cannot_administer_the_world_and_is_revoked_by_its_removal() {
 
     operator.run_command("machine remove machine-4");
     assert_revoked(&hosts[4]);
-    let deputy = issue_directory(&operator, "--operator deputy");
-    deputy.run_command("snapshot create");
-    operator.run_command("credentials revoke deputy");
+    let second = issue_directory(&operator, "--operator second");
+    second.run_command("snapshot create");
+    operator.run_command("credentials revoke second");
 
     let (url, token) = find_endpoint(&operator);
     let restore = send_request("POST", &format!("{url}/api/snapshots/{id}/restore"), &token, "");
     assert_eq!(restore.0, 200, "{}", restore.1);
     operator.run_command("down");
     start_hosts(&hosts[..4]);
-    assert_revoked(&deputy);
-    issue_directory(&operator, "--operator deputy").run_command(&format!("snapshot delete {id}"));
+    assert_revoked(&second);
+    issue_directory(&operator, "--operator second").run_command(&format!("snapshot delete {id}"));
 }
 
 /// Gives `cluster` the credentials of an earlier release, which discarded the authority's key.

@@ -138,7 +138,7 @@ fn invalid_input_is_named_and_creates_nothing() {
 }
 
 #[test]
-fn sigabrt_ends_a_server_and_blames_no_handler() {
+fn sigabrt_ends_a_server_and_quarantines_no_handler() {
     let cluster = TestCluster::start("--no-restart --set load.tick_cpu_ms=30");
     let server = "server-1".parse().unwrap();
     let nodes = worldcut::cluster::Cluster::open(cluster.get_directory()).unwrap();

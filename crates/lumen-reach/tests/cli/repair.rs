@@ -20,13 +20,13 @@ fn list_changes(cluster: &TestCluster, since: &Value) -> Vec<Value> {
 #[test]
 fn an_exploit_is_found_and_undone() {
     let cluster = TestCluster::start(NO_TRANSFERS);
-    let [exploiter, accomplice] = cluster.find_characters();
-    let (exploiter_id, accomplice_id) = (get_id(&exploiter), get_id(&accomplice));
+    let [exploiter, recipient] = cluster.find_characters();
+    let (exploiter_id, recipient_id) = (get_id(&exploiter), get_id(&recipient));
     let before = cluster.run_json("snapshot create")["id"].take();
     let player = cluster.connect_player(&exploiter);
     let items = [player.mint_item(), player.mint_item()];
     let minted = cluster.get_gold_gain(&exploiter);
-    player.pay_durably(&accomplice, 1);
+    player.pay_durably(&recipient, 1);
     cluster.run_command(&format!("migrate --object {exploiter_id} --to-server server-3"));
 
     let ledger = cluster.run_json(&format!("snapshot ledger --since {before}"));
@@ -36,7 +36,7 @@ fn an_exploit_is_found_and_undone() {
     ]);
     assert_eq!(ledger, expected);
     let changes = list_changes(&cluster, &before);
-    assert_eq!(Vec::from_iter(changes.iter().map(get_id)), [exploiter_id, accomplice_id]);
+    assert_eq!(Vec::from_iter(changes.iter().map(get_id)), [exploiter_id, recipient_id]);
     let first = &changes[0];
     assert_eq!(first["gold_change"], minted - 1);
     assert_eq!(first["items_gained"].as_array().unwrap().len(), 2);
@@ -48,7 +48,7 @@ fn an_exploit_is_found_and_undone() {
     cluster
         .expect_error(&format!("repair destroy {exploiter_id} --amount 99999999"), "not 99999999");
     cluster.expect_error(&format!("repair move {exploiter_id} --amount 1 --to 999424"), "999424");
-    repair(format!("move {accomplice_id} --amount 1 --to {exploiter_id}"));
+    repair(format!("move {recipient_id} --amount 1 --to {exploiter_id}"));
     repair(format!("destroy {exploiter_id} --amount {} --items {}", minted + 1, items.join(",")));
     repair(format!("mint {exploiter_id} --amount 1"));
     assert_eq!(list_changes(&cluster, &before), [] as [Value; 0]);

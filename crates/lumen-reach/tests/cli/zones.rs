@@ -25,10 +25,10 @@ fn a_split_takes_a_connected_player_along_and_survives_a_restart_and_a_backup() 
     let player = cluster.connect_player(&payer);
     player.run_action(&json!({"kind": "move", "x": 90, "y": 50}));
     let split = cluster.run_json("zone split 0");
-    let [own, hosted] = [&split["cells"][0], &split["cells"][1]];
-    assert_ne!(own["server"], hosted["server"], "{split}");
-    assert_eq!((&hosted["x"], &hosted["object_count"]), (&json!([50.0, 100.0]), &json!(1)));
-    assert_eq!(cluster.get_object(&payer["id"])["server"], hosted["server"]);
+    let [own, secondary] = [&split["cells"][0], &split["cells"][1]];
+    assert_ne!(own["server"], secondary["server"], "{split}");
+    assert_eq!((&secondary["x"], &secondary["object_count"]), (&json!([50.0, 100.0]), &json!(1)));
+    assert_eq!(cluster.get_object(&payer["id"])["server"], secondary["server"]);
     assert!(cluster.run_command("status").contains("x 50.0 to 100.0, y 0.0 to 100.0"));
     player.pay_durably(&payee, 3);
     assert_eq!(cluster.run_json("status")["generation"], 1);
@@ -47,7 +47,7 @@ fn a_split_takes_a_connected_player_along_and_survives_a_restart_and_a_backup() 
     cluster.run_command(&format!("backup restore {location} --servers 2"));
     cluster.run_command("up --detach");
     expect_cells(&cluster, &split);
-    assert_eq!(cluster.get_object(&payer["id"])["shard"], hosted["shard"]);
+    assert_eq!(cluster.get_object(&payer["id"])["shard"], secondary["shard"]);
     cluster.run_command("zone merge 0");
     assert_eq!(cluster.run_json("status")["split_zones"], json!([]));
     assert_eq!(

@@ -232,9 +232,9 @@ impl<'a> Context<'a> {
     pub(crate) fn stage_object(&mut self, id: ObjectId, kind: &str) {
         let meta = Value::encode(&Meta { kind, migration_count: 0 }, &mut self.executor.scratch);
         self.executor.staging.new_objects.push((id, RowKey::META, meta));
-        // What a guest creates is in the guest's zone too.
-        if let Some(zone) = self.object.get_row(RowKey::GUEST_ZONE) {
-            self.executor.staging.new_objects.push((id, RowKey::GUEST_ZONE, zone.clone()));
+        // What an offloaded object creates is in the same zone.
+        if let Some(zone) = self.object.get_row(RowKey::OFFLOADED_ZONE) {
+            self.executor.staging.new_objects.push((id, RowKey::OFFLOADED_ZONE, zone.clone()));
         }
         self.executor.staging.mints.push((Holding::Object(id), 0));
     }

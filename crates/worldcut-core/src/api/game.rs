@@ -51,7 +51,7 @@ pub struct Game {
     /// The engine's own types are registered, so no further one may have a tag above [`MAX_TAG`].
     has_builtins: bool,
     pub(crate) types: Map<u32, TypeEntry>,
-    /// The tags of the components that replicas include.
+    /// The tags of the components that mirrors include.
     pub(crate) visible_tags: BTreeSet<u32>,
     /// The tags of the components that only their object's player sees.
     pub(crate) owner_only_tags: BTreeSet<u32>,

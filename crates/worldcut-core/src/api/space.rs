@@ -58,7 +58,7 @@ impl Context<'_> {
     /// Lists the other objects within `radius` of this one, in no particular order.
     ///
     /// Objects of the same shard are read as their last handler left them. Others are read from
-    /// replicas, which exist only within the radius of [`super::Game::enable_views`] and are a few
+    /// mirrors, which exist only within the radius of [`super::Game::enable_views`] and are a few
     /// ticks old.
     #[inline]
     pub fn find_nearby(&self, radius: f32) -> impl Iterator<Item = (ObjectId, Position)> {
@@ -131,11 +131,11 @@ impl Context<'_> {
             self.check_capacity(holder)?;
         }
         self.executor.staging.migration_target = target;
-        let guest_zone = (zone != holder).then_some(zone);
-        if self.decode_row(RowKey::GUEST_ZONE)? != guest_zone {
-            match guest_zone {
-                Some(zone) => self.write_row(RowKey::GUEST_ZONE, &zone),
-                None => self.remove_row(RowKey::GUEST_ZONE),
+        let offloaded_zone = (zone != holder).then_some(zone);
+        if self.decode_row(RowKey::OFFLOADED_ZONE)? != offloaded_zone {
+            match offloaded_zone {
+                Some(zone) => self.write_row(RowKey::OFFLOADED_ZONE, &zone),
+                None => self.remove_row(RowKey::OFFLOADED_ZONE),
             }
         }
         Ok(())

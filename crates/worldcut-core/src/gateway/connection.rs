@@ -9,11 +9,11 @@ use worldcut_client::protocol::{
 };
 
 use super::affinity::{Affinity, HintTimer};
+use super::cluster_state::ClusterState;
 use super::outbox::Outbox;
 use super::resume::{decode_resume, encode_resume};
 use super::retry::{AnswerDelay, RetryTimer};
 use super::tickets::TicketQueue;
-use super::view::ClusterView;
 use super::view_relay::ViewRelay;
 use super::window::{Slot, Window};
 use super::{Identity, SocketId};
@@ -39,14 +39,14 @@ const PROBE_TIMEOUT_COUNT: u32 = 2;
 /// an answer. The leader replaces a dead server sooner, so the fault is on this gateway's side.
 const UNREACHABLE_MARGIN: Duration = Duration::from_secs(3);
 /// After `Departed`, this many repeats go to the destination whatever a server suggests. Until the
-/// actor's home has heard of its arrival, every suggestion is older.
+/// actor's home has learned of its arrival, every suggestion is older.
 pub(super) const DESTINATION_ATTEMPT_COUNT: u8 = 4;
 
 /// The parts of the gateway that a connection uses while it handles one input.
 pub(super) struct Context<'a> {
     pub now: Time,
     pub socket: SocketId,
-    pub view: &'a ClusterView,
+    pub cluster: &'a ClusterState,
     pub outbox: &'a mut Outbox,
     pub tickets: &'a mut TicketQueue,
     pub answer_delay: &'a mut AnswerDelay,
@@ -77,7 +77,7 @@ struct Session {
     resume: Option<Resume>,
     /// The client's acknowledgement at the time when `window` became `None`.
     ack_seq: u64,
-    /// The shard that is believed to hold the actor.
+    /// The shard that is expected to hold the actor.
     shard: ShardId,
     /// What remains of [`DESTINATION_ATTEMPT_COUNT`].
     destination_attempt_count: u8,
@@ -127,7 +127,7 @@ impl Connection {
         if self.session.is_some() {
             return Err(build_malformed_error("a connection sends `hello` only once"));
         }
-        self.session = Some(Session::new(identity, hello, context.view)?);
+        self.session = Some(Session::new(identity, hello, context.cluster)?);
         self.check_ticket(context)
     }
 
@@ -135,13 +135,13 @@ impl Connection {
     /// An older ticket, as when the socket was opened ahead of time, is replaced once.
     fn check_ticket(&mut self, context: &mut Context) -> Result<(), GatewayError> {
         let (Some(id), Some(session)) = (self.id, &mut self.session) else { return Ok(()) };
-        // The connections of two sibling histories have no order. The server judges by ancestry.
+        // The connections of two sibling histories have no order. The server decides by ancestry.
         let is_from_sibling = |resume: Resume| {
-            let histories = resume.history.zip(context.view.get_history());
+            let histories = resume.history.zip(context.cluster.get_history());
             self.ticket_count > 1 && histories.is_some_and(|(resumed, current)| resumed != current)
         };
         if session.resume.is_none_or(|resume| resume.connection < id || is_from_sibling(resume)) {
-            session.is_attach_due = context.view.is_ready();
+            session.is_attach_due = context.cluster.is_ready();
             return Ok(());
         }
         self.id = None;
@@ -199,7 +199,7 @@ impl Connection {
         }
         session.view_relay.require_keyframe();
         (session.timer, session.destination_attempt_count) = Default::default();
-        session.is_attach_due = self.id.is_some() && context.view.is_ready();
+        session.is_attach_due = self.id.is_some() && context.cluster.is_ready();
     }
 
     pub fn send_durable(&mut self, durable: Durable, context: &mut Context) {
@@ -212,11 +212,11 @@ impl Connection {
     pub fn poll_hint(
         &mut self,
         now: Time,
-        view: &ClusterView,
+        cluster: &ClusterState,
         affinity: &Affinity,
     ) -> Option<AffinityHint> {
         let session = self.session.as_mut().filter(|session| session.window.is_some())?;
-        let (timer, server) = (session.hint_timer.as_mut()?, view.find_server(session.shard)?);
+        let (timer, server) = (session.hint_timer.as_mut()?, cluster.find_server(session.shard)?);
         Some(AffinityHint {
             url: affinity.poll_hint(now, timer, server)?,
             location: session.shard.0,
@@ -248,9 +248,9 @@ impl Connection {
 }
 
 impl Session {
-    fn new(identity: Identity, hello: Hello, view: &ClusterView) -> Result<Self, GatewayError> {
+    fn new(identity: Identity, hello: Hello, cluster: &ClusterState) -> Result<Self, GatewayError> {
         let shard = identity.actor.get_home();
-        if !view.has_shard(shard) {
+        if !cluster.has_shard(shard) {
             return Err(build_refusal_error(Refusal::UnknownActor, identity));
         }
         if !(1..=MAX_SESSION_ID_BYTES).contains(&hello.session.len()) {
@@ -261,7 +261,7 @@ impl Session {
             decode_resume(&text)
                 .ok_or_else(|| build_malformed_error("`resume` is not from a `sync`"))
         });
-        let hinted_shard = hello.location.map(ShardId).filter(|shard| view.has_shard(*shard));
+        let hinted_shard = hello.location.map(ShardId).filter(|shard| cluster.has_shard(*shard));
         Ok(Self {
             identity,
             name: hello.session,
@@ -299,13 +299,14 @@ impl Session {
         if self.timer.postpone(context.now, context.estimate_answer_delay()) {
             return Ok(());
         }
-        let view = context.view;
+        let cluster = context.cluster;
         self.timer.expire();
         self.destination_attempt_count = self.destination_attempt_count.saturating_sub(1);
-        if view.is_leader_silent() {
+        if cluster.is_leader_silent() {
             self.timer.reset_timeout_count();
         }
-        if self.timer.get_silent_duration() > view.get_failure_timeout() * 2 + UNREACHABLE_MARGIN {
+        if self.timer.get_silent_duration() > cluster.get_failure_timeout() * 2 + UNREACHABLE_MARGIN
+        {
             let message = "this gateway cannot reach the actor's server; use another one";
             return Err(GatewayError::new(ErrorCode::Overloaded, message));
         }
@@ -319,7 +320,7 @@ impl Session {
         let Action { generation, seq, ack_seq, action } = action;
         // The `sync` that is on its way tells the client that a dropped action is lost.
         let Some(window) = &mut self.window else { return Ok(()) };
-        let current_generation = context.view.get_generation();
+        let current_generation = context.cluster.get_generation();
         if generation < current_generation {
             return Ok(());
         }
@@ -371,7 +372,7 @@ impl Session {
                 self.timer.record_progress(context.now, context.answer_delay);
                 self.timer = RetryTimer::default();
                 context.send_frame(GatewayFrame::Sync(SyncFrame {
-                    generation: context.view.get_generation(),
+                    generation: context.cluster.get_generation(),
                     next_seq,
                     actor: self.identity.actor.to_string(),
                     resume: encode_resume(resume),
@@ -398,7 +399,9 @@ impl Session {
                     }
                 }
             }
-            EventKind::Update { .. } | EventKind::View { .. } | EventKind::Probe { .. } => {}
+            EventKind::Update { .. }
+            | EventKind::View { .. }
+            | EventKind::CheckConnection { .. } => {}
         }
         Ok(())
     }

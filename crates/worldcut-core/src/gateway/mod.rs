@@ -14,6 +14,7 @@
 //! 4. **Affinity.** If the actor is on another machine, a hint names that machine's gateway.
 
 mod affinity;
+mod cluster_state;
 mod connection;
 mod outbox;
 mod resume;
@@ -21,7 +22,6 @@ mod retry;
 #[cfg(test)]
 mod tests;
 mod tickets;
-mod view;
 mod view_relay;
 mod window;
 
@@ -33,11 +33,11 @@ use worldcut_client::protocol::{Action, ErrorCode, GatewayError, GatewayFrame, H
 
 pub use self::affinity::format_gateway_url;
 use self::affinity::{Affinity, MAX_HINTS_PER_HEARTBEAT, MAX_SCANNED_PER_HEARTBEAT};
+use self::cluster_state::ClusterState;
 use self::connection::{Connection, Context};
 use self::outbox::Outbox;
 use self::retry::AnswerDelay;
 use self::tickets::TicketQueue;
-use self::view::ClusterView;
 use crate::ids::{Incarnation, NodeId, ObjectId};
 use crate::node::{Effects, Node, NodeConfig, Time};
 use crate::protocol::Message;
@@ -92,7 +92,7 @@ pub enum Output {
 /// [`Gateway::drain_outputs`].
 pub struct Gateway {
     incarnation: Incarnation,
-    view: ClusterView,
+    cluster: ClusterState,
     tickets: TicketQueue,
     connections: IndexMap<SocketId, Connection, FixedState>,
     sockets_by_connection: IndexMap<ConnectionId, SocketId, FixedState>,
@@ -119,7 +119,7 @@ impl Gateway {
             hint_cursor: 0,
             retransmission_percent: 0,
             affinity: Affinity::new(&config),
-            view: ClusterView::new(config),
+            cluster: ClusterState::new(config),
             connections: IndexMap::default(),
             sockets_by_connection: IndexMap::default(),
             dirty: IndexSet::default(),
@@ -137,7 +137,7 @@ impl Gateway {
 
     /// Returns whether the world is running and this gateway is in contact with its leader.
     pub fn is_ready(&self) -> bool {
-        self.view.is_ready() && !self.view.is_leader_silent()
+        self.cluster.is_ready() && !self.cluster.is_leader_silent()
     }
 
     /// Takes the instructions for client sockets, in order.
@@ -154,10 +154,10 @@ impl Gateway {
         update: impl FnOnce(&mut Connection, &mut Context) -> Result<(), GatewayError>,
     ) {
         let Some(connection) = self.connections.get_mut(&socket) else { return };
-        let (view, outbox, tickets) = (&self.view, &mut self.outbox, &mut self.tickets);
+        let (cluster, outbox, tickets) = (&self.cluster, &mut self.outbox, &mut self.tickets);
         let (old_id, old_deadline) = (connection.get_id(), connection.get_deadline());
         let answer_delay = &mut self.answer_delay;
-        let mut context = Context { now, socket, view, outbox, tickets, answer_delay };
+        let mut context = Context { now, socket, cluster, outbox, tickets, answer_delay };
         let result = update(connection, &mut context);
         let (id, deadline) = (connection.get_id(), connection.get_deadline());
         if id != old_id {
@@ -196,12 +196,12 @@ impl Gateway {
         connection.close(socket, &mut self.outbox);
     }
 
-    /// Applies `update` to the view, and attaches every connection again when a new generation
+    /// Applies `update` to the cluster, and attaches every connection again when a new generation
     /// starts or becomes ready.
-    fn update_view(&mut self, now: Time, update: impl FnOnce(&mut ClusterView)) {
-        let (old_generation, was_ready) = (self.view.get_generation(), self.view.is_ready());
-        update(&mut self.view);
-        if self.view.get_generation() != old_generation || self.view.is_ready() != was_ready {
+    fn update_cluster_state(&mut self, now: Time, update: impl FnOnce(&mut ClusterState)) {
+        let (old_generation, was_ready) = (self.cluster.get_generation(), self.cluster.is_ready());
+        update(&mut self.cluster);
+        if self.cluster.get_generation() != old_generation || self.cluster.is_ready() != was_ready {
             self.update_all_connections(now, |connection, context| {
                 connection.restart(context);
                 Ok(())
@@ -210,10 +210,12 @@ impl Gateway {
     }
 
     fn handle_tickets(&mut self, now: Time, request_id: u64, first: Ticket) {
-        if !self.view.is_current_ticket(&first) {
+        if !self.cluster.is_current_ticket(&first) {
             return;
         }
-        self.update_view(now, |view| view.observe_epoch(first.generation, first.epoch));
+        self.update_cluster_state(now, |cluster| {
+            cluster.observe_epoch(first.generation, first.epoch)
+        });
         self.affinity.mean_connection_count = first.mean_connection_count;
         for (socket, id) in self.tickets.assign_ids(request_id, first.connection) {
             self.update_connection(now, socket, |connection, context| {
@@ -223,10 +225,10 @@ impl Gateway {
     }
 
     fn handle_session_events(&mut self, now: Time, batch: SessionEvents) {
-        if batch.generation != self.view.get_generation() {
+        if batch.generation != self.cluster.get_generation() {
             return;
         }
-        self.view.observe_epoch(batch.generation, batch.color);
+        self.cluster.observe_epoch(batch.generation, batch.color);
         for event in batch.events {
             if let Some(&socket) = self.sockets_by_connection.get(&event.connection) {
                 self.update_connection(now, socket, |connection, context| {
@@ -234,7 +236,7 @@ impl Gateway {
                 });
             } else if let EventKind::Update { actor, .. }
             | EventKind::View { actor, .. }
-            | EventKind::Probe { actor } = event.kind
+            | EventKind::CheckConnection { actor } = event.kind
             {
                 // The first `Detach` was lost, or the connection ended with an earlier process.
                 let (shard, connection, kind) =
@@ -246,16 +248,16 @@ impl Gateway {
 
     fn send_heartbeat(&mut self, now: Time, effects: &mut Effects<(SocketId, Input)>) {
         self.next_heartbeat = now + HEARTBEAT_PERIOD;
-        self.view.count_heartbeat();
+        self.cluster.count_heartbeat();
         let status = GatewayStatus {
             incarnation: self.incarnation,
-            generation: self.view.get_generation(),
-            placement_version: self.view.get_placement_version(),
+            generation: self.cluster.get_generation(),
+            placement_version: self.cluster.get_placement_version(),
             connection_count: self.get_connection_count(),
             retransmission_percent: self.retransmission_percent,
         };
-        self.view.send_to_leader(Message::GatewayStatus(status), effects);
-        if self.view.is_cut_off_from_leader() {
+        self.cluster.send_to_leader(Message::GatewayStatus(status), effects);
+        if self.cluster.is_cut_off_from_leader() {
             let message = "this gateway cannot reach the archive manager; use another one";
             let error = GatewayError::new(ErrorCode::Overloaded, message);
             self.update_all_connections(now, |_, _| Err(error.clone()));
@@ -268,7 +270,7 @@ impl Gateway {
             self.hint_cursor = (self.hint_cursor + 1) % connection_count;
             let entry = self.connections.get_index_mut(self.hint_cursor);
             let (&socket, connection) = entry.expect("hint_cursor is below connection_count");
-            if let Some(hint) = connection.poll_hint(now, &self.view, &self.affinity) {
+            if let Some(hint) = connection.poll_hint(now, &self.cluster, &self.affinity) {
                 self.outbox.send_frame(socket, GatewayFrame::Affinity(hint));
                 hint_count += 1;
             }
@@ -281,7 +283,7 @@ impl Gateway {
     /// Without a leader nothing becomes durable, so pings wait for one. The client's own timeout
     /// then outlasts an election, and moves it off a gateway that is partitioned.
     fn answer_pings(&mut self) {
-        if !self.view.is_leader_silent() {
+        if !self.cluster.is_leader_silent() {
             for socket in std::mem::take(&mut self.unanswered_pings) {
                 self.outbox.send_frame(socket, GatewayFrame::Pong);
             }
@@ -291,7 +293,9 @@ impl Gateway {
     /// Returns whether durable results remain for the next poll.
     fn send_durable_notices(&mut self, now: Time) -> bool {
         let mut result_count = 0;
-        while let Some((socket, durable)) = self.outbox.pop_durable(self.view.get_durable_epoch()) {
+        while let Some((socket, durable)) =
+            self.outbox.pop_durable(self.cluster.get_durable_epoch())
+        {
             result_count += durable.seqs.len();
             self.update_connection(now, socket, |connection, context| {
                 connection.send_durable(durable, context);
@@ -316,7 +320,7 @@ impl Gateway {
                 Ok(())
             });
         }
-        self.outbox.flush_requests(&self.view, effects);
+        self.outbox.flush_requests(&self.cluster, effects);
     }
 }
 
@@ -332,10 +336,12 @@ impl Node for Gateway {
     ) {
         match message {
             Message::Directive(directive) => {
-                self.update_view(now, |view| view.apply_directive(from, directive));
+                self.update_cluster_state(now, |cluster| cluster.apply_directive(from, directive));
             }
             Message::Placement(placement) => {
-                self.update_view(now, |view| view.apply_placement(placement, effects));
+                self.update_cluster_state(now, |cluster| {
+                    cluster.apply_placement(placement, effects)
+                });
                 if let Some(topology) = &effects.topology {
                     self.affinity.set_topology(topology);
                 }
@@ -380,7 +386,7 @@ impl Node for Gateway {
             self.send_affinity_hints(now);
         }
         if let Some(request) = self.tickets.poll_request(now) {
-            self.view.send_to_leader(request, effects);
+            self.cluster.send_to_leader(request, effects);
         }
         self.send_requests(now, effects);
         self.answer_pings();

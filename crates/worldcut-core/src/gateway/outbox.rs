@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use worldcut_client::protocol::{Durable, GatewayFrame};
 
-use super::view::ClusterView;
+use super::cluster_state::ClusterState;
 use super::window::Window;
 use super::{Output, SocketId};
 use crate::ids::{Epoch, NodeId};
@@ -68,15 +68,15 @@ impl Outbox {
     }
 
     /// Sends the requests in one batch per server, or in several if they are large.
-    pub fn flush_requests<E>(&mut self, view: &ClusterView, effects: &mut Effects<E>) {
+    pub fn flush_requests<E>(&mut self, cluster: &ClusterState, effects: &mut Effects<E>) {
         let mut send_batch = |server, requests| {
-            let (generation, color) = (view.get_generation(), view.get_color());
+            let (generation, color) = (cluster.get_generation(), cluster.get_color());
             let batch = SessionRequests { generation, color, requests };
             effects.send(server, Message::SessionRequests(batch));
         };
         let mut batches = BTreeMap::<NodeId, (Vec<SessionRequest>, usize)>::new();
         for request in self.requests.drain(..) {
-            let Some(server) = view.find_server(request.shard) else { continue };
+            let Some(server) = cluster.find_server(request.shard) else { continue };
             let (requests, byte_count) = batches.entry(server).or_default();
             if *byte_count >= TARGET_BATCH_BYTES {
                 send_batch(server, std::mem::take(requests));

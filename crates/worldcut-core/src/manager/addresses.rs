@@ -29,7 +29,7 @@ impl Addresses {
         self.announced_placement = Some(placement);
     }
 
-    /// Returns the change that must be committed before any node or tool hears of `catalog`.
+    /// Returns the change that must be committed before any node or tool receives `catalog`.
     pub fn plan_change(&self, catalog: &Catalog) -> Option<Change> {
         let placement = catalog.placement.as_ref().filter(|_| !self.new_hosts.is_empty())?;
         placement.topology.with_hosts(&self.new_hosts)?;

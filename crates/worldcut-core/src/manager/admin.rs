@@ -13,11 +13,11 @@ use super::catalog::{
     edit_placement,
 };
 
-use super::leader::{Observations, View};
-use super::recovery::{Obstacle, Recovery};
+use super::observations::{LeaderContext, Observations};
+use super::recovery::{Recovery, StartError};
 use super::retention::{self, Retention};
 use super::splitter::{self, Progress};
-use super::status::find_blockage;
+use super::status::find_blocked_reason;
 use crate::ids::{Epoch, NodeId, Role, ShardId};
 use crate::lineage::Cause;
 use crate::node::Effects;
@@ -63,7 +63,7 @@ struct WaitingRequest {
 pub struct Admin {
     waiting: BTreeMap<RequestKey, WaitingRequest>,
     /// Something has changed since the waiting requests were evaluated.
-    pub has_news: bool,
+    pub needs_evaluation: bool,
     /// The highest epoch for whose snapshot a request without an order has waited.
     pub awaited_epoch: Epoch,
 }
@@ -87,7 +87,7 @@ impl Admin {
         let waiting =
             WaitingRequest { request, repeat_time: clock, finished_steps: 0, total_steps: 1 };
         self.waiting.insert(key, waiting);
-        self.has_news = true;
+        self.needs_evaluation = true;
         None
     }
 
@@ -100,25 +100,25 @@ impl Admin {
         retention: &mut Retention,
         effects: &mut Effects<Event>,
     ) -> Option<Vec<Change>> {
-        if !std::mem::take(&mut self.has_news) || self.waiting.is_empty() {
+        if !std::mem::take(&mut self.needs_evaluation) || self.waiting.is_empty() {
             return None;
         }
-        let blockage = find_blockage(observed, recovery, catalog);
+        let blocked_reason = find_blocked_reason(observed, recovery, catalog);
         // Until a store has reported, the catalog may be stale without the leader knowing.
         let is_checked = observed.is_authoritative(catalog) && !observed.health.stores.is_empty();
-        let view = observed.get_view(catalog).filter(|_| is_checked);
-        let mut evaluator = view.map(|view| Evaluator {
-            view,
+        let context = observed.get_context(catalog).filter(|_| is_checked);
+        let mut evaluator = context.map(|context| Evaluator {
+            context,
             recovery,
             retention,
-            blockage: &blockage,
+            blocked_reason: &blocked_reason,
             claimed_zones: BTreeSet::new(),
         });
         let mut proposal = None;
         self.waiting.retain(|key, waiting| {
             let step = match &mut evaluator {
                 Some(evaluator) => evaluator.evaluate_request(*key, &waiting.request),
-                None => check_unblocked(&blockage).map(|()| NOT_STARTED),
+                None => check_unblocked(&blocked_reason).map(|()| NOT_STARTED),
             };
             match step.unwrap_or_else(|message| Step::Reply(AdminReply::Failed(message))) {
                 Step::Reply(reply) => {
@@ -138,22 +138,24 @@ impl Admin {
     }
 }
 
-fn check_unblocked(blockage: &Option<String>) -> Result<(), String> {
-    blockage.as_ref().map_or(Ok(()), |reason| Err(format!("the cluster is blocked: {reason}")))
+fn check_unblocked(blocked_reason: &Option<String>) -> Result<(), String> {
+    blocked_reason
+        .as_ref()
+        .map_or(Ok(()), |reason| Err(format!("the cluster is blocked: {reason}")))
 }
 
 struct Evaluator<'a> {
-    view: View<'a>,
+    context: LeaderContext<'a>,
     recovery: &'a Recovery,
     retention: &'a mut Retention,
-    blockage: &'a Option<String>,
+    blocked_reason: &'a Option<String>,
     /// The zones of the requests evaluated so far. Two for one zone could undo each other forever.
     claimed_zones: BTreeSet<ShardId>,
 }
 
 impl<'a> Evaluator<'a> {
     fn evaluate_request(&mut self, key: RequestKey, request: &AdminRequest) -> StepResult {
-        if let Some(operation) = self.view.catalog.find_operation(key) {
+        if let Some(operation) = self.context.catalog.find_operation(key) {
             return self.report_operation(operation);
         }
         match request {
@@ -199,7 +201,9 @@ impl<'a> Evaluator<'a> {
             Operation::Failed(message) => Err(message.clone()),
             Operation::Pending(order) => {
                 let (finished_steps, owner_count) = match order.stage {
-                    OrderStage::Rewriting { rewrite_id } => count_rewrites(self.view, rewrite_id),
+                    OrderStage::Rewriting { rewrite_id } => {
+                        count_rewrites(self.context, rewrite_id)
+                    }
                     OrderStage::Cutting { .. } => (0, 0),
                 };
                 Ok(Step::Wait { finished_steps, total_steps: owner_count + 1 })
@@ -208,7 +212,7 @@ impl<'a> Evaluator<'a> {
     }
 
     fn find_snapshot(&self, id: Epoch) -> Result<&'a SnapshotInfo, String> {
-        let snapshot = self.view.catalog.find_snapshot(id);
+        let snapshot = self.context.catalog.find_snapshot(id);
         snapshot
             .ok_or_else(|| format!("snapshot {id} is neither retained nor the newest complete one"))
     }
@@ -220,11 +224,11 @@ impl<'a> Evaluator<'a> {
         hold: Option<Hold>,
         name: &Option<String>,
     ) -> StepResult {
-        let View { catalog, placement, rounds, .. } = self.view;
+        let LeaderContext { catalog, placement, rounds, .. } = self.context;
         if name.as_ref().is_some_and(|name| !(1..=MAX_NAME_BYTES).contains(&name.len())) {
             return Err(format!("a snapshot's name must have 1 to {MAX_NAME_BYTES} bytes"));
         }
-        check_unblocked(self.blockage)?;
+        check_unblocked(self.blocked_reason)?;
         let can_rewrite =
             rounds.is_running && placement.handoff.is_none() && catalog.get_rewrite_id().is_none();
         if !rounds.is_cut_known
@@ -243,7 +247,7 @@ impl<'a> Evaluator<'a> {
     }
 
     fn delete_snapshot(&self, key: RequestKey, id: Epoch) -> StepResult {
-        let info = self.view.catalog.find_snapshot(id).filter(|info| info.is_retained);
+        let info = self.context.catalog.find_snapshot(id).filter(|info| info.is_retained);
         let info = info.ok_or_else(|| format!("snapshot {id} is not retained"))?;
         Ok(Step::Propose(vec![
             retention::stop_retaining(info),
@@ -253,7 +257,7 @@ impl<'a> Evaluator<'a> {
 
     /// The copy of an idle world's newest snapshot is current, however old that snapshot is.
     fn record_backup(&self, key: RequestKey, id: Epoch, snapshot_time_ms: u64) -> Step {
-        let View { catalog, unix_time_ms: now_ms, .. } = self.view;
+        let LeaderContext { catalog, unix_time_ms: now_ms, .. } = self.context;
         let time_ms = match id == catalog.newest.id {
             true => now_ms,
             false => snapshot_time_ms.max(catalog.backup_unix_time_ms.unwrap_or(0)).min(now_ms),
@@ -265,7 +269,7 @@ impl<'a> Evaluator<'a> {
     }
 
     fn pin_snapshot(&mut self, id: Option<Epoch>) -> StepResult {
-        let View { catalog, rounds, health, .. } = self.view;
+        let LeaderContext { catalog, rounds, health, .. } = self.context;
         if catalog.newest.id == 0 {
             return Err("no snapshot is complete yet".into());
         }
@@ -281,18 +285,20 @@ impl<'a> Evaluator<'a> {
                 }
                 info
             }
-            Err(error) => retention::find_just_superseded(self.view, id).ok_or(error)?,
+            Err(error) => retention::find_just_superseded(self.context, id).ok_or(error)?,
         };
         let (owners, placement) = (catalog.get_owners(id), rounds.placement.clone());
         Ok(Step::Reply(AdminReply::Pinned { snapshot: info.clone(), owners, placement }))
     }
 
     fn restore_snapshot(&self, key: RequestKey, id: Epoch) -> StepResult {
-        let catalog = self.view.catalog;
-        let mut changes = match self.recovery.plan_restore(self.view, self.find_snapshot(id)?) {
+        let catalog = self.context.catalog;
+        let mut changes = match self.recovery.plan_restore(self.context, self.find_snapshot(id)?) {
             Ok(changes) => changes,
-            Err(Obstacle::Waiting(_)) => return Ok(NOT_STARTED),
-            Err(Obstacle::Blocked(reason)) => return Err(format!("cannot restore now: {reason}")),
+            Err(StartError::Waiting(_)) => return Ok(NOT_STARTED),
+            Err(StartError::Blocked(reason)) => {
+                return Err(format!("cannot restore now: {reason}"));
+            }
         };
         changes.push(retention::retain_replaced(self.find_snapshot(catalog.newest.id)?, id));
         let stage = OrderStage::Cutting { first_epoch: catalog.highest_epoch + 1 };
@@ -304,7 +310,7 @@ impl<'a> Evaluator<'a> {
 
     /// The placement lists every restore for good, so this holds for any tool at any later time.
     fn restore_snapshot_once(&self, key: RequestKey, id: Epoch) -> StepResult {
-        let View { catalog, placement, .. } = self.view;
+        let LeaderContext { catalog, placement, .. } = self.context;
         let mut histories = placement.lineage.list_histories().iter();
         match histories.find(|history| history.cause == Cause::Restore && history.base.epoch == id)
         {
@@ -316,7 +322,7 @@ impl<'a> Evaluator<'a> {
 
     /// `Recovery` proposes the quarantine, so that it precedes any rollback.
     fn await_quarantine(&self, handler: HandlerId) -> StepResult {
-        if self.view.placement.quarantined.contains(&handler) {
+        if self.context.placement.quarantined.contains(&handler) {
             Ok(Step::Reply(AdminReply::Done))
         } else if self.recovery.quarantine.fatal_handlers.contains(&handler) {
             Ok(NOT_STARTED)
@@ -327,7 +333,7 @@ impl<'a> Evaluator<'a> {
 
     fn set_quarantine(&self, key: RequestKey, tag: u32, is_quarantined: bool) -> Step {
         let handler = HandlerId { object: HandlerId::ALL_OBJECTS_BY_OPERATOR, tag };
-        let change = edit_placement(self.view.placement, |next| match is_quarantined {
+        let change = edit_placement(self.context.placement, |next| match is_quarantined {
             true => _ = next.quarantined.insert(handler),
             false => next.quarantined.retain(|other| other.tag != tag),
         });
@@ -337,7 +343,7 @@ impl<'a> Evaluator<'a> {
 
     fn check_server(&self, server: NodeId) -> Result<(), String> {
         match server.role == Role::Server
-            && self.view.placement.topology.nodes.contains_key(&server)
+            && self.context.placement.topology.nodes.contains_key(&server)
         {
             true => Ok(()),
             false => Err(format!("{server} is not a server of this cluster")),
@@ -345,7 +351,7 @@ impl<'a> Evaluator<'a> {
     }
 
     fn drain_server(&self, server: NodeId) -> StepResult {
-        let View { catalog, placement, .. } = self.view;
+        let LeaderContext { catalog, placement, .. } = self.context;
         self.check_server(server)?;
         if !placement.members.keys().any(|other| *other != server && catalog.is_assignable(*other))
         {
@@ -354,7 +360,7 @@ impl<'a> Evaluator<'a> {
         if !catalog.drained.contains(&server) {
             return Ok(Step::Propose(vec![Change::SetDrained { server, is_drained: true }]));
         }
-        Ok(match self.view.is_in_use(server) {
+        Ok(match self.context.is_in_use(server) {
             true => NOT_STARTED,
             false => Step::Reply(AdminReply::Done),
         })
@@ -362,7 +368,7 @@ impl<'a> Evaluator<'a> {
 
     fn undrain_server(&self, server: NodeId) -> StepResult {
         self.check_server(server)?;
-        let catalog = self.view.catalog;
+        let catalog = self.context.catalog;
         Ok(match catalog.drained.contains(&server) || catalog.is_on_probation(server) {
             true => Step::Propose(vec![Change::SetDrained { server, is_drained: false }]),
             false => Step::Reply(AdminReply::Done),
@@ -370,17 +376,17 @@ impl<'a> Evaluator<'a> {
     }
 
     fn divide_zone(&mut self, zone: ShardId, cell_count: usize) -> StepResult {
-        check_unblocked(self.blockage)?;
+        check_unblocked(self.blocked_reason)?;
         if !self.claimed_zones.insert(zone) {
             return Ok(NOT_STARTED);
         }
-        Ok(match splitter::plan_request(self.view, zone, cell_count)? {
+        Ok(match splitter::plan_request(self.context, zone, cell_count)? {
             Progress::Waiting => NOT_STARTED,
             Progress::Order(order) => {
-                let (server, message) = splitter::address_order(self.view, order);
+                let (server, message) = splitter::address_order(self.context, order);
                 Step::Send(server, message)
             }
-            Progress::Finished(epoch) if epoch > self.view.catalog.newest.id => {
+            Progress::Finished(epoch) if epoch > self.context.catalog.newest.id => {
                 Step::AwaitSnapshot(epoch)
             }
             Progress::Finished(_) => Step::Reply(AdminReply::Done),
@@ -389,7 +395,7 @@ impl<'a> Evaluator<'a> {
 
     /// The placement gets the union of both topologies until the removed nodes are empty.
     fn set_topology(&self, expected: &Arc<Topology>, topology: &Arc<Topology>) -> StepResult {
-        let View { catalog, placement, .. } = self.view;
+        let LeaderContext { catalog, placement, .. } = self.context;
         let current = &placement.topology;
         match &catalog.target_topology {
             None if current == topology => return Ok(Step::Reply(AdminReply::Done)),
@@ -397,7 +403,7 @@ impl<'a> Evaluator<'a> {
             target if current != expected && target.as_ref() != Some(expected) => {
                 return Err("the topology has changed since it was read; try again".into());
             }
-            _ => check_topology(current, topology, &self.view.settings.manager)?,
+            _ => check_topology(current, topology, &self.context.settings.manager)?,
         }
         let mut union = Topology::clone(current);
         union.machines.extend(topology.machines.clone());
@@ -441,8 +447,11 @@ fn check_topology(
 }
 
 /// Drops the departing nodes from the placement once none holds a shard, replica or Raft role.
-pub fn finish_topology_change(view: View, managers: &BTreeSet<NodeId>) -> Option<Vec<Change>> {
-    let View { catalog, placement, .. } = view;
+pub fn finish_topology_change(
+    context: LeaderContext,
+    managers: &BTreeSet<NodeId>,
+) -> Option<Vec<Change>> {
+    let LeaderContext { catalog, placement, .. } = context;
     let target = catalog.target_topology.as_ref()?;
     let stores = placement.groups.iter().flat_map(|group| group.list_holders());
     let mut used = stores.chain(placement.members.keys().chain(managers).copied());
@@ -460,22 +469,24 @@ pub fn finish_topology_change(view: View, managers: &BTreeSet<NodeId>) -> Option
 }
 
 /// Returns the number of owners that have finished a rewrite, and the number of owners.
-fn count_rewrites(view: View, rewrite_id: u64) -> (u64, u64) {
-    let owners = view.rounds.get_owners(view.rounds.cut + 1);
-    let statuses =
-        owners.iter().filter_map(|owner| view.health.get_member_status(view.placement, *owner));
+fn count_rewrites(context: LeaderContext, rewrite_id: u64) -> (u64, u64) {
+    let owners = context.rounds.get_owners(context.rounds.cut + 1);
+    let statuses = owners
+        .iter()
+        .filter_map(|owner| context.health.get_member_status(context.placement, *owner));
     let finished = statuses.filter(|status| status.finished_rewrite_id == rewrite_id);
     (finished.count() as u64, owners.len() as u64)
 }
 
 /// Orders the snapshot that follows a rewrite, once every base is durable.
-pub fn finish_rewrite(view: View) -> Option<Vec<Change>> {
+pub fn finish_rewrite(context: LeaderContext) -> Option<Vec<Change>> {
     // The target of a handoff has yet to rewrite the shards that it gets.
-    let rewrite_id = view.catalog.get_rewrite_id().filter(|_| view.placement.handoff.is_none())?;
-    let (finished_count, owner_count) = count_rewrites(view, rewrite_id);
+    let rewrite_id =
+        context.catalog.get_rewrite_id().filter(|_| context.placement.handoff.is_none())?;
+    let (finished_count, owner_count) = count_rewrites(context, rewrite_id);
     let stage = OrderStage::Rewriting { rewrite_id };
-    let (key, order) = view.catalog.list_orders().find(|(_, order)| order.stage == stage)?;
-    let stage = OrderStage::Cutting { first_epoch: view.rounds.cut + 1 };
+    let (key, order) = context.catalog.list_orders().find(|(_, order)| order.stage == stage)?;
+    let stage = OrderStage::Cutting { first_epoch: context.rounds.cut + 1 };
     let operation = Operation::Pending(SnapshotOrder { stage, ..order.clone() });
     (finished_count == owner_count).then(|| vec![Change::SetOperation(key, operation)])
 }

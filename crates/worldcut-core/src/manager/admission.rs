@@ -1,7 +1,7 @@
 //! Admits a server only once it has shown that it reaches the members.
 //!
 //! An empty member has no traffic, so a broken link would show only after it got shards, and cost a
-//! rollback. Every newcomer is probed, because a new leader does not know which were banned.
+//! rollback. Every candidate is probed, because a new leader does not know which were banned.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use crate::ids::{Incarnation, NodeId};
 use crate::protocol::Lane;
 use crate::protocol::probe::{Probe, ProbePath};
 
-/// The most links of one newcomer that are probed in one period.
+/// The most links of one candidate that are probed in one period.
 const MAX_PROBE_COUNT: usize = 64;
 
 struct Candidate {
@@ -30,16 +30,16 @@ pub struct Admissions {
 }
 
 impl Admissions {
-    /// Follows `newcomers`, each of which must reach `list_peers` of it. Returns the probes to send.
+    /// Follows `candidates`, each of which must reach `list_peers` of it. Returns the probes to send.
     pub fn review<I: Iterator<Item = (NodeId, Lane)>>(
         &mut self,
-        newcomers: impl Iterator<Item = (NodeId, Incarnation)>,
+        candidates: impl Iterator<Item = (NodeId, Incarnation)>,
         list_peers: impl Fn(NodeId) -> I,
         health: &Health,
     ) -> Vec<(Link, ProbePath)> {
         let (clock, mut previous) = (health.clock, std::mem::take(&mut self.candidates));
         let mut due = Vec::new();
-        for (server, incarnation) in newcomers {
+        for (server, incarnation) in candidates {
             let known = previous.remove(&server).filter(|known| known.incarnation == incarnation);
             let mut candidate = known.unwrap_or_else(|| Candidate {
                 incarnation,

@@ -4,13 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::leader::View;
+use super::observations::LeaderContext;
 use crate::ids::{NodeId, ShardId};
 
 /// Servers measure their load about once a second.
 pub const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
 
-/// A server is relieved once its load has exceeded this multiple of the median in
+/// A server is offloaded once its load has exceeded this multiple of the median in
 /// `REQUIRED_SAMPLES` consecutive samples, and until it is down to `TARGET_RATIO`.
 const TRIGGER_RATIO: f64 = 1.5;
 const TARGET_RATIO: f64 = 1.15;
@@ -63,23 +63,23 @@ impl Balancer {
     /// `splitting` is about to change, so it is no reason for a move.
     pub fn plan_moves(
         &mut self,
-        view: View,
+        context: LeaderContext,
         splitting: &BTreeSet<NodeId>,
     ) -> Option<BTreeMap<ShardId, NodeId>> {
-        let View { health, catalog, placement, rounds, .. } = view;
+        let LeaderContext { health, catalog, placement, rounds, .. } = context;
         let is_sample_due = health.clock >= self.next_sample_time;
         let is_misplaced =
             |server: &NodeId| catalog.is_assignable(*server) != rounds.is_essential(*server);
         if !is_sample_due && !placement.members.keys().any(is_misplaced) {
             return None;
         }
-        let mut layout = Layout::new(view);
+        let mut layout = Layout::new(context);
         layout.empty_leaving_servers();
         layout.fill_servers();
         if is_sample_due {
             self.next_sample_time = health.clock + SAMPLE_PERIOD;
-            if layout.moves.is_empty() && view.settings.manager.balance {
-                self.relieve_overloaded_servers(&mut layout, splitting);
+            if layout.moves.is_empty() && context.settings.manager.balance {
+                self.rebalance_overloaded_servers(&mut layout, splitting);
             }
         }
         if layout.moves.is_empty() {
@@ -89,7 +89,7 @@ impl Balancer {
         Some(layout.moves)
     }
 
-    fn relieve_overloaded_servers(&mut self, layout: &mut Layout, splitting: &BTreeSet<NodeId>) {
+    fn rebalance_overloaded_servers(&mut self, layout: &mut Layout, splitting: &BTreeSet<NodeId>) {
         let previous_counts = std::mem::take(&mut self.overload_counts);
         if !layout.is_measured {
             return;
@@ -100,7 +100,7 @@ impl Balancer {
                 let count = previous_counts.get(&server).unwrap_or(&0) + 1;
                 self.overload_counts.insert(server, count);
                 if count >= REQUIRED_SAMPLES {
-                    layout.relieve_server(server, metric);
+                    layout.offload_server(server, metric);
                 }
             }
         }
@@ -131,8 +131,8 @@ struct Layout {
 }
 
 impl Layout {
-    fn new(view: View) -> Self {
-        let View { placement, health, .. } = view;
+    fn new(context: LeaderContext) -> Self {
+        let LeaderContext { placement, health, .. } = context;
         let mut measured = vec![None; placement.shards.len()];
         let mut servers = BTreeMap::new();
         for id in placement.members.keys().copied() {
@@ -143,11 +143,11 @@ impl Layout {
                     measured[index] = Some([shard.busy_fraction.into(), shard.live_bytes as f64]);
                 }
             }
-            let is_leaving = !view.catalog.is_assignable(id);
+            let is_leaving = !context.catalog.is_assignable(id);
             // A server that crashes soon after each start would cause a rollback each time.
             // A new leader knows no uptimes, but the crash of an owner causes one in any case.
             let is_stable = health.is_responsive(id)
-                && (view.rounds.is_essential(id) || health.get_uptime(id) > health.timeout / 2);
+                && (context.rounds.is_essential(id) || health.get_uptime(id) > health.timeout / 2);
             servers.insert(
                 id,
                 Server { is_leaving, is_target: !is_leaving && is_stable, ..Server::default() },
@@ -241,8 +241,8 @@ impl Layout {
 
     fn choose_shard_for(&self, target: NodeId) -> Option<(ShardId, NodeId)> {
         let min_count = self.servers[&target].shard_count + 2;
-        let donors = self.servers.iter().filter(|(_, server)| server.shard_count >= min_count);
-        let shards = donors
+        let sources = self.servers.iter().filter(|(_, server)| server.shard_count >= min_count);
+        let shards = sources
             .flat_map(|(id, server)| server.shards.iter().map(move |shard| (*shard, *id, server)));
         let best = shards.max_by_key(|(shard, id, server)| {
             let initial_server = self.initial_servers[shard.to_index()];
@@ -269,16 +269,16 @@ impl Layout {
         overloaded.map(|(id, _)| *id).collect()
     }
 
-    fn relieve_server(&mut self, source: NodeId, metric: Metric) {
+    fn offload_server(&mut self, source: NodeId, metric: Metric) {
         while self.servers[&source].weights[metric as usize] > self.get_limit(metric, TARGET_RATIO)
-            && let Some((shard, target)) = self.choose_relief(source, metric)
+            && let Some((shard, target)) = self.choose_offload_move(source, metric)
         {
             self.move_shard(shard, source, target);
         }
     }
 
     /// Chooses the move that leaves the lowest peak load on `source` and the least loaded target.
-    fn choose_relief(&self, source: NodeId, metric: Metric) -> Option<(ShardId, NodeId)> {
+    fn choose_offload_move(&self, source: NodeId, metric: Metric) -> Option<(ShardId, NodeId)> {
         let (index, busy) = (metric as usize, Metric::BusyFraction as usize);
         // Moving bytes onto a busy server would undo the balancing of tick time.
         let max_busy = self.get_limit(Metric::BusyFraction, TARGET_RATIO);

@@ -13,7 +13,7 @@ use crate::protocol::control::StoreStatus;
 
 /// No store trails the newest snapshot of its generation by this many epochs and still has a path
 /// to it. Another history's layers are further away.
-const MAX_UNHEARD_EPOCHS: u64 = 1 << 20;
+const MAX_EPOCH_LAG: u64 = 1 << 20;
 
 /// The newest known state of one history.
 #[derive(Clone, Debug)]
@@ -130,13 +130,13 @@ impl<'a> Branches<'a> {
 
     /// Returns the newest snapshot of `branch` that may have completed.
     ///
-    /// Clients hear of a completion before any store has recorded it. But two stores had synced
+    /// Clients learn of a completion before any store has recorded it. But two stores had synced
     /// each of its layers, and an epoch whose layers all exist is a consistent cut.
     fn find_newest_stored(&self, branch: &Branch) -> Epoch {
         let first = (branch.snapshot + 1).max(branch.placement.first_epoch);
         let epochs = self.inventories.values().filter_map(|it| it.epochs.get(&ShardId(0)));
         let candidates = BTreeSet::from_iter(epochs.flatten().copied());
-        let mut candidates = candidates.range(first..first + MAX_UNHEARD_EPOCHS).copied();
+        let mut candidates = candidates.range(first..first + MAX_EPOCH_LAG).copied();
         // Without the last generation's placement, an epoch may be one that a rollback abandoned.
         let is_last_generation = branch.placement.generation == branch.generation
             && !self.defects.contains(Defect::RecoverRecordedSnapshot);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Event;
-use super::leader::Observations;
+use super::observations::Observations;
 use crate::ids::{NodeId, Role};
 use crate::node::{Effects, Time};
 use crate::placement::Placement;
@@ -19,9 +19,9 @@ const PLACEMENT_RESEND_DELAY: Duration = Duration::from_millis(200);
 /// The same, to a node that is silent.
 const SILENT_RESEND_DELAY: Duration = Duration::from_secs(2);
 
-/// This many stores hear of each completion at once, so that they expose a catalog that lacks it.
-/// The rest hear with the next heartbeat.
-const WITNESS_COUNT: usize = 3;
+/// This many stores receive each completion at once, so that they expose a catalog that lacks it.
+/// The rest receive it with the next heartbeat.
+const NOTIFIED_STORE_COUNT: usize = 3;
 
 /// Gateways come first, since players wait for their notices.
 const ROLES: [Role; 3] = [Role::Gateway, Role::Server, Role::Store];
@@ -37,7 +37,7 @@ pub struct Broadcaster {
 }
 
 impl Broadcaster {
-    pub fn expedite_heartbeat(&mut self) {
+    pub fn schedule_immediate_heartbeat(&mut self) {
         self.next_heartbeat_times.fill(Time::ZERO);
     }
 
@@ -127,7 +127,7 @@ fn count_recipients(role: Role, old: Directive, new: Directive, is_handoff: bool
     match role {
         Role::Gateway if is_completion || old.is_running != new.is_running => usize::MAX,
         Role::Server if is_instruction || is_handoff && is_completion => usize::MAX,
-        Role::Store if is_completion => WITNESS_COUNT,
+        Role::Store if is_completion => NOTIFIED_STORE_COUNT,
         _ => 0,
     }
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use super::admission::Admissions;
 use super::health::Health;
-use super::leader::View;
 use super::links::{Link, LinkReports, LinkTests, Statuses};
+use super::observations::LeaderContext;
 use crate::ids::{Epoch, NodeId, Role};
 use crate::protocol::Lane;
 use crate::protocol::control::ServerStatus;
@@ -56,7 +56,7 @@ impl Evictions {
     }
 
     /// Returns whether `server`, which is not a member, may become one. A rollback does not wait
-    /// for probes, since it may need the newcomers' memory, but it takes none that is in doubt.
+    /// for probes, since it may need the candidates' memory, but it takes none that is unverified.
     pub fn is_admissible(&self, server: NodeId, is_rolling_back: bool, health: &Health) -> bool {
         self.admissions.has_passed(server)
             || is_rolling_back
@@ -81,16 +81,16 @@ impl Evictions {
     }
 
     /// Reports a snapshot whose messages have not all arrived although every server is reachable.
-    pub fn find_lost_messages(&self, view: View) -> Option<String> {
+    pub fn find_lost_messages(&self, context: LeaderContext) -> Option<String> {
         let (epoch, since) = self.unsealed?;
-        let delay = view.health.clock - since;
-        (delay > view.health.timeout * SEAL_TIMEOUTS)
+        let delay = context.health.clock - since;
+        (delay > context.health.timeout * SEAL_TIMEOUTS)
             .then(|| format!("snapshot {epoch}: messages are still missing after {delay:.0?}"))
     }
 
     /// Returns the probes to send.
-    pub fn review(&mut self, view: View) -> Vec<(Link, ProbePath)> {
-        let View { placement, health, rounds, .. } = view;
+    pub fn review(&mut self, context: LeaderContext) -> Vec<(Link, ProbePath)> {
+        let LeaderContext { placement, health, rounds, .. } = context;
         let is_candidate = |server: &&NodeId| {
             !health.is_nearly_lost(**server) && self.get_cause(**server, health).is_none()
         };
@@ -106,9 +106,9 @@ impl Evictions {
         if are_routers_failing {
             self.link_tests.router_failure_time = health.clock;
         }
-        let mut probes = self.review_links(view, &statuses);
-        self.review_stalls(view, &statuses);
-        probes.extend(self.review_newcomers(view, &statuses));
+        let mut probes = self.review_links(context, &statuses);
+        self.review_stalls(context, &statuses);
+        probes.extend(self.review_candidates(context, &statuses));
         let is_unexplained = rounds.sealed < rounds.cut
             && statuses.len() == placement.members.len()
             && !are_routers_failing;
@@ -117,16 +117,20 @@ impl Evictions {
         probes
     }
 
-    fn review_links(&mut self, view: View, statuses: &Statuses) -> Vec<(Link, ProbePath)> {
-        let reports = LinkReports { statuses, generation: view.placement.generation };
-        let health = view.health;
+    fn review_links(
+        &mut self,
+        context: LeaderContext,
+        statuses: &Statuses,
+    ) -> Vec<(Link, ProbePath)> {
+        let reports = LinkReports { statuses, generation: context.placement.generation };
+        let health = context.health;
         let links = self.link_tests.review(reports, health);
         let broken = self.link_tests.list_broken_links(health);
         self.partition_time =
             (!broken.is_empty()).then(|| self.partition_time.unwrap_or(health.clock));
         // The delay lets the other servers' tests finish, so that one rollback covers them all.
         if self.partition_time.is_some_and(|time| health.clock >= time + health.timeout / 4) {
-            self.ban_partitioned_servers(view, reports, broken);
+            self.ban_partitioned_servers(context, reports, broken);
         }
         let paths = [ProbePath::Link(Lane::Control), ProbePath::Reference];
         links.into_iter().flat_map(|link| paths.map(|path| (link, path))).collect()
@@ -136,7 +140,7 @@ impl Evictions {
     /// end: the one that has the most silent peers.
     fn ban_partitioned_servers(
         &mut self,
-        view: View,
+        context: LeaderContext,
         reports: LinkReports,
         mut broken: BTreeSet<Link>,
     ) {
@@ -148,24 +152,28 @@ impl Evictions {
             }
         }
         while let Some(server) = broken.iter().flat_map(|link| [link.0, link.1]).max_by_key(|it| {
-            (silent[it].len(), self.bans.contains_key(it), !view.rounds.is_essential(*it), *it)
+            (silent[it].len(), self.bans.contains_key(it), !context.rounds.is_essential(*it), *it)
         }) {
             let peers = silent.remove(&server).unwrap_or_default();
             silent.values_mut().for_each(|peers| _ = peers.remove(&server));
             broken.retain(|link| link.0 != server && link.1 != server);
             let cause =
                 format!("{server} cannot exchange messages with {}", super::join_names(peers));
-            self.ban_server(server, cause, BTreeMap::new(), view.health);
+            self.ban_server(server, cause, BTreeMap::new(), context.health);
         }
     }
 
     /// Probes each server that could join, from and to `members` and the stores that it failed on.
-    fn review_newcomers(&mut self, view: View, members: &Statuses) -> Vec<(Link, ProbePath)> {
-        let View { placement, health, .. } = view;
+    fn review_candidates(
+        &mut self,
+        context: LeaderContext,
+        members: &Statuses,
+    ) -> Vec<(Link, ProbePath)> {
+        let LeaderContext { placement, health, .. } = context;
         let is_banned =
             |server| self.bans.get(&server).is_some_and(|it| health.clock < it.end_time);
         let servers = health.servers.iter().map(|(id, record)| (*id, record.status.incarnation));
-        let newcomers = servers.filter(|(server, incarnation)| {
+        let candidates = servers.filter(|(server, incarnation)| {
             let member = placement.members.get(server);
             member.is_none_or(|member| member.incarnation != *incarnation)
                 && health.is_up(*server)
@@ -177,25 +185,26 @@ impl Evictions {
             let peers = members.keys().map(|member| (*member, Lane::World)).chain(stores);
             peers.filter(|(peer, _)| health.is_up(*peer))
         };
-        self.admissions.review(newcomers, list_peers, health)
+        self.admissions.review(candidates, list_peers, health)
     }
 
-    fn review_stalls(&mut self, view: View, statuses: &Statuses) {
-        let View { placement, health, .. } = view;
-        // A server cannot be blamed for waiting on a group that no server could use.
+    fn review_stalls(&mut self, context: LeaderContext, statuses: &Statuses) {
+        let LeaderContext { placement, health, .. } = context;
+        // A server is not evicted for waiting on a group that no server could use.
         let has_quorum: Vec<_> =
             (0..placement.groups.len()).map(|index| health.has_quorum(placement, index)).collect();
-        let mut excused = BTreeSet::new();
+        let mut exempt_servers = BTreeSet::new();
         for shard in placement.topology.map.list_shards() {
             if !has_quorum[placement.shards[shard.to_index()].group as usize] {
-                excused.extend([0, Epoch::MAX].map(|epoch| placement.get_owner(shard, epoch)));
+                exempt_servers
+                    .extend([0, Epoch::MAX].map(|epoch| placement.get_owner(shard, epoch)));
             }
         }
         let stalls = statuses.iter().filter_map(|(server, status)| {
-            let stall = find_stall(view, status)?;
-            let is_excused =
-                matches!(stall, Stall::Write | Stall::Read) && excused.contains(server);
-            let last = self.stalls.get(server).filter(|(last, _)| *last == stall && !is_excused);
+            let stall = find_stall(context, status)?;
+            let is_exempt =
+                matches!(stall, Stall::Write | Stall::Read) && exempt_servers.contains(server);
+            let last = self.stalls.get(server).filter(|(last, _)| *last == stall && !is_exempt);
             Some((*server, last.copied().unwrap_or((stall, health.clock))))
         });
         self.stalls = stalls.collect();
@@ -235,9 +244,9 @@ impl Evictions {
     }
 }
 
-fn find_stall(view: View, status: &ServerStatus) -> Option<Stall> {
+fn find_stall(context: LeaderContext, status: &ServerStatus) -> Option<Stall> {
     let is_unreachable = |role| status.unreachable.iter().any(|node| node.role == role);
-    if is_unreachable(Role::Manager) || status.placement_version < view.placement.version {
+    if is_unreachable(Role::Manager) || status.placement_version < context.placement.version {
         Some(Stall::Leader { placement_version: status.placement_version })
     } else if !status.missing_shards.is_empty() {
         Some(Stall::Read)

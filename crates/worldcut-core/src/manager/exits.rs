@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::leader::View;
 use super::links::Link;
+use super::observations::LeaderContext;
 use crate::ids::NodeId;
 use crate::protocol::probe::{Probe, ProbePath};
 
@@ -33,7 +33,10 @@ impl ExitCheck {
 
     /// Sets `awaited` to the members that seem alive on a machine on which another has exited.
     /// Returns the probes to send.
-    pub fn review(&mut self, View { placement, health, .. }: View) -> Vec<(Link, ProbePath)> {
+    pub fn review(
+        &mut self,
+        LeaderContext { placement, health, .. }: LeaderContext,
+    ) -> Vec<(Link, ProbePath)> {
         let members = placement.members.keys().copied();
         let (exited, others): (Vec<_>, Vec<_>) = members.partition(|it| health.has_exited(*it));
         let get_machine = |server: &NodeId| placement.topology.get_machine(*server);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::catalog::Catalog;
-use super::leader::View;
+use super::observations::LeaderContext;
 use super::{Event, join_names};
 use crate::ids::{NodeId, ShardId};
 use crate::node::Effects;
@@ -36,20 +36,18 @@ pub struct Preloads {
 
 impl Preloads {
     /// Follows the set of suspects, and renews each target's [`Preload`].
-    pub fn review(&mut self, view: View, effects: &mut Effects<Event>) {
-        let (mut suspects, health) = (list_suspects(view), view.health);
-        if self
-            .suspects
-            .iter()
-            .any(|server| view.placement.members.contains_key(server) && !suspects.contains(server))
-        {
+    pub fn review(&mut self, context: LeaderContext, effects: &mut Effects<Event>) {
+        let (mut suspects, health) = (list_suspects(context), context.health);
+        if self.suspects.iter().any(|server| {
+            context.placement.members.contains_key(server) && !suspects.contains(server)
+        }) {
             self.resume_time = health.clock + health.timeout * BACKOFF_TIMEOUTS;
         }
         if health.clock < self.resume_time {
             suspects.retain(|server| self.suspects.contains(server));
         }
         if suspects != self.suspects {
-            self.targets = choose_targets(view, &suspects, &self.targets);
+            self.targets = choose_targets(context, &suspects, &self.targets);
             if !suspects.is_subset(&self.suspects) {
                 tracing::info!("preloading the shards of {}", join_names(&suspects));
             }
@@ -63,7 +61,7 @@ impl Preloads {
         for (shard, target) in &self.targets {
             shards_by_target.entry(*target).or_default().push(*shard);
         }
-        let (generation, base) = (view.placement.generation, view.catalog.newest.id);
+        let (generation, base) = (context.placement.generation, context.catalog.newest.id);
         for (target, shards) in shards_by_target {
             effects.send(target, Message::Preload(Preload { generation, base, shards }));
         }
@@ -71,7 +69,9 @@ impl Preloads {
 }
 
 /// If half of the members are silent, the fault is probably the leader's, and none is suspected.
-fn list_suspects(View { placement, health, catalog, .. }: View) -> BTreeSet<NodeId> {
+fn list_suspects(
+    LeaderContext { placement, health, catalog, .. }: LeaderContext,
+) -> BTreeSet<NodeId> {
     let max_silence = (health.timeout / SUSPICION_DIVISOR).max(3 * HEARTBEAT_PERIOD);
     let members = placement.members.keys().copied();
     let suspects = BTreeSet::from_iter(members.filter(|it| health.get_silence(*it) > max_silence));
@@ -79,13 +79,17 @@ fn list_suspects(View { placement, health, catalog, .. }: View) -> BTreeSet<Node
     if is_plausible { suspects } else { BTreeSet::new() }
 }
 
-fn choose_targets(view: View, suspects: &BTreeSet<NodeId>, previous: &Targets) -> Targets {
-    let mut next = view.placement.clone();
+fn choose_targets(
+    context: LeaderContext,
+    suspects: &BTreeSet<NodeId>,
+    previous: &Targets,
+) -> Targets {
+    let mut next = context.placement.clone();
     next.members.retain(|server, _| !suspects.contains(server));
     let survivors = next.members.keys().copied().collect();
-    assign_lost_shards(&mut next, &survivors, previous, view.catalog);
+    assign_lost_shards(&mut next, &survivors, previous, context.catalog);
     let shards =
-        next.topology.map.list_shards().zip(next.shards.iter().zip(&view.placement.shards));
+        next.topology.map.list_shards().zip(next.shards.iter().zip(&context.placement.shards));
     let moved = shards.filter(|(_, (_, old))| suspects.contains(&old.server));
     moved.map(|(shard, (new, _))| (shard, new.server)).collect()
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::catalog::{Change, edit_placement};
-use super::leader::View;
+use super::observations::LeaderContext;
 use crate::ids::{Epoch, NodeId, Role};
 use crate::placement::{ReplicaGroup, ShardPlacement};
 use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
@@ -82,91 +82,87 @@ pub struct GroupMaintenance {
 }
 
 impl GroupMaintenance {
-    pub fn plan_changes(&mut self, view: View) -> Option<Vec<Change>> {
-        let health = view.health;
+    pub fn plan_changes(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
+        let health = context.health;
         if health.clock < self.next_review_time {
             return None;
         }
         self.next_review_time = health.clock + health.timeout / 8;
         let last_affected_epoch =
-            *self.last_affected_epoch.get_or_insert(view.rounds.cut + MAX_OPEN_SNAPSHOTS);
+            *self.last_affected_epoch.get_or_insert(context.rounds.cut + MAX_OPEN_SNAPSHOTS);
         // This delay lets every server learn of the last change.
         let is_settled = health.clock > self.last_change_time + health.timeout;
-        let mut planner = Planner::new(view);
-        let mut groups = view.placement.groups.clone();
+        let mut planner = Planner::new(context);
+        let mut groups = context.placement.groups.clone();
         for (index, group) in groups.iter_mut().enumerate() {
             planner.replace_failed_stores(group, index);
             planner.fill_group(group);
-            if is_settled && view.rounds.is_idle && !has_holder(view, group, index) {
-                self.awaited_epoch = view.rounds.cut + 1;
+            if is_settled && context.rounds.is_idle && !has_holder(context, group, index) {
+                self.awaited_epoch = context.rounds.cut + 1;
             }
-            if is_settled && *group == view.placement.groups[index] {
+            if is_settled && *group == context.placement.groups[index] {
                 planner.shrink_group(group, index, last_affected_epoch);
             }
         }
-        if is_settled && groups == view.placement.groups {
+        if is_settled && groups == context.placement.groups {
             planner.balance_stores(&mut groups);
         }
-        let changed = groups.iter().zip(&view.placement.groups).enumerate();
+        let changed = groups.iter().zip(&context.placement.groups).enumerate();
         let mut changed = changed.filter(|(_, (new, old))| new != old).peekable();
         changed.peek()?;
         changed.for_each(|(index, (group, _))| tracing::info!("group {index} becomes {group:?}"));
         (self.last_change_time, self.last_affected_epoch) = (health.clock, None);
-        Some(vec![edit_placement(view.placement, |next| next.groups = groups)])
+        Some(vec![edit_placement(context.placement, |next| next.groups = groups)])
     }
 }
 
 /// Returns whether a store that is up may have the data of `group`, which is at `index`.
-fn has_holder(view: View, group: &ReplicaGroup, index: usize) -> bool {
-    group.stores.iter().any(|store| view.health.is_whole(*store, index))
-        || group.retiring.iter().any(|store| view.health.is_up(*store))
+fn has_holder(context: LeaderContext, group: &ReplicaGroup, index: usize) -> bool {
+    group.stores.iter().any(|store| context.health.is_whole(*store, index))
+        || group.retiring.iter().any(|store| context.health.is_up(*store))
 }
 
 struct Planner<'a> {
-    view: View<'a>,
+    context: LeaderContext<'a>,
     /// The number of groups of each store that may take more.
     loads: BTreeMap<NodeId, usize>,
     group_size: usize,
 }
 
 impl<'a> Planner<'a> {
-    fn new(view: View<'a>) -> Self {
-        let topology = &view.placement.topology;
-        let stores =
-            || topology.list_nodes(Role::Store).filter(|store| !view.catalog.is_departing(*store));
+    fn new(context: LeaderContext<'a>) -> Self {
+        let topology = &context.placement.topology;
+        let stores = || {
+            topology.list_nodes(Role::Store).filter(|store| !context.catalog.is_departing(*store))
+        };
         let machines: BTreeSet<_> = stores().map(|store| topology.get_machine(store)).collect();
-        let writable = stores().filter(|store| view.health.is_writable(*store));
+        let writable = stores().filter(|store| context.health.is_writable(*store));
         let mut loads: BTreeMap<_, _> = writable.map(|store| (store, 0)).collect();
-        for store in view.placement.groups.iter().flat_map(|group| &group.stores) {
+        for store in context.placement.groups.iter().flat_map(|group| &group.stores) {
             loads.entry(*store).and_modify(|load| *load += 1);
         }
-        Self { view, loads, group_size: machines.len().min(REPLICA_COUNT) }
+        Self { context, loads, group_size: machines.len().min(REPLICA_COUNT) }
     }
 
     fn get_rack(&self, store: NodeId) -> u32 {
-        let topology = &self.view.placement.topology;
+        let topology = &self.context.placement.topology;
         topology.machines[&topology.nodes[&store].machine].rack
     }
 
-    fn has_rack_mate(&self, store: NodeId, stores: &[NodeId]) -> bool {
+    fn shares_rack(&self, store: NodeId, stores: &[NodeId]) -> bool {
         stores.iter().any(|other| *other != store && self.get_rack(*other) == self.get_rack(store))
     }
 
     /// Chooses a store to join `stores`. A retiring one already has most of the data. Ties go to
     /// the last machines, because snapshots wait for the managers on the first ones.
     fn choose_store(&self, stores: &[NodeId], retiring: &[NodeId]) -> Option<NodeId> {
-        let topology = &self.view.placement.topology;
+        let topology = &self.context.placement.topology;
         let machines: Vec<_> = stores.iter().map(|store| topology.get_machine(*store)).collect();
         let candidates = self.loads.iter();
         let candidates =
             candidates.filter(|(store, _)| !machines.contains(&topology.get_machine(**store)));
         let best = candidates.min_by_key(|(store, load)| {
-            (
-                self.has_rack_mate(**store, stores),
-                !retiring.contains(store),
-                **load,
-                Reverse(**store),
-            )
+            (self.shares_rack(**store, stores), !retiring.contains(store), **load, Reverse(**store))
         });
         best.map(|(store, _)| *store)
     }
@@ -175,7 +171,7 @@ impl<'a> Planner<'a> {
     fn choose_surplus(&self, stores: &[NodeId]) -> NodeId {
         let surplus = stores.iter().max_by_key(|store| {
             let load = self.loads.get(store);
-            (load.is_none(), self.has_rack_mate(**store, stores), load)
+            (load.is_none(), self.shares_rack(**store, stores), load)
         });
         *surplus.expect("a group has a store")
     }
@@ -193,11 +189,11 @@ impl<'a> Planner<'a> {
     }
 
     fn replace_failed_stores(&mut self, group: &mut ReplicaGroup, index: usize) {
-        let View { health, rounds, .. } = self.view;
+        let LeaderContext { health, rounds, .. } = self.context;
         // A replacement is filled by a holder, or else by servers that have the shards in memory.
         // A new world has nothing to copy.
-        let can_fill = has_holder(self.view, group, index) || rounds.is_running;
-        if !can_fill && self.view.catalog.highest_epoch > 0 {
+        let can_fill = has_holder(self.context, group, index) || rounds.is_running;
+        if !can_fill && self.context.catalog.highest_epoch > 0 {
             return;
         }
         let writable_count =
@@ -223,7 +219,8 @@ impl<'a> Planner<'a> {
 
     /// Adds a store if the group has too few that are staying in the topology.
     fn fill_group(&mut self, group: &mut ReplicaGroup) {
-        let staying = group.stores.iter().filter(|store| !self.view.catalog.is_departing(**store));
+        let staying =
+            group.stores.iter().filter(|store| !self.context.catalog.is_departing(**store));
         let staying: Vec<_> = staying.copied().collect();
         if staying.len() < self.group_size
             && let Some(store) = self.choose_store(&staying, &group.retiring)
@@ -234,7 +231,7 @@ impl<'a> Planner<'a> {
 
     /// Once the remaining stores are whole, retires a surplus store or forgets the retiring ones.
     fn shrink_group(&mut self, group: &mut ReplicaGroup, index: usize, last_affected_epoch: Epoch) {
-        let View { health, placement, catalog, rounds, .. } = self.view;
+        let LeaderContext { health, placement, catalog, rounds, .. } = self.context;
         let has_open_snapshot = rounds.cut > catalog.newest.id.max(placement.first_epoch - 1);
         let supersedes_retiring = |store: &NodeId| {
             let (generation, epoch) = health.stores[store].status.newest_known;
@@ -264,13 +261,13 @@ impl<'a> Planner<'a> {
 
     /// Starts to move one replica to the least loaded store, such as a new or returned one.
     fn balance_stores(&mut self, groups: &mut [ReplicaGroup]) {
-        let View { health, placement, .. } = self.view;
+        let LeaderContext { health, placement, .. } = self.context;
         let is_steady = |(index, group): (usize, &ReplicaGroup)| {
-            let is_sound =
+            let is_intact =
                 |store: &NodeId| self.loads.contains_key(store) && health.is_whole(*store, index);
             group.retiring.is_empty()
                 && group.stores.len() == self.group_size
-                && group.stores.iter().all(is_sound)
+                && group.stores.iter().all(is_intact)
         };
         let Some((&idle, &idle_load)) = self.loads.iter().min_by_key(|(_, load)| **load) else {
             return;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::balancer::Balancer;
 use super::catalog::{Change, edit_placement};
 use super::join_names;
-use super::leader::View;
+use super::observations::LeaderContext;
 use crate::ids::{Epoch, Generation, NodeId, ShardId};
 use crate::placement::Handoff;
 use crate::protocol::control::ServerStatus;
@@ -36,60 +36,67 @@ impl Handoffs {
     /// [`Balancer::plan_moves`] for `splitting`.
     pub fn plan_changes(
         &mut self,
-        view: View,
+        context: LeaderContext,
         splitting: &BTreeSet<NodeId>,
     ) -> Option<Vec<Change>> {
-        if view.placement.handoff.is_some() {
-            self.active_time = view.health.clock;
+        if context.placement.handoff.is_some() {
+            self.active_time = context.health.clock;
         }
-        let change = match &view.placement.handoff {
-            None => self.start_handoff(view, splitting),
-            Some(handoff @ Handoff { last_epoch: None, .. }) => self.finish_preload(view, handoff),
+        let change = match &context.placement.handoff {
+            None => self.start_handoff(context, splitting),
+            Some(handoff @ Handoff { last_epoch: None, .. }) => {
+                self.finish_preload(context, handoff)
+            }
             Some(handoff @ Handoff { last_epoch: Some(last), .. }) => {
-                finish_handoff(view, handoff, *last)
+                finish_handoff(context, handoff, *last)
             }
         };
         change.map(|change| vec![change])
     }
 
-    fn start_handoff(&mut self, view: View, splitting: &BTreeSet<NodeId>) -> Option<Change> {
-        let preload = view.catalog.newest.id;
+    fn start_handoff(
+        &mut self,
+        context: LeaderContext,
+        splitting: &BTreeSet<NodeId>,
+    ) -> Option<Change> {
+        let preload = context.catalog.newest.id;
         // A full snapshot takes minutes. Only the moves off a server that must be emptied go ahead.
         let is_leaving = |server: &NodeId| {
-            !view.catalog.is_assignable(*server) && view.rounds.is_essential(*server)
+            !context.catalog.is_assignable(*server) && context.rounds.is_essential(*server)
         };
-        let is_deferred = view.catalog.get_rewrite_id().is_some()
-            && !view.placement.members.keys().any(is_leaving);
-        if preload < view.placement.first_epoch || is_deferred {
+        let is_deferred = context.catalog.get_rewrite_id().is_some()
+            && !context.placement.members.keys().any(is_leaving);
+        if preload < context.placement.first_epoch || is_deferred {
             return None;
         }
-        let View { placement, catalog, health, .. } = view;
+        let LeaderContext { placement, catalog, health, .. } = context;
         self.queue.retain(|_, target| {
             self.generation == placement.generation
                 && placement.members.contains_key(target)
                 && catalog.is_assignable(*target)
         });
         if self.queue.is_empty() {
-            self.queue = self.balancer.plan_moves(view, splitting)?;
+            self.queue = self.balancer.plan_moves(context, splitting)?;
             self.generation = placement.generation;
         } else if health.clock < self.active_time + BATCH_PAUSE {
             return None;
         }
-        let targets = self.take_batch(view);
+        let targets = self.take_batch(context);
         let servers = join_names(targets.values().collect::<BTreeSet<_>>());
         tracing::info!(
             "preloading snapshot {preload} to move {} shards to {servers}",
             targets.len()
         );
-        self.start_time = view.health.clock;
+        self.start_time = context.health.clock;
         let handoff = Handoff { targets, preload, last_epoch: None };
-        Some(edit_placement(view.placement, |next| next.handoff = Some(handoff)))
+        Some(edit_placement(context.placement, |next| next.handoff = Some(handoff)))
     }
 
     /// Takes moves from the queue: at least one for each target.
-    fn take_batch(&mut self, view: View) -> BTreeMap<ShardId, NodeId> {
+    fn take_batch(&mut self, context: LeaderContext) -> BTreeMap<ShardId, NodeId> {
         let get_bytes = |shard: ShardId| {
-            let owner = view.health.servers.get(&view.placement.shards[shard.to_index()].server)?;
+            let owner =
+                context.health.servers.get(&context.placement.shards[shard.to_index()].server)?;
             let mut loads = owner.load.as_ref()?.shards.iter();
             loads.find(|load| load.shard == shard).map(|load| load.live_bytes)
         };
@@ -103,10 +110,10 @@ impl Handoffs {
         batch.collect()
     }
 
-    fn finish_preload(&self, view: View, handoff: &Handoff) -> Option<Change> {
-        let View { placement, health, rounds, .. } = view;
+    fn finish_preload(&self, context: LeaderContext, handoff: &Handoff) -> Option<Change> {
+        let LeaderContext { placement, health, rounds, .. } = context;
         if health.clock > self.start_time + health.timeout * PRELOAD_TIMEOUTS
-            || view.catalog.newest.id > handoff.preload
+            || context.catalog.newest.id > handoff.preload
                 && health.list_unavailable_snapshots().contains(&handoff.preload)
         {
             tracing::warn!("cancelling a handoff whose targets have not preloaded");
@@ -116,24 +123,24 @@ impl Handoffs {
         // target then needs a rollback. So every group must be writable and every member responsive,
         // except those that are known to be slow.
         let is_ready = rounds.is_cut_known
-            && check_targets(view, handoff, |status| {
+            && check_targets(context, handoff, |status| {
                 status.is_preloaded && status.placement_version == placement.version
             })
             && (0..placement.groups.len()).all(|index| health.has_quorum(placement, index))
             && placement.members.keys().all(|server| {
-                health.is_responsive(*server) || view.catalog.is_on_probation(*server)
+                health.is_responsive(*server) || context.catalog.is_on_probation(*server)
             });
         let handoff = Handoff { last_epoch: Some(rounds.cut + 1), ..handoff.clone() };
         is_ready.then(|| edit_placement(placement, |next| next.handoff = Some(handoff)))
     }
 }
 
-fn finish_handoff(view: View, handoff: &Handoff, last_epoch: Epoch) -> Option<Change> {
-    let is_finished = view.catalog.newest.id >= last_epoch
-        && check_targets(view, handoff, |status| status.epoch > last_epoch && status.is_loaded);
+fn finish_handoff(context: LeaderContext, handoff: &Handoff, last_epoch: Epoch) -> Option<Change> {
+    let is_finished = context.catalog.newest.id >= last_epoch
+        && check_targets(context, handoff, |status| status.epoch > last_epoch && status.is_loaded);
     is_finished.then(|| {
         tracing::info!("moved {} shards after epoch {last_epoch}", handoff.targets.len());
-        edit_placement(view.placement, |next| {
+        edit_placement(context.placement, |next| {
             for (shard, target) in &handoff.targets {
                 next.shards[shard.to_index()].server = *target;
             }
@@ -142,7 +149,13 @@ fn finish_handoff(view: View, handoff: &Handoff, last_epoch: Epoch) -> Option<Ch
     })
 }
 
-fn check_targets(view: View, handoff: &Handoff, check: impl Fn(&ServerStatus) -> bool) -> bool {
+fn check_targets(
+    context: LeaderContext,
+    handoff: &Handoff,
+    check: impl Fn(&ServerStatus) -> bool,
+) -> bool {
     let mut targets = handoff.targets.values();
-    targets.all(|target| view.health.get_member_status(view.placement, *target).is_some_and(&check))
+    targets.all(|target| {
+        context.health.get_member_status(context.placement, *target).is_some_and(&check)
+    })
 }

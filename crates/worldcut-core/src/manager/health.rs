@@ -20,7 +20,7 @@ const MAX_CLOCK_STEP: Duration = Duration::from_millis(100);
 /// A status this soon after a refusal may have been sent before the exit.
 const REORDERING_WINDOW: Duration = Duration::from_millis(200);
 
-/// A leader that hears from no server or store for this many heartbeats was cut off from them.
+/// A leader that has no status of any server or store for this many heartbeats was cut off from them.
 const MAX_CONTACT_GAP_HEARTBEATS: u32 = 2;
 
 /// The timeout is at least this many times the median server's mean heartbeat delay. On a saturated
@@ -34,8 +34,8 @@ const MAX_RETIRED_INCARNATIONS: usize = 8;
 struct Contact {
     /// `None` until the first status.
     incarnation: Option<Incarnation>,
-    first_heard_time: Duration,
-    last_heard_time: Duration,
+    first_status_time: Duration,
+    last_status_time: Duration,
     refusal_time: Option<Duration>,
 }
 
@@ -55,8 +55,8 @@ pub struct StoreRecord {
 
 /// Every time in here is on [`Health::clock`].
 pub struct Health {
-    /// How long this leader has been able to hear the cluster. It stands still while the leader is
-    /// paused or has no quorum, so that it then blames no one.
+    /// How long this leader has been able to receive statuses. It stands still while the leader is
+    /// paused or has no quorum, so that no node times out then.
     pub clock: Duration,
     last_update_time: Time,
     /// When any server or store last reported.
@@ -176,24 +176,24 @@ impl Health {
 
     fn record_contact(&mut self, node: NodeId, incarnation: Incarnation) {
         let (clock, incarnation) = (self.clock, Some(incarnation));
-        // A gateway also reports to a leader that it does not hear, so it proves no contact.
+        // A gateway also reports to a leader whose directives are lost, so it proves no contact.
         if node.role != Role::Gateway {
-            self.excuse_contact_gap();
+            self.discount_contact_gap();
         }
         let contact = self.contacts.entry(node).or_default();
         if contact.incarnation != incarnation {
-            *contact = Contact { incarnation, first_heard_time: clock, ..Contact::default() };
+            *contact = Contact { incarnation, first_status_time: clock, ..Contact::default() };
         }
-        contact.last_heard_time = clock;
+        contact.last_status_time = clock;
         contact.refusal_time.take_if(|time| clock > *time + REORDERING_WINDOW);
     }
 
-    fn excuse_contact_gap(&mut self) {
+    fn discount_contact_gap(&mut self) {
         let gap = self.clock - std::mem::replace(&mut self.last_contact_time, self.clock);
         if gap > self.settings.get_heartbeat_period() * MAX_CONTACT_GAP_HEARTBEATS {
             self.isolation_duration += gap;
             for contact in self.contacts.values_mut() {
-                contact.last_heard_time = (contact.last_heard_time + gap).min(self.clock);
+                contact.last_status_time = (contact.last_status_time + gap).min(self.clock);
             }
         }
     }
@@ -202,7 +202,7 @@ impl Health {
     pub fn record_refusal(&mut self, node: NodeId) -> bool {
         let contact = self.contacts.entry(node).or_default();
         let is_current = contact.incarnation.is_none()
-            || self.clock > contact.first_heard_time + REORDERING_WINDOW;
+            || self.clock > contact.first_status_time + REORDERING_WINDOW;
         let is_new = is_current && contact.refusal_time.is_none();
         if is_new {
             contact.refusal_time = Some(self.clock);
@@ -218,7 +218,7 @@ impl Health {
     }
 
     fn get_contact(&self, node: NodeId) -> Contact {
-        let unheard = Contact { last_heard_time: self.isolation_duration, ..Contact::default() };
+        let unheard = Contact { last_status_time: self.isolation_duration, ..Contact::default() };
         self.contacts.get(&node).copied().unwrap_or(unheard)
     }
 
@@ -228,7 +228,7 @@ impl Health {
 
     pub fn get_silence(&self, node: NodeId) -> Duration {
         let contact = self.get_contact(node);
-        let silence = self.clock - contact.last_heard_time;
+        let silence = self.clock - contact.last_status_time;
         if contact.incarnation.is_some() {
             return silence;
         }
@@ -240,7 +240,7 @@ impl Health {
 
     /// Returns how long this leader has known the current incarnation of `node`.
     pub fn get_uptime(&self, node: NodeId) -> Duration {
-        self.clock - self.get_contact(node).first_heard_time
+        self.clock - self.get_contact(node).first_status_time
     }
 
     pub fn has_exited(&self, node: NodeId) -> bool {
@@ -267,7 +267,7 @@ impl Health {
         self.is_up(node) && self.get_silence(node) < 3 * HEARTBEAT_PERIOD
     }
 
-    /// A node that this leader has not heard yet is neither up nor lost.
+    /// A node that has not reported to this leader yet is neither up nor lost.
     pub fn is_up(&self, node: NodeId) -> bool {
         self.get_incarnation(node).is_some() && !self.is_lost(node)
     }
@@ -342,7 +342,7 @@ impl Health {
         group.stores.iter().filter(counts).count() >= group.get_quorum()
     }
 
-    /// Returns whether most of the nodes that this leader has heard are now silent. The fault is
+    /// Returns whether most of the nodes that have reported to this leader are now silent. The fault is
     /// then more likely in the leader's own connectivity than in theirs.
     pub fn is_isolated(&self) -> bool {
         let heard = || self.contacts.keys().filter(|node| self.get_incarnation(**node).is_some());

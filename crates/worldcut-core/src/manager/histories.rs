@@ -5,7 +5,7 @@ use rand_pcg::Pcg64Mcg;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::catalog::Catalog;
-use super::leader::View;
+use super::observations::LeaderContext;
 use crate::codec;
 use crate::defect::{Defect, Defects};
 use crate::ids::{Incarnation, NodeId};
@@ -14,13 +14,13 @@ use crate::placement::Placement;
 
 /// The leader that begins a history. No other leader, in any copy of the world, equals it.
 #[derive(Clone, Copy)]
-pub struct Author {
+pub struct LeaderId {
     pub incarnation: Incarnation,
     pub term: u64,
     pub defects: Defects,
 }
 
-impl Author {
+impl LeaderId {
     /// Returns a generator that is seeded differently for each leader and `placement_version`.
     pub fn create_rng(self, placement_version: u64) -> Pcg64Mcg {
         let seed = xxh3_64(&codec::encode(&(self.incarnation, self.term, placement_version)));
@@ -61,14 +61,16 @@ impl Author {
 /// Returns whether a recovery from the stores would find the current generation.
 ///
 /// Until then the generation does not run. Otherwise that recovery could miss its snapshots, or
-/// continue an epoch that it abandoned, with actions that were reported as lost. A recovery hears
+/// continue an epoch that it abandoned, with actions that were reported as lost. A recovery queries
 /// all holders but one of every shard, so the quorum of any one shard is enough.
-pub fn is_generation_recorded(View { placement, health, author, .. }: View) -> bool {
+pub fn is_generation_recorded(
+    LeaderContext { placement, health, leader_id, .. }: LeaderContext,
+) -> bool {
     let generation = Some((placement.lineage.get_current().id, placement.generation));
     let has_synced = |store: &NodeId| {
         health.stores.get(store).is_some_and(|record| record.status.synced_generation == generation)
     };
     let mut groups = placement.topology.map.list_shards().map(|shard| placement.get_group(shard));
     groups.any(|group| group.list_holders().filter(has_synced).count() >= group.get_quorum())
-        || author.defects.contains(Defect::RunUnrecordedGeneration)
+        || leader_id.defects.contains(Defect::RunUnrecordedGeneration)
 }

@@ -169,7 +169,7 @@ impl Lateness {
     }
 
     /// Returns whether `server` has rarely been late in the last seconds.
-    pub fn is_punctual(&self, server: NodeId) -> bool {
+    pub fn is_on_time(&self, server: NodeId) -> bool {
         self.servers.get(&server).is_none_or(|lag| lag.share.is_low())
     }
 }
@@ -204,7 +204,7 @@ mod tests {
     use crate::settings::Settings;
     use crate::topology::{Machine, WorldMap};
 
-    /// Returns the slow machines after 2 s of punctual statuses with these retransmissions.
+    /// Returns the slow machines after 2 s of timely statuses with these retransmissions.
     fn find_slow_machines(percents: [u32; 3]) -> Vec<u32> {
         let machines = vec![Machine { host: String::new(), rack: 0 }; 3];
         let topology = Arc::new(Topology::new(machines, WorldMap::new(3, 1), |_| 0));

@@ -1,18 +1,18 @@
 //! The leader's loop: reads status messages, chooses the next proposal, and announces the result.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use super::admin::{self, Admin};
 use super::broadcast::Broadcaster;
 use super::catalog::{Catalog, Change};
-use super::consensus::Replica;
+use super::consensus::RaftNode;
 use super::groups::GroupMaintenance;
 use super::handoff::Handoffs;
 use super::health::Health;
-use super::histories::{Author, is_generation_recorded};
+use super::histories::{LeaderId, is_generation_recorded};
 use super::identity::Identity;
+use super::observations::Observations;
 use super::probation::{Probations, is_on_slow_machine};
 use super::queries::Queries;
 use super::recovery::{self, Recovery};
@@ -26,95 +26,17 @@ use crate::defect::Defect;
 use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::inventory::Relation;
 use crate::node::{Effects, NodeConfig, Time};
-use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest};
 use crate::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS, ServerStatus, StoreStatus};
 use crate::protocol::probe::Probe;
 use crate::quarantine::HandlerReport;
-use crate::settings::Settings;
-use crate::topology::Topology;
 
 /// The time between two reviews: the decisions that look at every node.
 const REVIEW_PERIOD: Duration = Duration::from_millis(50);
 
 /// How long a leader on a slow machine waits after a transfer of its role has failed.
 const RESIGNATION_RETRY_DELAY: Duration = Duration::from_secs(2);
-
-/// Everything that a decision within a generation depends on.
-#[derive(Clone, Copy)]
-pub struct View<'a> {
-    pub catalog: &'a Catalog,
-    pub placement: &'a Placement,
-    pub rounds: &'a Rounds,
-    pub health: &'a Health,
-    pub settings: &'a Settings,
-    pub unix_time_ms: u64,
-    pub author: Author,
-}
-
-impl View<'_> {
-    /// Returns whether `server` owns a shard or is about to.
-    pub fn is_in_use(&self, server: NodeId) -> bool {
-        let mut targets =
-            self.placement.handoff.iter().flat_map(|handoff| handoff.targets.values());
-        self.rounds.is_essential(server) || targets.any(|target| *target == server)
-    }
-}
-
-/// What the leader knows beside the catalog.
-pub struct Observations {
-    pub config: NodeConfig,
-    pub author: Author,
-    pub health: Health,
-    /// `None` until the first generation starts.
-    pub rounds: Option<Rounds>,
-    pub unix_time_ms: u64,
-    /// Why the catalog cannot be the newest one, and when that showed. Either this leader has been
-    /// deposed or the managers have lost entries; in both cases it decides nothing more.
-    pub staleness: Option<(String, Duration)>,
-    /// A store has proved a fork, and the catalog has not recorded that yet.
-    pub has_found_fork: bool,
-    /// Since this value of [`Health::clock`], stores have been asked for their inventories.
-    pub survey_start: Duration,
-}
-
-impl Observations {
-    pub fn get_view<'a>(&'a self, catalog: &'a Catalog) -> Option<View<'a>> {
-        let rounds = self.rounds.as_ref()?;
-        Some(View {
-            catalog,
-            placement: &rounds.placement,
-            rounds,
-            health: &self.health,
-            settings: &self.config.settings,
-            unix_time_ms: self.unix_time_ms,
-            author: self.author,
-        })
-    }
-
-    /// Lets the generation run once the stores have recorded it.
-    fn check_generation_record(&mut self, catalog: &Catalog) {
-        let view = self.get_view(catalog).filter(|view| !view.rounds.is_running);
-        if view.is_some_and(is_generation_recorded) {
-            self.rounds.iter_mut().for_each(Rounds::set_recorded);
-        }
-    }
-
-    pub fn get_topology(&self) -> &Arc<Topology> {
-        self.rounds.as_ref().map_or(&self.config.topology, |rounds| &rounds.placement.topology)
-    }
-
-    /// Returns the number of managers that should vote.
-    pub fn get_voter_count(&self) -> usize {
-        self.config.settings.manager.get_voter_count(self.get_topology().machines.len())
-    }
-
-    /// Returns whether the leader may act on `catalog` as the newest one.
-    pub fn is_authoritative(&self, catalog: &Catalog) -> bool {
-        self.staleness.is_none() && !self.has_found_fork && !catalog.is_recovered
-    }
-}
 
 pub struct Leader {
     pub term: u64,
@@ -146,39 +68,44 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(now: Time, replica: &Replica, config: NodeConfig, options: ManagerOptions) -> Self {
+    pub fn new(
+        now: Time,
+        raft_node: &RaftNode,
+        config: NodeConfig,
+        options: ManagerOptions,
+    ) -> Self {
         let mut health = Health::new(now, &config.settings.failure);
         if let (Some(previous), Some(placement)) =
-            (replica.get_previous_leader(), &replica.catalog.placement)
+            (raft_node.get_previous_leader(), &raft_node.catalog.placement)
         {
             let topology = &placement.topology;
             let is_colocated =
                 |server: &NodeId| topology.get_machine(*server) == topology.get_machine(previous);
             health.inherit_silence(
                 topology.list_nodes(Role::Server).filter(is_colocated),
-                replica.get_silence(now, previous),
+                raft_node.get_silence(now, previous),
             );
         }
         let unix_time_ms = options.unix_time_ms;
-        let author = Author {
+        let leader_id = LeaderId {
             incarnation: config.incarnation,
-            term: replica.get_term(),
+            term: raft_node.get_term(),
             defects: config.defects,
         };
         Self {
-            term: replica.get_term(),
+            term: raft_node.get_term(),
             identity: Identity::default(),
             options,
             start_time: now,
             observed: Observations {
                 config,
-                author,
+                leader_id,
                 health,
                 rounds: None,
                 unix_time_ms,
                 staleness: None,
                 has_found_fork: false,
-                survey_start: Duration::ZERO,
+                inventory_request_time: Duration::ZERO,
             },
             applied_index: 0,
             requested_epoch: 0,
@@ -205,11 +132,11 @@ impl Leader {
         now: Time,
         from: NodeId,
         message: Message,
-        replica: &mut Replica,
+        raft_node: &mut RaftNode,
         effects: &mut Effects<Event>,
     ) {
-        self.follow_catalog(replica);
-        let catalog = &replica.catalog;
+        self.follow_catalog(raft_node);
+        let catalog = &raft_node.catalog;
         let is_known = self.observed.get_topology().nodes.contains_key(&from);
         let version = match (from.role, message) {
             (Role::Server, Message::ServerStatus(status)) if is_known => {
@@ -221,7 +148,7 @@ impl Leader {
                 let version = status.placement_version;
                 self.check_store(from, &status, catalog);
                 self.observed.health.record_store(from, *status);
-                self.observed.check_generation_record(catalog);
+                self.check_generation_record(catalog);
                 version
             }
             (Role::Store, Message::StoreReport(report)) => {
@@ -247,7 +174,7 @@ impl Leader {
                     AdminRequest::GetStatus | AdminRequest::ListSnapshots => {
                         self.queries.add_query(key, request);
                     }
-                    request => self.serve_admin_request(now, key, request, replica, effects),
+                    request => self.serve_admin_request(now, key, request, raft_node, effects),
                 };
             }
             _ => return,
@@ -267,7 +194,7 @@ impl Leader {
         status: ServerStatus,
         catalog: &Catalog,
     ) {
-        // A server that has not seen this term may still obey an earlier leader.
+        // A server that has not seen this term may still follow an earlier leader.
         if status.term != self.term {
             return;
         }
@@ -289,6 +216,14 @@ impl Leader {
         }
     }
 
+    /// Lets the generation run once the stores have recorded it.
+    fn check_generation_record(&mut self, catalog: &Catalog) {
+        let context = self.observed.get_context(catalog).filter(|it| !it.rounds.is_running);
+        if context.is_some_and(is_generation_recorded) {
+            self.observed.rounds.iter_mut().for_each(Rounds::set_recorded);
+        }
+    }
+
     /// Compares the catalog with a store: by ancestry, and within one history by numbers.
     fn check_store(&mut self, store: NodeId, status: &StoreStatus, catalog: &Catalog) {
         let complete = status.newest_known.1;
@@ -303,7 +238,7 @@ impl Leader {
         {
             tracing::error!("{store} has snapshot {complete}, which this history does not know");
             (self.observed.has_found_fork, self.next_review_time) = (true, Time::ZERO);
-            self.observed.survey_start = self.observed.health.clock;
+            self.observed.inventory_request_time = self.observed.health.clock;
         }
     }
 
@@ -359,7 +294,7 @@ impl Leader {
         let is_known = self.observed.get_topology().nodes.contains_key(&peer);
         if is_known && self.observed.health.record_refusal(peer) && peer.role == Role::Server {
             // The heartbeat provokes a refusal from every other server that exited with this one.
-            self.broadcaster.expedite_heartbeat();
+            self.broadcaster.schedule_immediate_heartbeat();
             self.next_review_time = Time::ZERO;
         }
     }
@@ -369,10 +304,10 @@ impl Leader {
         now: Time,
         key @ (tool, request_id): (NodeId, u64),
         request: AdminRequest,
-        replica: &Replica,
+        raft_node: &RaftNode,
         effects: &mut Effects<Event>,
     ) {
-        if let Some(reply) = self.answer_admin_request(now, key, request, replica) {
+        if let Some(reply) = self.answer_admin_request(now, key, request, raft_node) {
             effects.send(tool, Message::AdminReply { request_id, reply });
         }
     }
@@ -383,38 +318,40 @@ impl Leader {
         now: Time,
         key: (NodeId, u64),
         request: AdminRequest,
-        replica: &Replica,
+        raft_node: &RaftNode,
     ) -> Option<AdminReply> {
-        if !replica.has_quorum_contact(now) {
+        if !raft_node.has_quorum_contact(now) {
             let reason = format!("{} has lost contact with its quorum", self.observed.config.id);
             return Some(AdminReply::NotLeader { leader: None, reason });
         }
         let (observed, recovery) = (&self.observed, &self.recovery);
         match request {
             AdminRequest::GetStatus | AdminRequest::ListSnapshots
-                if status::is_catalog_in_doubt(observed, now - self.start_time) =>
+                if status::is_catalog_unverified(observed, now - self.start_time) =>
             {
                 let reason =
                     format!("{} is comparing its catalog with the stores", observed.config.id);
                 Some(AdminReply::NotLeader { leader: None, reason })
             }
             AdminRequest::GetStatus => {
-                let mut status = status::build_status(now, observed, recovery, replica);
+                let mut status = status::build_status(now, observed, recovery, raft_node);
                 self.identity.report_foreign_peers(now, &mut status);
-                if let Some(view) = observed.get_view(&replica.catalog) {
-                    status.warnings.extend(self.probations.list_warnings(view));
+                if let Some(context) = observed.get_context(&raft_node.catalog) {
+                    status.warnings.extend(self.probations.list_warnings(context));
                 }
                 Some(AdminReply::Status(Box::new(status)))
             }
             AdminRequest::ListSnapshots => {
-                Some(AdminReply::Snapshots(retention::list_snapshots(&replica.catalog)))
+                Some(AdminReply::Snapshots(retention::list_snapshots(&raft_node.catalog)))
             }
-            AdminRequest::FinishRecovery(choice) if replica.catalog.is_recovered => {
-                let branches = reconstruction::collect_branches(observed, &replica.catalog);
-                let is_surveyed =
-                    observed.health.clock > observed.survey_start + observed.health.timeout;
+            AdminRequest::FinishRecovery(choice) if raft_node.catalog.is_recovered => {
+                let branches = reconstruction::collect_branches(observed, &raft_node.catalog);
+                let has_inventory_timed_out = observed.health.clock
+                    > observed.inventory_request_time + observed.health.timeout;
                 match branches.find_chosen(choice.history) {
-                    Err(reason) if is_surveyed => return Some(AdminReply::Failed(reason)),
+                    Err(reason) if has_inventory_timed_out => {
+                        return Some(AdminReply::Failed(reason));
+                    }
                     Err(_) => {}
                     Ok(_) => self.recovery.choice = Some(choice),
                 }
@@ -425,14 +362,14 @@ impl Leader {
     }
 
     /// Brings the rounds up to date with the entries that were applied since the last call.
-    fn follow_catalog(&mut self, replica: &Replica) {
-        if replica.applied_index == self.applied_index {
+    fn follow_catalog(&mut self, raft_node: &RaftNode) {
+        if raft_node.applied_index == self.applied_index {
             return;
         }
         let is_takeover = self.applied_index == 0;
-        self.applied_index = replica.applied_index;
-        self.admin.has_news = true;
-        let catalog = &replica.catalog;
+        self.applied_index = raft_node.applied_index;
+        self.admin.needs_evaluation = true;
+        let catalog = &raft_node.catalog;
         if catalog.is_recovered {
             (self.observed.has_found_fork, self.observed.staleness) = (false, None);
         }
@@ -456,54 +393,59 @@ impl Leader {
     }
 
     /// Returns the time of the next call.
-    pub fn poll(&mut self, now: Time, replica: &mut Replica, effects: &mut Effects<Event>) -> Time {
-        let has_quorum_contact = replica.has_quorum_contact(now);
+    pub fn poll(
+        &mut self,
+        now: Time,
+        raft_node: &mut RaftNode,
+        effects: &mut Effects<Event>,
+    ) -> Time {
+        let has_quorum_contact = raft_node.has_quorum_contact(now);
         self.observed.health.advance_clock(now, has_quorum_contact);
         self.observed.unix_time_ms =
             self.options.unix_time_ms + (now - self.start_time).as_millis() as u64;
-        self.follow_catalog(replica);
+        self.follow_catalog(raft_node);
         if let Some(rounds) = &mut self.observed.rounds {
             let totals = rounds.drain_totals(self.term);
             effects
                 .sends
                 .extend(totals.map(|(server, total)| (server, Message::BatchTotal(total))));
-            let (complete, id) = (replica.catalog.newest.id, self.observed.config.id);
+            let (complete, id) = (raft_node.catalog.newest.id, self.observed.config.id);
             rounds.tracer.poll(now, complete, id, &rounds.placement.topology);
         }
-        if let Some(view) = self.observed.get_view(&replica.catalog) {
-            self.probations.measure_lateness(now, self.observed.config.id, view, effects);
+        if let Some(context) = self.observed.get_context(&raft_node.catalog) {
+            self.probations.measure_lateness(now, self.observed.config.id, context, effects);
         }
         let mut deadline = Time::MAX;
-        if replica.can_propose() && has_quorum_contact {
+        if raft_node.can_propose() && has_quorum_contact {
             self.is_placement_pending = false;
-            self.propose_next_entry(now, replica, effects);
+            self.propose_next_entry(now, raft_node, effects);
             let Observations { config, health, .. } = &self.observed;
             self.recovery.send_probes(config.id, health, effects);
             deadline = self.next_review_time.max(now + Duration::from_millis(1));
         }
         let node_count = self.observed.get_topology().nodes.len();
         if let Some((key, request)) = self.queries.pop_query(now, node_count) {
-            self.serve_admin_request(now, key, request, replica, effects);
+            self.serve_admin_request(now, key, request, raft_node, effects);
         }
         deadline = deadline.min(self.queries.get_deadline());
-        let is_authoritative = self.observed.is_authoritative(&replica.catalog);
+        let is_authoritative = self.observed.is_authoritative(&raft_node.catalog);
         if is_authoritative && !self.is_placement_pending {
             deadline = deadline.min(self.cut_if_due(now));
         }
         let rounds = self.observed.rounds.as_ref().filter(|_| is_authoritative);
         self.tickets.serve_requests(
-            self.observed.author,
+            self.observed.leader_id,
             rounds,
             &self.observed.health,
-            replica,
+            raft_node,
             effects,
         );
-        let directive = build_directive(now, self.term, rounds, &replica.catalog);
+        let directive = build_directive(now, self.term, rounds, &raft_node.catalog);
         let placement = rounds.map(|rounds| &rounds.placement);
         if let Some(placement) = placement {
             let health = &self.observed.health;
             let is_silent = |node: NodeId| match node.role {
-                Role::Manager => !replica.is_in_contact(now, node),
+                Role::Manager => !raft_node.is_in_contact(now, node),
                 _ => health.get_silence(node) > health.timeout,
             };
             self.broadcaster.send_to_silent_node(now, placement, is_silent, effects);
@@ -530,65 +472,65 @@ impl Leader {
     fn propose_next_entry(
         &mut self,
         now: Time,
-        replica: &mut Replica,
+        raft_node: &mut RaftNode,
         effects: &mut Effects<Event>,
     ) {
         let is_review_due = now >= self.next_review_time;
         if is_review_due {
             self.next_review_time = now + REVIEW_PERIOD;
-            self.admin.has_news = true;
+            self.admin.needs_evaluation = true;
             self.observed.health.adapt_timeout();
-            self.review_managers(now, replica);
-            if let Some(view) = self.observed.get_view(&replica.catalog) {
-                self.recovery.preloads.review(view, effects);
+            self.review_managers(now, raft_node);
+            if let Some(context) = self.observed.get_context(&raft_node.catalog) {
+                self.recovery.preloads.review(context, effects);
             }
-            if !replica.can_propose() {
+            if !raft_node.can_propose() {
                 return;
             }
         }
-        let changes = (is_review_due.then(|| self.plan_recovery(now, &replica.catalog)).flatten())
-            .or_else(|| {
-                let (observed, catalog) = (&self.observed, &replica.catalog);
-                self.admin.serve_requests(
-                    observed,
-                    catalog,
-                    &self.recovery,
-                    &mut self.retention,
-                    effects,
-                )
-            })
-            .or_else(|| {
-                is_review_due.then(|| self.plan_maintenance(now, replica, effects)).flatten()
-            })
-            .or_else(|| self.plan_completion(&replica.catalog));
+        let changes = (is_review_due
+            .then(|| self.plan_recovery(now, &raft_node.catalog))
+            .flatten())
+        .or_else(|| {
+            let (observed, catalog) = (&self.observed, &raft_node.catalog);
+            self.admin.serve_requests(
+                observed,
+                catalog,
+                &self.recovery,
+                &mut self.retention,
+                effects,
+            )
+        })
+        .or_else(|| is_review_due.then(|| self.plan_maintenance(now, raft_node, effects)).flatten())
+        .or_else(|| self.plan_completion(&raft_node.catalog));
         if let Some(mut changes) = changes {
             self.identity.assign_world(self.observed.config.incarnation, &mut changes);
             let is_placement = |change: &Change| matches!(change, Change::SetPlacement(_));
             self.is_placement_pending = changes.iter().any(is_placement);
-            replica.propose_changes(&changes);
+            raft_node.propose_changes(&changes);
         }
     }
 
-    fn review_managers(&mut self, now: Time, replica: &mut Replica) {
+    fn review_managers(&mut self, now: Time, raft_node: &mut RaftNode) {
         let health = &self.observed.health;
         if !self.has_resigned && health.is_isolated() {
-            tracing::warn!("most nodes are silent, so another manager should judge them");
+            tracing::warn!("most nodes are silent, so another manager should take over");
             self.has_resigned = true;
-            return replica.resign(now);
+            return raft_node.resign(now);
         }
-        let is_slow = |manager| is_on_slow_machine(&replica.catalog, manager);
-        let is_better = |voter| !is_slow(voter) && replica.is_in_contact(now, voter);
+        let is_slow = |manager| is_on_slow_machine(&raft_node.catalog, manager);
+        let is_better = |voter| !is_slow(voter) && raft_node.is_in_contact(now, voter);
         if now >= self.next_resignation_time
             && is_slow(self.observed.config.id)
-            && replica.list_voters().into_iter().any(is_better)
+            && raft_node.list_voters().into_iter().any(is_better)
         {
             self.next_resignation_time = now + RESIGNATION_RETRY_DELAY;
-            return replica.resign(now);
+            return raft_node.resign(now);
         }
         let managers = self.observed.get_topology().list_nodes(Role::Manager);
         let managers: BTreeSet<_> =
-            managers.filter(|manager| !replica.catalog.is_departing(*manager)).collect();
-        replica.update_membership(now, health, &managers, self.observed.get_voter_count());
+            managers.filter(|manager| !raft_node.catalog.is_departing(*manager)).collect();
+        raft_node.update_membership(now, health, &managers, self.observed.get_voter_count());
     }
 
     fn plan_recovery(&mut self, now: Time, catalog: &Catalog) -> Option<Vec<Change>> {
@@ -608,30 +550,31 @@ impl Leader {
     fn plan_maintenance(
         &mut self,
         now: Time,
-        replica: &Replica,
+        raft_node: &RaftNode,
         effects: &mut Effects<Event>,
     ) -> Option<Vec<Change>> {
-        let view = self.observed.get_view(&replica.catalog)?;
-        if !self.observed.is_authoritative(view.catalog) || view.health.stores.is_empty() {
+        let context = self.observed.get_context(&raft_node.catalog)?;
+        if !self.observed.is_authoritative(context.catalog) || context.health.stores.is_empty() {
             return None;
         }
-        let is_steady = view.rounds.is_fenced() && !self.recovery.is_pending();
+        let is_steady = context.rounds.is_fenced() && !self.recovery.is_pending();
         if is_steady {
-            let orders = self.splitter.plan_orders(view).into_iter();
-            effects.sends.extend(orders.map(|order| splitter::address_order(view, order)));
+            let orders = self.splitter.plan_orders(context).into_iter();
+            effects.sends.extend(orders.map(|order| splitter::address_order(context, order)));
         }
         let splitting = &self.splitter.affected_servers;
         self.groups
-            .plan_changes(view)
-            .or_else(|| is_steady.then(|| self.probations.plan_changes(view)).flatten())
-            .or_else(|| is_steady.then(|| self.handoffs.plan_changes(view, splitting)).flatten())
-            .or_else(|| is_steady.then(|| admin::finish_rewrite(view)).flatten())
-            .or_else(|| admin::finish_topology_change(view, &replica.list_members()))
+            .plan_changes(context)
+            .or_else(|| is_steady.then(|| self.probations.plan_changes(context)).flatten())
+            .or_else(|| is_steady.then(|| self.handoffs.plan_changes(context, splitting)).flatten())
+            .or_else(|| is_steady.then(|| admin::finish_rewrite(context)).flatten())
+            .or_else(|| admin::finish_topology_change(context, &raft_node.list_members()))
             .or_else(|| {
                 let allocator = self.options.node_allocator.as_deref().filter(|_| is_steady)?;
-                self.standbys.plan_changes(view, allocator, |peer| replica.is_in_contact(now, peer))
+                self.standbys
+                    .plan_changes(context, allocator, |peer| raft_node.is_in_contact(now, peer))
             })
-            .or_else(|| self.retention.plan_changes(view))
+            .or_else(|| self.retention.plan_changes(context))
     }
 
     fn plan_completion(&mut self, catalog: &Catalog) -> Option<Vec<Change>> {
@@ -639,10 +582,10 @@ impl Leader {
         let mut info =
             self.observed.rounds.as_mut().filter(|_| is_authoritative)?.take_audited()?;
         info.unix_time_ms = self.observed.unix_time_ms;
-        let view = self.observed.get_view(catalog)?;
+        let context = self.observed.get_context(catalog)?;
         let mut changes = vec![Change::Complete(info.clone())];
-        changes.extend(view.rounds.plan_id_count(catalog));
-        changes.extend(retention::retain_if_due(view, &info));
+        changes.extend(context.rounds.plan_id_count(catalog));
+        changes.extend(retention::retain_if_due(context, &info));
         changes.extend(admin::fulfill_orders(catalog, &info));
         Some(changes)
     }

@@ -43,6 +43,7 @@ mod identity;
 mod lateness;
 mod leader;
 mod links;
+mod observations;
 mod open_snapshot;
 mod pacing;
 mod probation;
@@ -104,7 +105,7 @@ pub struct ManagerOptions {
 /// The result of a write to a manager's log.
 pub struct Event(io::Result<()>);
 
-/// One replica of the archive manager.
+/// One of the archive managers.
 pub struct Manager {
     config: NodeConfig,
     options: ManagerOptions,
@@ -134,18 +135,18 @@ impl Manager {
         })
     }
 
-    /// Returns whether this manager acts as the leader. A deposed one may still believe so.
+    /// Returns whether this manager acts as the leader. A replaced leader may not know yet.
     pub fn is_leader(&self) -> bool {
         self.leader.is_some()
     }
 
     /// Creates or drops the leader's state to match Raft's.
     fn update_leadership(&mut self, now: Time) {
-        let replica = self.consensus.get_replica().filter(|replica| {
-            replica.is_established_leader()
-                && self.addresses.plan_change(&replica.catalog).is_none()
+        let raft_node = self.consensus.get_raft_node().filter(|raft_node| {
+            raft_node.is_established_leader()
+                && self.addresses.plan_change(&raft_node.catalog).is_none()
         });
-        let term = replica.as_ref().map(|replica| replica.get_term());
+        let term = raft_node.as_ref().map(|raft_node| raft_node.get_term());
         if term == self.leader.as_ref().map(|leader| leader.term) {
             return;
         }
@@ -153,7 +154,7 @@ impl Manager {
         let unix_time_ms = self.options.unix_time_ms + uptime.as_millis() as u64;
         let options = ManagerOptions { unix_time_ms, ..self.options.clone() };
         self.leader =
-            replica.map(|replica| Leader::new(now, replica, self.config.clone(), options));
+            raft_node.map(|raft_node| Leader::new(now, raft_node, self.config.clone(), options));
         match term {
             Some(term) => tracing::info!("{} leads term {term}", self.config.id),
             None => tracing::info!("{} no longer leads", self.config.id),
@@ -161,14 +162,14 @@ impl Manager {
     }
 
     fn update_topology(&mut self, effects: &mut Effects<Event>) {
-        let mut replica = self.consensus.get_replica();
-        if let Some(replica) = replica.as_mut().filter(|replica| replica.can_propose())
-            && let Some(change) = self.addresses.plan_change(&replica.catalog)
+        let mut raft_node = self.consensus.get_raft_node();
+        if let Some(raft_node) = raft_node.as_mut().filter(|raft_node| raft_node.can_propose())
+            && let Some(change) = self.addresses.plan_change(&raft_node.catalog)
         {
-            replica.propose_changes(&[change]);
-            replica.advance(effects);
+            raft_node.propose_changes(&[change]);
+            raft_node.advance(effects);
         }
-        let catalog = replica.map(|replica| &replica.catalog);
+        let catalog = raft_node.map(|raft_node| &raft_node.catalog);
         if let Some(topology) = self.addresses.update_topology(catalog) {
             effects.topology = Some(topology);
         }
@@ -186,7 +187,7 @@ impl Node for Manager {
         effects: &mut Effects<Event>,
     ) {
         self.update_leadership(now);
-        match (message, &mut self.leader, self.consensus.get_replica()) {
+        match (message, &mut self.leader, self.consensus.get_raft_node()) {
             (Message::Consensus(bytes), ..) if from.role == Role::Manager => {
                 self.consensus.handle_message(now, from, &bytes, effects);
             }
@@ -195,8 +196,8 @@ impl Node for Manager {
                 let reply = AdminReply::Topology(self.addresses.topology.clone());
                 effects.send(from, Message::AdminReply { request_id, reply });
             }
-            (message, Some(leader), Some(replica)) => {
-                leader.handle_message(now, from, message, replica, effects);
+            (message, Some(leader), Some(raft_node)) => {
+                leader.handle_message(now, from, message, raft_node, effects);
             }
             (Message::AdminRequest { request_id, .. }, ..) => {
                 let (leader, reason) = self.consensus.describe_state();
@@ -212,8 +213,8 @@ impl Node for Manager {
     }
 
     fn handle_refusal(&mut self, _now: Time, peer: NodeId) {
-        match (peer.role, &mut self.leader, self.consensus.get_replica()) {
-            (Role::Manager, _, Some(replica)) => replica.handle_refusal(peer),
+        match (peer.role, &mut self.leader, self.consensus.get_raft_node()) {
+            (Role::Manager, _, Some(raft_node)) => raft_node.handle_refusal(peer),
             (_, Some(leader), _) => leader.handle_refusal(peer),
             _ => {}
         }
@@ -237,12 +238,13 @@ impl Node for Manager {
         let mut deadline = self.consensus.poll(now, effects);
         self.update_leadership(now);
         self.update_topology(effects);
-        let replica = self.consensus.get_replica();
-        effects.world = replica.and_then(|replica| replica.catalog.placement.as_ref()?.world);
-        if let (Some(leader), Some(replica)) = (&mut self.leader, self.consensus.get_replica()) {
+        let raft_node = self.consensus.get_raft_node();
+        effects.world = raft_node.and_then(|raft_node| raft_node.catalog.placement.as_ref()?.world);
+        if let (Some(leader), Some(raft_node)) = (&mut self.leader, self.consensus.get_raft_node())
+        {
             leader.identity.known_world = self.known_world;
-            deadline = deadline.min(leader.poll(now, replica, effects));
-            replica.advance(effects);
+            deadline = deadline.min(leader.poll(now, raft_node, effects));
+            raft_node.advance(effects);
         }
         deadline
     }

@@ -2,7 +2,7 @@
 //!
 //! The measure of saturation is the queue delay on the way to the median server and back. Unlike the
 //! duration of a whole round, it does not grow with distance, a slow disk, a lost message or a
-//! straggler, for which fewer snapshots would be no remedy.
+//! straggler, which fewer snapshots would not help.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

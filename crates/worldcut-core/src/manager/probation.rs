@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::catalog::{Catalog, Change};
 use super::join_names;
 use super::lateness::Lateness;
-use super::leader::View;
+use super::observations::LeaderContext;
 use super::self_test::SelfTest;
 use crate::ids::{Generation, NodeId, Role, ShardId};
 use crate::node::{Effects, Time};
@@ -32,10 +32,10 @@ const MACHINES_PER_SLOW_MACHINE: usize = 8;
 const MAX_BUSY_FRACTION: f32 = 0.8;
 const SATURATED_BUSY_FRACTION: f32 = 0.95;
 
-/// After this long on a punctual server, a shard was not the cause of its last server's lateness.
+/// After this long on a server that is on time, a shard was not the cause of its last server's lateness.
 const SETTLING_TIME: Duration = Duration::from_secs(15);
 /// A server's lateness outlasts its cause by this long at most.
-const RELIEF_TIME: Duration = Duration::from_secs(1);
+const LATENESS_DECAY_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Cause {
@@ -64,7 +64,7 @@ impl Probation {
         self.end_unix_time_ms = Some(0);
     }
 
-    /// Returns for how long the server must be up and punctual.
+    /// Returns for how long the server must be up and on time.
     fn get_duration(&self) -> Duration {
         let first = match self.cause {
             Cause::Slowness => Duration::from_secs(20),
@@ -86,7 +86,7 @@ struct Suspect {
 pub struct Probations {
     pub lateness: Lateness,
     pub self_test: SelfTest,
-    /// Since when each server on probation has been up and punctual. A new leader starts again.
+    /// Since when each server on probation has been up and on time. A new leader starts again.
     recovery_times: BTreeMap<NodeId, Duration>,
     suspects: BTreeMap<ShardId, Suspect>,
 }
@@ -96,52 +96,52 @@ impl Probations {
         &mut self,
         now: Time,
         leader: NodeId,
-        view: View,
+        context: LeaderContext,
         effects: &mut Effects<E>,
     ) {
         // Servers that create or load shards may be late, and the world waits for them in any case.
-        if !view.rounds.is_running {
+        if !context.rounds.is_running {
             return;
         }
-        let machine = view.placement.topology.get_machine(leader);
+        let machine = context.placement.topology.get_machine(leader);
         let late_machine = machine.filter(|_| self.self_test.is_leader_late());
-        self.lateness.take_sample(now, view.placement, view.health, late_machine);
-        self.self_test.send_probes(now, (leader, view), self.lateness.median_lag, effects);
+        self.lateness.take_sample(now, context.placement, context.health, late_machine);
+        self.self_test.send_probes(now, (leader, context), self.lateness.median_lag, effects);
     }
 
-    pub fn plan_changes(&mut self, view: View) -> Option<Vec<Change>> {
-        self.review_suspects(view);
-        let mut changes = self.end_probations(view);
+    pub fn plan_changes(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
+        self.review_suspects(context);
+        let mut changes = self.end_probations(context);
         if changes.is_empty() {
-            changes = start_probations(view, &list_failing_servers(view), Cause::Failures);
+            changes = start_probations(context, &list_failing_servers(context), Cause::Failures);
         }
         if changes.is_empty() {
-            changes = self.evacuate_slow_machine(view);
+            changes = self.evacuate_slow_machine(context);
         }
         (!changes.is_empty()).then_some(changes)
     }
 
-    fn end_probations(&mut self, view: View) -> Vec<Change> {
-        let View { catalog, health, .. } = view;
+    fn end_probations(&mut self, context: LeaderContext) -> Vec<Change> {
+        let LeaderContext { catalog, health, .. } = context;
         let previous_times = std::mem::take(&mut self.recovery_times);
         let mut changes = Vec::new();
         let active = catalog.probations.iter().filter(|(_, it)| it.is_active());
         // The servers of a machine return together, so that one handoff refills them all.
-        let get_machine = |server: &NodeId| view.placement.topology.get_machine(*server);
-        let late = active.clone().filter(|(server, _)| !self.lateness.is_punctual(**server));
+        let get_machine = |server: &NodeId| context.placement.topology.get_machine(*server);
+        let late = active.clone().filter(|(server, _)| !self.lateness.is_on_time(**server));
         let late_machines = BTreeSet::from_iter(late.map(|(server, _)| get_machine(server)));
         let has_capacity = active.clone().next().is_none()
-            || has_capacity_without(view, &[], SATURATED_BUSY_FRACTION);
+            || has_capacity_without(context, &[], SATURATED_BUSY_FRACTION);
         for (&server, probation) in active {
             let is_healthy = health.is_up(server) && !late_machines.contains(&get_machine(&server));
             let recovery_time = previous_times.get(&server).filter(|_| is_healthy);
             let recovery_time = recovery_time.copied().unwrap_or(health.clock);
             self.recovery_times.insert(server, recovery_time);
-            let is_removed = !view.placement.topology.nodes.contains_key(&server);
+            let is_removed = !context.placement.topology.nodes.contains_key(&server);
             let is_needed = probation.cause == Cause::Slowness && !has_capacity;
             if is_removed || is_needed || health.clock >= recovery_time + probation.get_duration() {
                 tracing::info!("the probation of {server} has ended");
-                let end_unix_time_ms = Some(view.unix_time_ms);
+                let end_unix_time_ms = Some(context.unix_time_ms);
                 let probation = Probation { end_unix_time_ms, ..*probation };
                 changes.push(Change::SetProbation(server, probation));
             }
@@ -149,41 +149,46 @@ impl Probations {
         changes
     }
 
-    fn evacuate_slow_machine(&mut self, view: View) -> Vec<Change> {
-        let is_allowed = |servers: &Vec<NodeId>| self.find_obstacle(view, servers).is_none();
-        let servers = self.list_candidates(view).find(is_allowed).unwrap_or_default();
-        let owners = view.placement.shards.iter().map(|shard| shard.server);
-        let shards = view.placement.topology.map.list_shards().zip(owners);
+    fn evacuate_slow_machine(&mut self, context: LeaderContext) -> Vec<Change> {
+        let is_allowed =
+            |servers: &Vec<NodeId>| self.find_evacuation_blocker(context, servers).is_none();
+        let servers = self.list_candidates(context).find(is_allowed).unwrap_or_default();
+        let owners = context.placement.shards.iter().map(|shard| shard.server);
+        let shards = context.placement.topology.map.list_shards().zip(owners);
         for (shard, source) in shards.filter(|(_, owner)| servers.contains(owner)) {
             self.suspects
-                .insert(shard, Suspect { source, owner: source, move_time: view.health.clock });
+                .insert(shard, Suspect { source, owner: source, move_time: context.health.clock });
         }
-        start_probations(view, &servers, Cause::Slowness)
+        start_probations(context, &servers, Cause::Slowness)
     }
 
     /// Lists, for each slow machine that has not just recovered, its slow assignable servers.
-    fn list_candidates(&self, view: View) -> impl Iterator<Item = Vec<NodeId>> {
+    fn list_candidates(&self, context: LeaderContext) -> impl Iterator<Item = Vec<NodeId>> {
         self.lateness.list_slow_machines().into_iter().filter_map(move |machine| {
-            let mut servers = self.lateness.list_slow_servers(machine, view.placement);
-            servers.retain(|it| view.catalog.is_assignable(*it) && view.health.is_up(*it));
-            let time = view.health.clock.saturating_sub(RELIEF_TIME);
+            let mut servers = self.lateness.list_slow_servers(machine, context.placement);
+            servers.retain(|it| context.catalog.is_assignable(*it) && context.health.is_up(*it));
+            let time = context.health.clock.saturating_sub(LATENESS_DECAY_TIME);
             servers.iter().any(|it| self.lateness.was_late_after(*it, time)).then_some(servers)
         })
     }
 
     /// Returns why the slow `servers` of one machine must keep their shards, if they must.
-    fn find_obstacle(&self, view: View, servers: &[NodeId]) -> Option<&'static str> {
-        let topology = &view.placement.topology;
-        let mut machines = list_slow_machines(view.catalog);
+    fn find_evacuation_blocker(
+        &self,
+        context: LeaderContext,
+        servers: &[NodeId],
+    ) -> Option<&'static str> {
+        let topology = &context.placement.topology;
+        let mut machines = list_slow_machines(context.catalog);
         machines.extend(topology.get_machine(servers[0]));
         let is_involved =
             |it: &Suspect| servers.contains(&it.source) || servers.contains(&it.owner);
-        if !view.settings.manager.balance {
+        if !context.settings.manager.balance {
             Some("manager.balance is off")
         } else if machines.len() > topology.machines.len().div_ceil(MACHINES_PER_SLOW_MACHINE) {
             Some("the limit of machines on probation is reached")
-        } else if view.health.is_timeout_extended()
-            || !has_capacity_without(view, servers, MAX_BUSY_FRACTION)
+        } else if context.health.is_timeout_extended()
+            || !has_capacity_without(context, servers, MAX_BUSY_FRACTION)
         {
             Some("the other servers lack capacity")
         } else if self.suspects.values().any(is_involved) {
@@ -193,8 +198,8 @@ impl Probations {
         }
     }
 
-    /// Clears a shard once its new server is punctual with it, or its source is late without it.
-    fn review_suspects(&mut self, View { placement, health, catalog, .. }: View) {
+    /// Clears a shard once its new server is on time with it, or its source is late without it.
+    fn review_suspects(&mut self, LeaderContext { placement, health, catalog, .. }: LeaderContext) {
         self.suspects.retain(|shard, suspect| {
             let owner = placement.shards[shard.to_index()].server;
             if owner != suspect.owner {
@@ -203,15 +208,19 @@ impl Probations {
                 return catalog.is_on_probation(owner);
             }
             let has_settled = health.clock > suspect.move_time + SETTLING_TIME;
-            !(has_settled && self.lateness.is_punctual(owner)
-                || self.lateness.was_late_after(suspect.source, suspect.move_time + RELIEF_TIME))
+            !(has_settled && self.lateness.is_on_time(owner)
+                || self
+                    .lateness
+                    .was_late_after(suspect.source, suspect.move_time + LATENESS_DECAY_TIME))
         });
     }
 
-    pub fn list_warnings(&self, view: View) -> Vec<String> {
+    pub fn list_warnings(&self, context: LeaderContext) -> Vec<String> {
         let mut groups = BTreeMap::<_, Vec<NodeId>>::new();
-        for (server, probation) in view.catalog.probations.iter().filter(|(_, it)| it.is_active()) {
-            let machine = view.placement.topology.get_machine(*server).unwrap_or_default();
+        for (server, probation) in
+            context.catalog.probations.iter().filter(|(_, it)| it.is_active())
+        {
+            let machine = context.placement.topology.get_machine(*server).unwrap_or_default();
             let key = (machine, probation.cause, probation.get_duration().as_secs());
             groups.entry(key).or_default().push(*server);
         }
@@ -222,9 +231,9 @@ impl Probations {
                  machine-{machine}"
             )
         });
-        let kept = self.list_candidates(view).filter_map(|servers| {
-            let obstacle = self.find_obstacle(view, &servers)?;
-            Some(format!("slow, but not emptied because {obstacle}: {}", join_names(servers)))
+        let kept = self.list_candidates(context).filter_map(|servers| {
+            let reason = self.find_evacuation_blocker(context, &servers)?;
+            Some(format!("slow, but not emptied because {reason}: {}", join_names(servers)))
         });
         active.chain(kept).collect()
     }
@@ -251,26 +260,30 @@ fn describe_cause(cause: Cause) -> &'static str {
 }
 
 /// Lists the servers whose loss caused the last rollback, and another one shortly before.
-fn list_failing_servers(view: View) -> Vec<NodeId> {
-    let View { catalog, placement, .. } = view;
+fn list_failing_servers(context: LeaderContext) -> Vec<NodeId> {
+    let LeaderContext { catalog, placement, .. } = context;
     let server_count = placement.topology.list_nodes(Role::Server).count();
     // The loss of most servers at once, as in a restart of the cluster, is not their fault.
     let mut rollbacks = catalog.rollbacks.iter().rev().filter(|rollback| {
-        view.unix_time_ms.abs_diff(rollback.unix_time_ms) < REPEAT_WINDOW_MS
+        context.unix_time_ms.abs_diff(rollback.unix_time_ms) < REPEAT_WINDOW_MS
             && 2 * rollback.lost_servers.len() <= server_count
     });
     let Some(last) = rollbacks.next() else { return Vec::new() };
     let is_failing = |server: &NodeId| match catalog.probations.get(server) {
         Some(probation) if probation.generation >= last.generation => false,
-        _ if count_repeats(view, *server, Cause::Failures) > 0 => true,
+        _ if count_repeats(context, *server, Cause::Failures) > 0 => true,
         _ => rollbacks.clone().any(|earlier| earlier.lost_servers.contains(server)),
     };
     last.lost_servers.iter().copied().filter(is_failing).collect()
 }
 
 /// Returns whether most servers would remain in use, with time to spare.
-fn has_capacity_without(view: View, servers: &[NodeId], max_busy_fraction: f32) -> bool {
-    let View { placement, catalog, health, .. } = view;
+fn has_capacity_without(
+    context: LeaderContext,
+    servers: &[NodeId],
+    max_busy_fraction: f32,
+) -> bool {
+    let LeaderContext { placement, catalog, health, .. } = context;
     let members = placement.members.keys();
     let remaining = members.filter(|it| catalog.is_assignable(**it) && !servers.contains(it));
     let loads = remaining.clone().filter_map(|server| health.servers.get(server)?.load.as_ref());
@@ -282,17 +295,17 @@ fn has_capacity_without(view: View, servers: &[NodeId], max_busy_fraction: f32) 
 }
 
 /// Returns the `repeat_count` of a probation of `server` that would start now.
-fn count_repeats(view: View, server: NodeId, cause: Cause) -> u32 {
-    let is_recent = |time_ms| view.unix_time_ms.abs_diff(time_ms) < REPEAT_WINDOW_MS;
-    let last = view.catalog.probations.get(&server);
+fn count_repeats(context: LeaderContext, server: NodeId, cause: Cause) -> u32 {
+    let is_recent = |time_ms| context.unix_time_ms.abs_diff(time_ms) < REPEAT_WINDOW_MS;
+    let last = context.catalog.probations.get(&server);
     let last = last.filter(|it| it.cause == cause && it.end_unix_time_ms.is_none_or(is_recent));
     last.map_or(0, |last| last.repeat_count + 1)
 }
 
-fn start_probations(view: View, servers: &[NodeId], cause: Cause) -> Vec<Change> {
+fn start_probations(context: LeaderContext, servers: &[NodeId], cause: Cause) -> Vec<Change> {
     let start_probation = |&server: &NodeId| {
         let (repeat_count, generation) =
-            (count_repeats(view, server, cause), view.placement.generation);
+            (count_repeats(context, server, cause), context.placement.generation);
         let probation = Probation { cause, repeat_count, generation, end_unix_time_ms: None };
         let (cause, duration) = (describe_cause(cause), probation.get_duration());
         tracing::warn!("{server} is on probation for {cause}, until healthy for {duration:.0?}");

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use super::catalog::{Change, edit_placement};
 use super::health::Health;
-use super::leader::View;
+use super::observations::LeaderContext;
 use crate::ids::{Incarnation, Tick};
-use crate::quarantine::{HandlerId, HandlerReport, Verdict};
+use crate::quarantine::{HandlerFault, HandlerId, HandlerReport};
 
 /// A server repeats its report of a stall well within this many failure timeouts.
 const STALL_EXPIRY_FACTOR: u32 = 2;
@@ -44,9 +44,9 @@ impl Quarantine {
     pub fn record_report(&mut self, report: HandlerReport, health: &Health) -> bool {
         let HandlerReport { handler, incarnation, .. } = report;
         self.stalls.retain(|_, stall| health.clock < stall.expiry);
-        let is_fatal = match report.verdict {
-            Verdict::Fatal => true,
-            Verdict::Interrupted { tick } => {
+        let is_fatal = match report.fault {
+            HandlerFault::Fatal => true,
+            HandlerFault::Interrupted { tick } => {
                 if !self.interruptions.contains(&(handler, tick, incarnation)) {
                     self.interruptions.push_front((handler, tick, incarnation));
                     self.interruptions.truncate(MAX_REMEMBERED_INTERRUPTIONS);
@@ -56,9 +56,9 @@ impl Quarantine {
                 });
                 replays.count() >= FATAL_INTERRUPTION_COUNT
             }
-            Verdict::Stalled { .. } if health.is_timeout_extended() => false,
-            // When a handler blocks a shard's heir, the last owner has reported a second timeout.
-            Verdict::Stalled { timeout_count } => {
+            HandlerFault::Stalled { .. } if health.is_timeout_extended() => false,
+            // When a handler blocks a shard's new owner, the previous owner has reported a second timeout.
+            HandlerFault::Stalled { timeout_count } => {
                 let expiry = health.clock + health.timeout * STALL_EXPIRY_FACTOR;
                 let last =
                     self.stalls.insert(handler, Stall { incarnation, timeout_count, expiry });
@@ -73,8 +73,8 @@ impl Quarantine {
 
     /// Adds the handlers that are known to be fatal, or releases all but an operator's once every
     /// owner has a new build. The same build would only run a fatal timer again.
-    pub fn plan_change(&mut self, view: View) -> Option<Change> {
-        let View { placement, health, .. } = view;
+    pub fn plan_change(&mut self, context: LeaderContext) -> Option<Change> {
+        let LeaderContext { placement, health, .. } = context;
         for released in self.last_quarantined.difference(&placement.quarantined) {
             self.fatal_handlers.remove(released);
         }

@@ -7,8 +7,8 @@ use super::branches::{Branch, Branches};
 use super::catalog::{Catalog, Change, Hold, KeptSnapshot};
 use super::failover::{Targets, assign_lost_shards};
 use super::join_names;
-use super::leader::Observations;
-use super::recovery::{Obstacle, build_initial_placement, list_live_servers, start_generation};
+use super::observations::Observations;
+use super::recovery::{StartError, build_initial_placement, list_live_servers, start_generation};
 use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::lineage::Cause;
@@ -79,7 +79,7 @@ pub fn plan_generation(
     observed: &Observations,
     catalog: &Catalog,
     choice: Option<RecoveryChoice>,
-) -> Result<Vec<Change>, Obstacle> {
+) -> Result<Vec<Change>, StartError> {
     let (health, topology) = (&observed.health, observed.get_topology());
     let has_reported = |node: NodeId| match node.role {
         Role::Server | Role::Gateway => health.is_up(node),
@@ -87,8 +87,8 @@ pub fn plan_generation(
         _ => true,
     };
     let missing = Vec::from_iter(topology.nodes.keys().filter(|node| !has_reported(**node)));
-    let waiting = Obstacle::Waiting(format!("waiting for {}", join_names(&missing)));
-    if !missing.is_empty() && health.clock < observed.survey_start + 2 * health.timeout {
+    let waiting = StartError::Waiting(format!("waiting for {}", join_names(&missing)));
+    if !missing.is_empty() && health.clock < observed.inventory_request_time + 2 * health.timeout {
         return Err(waiting);
     }
     let branches = collect_branches(observed, catalog);
@@ -96,10 +96,10 @@ pub fn plan_generation(
         return Ok(vec![change]);
     }
     let (branch, cause) =
-        select_branch(&branches, choice, catalog.is_forked).map_err(Obstacle::Blocked)?;
+        select_branch(&branches, choice, catalog.is_forked).map_err(StartError::Blocked)?;
     let mut next = build_placement(observed, catalog, &branches, branch, cause);
-    let roster = list_live_servers(&next.topology, health);
-    next.members = roster.list_members(health, next.version);
+    let member_plan = list_live_servers(&next.topology, health);
+    next.members = member_plan.list_members(health, next.version);
     if next.members.is_empty() {
         return Err(waiting);
     }
@@ -108,7 +108,8 @@ pub fn plan_generation(
         Cause::Fork => format!("an operator chose history {}", branch.get_id()),
         _ => "an operator ran `manager recover`".into(),
     };
-    let mut changes = start_generation(catalog, observed.unix_time_ms, next, &roster, description);
+    let mut changes =
+        start_generation(catalog, observed.unix_time_ms, next, &member_plan, description);
     let (id, generation) = (branch.snapshot, branch.generation);
     let base = catalog.find_snapshot(id).cloned();
     changes.push(Change::SetBase(base.unwrap_or(SnapshotInfo {
@@ -120,7 +121,7 @@ pub fn plan_generation(
     Ok(changes)
 }
 
-/// An old catalog lacks the nodes that were added since, and so cannot hear them.
+/// An old catalog lacks the nodes that were added since, and so cannot query them.
 fn plan_topology_extension(catalog: &Catalog, branches: &Branches) -> Option<Change> {
     let known = &catalog.placement.as_ref()?.topology;
     let [branch] = &branches.branches[..] else { return None };
@@ -167,7 +168,7 @@ fn build_placement(
     if cause == Cause::Recovery {
         next.lineage.set_end(branch.get_id(), Some((branch.generation, branch.snapshot)));
     }
-    observed.author.begin_history(&mut next, catalog, cause);
+    observed.leader_id.begin_history(&mut next, catalog, cause);
     next
 }
 

@@ -12,8 +12,8 @@ use super::eviction::Evictions;
 use super::exits::ExitCheck;
 use super::failover::{Preloads, Targets, assign_lost_shards};
 use super::health::Health;
-use super::leader::{Observations, View};
 use super::links::Link;
+use super::observations::{LeaderContext, Observations};
 use super::quarantine::Quarantine;
 use super::{ManagerOptions, groups, join_names, reconstruction};
 use crate::defect::Defect;
@@ -28,7 +28,7 @@ use crate::protocol::probe::{Probe, ProbePath};
 use crate::settings::Settings;
 use crate::topology::Topology;
 
-/// How long a rollback waits for news of the other servers of a failed machine.
+/// How long a rollback waits for the failure of the other servers of a failed machine.
 pub const GATHER_DELAY: Duration = Duration::from_millis(15);
 /// The same, while one of them does not answer. The world could not resume without it either.
 const MAX_GATHER_DELAY: Duration = Duration::from_millis(500);
@@ -38,7 +38,7 @@ const FAULT_RECURRENCE_MS: u64 = 10 * 60 * 1000;
 
 /// Why a generation that is due cannot start.
 #[derive(Clone, Debug)]
-pub enum Obstacle {
+pub enum StartError {
     /// Nodes that are expected to report soon.
     Waiting(String),
     /// Something that may need an operator.
@@ -50,44 +50,44 @@ pub struct Recovery {
     pub evictions: Evictions,
     pub preloads: Preloads,
     pub quarantine: Quarantine,
-    /// Present while a new generation is due, whatever the cause and the obstacle.
+    /// Present while a new generation is due, whatever the cause and the error.
     exit_check: Option<ExitCheck>,
     /// The probes that the last review has asked for.
     due_probes: Vec<(Link, ProbePath)>,
     /// The last review put off a rollback, because more losses may be about to show.
     pub is_gathering: bool,
-    pub obstacle: Option<Obstacle>,
+    pub start_error: Option<StartError>,
     /// What an operator has chosen for the pending recovery.
     pub choice: Option<RecoveryChoice>,
 }
 
 /// The servers of the next generation.
-pub struct Roster {
+pub struct MemberPlan {
     /// The members that keep their state.
     survivors: BTreeMap<NodeId, Member>,
     /// The live servers that would join empty.
-    newcomers: BTreeSet<NodeId>,
+    joining: BTreeSet<NodeId>,
     /// The other members, with the cause of each loss.
     lost: BTreeMap<NodeId, String>,
 }
 
-impl Roster {
+impl MemberPlan {
     fn contains(&self, server: NodeId) -> bool {
-        self.survivors.contains_key(&server) || self.newcomers.contains(&server)
+        self.survivors.contains_key(&server) || self.joining.contains(&server)
     }
 
     /// Returns whether a survivor shows that the catalog is the newest. One without shards does not:
     /// a leader with an old catalog may have admitted it.
-    fn has_surviving_owner(&self, view: View) -> bool {
-        self.survivors.keys().any(|server| view.rounds.is_essential(*server))
+    fn has_surviving_owner(&self, context: LeaderContext) -> bool {
+        self.survivors.keys().any(|server| context.rounds.is_essential(*server))
     }
 
     pub fn list_members(&self, health: &Health, joined_version: u64) -> BTreeMap<NodeId, Member> {
-        let newcomers = self.newcomers.iter().map(|server| {
+        let joining = self.joining.iter().map(|server| {
             let incarnation = health.servers[server].status.incarnation;
             (*server, Member { incarnation, joined_version })
         });
-        self.survivors.clone().into_iter().chain(newcomers).collect()
+        self.survivors.clone().into_iter().chain(joining).collect()
     }
 }
 
@@ -118,89 +118,94 @@ impl Recovery {
         let health = &observed.health;
         self.is_gathering = false;
         self.choice.take_if(|_| !catalog.is_recovered);
-        let plan = match observed.get_view(catalog) {
+        let plan = match observed.get_context(catalog) {
             _ if catalog.is_recovered => {
                 reconstruction::plan_generation(observed, catalog, self.choice)
             }
-            _ if catalog.highest_epoch == 0 && !options.may_create_world => Err(Obstacle::Blocked(
+            _ if catalog.highest_epoch == 0 && !options.may_create_world => Err(StartError::Blocked(
                 "the catalog has no snapshot although the world exists; restore a manager's data \
                  directory, or run `manager recover`"
                     .into(),
             )),
             None => plan_first_generation(observed, options.origin.as_ref()),
-            Some(view) => {
-                self.obstacle = None;
-                if let Some(change) = self.quarantine.plan_change(view) {
+            Some(context) => {
+                self.start_error = None;
+                if let Some(change) = self.quarantine.plan_change(context) {
                     return Some(vec![change]);
                 }
-                self.due_probes.extend(self.evictions.review(view));
-                let roster = self.build_roster(view, false);
-                let fault = self.find_fault(view);
+                self.due_probes.extend(self.evictions.review(context));
+                let member_plan = self.plan_members(context, false);
+                let fault = self.find_fault(context);
                 if fault.is_none()
-                    && !roster.lost.keys().any(|lost| view.rounds.is_essential(*lost))
+                    && !member_plan.lost.keys().any(|lost| context.rounds.is_essential(*lost))
                 {
                     self.exit_check = None;
-                    return update_members(view, &roster).map(|change| vec![change]);
+                    return update_members(context, &member_plan).map(|change| vec![change]);
                 }
-                self.is_gathering = self.gather_exits(view);
+                self.is_gathering = self.gather_exits(context);
                 if self.is_gathering {
                     return None;
                 }
-                plan_rollback(view, &self.build_roster(view, true), &self.preloads.targets, fault)
+                plan_rollback(context, &self.plan_members(context, true), &self.preloads.targets, fault)
             }
         };
-        self.obstacle = plan.as_ref().err().cloned();
+        self.start_error = plan.as_ref().err().cloned();
         let check = self.exit_check.take().unwrap_or_else(|| ExitCheck::new(health.clock));
         self.exit_check = plan.is_err().then_some(check);
         plan.ok()
     }
 
     /// Returns whether the rollback that is due should wait for more losses to show.
-    fn gather_exits(&mut self, view: View) -> bool {
-        let check = self.exit_check.get_or_insert_with(|| ExitCheck::new(view.health.clock));
-        let delay = view.health.clock - check.start_time;
+    fn gather_exits(&mut self, context: LeaderContext) -> bool {
+        let check = self.exit_check.get_or_insert_with(|| ExitCheck::new(context.health.clock));
+        let delay = context.health.clock - check.start_time;
         if !(GATHER_DELAY..MAX_GATHER_DELAY).contains(&delay) {
             return delay < GATHER_DELAY;
         }
-        self.due_probes.extend(check.review(view));
+        self.due_probes.extend(check.review(context));
         !check.awaited.is_empty()
     }
 
     /// Returns the changes that start a generation from the older snapshot `base`.
-    pub fn plan_restore(&self, view: View, base: &SnapshotInfo) -> Result<Vec<Change>, Obstacle> {
-        let roster = self.build_roster(view, true);
-        let mut placement = build_next_generation(view, &roster, &Targets::new())?;
+    pub fn plan_restore(
+        &self,
+        context: LeaderContext,
+        base: &SnapshotInfo,
+    ) -> Result<Vec<Change>, StartError> {
+        let member_plan = self.plan_members(context, true);
+        let mut placement = build_next_generation(context, &member_plan, &Targets::new())?;
         placement.base = base.id;
-        begin_next_history(view, &mut placement, Cause::Restore);
+        begin_next_history(context, &mut placement, Cause::Restore);
         let cause = format!("an operator restored snapshot {}", base.id);
         let mut changes =
-            start_generation(view.catalog, view.unix_time_ms, placement, &roster, cause);
+            start_generation(context.catalog, context.unix_time_ms, placement, &member_plan, cause);
         changes.extend([Change::SetBase(base.clone()), Change::SetFault(None)]);
         Ok(changes)
     }
 
-    fn find_fault(&self, view: View) -> Option<String> {
-        let fault = view.rounds.fault.clone().or_else(|| self.evictions.find_lost_messages(view));
-        fault.filter(|_| view.catalog.get_halting_fault().is_none())
+    fn find_fault(&self, context: LeaderContext) -> Option<String> {
+        let fault =
+            context.rounds.fault.clone().or_else(|| self.evictions.find_lost_messages(context));
+        fault.filter(|_| context.catalog.get_halting_fault().is_none())
     }
 
     /// With `is_rolling_back`, the servers that are about to time out count as lost too.
-    fn build_roster(&self, view: View, is_rolling_back: bool) -> Roster {
-        let View { placement, health, .. } = view;
+    fn plan_members(&self, context: LeaderContext, is_rolling_back: bool) -> MemberPlan {
+        let LeaderContext { placement, health, .. } = context;
         let (mut survivors, mut lost) = (BTreeMap::new(), BTreeMap::new());
         for (server, member) in &placement.members {
             let is_failing = is_rolling_back && health.is_nearly_lost(*server);
-            let is_dismissed = view.catalog.is_departing(*server) && !view.is_in_use(*server);
+            let is_removable = context.catalog.is_departing(*server) && !context.is_in_use(*server);
             let cause = (health.describe_loss(*server, member))
                 .or_else(|| self.evictions.get_cause(*server, health).map(str::to_string))
                 .or_else(|| is_failing.then(|| format!("{server} was silent")))
-                .or_else(|| is_dismissed.then(|| format!("{server} was removed")));
+                .or_else(|| is_removable.then(|| format!("{server} was removed")));
             match cause {
                 Some(cause) => drop(lost.insert(*server, cause)),
                 None => drop(survivors.insert(*server, *member)),
             }
         }
-        let newcomers = health.servers.iter().filter(|(server, record)| {
+        let joining = health.servers.iter().filter(|(server, record)| {
             let (server, status) = (**server, &record.status);
             let member = placement.members.get(&server);
             // A former member must have seen a placement without itself, and so dropped its state.
@@ -209,35 +214,35 @@ impl Recovery {
             is_empty
                 && health.is_up(server)
                 && !health.is_nearly_lost(server)
-                && !view.catalog.is_departing(server)
+                && !context.catalog.is_departing(server)
                 && self.evictions.is_admissible(server, is_rolling_back, health)
         });
-        Roster { survivors, newcomers: newcomers.map(|(server, _)| *server).collect(), lost }
+        MemberPlan { survivors, joining: joining.map(|(server, _)| *server).collect(), lost }
     }
 }
 
-/// Changes the membership without a rollback. No essential server is in `roster.lost`.
-fn update_members(view: View, roster: &Roster) -> Option<Change> {
-    if roster.lost.is_empty() && roster.newcomers.is_empty() {
+/// Changes the membership without a rollback. No essential server is in `member_plan.lost`.
+fn update_members(context: LeaderContext, member_plan: &MemberPlan) -> Option<Change> {
+    if member_plan.lost.is_empty() && member_plan.joining.is_empty() {
         return None;
     }
-    roster.lost.values().for_each(|cause| tracing::info!("removing an empty member: {cause}"));
-    roster.newcomers.iter().for_each(|server| tracing::info!("admitting {server}"));
-    Some(edit_placement(view.placement, |next| {
-        next.members = roster.list_members(view.health, next.version);
+    member_plan.lost.values().for_each(|cause| tracing::info!("removing an empty member: {cause}"));
+    member_plan.joining.iter().for_each(|server| tracing::info!("admitting {server}"));
+    Some(edit_placement(context.placement, |next| {
+        next.members = member_plan.list_members(context.health, next.version);
         next.handoff.take_if(|handoff| {
-            handoff.targets.values().any(|target| roster.lost.contains_key(target))
+            handoff.targets.values().any(|target| member_plan.lost.contains_key(target))
         });
     }))
 }
 
 fn plan_first_generation(
-    Observations { config, author, health, .. }: &Observations,
+    Observations { config, leader_id, health, .. }: &Observations,
     origin: Option<&Origin>,
-) -> Result<Vec<Change>, Obstacle> {
+) -> Result<Vec<Change>, StartError> {
     let topology = &config.topology;
     let mut placement = build_initial_placement(topology, &config.settings);
-    let id = HistoryId(author.create_rng(placement.version).random());
+    let id = HistoryId(leader_id.create_rng(placement.version).random());
     placement.lineage = Lineage::new(id);
     if let Some(origin @ Origin { restore, .. }) = origin {
         (placement.generation, placement.first_epoch) = (restore.generation, restore.first_epoch);
@@ -246,9 +251,9 @@ fn plan_first_generation(
     let mut missing =
         topology.list_nodes(Role::Server).filter(|server| !health.is_up(*server)).peekable();
     if missing.peek().is_some() {
-        return Err(Obstacle::Waiting(format!("waiting for {}", join_names(missing))));
+        return Err(StartError::Waiting(format!("waiting for {}", join_names(missing))));
     }
-    check_stores_heard(&placement, health).map_err(Obstacle::Waiting)?;
+    check_stores_reported(&placement, health).map_err(StartError::Waiting)?;
     placement.members = list_live_servers(topology, health).list_members(health, placement.version);
     tracing::info!("creating the world on {} servers", placement.members.len());
     Ok(vec![Change::SetPlacement(Box::new(placement))])
@@ -280,15 +285,15 @@ pub fn build_initial_placement(topology: &Arc<Topology>, settings: &Settings) ->
     }
 }
 
-pub fn list_live_servers(topology: &Topology, health: &Health) -> Roster {
-    let newcomers = topology.list_nodes(Role::Server).filter(|server| health.is_up(*server));
-    Roster { survivors: BTreeMap::new(), newcomers: newcomers.collect(), lost: BTreeMap::new() }
+pub fn list_live_servers(topology: &Topology, health: &Health) -> MemberPlan {
+    let joining = topology.list_nodes(Role::Server).filter(|server| health.is_up(*server));
+    MemberPlan { survivors: BTreeMap::new(), joining: joining.collect(), lost: BTreeMap::new() }
 }
 
 /// Checks that a store of every group has had the chance to show that the catalog is stale.
-fn check_stores_heard(placement: &Placement, health: &Health) -> Result<(), String> {
-    let is_heard = |store: NodeId| health.stores.contains_key(&store);
-    let is_silent = |shard: &ShardId| !placement.get_group(*shard).list_holders().any(is_heard);
+fn check_stores_reported(placement: &Placement, health: &Health) -> Result<(), String> {
+    let has_reported = |store: NodeId| health.stores.contains_key(&store);
+    let is_silent = |shard: &ShardId| !placement.get_group(*shard).list_holders().any(has_reported);
     let shards: Vec<_> = placement.topology.map.list_shards().filter(is_silent).collect();
     let stores = shards.iter().flat_map(|shard| placement.get_group(*shard).list_holders());
     let stores = join_names(stores.collect::<BTreeSet<_>>());
@@ -299,105 +304,115 @@ fn check_stores_heard(placement: &Placement, health: &Health) -> Result<(), Stri
 }
 
 fn plan_rollback(
-    view: View,
-    roster: &Roster,
+    context: LeaderContext,
+    member_plan: &MemberPlan,
     preloaded: &Targets,
     fault: Option<String>,
-) -> Result<Vec<Change>, Obstacle> {
-    let mut placement = build_next_generation(view, roster, preloaded)?;
-    let is_cold_start = roster.survivors.is_empty();
+) -> Result<Vec<Change>, StartError> {
+    let mut placement = build_next_generation(context, member_plan, preloaded)?;
+    let is_cold_start = member_plan.survivors.is_empty();
     // A leader that began the history knows all of it. Otherwise its catalog may be from old disks.
-    let history = view.placement.lineage.get_current();
-    if !roster.has_surviving_owner(view)
+    let history = context.placement.lineage.get_current();
+    if !member_plan.has_surviving_owner(context)
         && placement.base != 0
-        && history.first_term != view.author.term
-        && !view.author.defects.contains(Defect::SkipColdStartHistory)
+        && history.first_term != context.leader_id.term
+        && !context.leader_id.defects.contains(Defect::SkipColdStartHistory)
     {
-        begin_next_history(view, &mut placement, Cause::ColdStart);
+        begin_next_history(context, &mut placement, Cause::ColdStart);
     }
     let cause = match &fault {
         Some(fault) => fault.clone(),
         None if is_cold_start => "cold start: no server has survived".to_string(),
-        None => join_names(roster.lost.values()),
+        None => join_names(member_plan.lost.values()),
     };
-    let mut changes = start_generation(view.catalog, view.unix_time_ms, placement, roster, cause);
+    let mut changes =
+        start_generation(context.catalog, context.unix_time_ms, placement, member_plan, cause);
     if let Some(description) = fault {
         tracing::error!("rolling back because of an inconsistency: {description}");
-        let unix_time_ms = view.unix_time_ms;
+        let unix_time_ms = context.unix_time_ms;
         let is_recent =
             |last: &Fault| last.unix_time_ms.abs_diff(unix_time_ms) < FAULT_RECURRENCE_MS;
-        let is_halted = view.catalog.fault.as_ref().is_some_and(is_recent);
+        let is_halted = context.catalog.fault.as_ref().is_some_and(is_recent);
         changes.push(Change::SetFault(Some(Fault { description, unix_time_ms, is_halted })));
-    } else if is_cold_start && view.catalog.get_halting_fault().is_some() {
+    } else if is_cold_start && context.catalog.get_halting_fault().is_some() {
         changes.push(Change::SetFault(None));
     }
     Ok(changes)
 }
 
-fn begin_next_history(view: View, next: &mut Placement, cause: Cause) {
-    let end = (view.placement.generation, view.catalog.highest_epoch);
-    next.lineage.set_end(view.placement.lineage.get_current().id, Some(end));
-    view.author.begin_history(next, view.catalog, cause);
+fn begin_next_history(context: LeaderContext, next: &mut Placement, cause: Cause) {
+    let end = (context.placement.generation, context.catalog.highest_epoch);
+    next.lineage.set_end(context.placement.lineage.get_current().id, Some(end));
+    context.leader_id.begin_history(next, context.catalog, cause);
 }
 
 fn build_next_generation(
-    view: View,
-    roster: &Roster,
+    context: LeaderContext,
+    member_plan: &MemberPlan,
     preloaded: &Targets,
-) -> Result<Placement, Obstacle> {
-    check_readiness(view, roster)?;
-    let View { catalog, placement: old, .. } = view;
+) -> Result<Placement, StartError> {
+    check_readiness(context, member_plan)?;
+    let LeaderContext { catalog, placement: old, .. } = context;
     let mut next = Placement {
         version: old.version + 1,
         generation: old.generation + 1,
         base: catalog.newest.id,
         first_epoch: catalog.highest_epoch.max(old.first_epoch - 1) + MAX_OPEN_SNAPSHOTS + 1,
-        members: roster.list_members(view.health, old.version + 1),
+        members: member_plan.list_members(context.health, old.version + 1),
         handoff: None,
         ..old.clone()
     };
     for shard in old.topology.map.list_shards() {
         next.shards[shard.to_index()].server = old.get_owner(shard, catalog.newest.id + 1);
     }
-    assign_lost_shards(&mut next, &roster.survivors.keys().copied().collect(), preloaded, catalog);
+    assign_lost_shards(
+        &mut next,
+        &member_plan.survivors.keys().copied().collect(),
+        preloaded,
+        catalog,
+    );
     Ok(next)
 }
 
-fn check_readiness(view: View, roster: &Roster) -> Result<(), Obstacle> {
-    let health = view.health;
+fn check_readiness(context: LeaderContext, member_plan: &MemberPlan) -> Result<(), StartError> {
+    let health = context.health;
     let escalate = |reason| match health.clock > health.timeout {
-        true => Obstacle::Blocked(reason),
-        false => Obstacle::Waiting(reason),
+        true => StartError::Blocked(reason),
+        false => StartError::Waiting(reason),
     };
     let unheard: Vec<_> =
-        roster.survivors.keys().filter(|server| !health.is_up(**server)).collect();
+        member_plan.survivors.keys().filter(|server| !health.is_up(**server)).collect();
     if !unheard.is_empty() {
-        return Err(Obstacle::Waiting(format!("waiting for {}", join_names(unheard))));
+        return Err(StartError::Waiting(format!("waiting for {}", join_names(unheard))));
     }
-    // Survivors vouch for the catalog's generation, and should stop playing even if nothing loads.
-    if roster.survivors.is_empty() || health.stores.is_empty() {
-        check_stores_heard(view.placement, health).map_err(escalate)?;
+    // Survivors confirm the catalog's generation, and should stop playing even if nothing loads.
+    if member_plan.survivors.is_empty() || health.stores.is_empty() {
+        check_stores_reported(context.placement, health).map_err(escalate)?;
     }
     // Any store may know of a newer snapshot, which would become a fork once the world has resumed.
-    let stores = view.placement.topology.list_nodes(Role::Store);
+    let stores = context.placement.topology.list_nodes(Role::Store);
     let unheard = Vec::from_iter(stores.filter(|store| !health.stores.contains_key(store)));
-    if !roster.has_surviving_owner(view) && !unheard.is_empty() && health.clock <= health.timeout {
-        return Err(Obstacle::Waiting(format!("waiting for {}", join_names(unheard))));
+    if !member_plan.has_surviving_owner(context)
+        && !unheard.is_empty()
+        && health.clock <= health.timeout
+    {
+        return Err(StartError::Waiting(format!("waiting for {}", join_names(unheard))));
     }
-    if !roster.survivors.is_empty() {
+    if !member_plan.survivors.is_empty() {
         return Ok(());
     }
-    let Some(quiet_time) = roster.newcomers.iter().map(|server| health.get_uptime(*server)).min()
+    let Some(min_uptime) =
+        member_plan.joining.iter().map(|server| health.get_uptime(*server)).min()
     else {
         return Err(escalate("no server is up".into()));
     };
     // Servers start at different times, and the first few may not have the memory for every shard.
-    let owners = view.rounds.get_owners(view.catalog.newest.id + 1);
-    let missing: Vec<_> = owners.iter().filter(|owner| !roster.contains(**owner)).collect();
+    let owners = context.rounds.get_owners(context.catalog.newest.id + 1);
+    let missing: Vec<_> = owners.iter().filter(|owner| !member_plan.contains(**owner)).collect();
     let timeout_count = if 2 * missing.len() > owners.len() { 10 } else { 1 };
-    match missing.is_empty() || quiet_time > health.timeout * timeout_count {
+    match missing.is_empty() || min_uptime > health.timeout * timeout_count {
         true => Ok(()),
-        false => Err(Obstacle::Waiting(format!("waiting for {}", join_names(missing)))),
+        false => Err(StartError::Waiting(format!("waiting for {}", join_names(missing)))),
     }
 }
 
@@ -405,7 +420,7 @@ pub fn start_generation(
     catalog: &Catalog,
     unix_time_ms: u64,
     placement: Placement,
-    roster: &Roster,
+    member_plan: &MemberPlan,
     cause: String,
 ) -> Vec<Change> {
     let (generation, base) = (placement.generation, placement.base);
@@ -415,7 +430,7 @@ pub fn start_generation(
     let mut changes: Vec<_> = abandoned
         .map(|(key, _)| Change::SetOperation(key, Operation::Failed(failure.clone())))
         .collect();
-    let lost_servers = roster.lost.keys().copied().collect();
+    let lost_servers = member_plan.lost.keys().copied().collect();
     changes.extend([
         Change::RecordRollback(RollbackInfo {
             generation,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::catalog::{Catalog, Change, Hold, KeptSnapshot};
-use super::leader::View;
+use super::observations::LeaderContext;
 use crate::ids::{Epoch, NodeId};
 use crate::protocol::admin::SnapshotInfo;
 use crate::protocol::control::StoreStatus;
@@ -41,18 +41,18 @@ pub fn list_snapshots(catalog: &Catalog) -> Vec<SnapshotInfo> {
 ///
 /// Its layers are unmerged for at least `store.merge_delay_ms`, so a tool can read it. It must not
 /// be pinned: a store that had merged them would count as incomplete, and could never be repaired.
-pub fn find_just_superseded(view: View<'_>, id: Epoch) -> Option<&SnapshotInfo> {
-    let recent = &view.catalog.recent_snapshots;
+pub fn find_just_superseded(context: LeaderContext<'_>, id: Epoch) -> Option<&SnapshotInfo> {
+    let recent = &context.catalog.recent_snapshots;
     let (info, next) = recent.iter().zip(recent.iter().skip(1)).find(|(info, _)| info.id == id)?;
-    let age_ms = view.unix_time_ms.abs_diff(next.unix_time_ms);
-    (age_ms < view.settings.store.merge_delay_ms).then_some(info)
+    let age_ms = context.unix_time_ms.abs_diff(next.unix_time_ms);
+    (age_ms < context.settings.store.merge_delay_ms).then_some(info)
 }
 
 /// Retains the snapshot that is about to complete, if a period has passed since the last one.
-pub fn retain_if_due(view: View, info: &SnapshotInfo) -> Option<Change> {
-    let last = view.catalog.kept.values().rfind(|kept| kept.hold == Hold::Automatic);
-    let mut period_s = view.settings.retention.period_s;
-    if is_any_store_low_on_space(view) {
+pub fn retain_if_due(context: LeaderContext, info: &SnapshotInfo) -> Option<Change> {
+    let last = context.catalog.kept.values().rfind(|kept| kept.hold == Hold::Automatic);
+    let mut period_s = context.settings.retention.period_s;
+    if is_any_store_low_on_space(context) {
         // The space of a removed snapshot can take this long to become free.
         period_s = period_s.max(LEASE_DURATION.as_secs());
     }
@@ -87,24 +87,26 @@ pub fn describe_excess(
 
 /// Returns whether `store` is up and in a replica group. No removal would change the last status of
 /// one that is down, and one that has been replaced is about to drop all its data.
-fn is_in_service(view: View, store: NodeId) -> bool {
-    view.health.is_up(store) && view.placement.groups.iter().any(|it| it.stores.contains(&store))
+fn is_in_service(context: LeaderContext, store: NodeId) -> bool {
+    context.health.is_up(store)
+        && context.placement.groups.iter().any(|it| it.stores.contains(&store))
 }
 
-fn is_any_store_low_on_space(view: View) -> bool {
-    let mut stores = view.health.stores.iter();
-    stores.any(|(store, record)| record.status.is_low_on_space() && is_in_service(view, *store))
+fn is_any_store_low_on_space(context: LeaderContext) -> bool {
+    let mut stores = context.health.stores.iter();
+    stores.any(|(store, record)| record.status.is_low_on_space() && is_in_service(context, *store))
 }
 
 /// Returns whether a store fills half of the space that it could have, or of its budget. Periodic
 /// snapshots are removed only later.
-fn is_space_limited(view: View) -> bool {
-    let mut stores = view.health.stores.iter().filter(|(store, _)| is_in_service(view, **store));
+fn is_space_limited(context: LeaderContext) -> bool {
+    let mut stores =
+        context.health.stores.iter().filter(|(store, _)| is_in_service(context, **store));
     stores.any(|(_, record)| {
         let StoreStatus { disk_bytes, free_bytes, .. } = record.status;
         record.status.is_low_on_space()
             || free_bytes.is_some_and(|free_bytes| free_bytes < disk_bytes)
-            || disk_bytes > view.settings.retention.max_store_bytes / 2
+            || disk_bytes > context.settings.retention.max_store_bytes / 2
     })
 }
 
@@ -136,33 +138,38 @@ impl Retention {
         }
     }
 
-    pub fn plan_changes(&mut self, view: View) -> Option<Vec<Change>> {
-        let clock = view.health.clock;
+    pub fn plan_changes(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
+        let clock = context.health.clock;
         if clock < self.next_review_time {
             return None;
         }
         self.next_review_time = clock + REVIEW_PERIOD;
         let with_hold = |hold| {
-            view.catalog.kept.values().filter(move |kept| kept.hold == hold).map(|kept| &kept.info)
+            context
+                .catalog
+                .kept
+                .values()
+                .filter(move |kept| kept.hold == hold)
+                .map(|kept| &kept.info)
         };
         let automatic: Vec<_> = with_hold(Hold::Automatic).collect();
-        let mut expired = list_expired(&automatic, view.settings.retention.period_s);
-        let excess = view.health.stores.iter().find_map(|(store, record)| {
-            describe_excess(*store, &record.status, &view.settings.retention)
-                .filter(|_| is_in_service(view, *store))
+        let mut expired = list_expired(&automatic, context.settings.retention.period_s);
+        let excess = context.health.stores.iter().find_map(|(store, record)| {
+            describe_excess(*store, &record.status, &context.settings.retention)
+                .filter(|_| is_in_service(context, *store))
         });
         if let Some(excess) = excess
             && automatic.len() > 1
             && clock >= self.next_reclaim_time
         {
             // One more than are retained during the delay, or the stores would never shrink.
-            let count = 1 + RECLAIM_DELAY.as_secs() / view.settings.retention.period_s.max(1);
+            let count = 1 + RECLAIM_DELAY.as_secs() / context.settings.retention.period_s.max(1);
             let oldest = &automatic[..(count as usize).min(automatic.len() - 1)];
             let ids = super::join_names(oldest.iter().map(|info| info.id));
             tracing::warn!("{excess}: removing snapshots {ids}");
             // With a short period, a small disk could fill again within the delay.
-            let period = Duration::from_secs(view.settings.retention.period_s);
-            let max_delay = if is_any_store_low_on_space(view) { period } else { Duration::MAX };
+            let period = Duration::from_secs(context.settings.retention.period_s);
+            let max_delay = if is_any_store_low_on_space(context) { period } else { Duration::MAX };
             self.next_reclaim_time = clock + RECLAIM_DELAY.min(max_delay);
             expired.retain(|info| !oldest.contains(info));
             expired.extend(oldest);
@@ -171,8 +178,8 @@ impl Retention {
         self.unconfirmed_start_times.retain(|id, _| self.lease_end_times.contains_key(id));
         // Leases are not replicated, so a new leader waits until its predecessor's have ended.
         // With little space left it does not: a read can be repeated, and a full disk stops saving.
-        let may_release = clock > LEASE_DURATION || is_any_store_low_on_space(view);
-        let is_limited = is_space_limited(view);
+        let may_release = clock > LEASE_DURATION || is_any_store_low_on_space(context);
+        let is_limited = is_space_limited(context);
         let is_unread = |info: &&SnapshotInfo| match self.unconfirmed_start_times.get(&info.id) {
             Some(start_time) => is_limited && clock >= *start_time + SHORT_LEASE_DURATION,
             None => may_release && !self.lease_end_times.contains_key(&info.id),

@@ -62,10 +62,10 @@ pub struct Rounds {
     needs_cut: bool,
     needs_repair_cut: bool,
     has_changes: bool,
-    /// The members that may still obey an earlier leader.
+    /// The members that may still follow an earlier leader.
     unfenced: BTreeSet<NodeId>,
     /// The members that do not know the handoff's last epoch.
-    uninformed: BTreeSet<NodeId>,
+    unnotified: BTreeSet<NodeId>,
     /// The owners that have not reported their shards as loaded since this leader took over the
     /// generation, or since a handoff's last cut. Other cuts wait for no status.
     unloaded: BTreeSet<NodeId>,
@@ -108,7 +108,7 @@ impl Rounds {
             needs_repair_cut: false,
             has_changes: false,
             unfenced: members.filter(|_| is_inherited).collect(),
-            uninformed: BTreeSet::new(),
+            unnotified: BTreeSet::new(),
             unloaded: BTreeSet::new(),
             open: BTreeMap::new(),
             due_totals: Vec::new(),
@@ -129,7 +129,7 @@ impl Rounds {
         self.pacer.retain_servers(|server| placement.members.contains_key(server));
         self.placement = placement;
         let members = self.placement.members.keys().copied();
-        self.uninformed = members.filter(|_| self.get_last_epoch().is_some()).collect();
+        self.unnotified = members.filter(|_| self.get_last_epoch().is_some()).collect();
     }
 
     /// Adopts the newest complete snapshot, which supersedes the open ones before it.
@@ -175,7 +175,7 @@ impl Rounds {
         self.unfenced.remove(&server);
         self.pacer.record_host_interval(server, status.host_interval);
         if status.placement_version >= self.placement.version {
-            self.uninformed.remove(&server);
+            self.unnotified.remove(&server);
         }
         self.tick = self.tick.max(status.tick);
         if let Some(fault) = &status.fault {
@@ -319,7 +319,7 @@ impl Rounds {
             && self.is_fenced()
             && self.unloaded.is_empty()
             && self.cut - self.complete < max_open_count
-            && (!is_handoff || self.uninformed.is_empty());
+            && (!is_handoff || self.unnotified.is_empty());
         if !is_possible {
             return None;
         }

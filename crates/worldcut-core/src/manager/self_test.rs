@@ -1,13 +1,13 @@
 //! Finds out whether the leader's own machine is the reason why every server seems late.
 //!
 //! The leader sends one probe to a server and back, and another that also visits that server's peer.
-//! If the detour adds little, the delay is between the leader and the network.
+//! If the relay adds little, the delay is between the leader and the network.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::lateness::TOLERANCE;
-use super::leader::View;
+use super::observations::LeaderContext;
 use crate::ids::NodeId;
 use crate::node::{Effects, Time};
 use crate::protocol::Lane;
@@ -15,10 +15,10 @@ use crate::protocol::probe::{Probe, ProbePath};
 use crate::settings::HEARTBEAT_PERIOD;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-const DETOUR: ProbePath = ProbePath::Link(Lane::Control);
+const RELAYED_PATH: ProbePath = ProbePath::Link(Lane::Control);
 
 /// The tests rotate over the servers of this many machines, since each pair costs a connection.
-const WITNESS_COUNT: usize = 5;
+const TARGET_COUNT: usize = 5;
 
 struct Test {
     start_time: Time,
@@ -32,20 +32,20 @@ pub struct SelfTest {
     test: Option<Test>,
     test_count: usize,
     next_test_time: Time,
-    /// Which of the last tests have blamed the leader, indexed by `test_count` modulo their number.
-    results: [bool; WITNESS_COUNT],
+    /// Which of the last tests have found the leader late, indexed by `test_count` modulo their number.
+    results: [bool; TARGET_COUNT],
 }
 
 impl SelfTest {
     pub fn is_leader_late(&self) -> bool {
-        2 * self.results.iter().filter(|is_late| **is_late).count() > WITNESS_COUNT
+        2 * self.results.iter().filter(|is_late| **is_late).count() > TARGET_COUNT
     }
 
     /// Starts a test if one is due, while `median_lag` is above the tolerance.
     pub fn send_probes<E>(
         &mut self,
         now: Time,
-        (leader, view): (NodeId, View),
+        (leader, context): (NodeId, LeaderContext),
         median_lag: Duration,
         effects: &mut Effects<E>,
     ) {
@@ -55,21 +55,22 @@ impl SelfTest {
         if median_lag <= TOLERANCE || now < self.next_test_time {
             return;
         }
-        self.results[self.test_count % WITNESS_COUNT] &= self.test.take().is_none();
+        self.results[self.test_count % TARGET_COUNT] &= self.test.take().is_none();
         (self.next_test_time, self.test_count) = (now + PROBE_TIMEOUT, self.test_count + 1);
-        let topology = &view.placement.topology;
-        let servers = view.placement.members.keys().filter(|it| view.health.is_responsive(**it));
+        let topology = &context.placement.topology;
+        let servers =
+            context.placement.members.keys().filter(|it| context.health.is_responsive(**it));
         let mut servers = BTreeMap::from_iter(servers.map(|it| (topology.get_machine(*it), *it)));
         servers.remove(&topology.get_machine(leader));
-        let witnesses = Vec::from_iter(servers.into_values().take(WITNESS_COUNT));
-        if witnesses.len() < 2 {
+        let targets = Vec::from_iter(servers.into_values().take(TARGET_COUNT));
+        if targets.len() < 2 {
             return;
         }
-        let [server, peer] = [0, 1].map(|i| witnesses[(self.test_count + i) % witnesses.len()]);
-        for path in [ProbePath::Echo, DETOUR] {
-            Probe::new(leader, (server, peer), path, view.health.clock).forward(effects);
+        let [server, peer] = [0, 1].map(|i| targets[(self.test_count + i) % targets.len()]);
+        for path in [ProbePath::Echo, RELAYED_PATH] {
+            Probe::new(leader, (server, peer), path, context.health.clock).forward(effects);
         }
-        let key = (server, view.health.clock);
+        let key = (server, context.health.clock);
         self.test = Some(Test { start_time: now, key, echo_round_trip: None });
     }
 
@@ -79,8 +80,8 @@ impl SelfTest {
         let Some(test) = self.test.as_mut().filter(|test| test.key == key) else { return };
         let round_trip = now - test.start_time;
         let echo = *test.echo_round_trip.get_or_insert(round_trip);
-        if probe.path == DETOUR {
-            self.results[self.test_count % WITNESS_COUNT] =
+        if probe.path == RELAYED_PATH {
+            self.results[self.test_count % TARGET_COUNT] =
                 echo > 2 * (round_trip - echo) + TOLERANCE;
             self.next_test_time = test.start_time + HEARTBEAT_PERIOD;
             self.test = None;

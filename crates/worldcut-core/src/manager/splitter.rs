@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::balancer::{MIN_BUSY_FRACTION, REQUIRED_SAMPLES, SAMPLE_PERIOD};
-use super::leader::View;
+use super::observations::LeaderContext;
 use crate::ids::{Epoch, NodeId, ShardId, Tick};
 use crate::protocol::Message;
 use crate::protocol::control::ShardLoad;
@@ -16,7 +16,7 @@ use crate::topology::WorldMap;
 /// A cell with fewer objects is not divided: if it is busy, a crowd is not the cause.
 const MIN_CROWD_COUNT: u32 = 32;
 
-/// A hosted cell with fewer objects is merged, however busy its host is.
+/// A secondary cell with fewer objects is merged, however busy its shard is.
 const MIN_CELL_OBJECT_COUNT: u32 = 4;
 
 /// A division must be expected to lower the load of the busier of its two servers to this share.
@@ -41,13 +41,13 @@ pub struct Splitter {
 
 impl Splitter {
     /// Returns the orders that are due. One that is lost is planned again from the next sample.
-    pub fn plan_orders(&mut self, view: View) -> Vec<SplitOrder> {
-        if view.health.clock < self.next_sample_time {
+    pub fn plan_orders(&mut self, context: LeaderContext) -> Vec<SplitOrder> {
+        if context.health.clock < self.next_sample_time {
             return Vec::new();
         }
-        let next_sample_time = view.health.clock + SAMPLE_PERIOD;
+        let next_sample_time = context.health.clock + SAMPLE_PERIOD;
         let previous = std::mem::replace(self, Self { next_sample_time, ..Self::default() });
-        let mut loads = Loads::new(view);
+        let mut loads = Loads::new(context);
         let zones = std::mem::take(&mut loads.zones);
         zones.values().filter_map(|zone| self.plan_order(&previous, &mut loads, zone)).collect()
     }
@@ -58,8 +58,9 @@ impl Splitter {
         loads: &mut Loads,
         zone: &ZoneLoad,
     ) -> Option<SplitOrder> {
-        let (split, view) = (&zone.split, loads.view);
-        if split.previous.is_some() && view.rounds.tick < split.start_tick + CHANGE_TIMEOUT_TICKS {
+        let (split, context) = (&zone.split, loads.context);
+        if split.previous.is_some() && context.rounds.tick < split.start_tick + CHANGE_TIMEOUT_TICKS
+        {
             let holders = split.list_cells(loads.map).map(|(shard, _)| loads.get_server(shard));
             self.affected_servers.extend(holders);
         }
@@ -70,7 +71,7 @@ impl Splitter {
         if !loads.allows_splits {
             return (!split.is_whole()).then(|| split.build_order(Layout::Cell(split.zone), false));
         }
-        if !view.settings.manager.balance {
+        if !context.settings.manager.balance {
             return None;
         }
         let mut layout = self.divide_crowded_cells(previous, loads, zone);
@@ -91,18 +92,18 @@ impl Splitter {
             let source = loads.get_server(cell.shard);
             if cell_count < MAX_CELL_COUNT
                 && loads.is_crowded(cell)
-                && let Some(host) = loads.choose_host(&layout, |server| server != source)
-                && loads.is_worth_dividing(cell.shard, host)
+                && let Some(secondary) = loads.choose_secondary(&layout, |server| server != source)
+                && loads.should_divide(cell.shard, secondary)
             {
                 self.affected_servers.insert(source);
                 if count_sample(&previous.crowded_counts, &mut self.crowded_counts, cell) {
                     tracing::info!(
-                        "dividing zone {} between shards {} and {host}",
+                        "dividing zone {} between shards {} and {secondary}",
                         cell.zone,
                         cell.shard
                     );
-                    layout = zone.divide_cell(loads.map, &layout, cell, host);
-                    loads.record_division(cell.shard, host);
+                    layout = zone.divide_cell(loads.map, &layout, cell, secondary);
+                    loads.record_division(cell.shard, secondary);
                     cell_count += 1;
                 }
             }
@@ -113,8 +114,8 @@ impl Splitter {
     /// Merges one cell at a time, because that changes the load of the others, unless all of them
     /// together have little load.
     fn merge_sparse_cell(&mut self, previous: &Self, loads: &Loads, zone: &ZoneLoad) -> Layout {
-        let hosted = zone.cells.iter().filter(|cell| cell.shard != cell.zone);
-        let due = hosted
+        let secondary_cells = zone.cells.iter().filter(|cell| cell.shard != cell.zone);
+        let due = secondary_cells
             .filter(|cell| loads.is_sparse(zone, cell))
             .filter(|cell| count_sample(&previous.sparse_counts, &mut self.sparse_counts, cell));
         let Some(cell) = due.min_by_key(|cell| cell.object_count) else {
@@ -151,18 +152,24 @@ pub enum Progress {
 
 /// Plans the next step toward at least `cell_count` cells of `zone`, each on another server, or
 /// toward a whole zone if `cell_count` is 1.
-pub fn plan_request(view: View, zone: ShardId, cell_count: usize) -> Result<Progress, String> {
-    let mut loads = Loads::new(view);
+pub fn plan_request(
+    context: LeaderContext,
+    zone: ShardId,
+    cell_count: usize,
+) -> Result<Progress, String> {
+    let mut loads = Loads::new(context);
     let zone_count = loads.map.get_shard_count();
     if zone.to_index() >= zone_count {
         return Err(format!("zone {zone} does not exist: the world has {zone_count} zones"));
     }
     // Just after a generation's start, a server that has not reported its load may be the only target.
     let has_load = |server| {
-        let load = view.health.servers.get(server).and_then(|record| record.load.as_ref());
-        load.is_some_and(|it| it.generation == view.placement.generation && !it.shards.is_empty())
+        let load = context.health.servers.get(server).and_then(|record| record.load.as_ref());
+        load.is_some_and(|it| {
+            it.generation == context.placement.generation && !it.shards.is_empty()
+        })
     };
-    if !view.rounds.get_owners(0).iter().all(has_load) {
+    if !context.rounds.get_owners(0).iter().all(has_load) {
         return Ok(Progress::Waiting);
     }
     let Some(zone) = loads.zones.remove(&zone).filter(|zone| zone.is_settled(loads.map)) else {
@@ -201,28 +208,29 @@ fn divide_largest_cells(
     }
     let mut layout = zone.split.layout.clone();
     for cell in cells.iter().take(missing_count) {
-        let host = loads.choose_host(&layout, |server| !used.contains(&server));
-        let host = host.expect("a server without a cell has a shard that is not in the layout");
-        used.insert(loads.get_server(host));
-        layout = zone.divide_cell(loads.map, &layout, cell, host);
+        let secondary = loads.choose_secondary(&layout, |server| !used.contains(&server));
+        let secondary =
+            secondary.expect("a server without a cell has a shard that is not in the layout");
+        used.insert(loads.get_server(secondary));
+        layout = zone.divide_cell(loads.map, &layout, cell, secondary);
     }
     Ok(layout)
 }
 
 /// Addresses `order` to the server of its zone.
-pub fn address_order(view: View, order: SplitOrder) -> (NodeId, Message) {
-    let server = view.placement.shards[order.zone.to_index()].server;
-    (server, Message::SplitOrder(FencedOrder { generation: view.placement.generation, order }))
+pub fn address_order(context: LeaderContext, order: SplitOrder) -> (NodeId, Message) {
+    let server = context.placement.shards[order.zone.to_index()].server;
+    (server, Message::SplitOrder(FencedOrder { generation: context.placement.generation, order }))
 }
 
 /// Lists the zones that are split, or are being split or merged.
-pub fn list_split_zones(view: View) -> Vec<ZoneLoad> {
-    Loads::new(view).zones.into_values().filter(|zone| !zone.split.is_whole()).collect()
+pub fn list_split_zones(context: LeaderContext) -> Vec<ZoneLoad> {
+    Loads::new(context).zones.into_values().filter(|zone| !zone.split.is_whole()).collect()
 }
 
 /// The servers' newest reports of this generation, for the shards that they own.
 struct Loads<'a> {
-    view: View<'a>,
+    context: LeaderContext<'a>,
     map: WorldMap,
     allows_splits: bool,
     zones: BTreeMap<ShardId, ZoneLoad>,
@@ -234,11 +242,11 @@ struct Loads<'a> {
 }
 
 impl<'a> Loads<'a> {
-    fn new(view: View<'a>) -> Self {
-        let (placement, mut allows_splits) = (view.placement, true);
+    fn new(context: LeaderContext<'a>) -> Self {
+        let (placement, mut allows_splits) = (context.placement, true);
         let (mut shards, mut busy_fractions) = (BTreeMap::new(), BTreeMap::new());
         for server in placement.members.keys() {
-            let load = view.health.servers.get(server).and_then(|record| record.load.as_ref());
+            let load = context.health.servers.get(server).and_then(|record| record.load.as_ref());
             let Some(load) = load.filter(|load| load.generation == placement.generation) else {
                 continue;
             };
@@ -261,11 +269,11 @@ impl<'a> Loads<'a> {
         fractions.sort_unstable_by(f32::total_cmp);
         let base_fraction = fractions.get(fractions.len() / 4).copied().unwrap_or_default().into();
         let map = placement.topology.map;
-        Self { view, map, allows_splits, zones, shards, busy_fractions, base_fraction }
+        Self { context, map, allows_splits, zones, shards, busy_fractions, base_fraction }
     }
 
     fn get_server(&self, shard: ShardId) -> NodeId {
-        self.view.placement.shards[shard.to_index()].server
+        self.context.placement.shards[shard.to_index()].server
     }
 
     /// Returns the part of the busy fraction of `shard` that a crowd may be the cause of.
@@ -289,29 +297,33 @@ impl<'a> Loads<'a> {
             || self.get_excess(cell.shard) + busiest < MAX_MERGED_EXCESS
     }
 
-    fn is_worth_dividing(&self, holder: ShardId, host: ShardId) -> bool {
+    fn should_divide(&self, holder: ShardId, secondary: ShardId) -> bool {
         let [source, target] =
-            [holder, host].map(|shard| self.busy_fractions[&self.get_server(shard)]);
+            [holder, secondary].map(|shard| self.busy_fractions[&self.get_server(shard)]);
         target + self.get_excess(holder) / 2.0 < source * MAX_PEAK_RATIO
     }
 
-    fn record_division(&mut self, holder: ShardId, host: ShardId) {
+    fn record_division(&mut self, holder: ShardId, secondary: ShardId) {
         let moved = self.get_excess(holder) / 2.0;
-        for (shard, change) in [(holder, -moved), (host, moved)] {
+        for (shard, change) in [(holder, -moved), (secondary, moved)] {
             *self.busy_fractions.entry(self.get_server(shard)).or_default() += change;
         }
     }
 
     /// Lists the servers that have shards and can take more load.
     fn list_targets(&self) -> impl Iterator<Item = NodeId> {
-        let View { catalog, health, .. } = self.view;
+        let LeaderContext { catalog, health, .. } = self.context;
         let servers = self.busy_fractions.keys().copied();
         servers.filter(|server| catalog.is_assignable(*server) && health.is_responsive(*server))
     }
 
     /// Chooses a shard without a cell in `layout`, on the least busy server that `is_allowed`.
-    /// It prefers one that hosts nothing, whose time then measures the new cell.
-    fn choose_host(&self, layout: &Layout, is_allowed: impl Fn(NodeId) -> bool) -> Option<ShardId> {
+    /// It prefers one without secondary cells, whose time then measures the new cell.
+    fn choose_secondary(
+        &self,
+        layout: &Layout,
+        is_allowed: impl Fn(NodeId) -> bool,
+    ) -> Option<ShardId> {
         let servers = BTreeSet::from_iter(self.list_targets().filter(|server| is_allowed(*server)));
         let candidates = self.shards.values().filter(|shard| {
             servers.contains(&self.get_server(shard.shard)) && !layout.contains_shard(shard.shard)

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::catalog::{Change, edit_placement};
 use super::groups::REPLACEMENT_TIMEOUTS;
-use super::leader::View;
+use super::observations::LeaderContext;
 use crate::ids::{NodeId, Role};
 use crate::topology::{MachineIndex, STANDBY_COUNT, Topology};
 
@@ -39,11 +39,11 @@ impl Standbys {
     /// Returns a placement with one more manager, if one is needed and a machine can take it.
     pub fn plan_changes(
         &mut self,
-        view: View,
+        context: LeaderContext,
         allocator: &dyn NodeAllocator,
         is_in_contact: impl Fn(NodeId) -> bool,
     ) -> Option<Vec<Change>> {
-        let View { catalog, placement, health, .. } = view;
+        let LeaderContext { catalog, placement, health, .. } = context;
         if catalog.target_topology.is_some() {
             self.last_review_time = health.clock;
         }
@@ -51,7 +51,7 @@ impl Standbys {
             return None;
         }
         self.last_review_time = health.clock;
-        let machine = choose_machine(view, allocator, is_in_contact)?;
+        let machine = choose_machine(context, allocator, is_in_contact)?;
         let mut topology = Topology::clone(&placement.topology);
         let added = allocator.add_node(&mut topology, Role::Manager, machine);
         let log_error =
@@ -64,11 +64,11 @@ impl Standbys {
 
 /// Returns a healthy machine without a manager, in a rack with the fewest, if too few managers remain.
 fn choose_machine(
-    view: View,
+    context: LeaderContext,
     allocator: &dyn NodeAllocator,
     is_in_contact: impl Fn(NodeId) -> bool,
 ) -> Option<MachineIndex> {
-    let View { placement, health, settings, .. } = view;
+    let LeaderContext { placement, health, settings, .. } = context;
     let topology = &placement.topology;
     let get_machine = |node: NodeId| topology.nodes[&node].machine;
     let has_live_machine = |manager: NodeId| {

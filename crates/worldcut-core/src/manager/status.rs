@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::catalog::Catalog;
-use super::consensus::Replica;
-use super::leader::{Observations, View};
-use super::recovery::{Obstacle, Recovery};
+use super::consensus::RaftNode;
+use super::observations::{LeaderContext, Observations};
+use super::recovery::{Recovery, StartError};
 use super::trace::TRACE_WINDOW;
 use super::{join_names, retention, splitter};
 use crate::ids::{NodeId, Role, SERIAL_COUNT, get_serial_offset};
@@ -29,9 +29,9 @@ const ID_WARNING_PERCENT: u64 = 50;
 /// How long a fault that a rollback repaired stays among the warnings.
 const FAULT_WARNING_MS: u64 = 24 * 60 * 60 * 1000;
 
-/// Returns whether the catalog may be old without the status saying so: a new leader has not heard
-/// from a store yet, or one has just contradicted it. Either lasts at most [`STALENESS_DELAY`].
-pub fn is_catalog_in_doubt(observed: &Observations, time_as_leader: Duration) -> bool {
+/// Returns whether the catalog may be old without the status saying so: a new leader has no status
+/// of a store yet, or one has just contradicted it. Either lasts at most [`STALENESS_DELAY`].
+pub fn is_catalog_unverified(observed: &Observations, time_as_leader: Duration) -> bool {
     match &observed.staleness {
         Some((_, since)) => observed.health.clock <= *since + STALENESS_DELAY,
         None => observed.health.stores.is_empty() && time_as_leader <= STALENESS_DELAY,
@@ -42,12 +42,12 @@ pub fn build_status(
     now: Time,
     observed: &Observations,
     recovery: &Recovery,
-    replica: &Replica,
+    raft_node: &RaftNode,
 ) -> ClusterStatus {
-    let (catalog, health) = (&replica.catalog, &observed.health);
+    let (catalog, health) = (&raft_node.catalog, &observed.health);
     let build_node_status = |node: NodeId| NodeStatus {
         is_up: match node.role {
-            Role::Manager => replica.is_in_contact(now, node),
+            Role::Manager => raft_node.is_in_contact(now, node),
             _ => health.is_up(node),
         },
         is_silent: node.role != Role::Manager && health.get_silence(node) > MAX_SILENCE,
@@ -59,16 +59,16 @@ pub fn build_status(
     };
     let nodes = observed.get_topology().nodes.keys();
     let nodes: BTreeMap<_, _> = nodes.map(|node| (*node, build_node_status(*node))).collect();
-    let voters = replica.list_voters();
+    let voters = raft_node.list_voters();
     let mut warnings = list_node_warnings(observed, recovery, &nodes, &voters);
-    if let Some(view) = observed.get_view(catalog) {
-        warnings.extend(list_archive_warnings(view));
+    if let Some(context) = observed.get_context(catalog) {
+        warnings.extend(list_archive_warnings(context));
     }
     let newest = &catalog.newest;
     ClusterStatus {
         state: get_state(observed, recovery, catalog),
         is_catalog_stale: observed.staleness.is_some()
-            && find_blockage(observed, recovery, catalog).is_some(),
+            && find_blocked_reason(observed, recovery, catalog).is_some(),
         is_recovery_pending: catalog.is_recovered,
         leader: observed.config.id,
         voters,
@@ -78,7 +78,7 @@ pub fn build_status(
             0 => 0,
             time_ms => observed.unix_time_ms.saturating_sub(time_ms),
         },
-        is_idle: observed.get_view(catalog).is_some_and(|view| view.rounds.is_idle),
+        is_idle: observed.get_context(catalog).is_some_and(|context| context.rounds.is_idle),
         backup_age_ms: catalog
             .backup_unix_time_ms
             .map(|time_ms| observed.unix_time_ms.abs_diff(time_ms)),
@@ -101,23 +101,29 @@ pub fn build_status(
         foreign_peers: Vec::new(),
         handlers: Vec::new(),
         certificates: BTreeMap::new(),
-        split_zones: observed.get_view(catalog).map(splitter::list_split_zones).unwrap_or_default(),
+        split_zones: observed
+            .get_context(catalog)
+            .map(splitter::list_split_zones)
+            .unwrap_or_default(),
         warnings,
     }
 }
 
 fn get_state(observed: &Observations, recovery: &Recovery, catalog: &Catalog) -> ClusterState {
-    let is_running = observed.get_view(catalog).is_some_and(|view| {
+    let is_running = observed.get_context(catalog).is_some_and(|context| {
         let has_loss = || {
-            let mut members = view.placement.members.iter();
+            let mut members = context.placement.members.iter();
             members.any(|(server, member)| {
-                view.rounds.is_essential(*server)
-                    && view.health.describe_loss(*server, member).is_some()
+                context.rounds.is_essential(*server)
+                    && context.health.describe_loss(*server, member).is_some()
             })
         };
-        view.rounds.is_running && view.rounds.is_fenced() && !recovery.is_pending() && !has_loss()
+        context.rounds.is_running
+            && context.rounds.is_fenced()
+            && !recovery.is_pending()
+            && !has_loss()
     });
-    match find_blockage(observed, recovery, catalog) {
+    match find_blocked_reason(observed, recovery, catalog) {
         Some(reason) => ClusterState::Blocked { reason },
         // Its generation and newest snapshot may be older than the world's.
         None if catalog.is_recovered => ClusterState::Blocked {
@@ -130,7 +136,7 @@ fn get_state(observed: &Observations, recovery: &Recovery, catalog: &Catalog) ->
 }
 
 /// Returns why the world cannot run until a node returns or an operator acts, if that is so.
-pub fn find_blockage(
+pub fn find_blocked_reason(
     observed: &Observations,
     recovery: &Recovery,
     catalog: &Catalog,
@@ -138,7 +144,7 @@ pub fn find_blockage(
     if let Some((reason, since)) = &observed.staleness {
         return (observed.health.clock > *since + STALENESS_DELAY).then(|| reason.clone());
     }
-    if let Some(Obstacle::Blocked(reason)) = &recovery.obstacle {
+    if let Some(StartError::Blocked(reason)) = &recovery.start_error {
         return Some(reason.clone());
     }
     if let Some(fault) = catalog.get_halting_fault() {
@@ -148,7 +154,7 @@ pub fn find_blockage(
             fault.description
         ));
     }
-    let View { placement, health, rounds, .. } = observed.get_view(catalog)?;
+    let LeaderContext { placement, health, rounds, .. } = observed.get_context(catalog)?;
     let servers = placement.members.keys().filter(|server| health.is_up(**server));
     let statuses = servers.filter_map(|server| health.get_member_status(placement, *server));
     // The target of a handoff is not loading a shard of its own, and so blocks nothing.
@@ -184,7 +190,7 @@ fn list_node_warnings(
     voters: &[NodeId],
 ) -> Vec<String> {
     let mut warnings = Vec::new();
-    if let Some(Obstacle::Waiting(reason)) = &recovery.obstacle {
+    if let Some(StartError::Waiting(reason)) = &recovery.start_error {
         warnings.push(reason.clone());
     }
     if observed.get_topology().machines.len() == 1 {
@@ -221,11 +227,11 @@ fn list_node_warnings(
     warnings
 }
 
-fn list_archive_warnings(view: View) -> Vec<String> {
-    let View { catalog, placement, health, .. } = view;
+fn list_archive_warnings(context: LeaderContext) -> Vec<String> {
+    let LeaderContext { catalog, placement, health, .. } = context;
     let mut warnings = Vec::new();
     if let Some(fault) = &catalog.fault
-        && view.unix_time_ms.abs_diff(fault.unix_time_ms) < FAULT_WARNING_MS
+        && context.unix_time_ms.abs_diff(fault.unix_time_ms) < FAULT_WARNING_MS
     {
         warnings.push(format!(
             "the world was rolled back after an inconsistency: {}",

@@ -7,9 +7,9 @@ use std::cell::LazyCell;
 use std::collections::VecDeque;
 
 use super::Event;
-use super::consensus::Replica;
+use super::consensus::RaftNode;
 use super::health::Health;
-use super::histories::Author;
+use super::histories::LeaderId;
 use super::rounds::Rounds;
 use crate::ids::NodeId;
 use crate::node::Effects;
@@ -45,19 +45,19 @@ impl Tickets {
 
     pub fn serve_requests(
         &mut self,
-        author: Author,
+        leader_id: LeaderId,
         rounds: Option<&Rounds>,
         health: &Health,
-        replica: &mut Replica,
+        raft_node: &mut RaftNode,
         effects: &mut Effects<Event>,
     ) {
         let Some(rounds) = rounds.filter(|rounds| rounds.is_cut_known) else { return };
-        let term = author.get_connection_term(&rounds.placement.lineage);
-        let is_confirmed = |request: &mut Request| replica.is_confirmed(request.confirmation);
+        let term = leader_id.get_connection_term(&rounds.placement.lineage);
+        let is_confirmed = |request: &mut Request| raft_node.is_confirmed(request.confirmation);
         let mean_connection_count = LazyCell::new(|| compute_mean_connection_count(health));
         while let Some(request) = self.waiting.pop_front_if(is_confirmed) {
             let first = Ticket {
-                term: author.term,
+                term: leader_id.term,
                 connection: ConnectionId { term, counter: self.issued_count + 1 },
                 generation: rounds.placement.generation,
                 epoch: rounds.cut + 1,
@@ -68,10 +68,10 @@ impl Tickets {
                 .send(request.gateway, Message::Tickets { request_id: request.request_id, first });
         }
         // One confirmation at a time covers every request that arrived before it.
-        let is_idle = self.last_confirmation == 0 || replica.is_confirmed(self.last_confirmation);
+        let is_idle = self.last_confirmation == 0 || raft_node.is_confirmed(self.last_confirmation);
         if is_idle && !self.waiting.is_empty() {
             self.last_confirmation += 1;
-            replica.request_confirmation(self.last_confirmation);
+            raft_node.request_confirmation(self.last_confirmation);
         }
     }
 }

@@ -71,7 +71,7 @@ pub enum AdminRequest {
     RecordBackup { id: Epoch, unix_time_ms: u64 },
 }
 
-/// An operator's consent to a recovery that may lose durable actions.
+/// An operator's confirmation of a recovery that may lose durable actions.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RecoveryChoice {
     /// The branch to continue. It may be omitted if the stores know only one.

@@ -77,7 +77,7 @@ pub struct SessionRequests {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SessionRequest {
-    /// The shard that is believed to hold `actor`; at first its home.
+    /// The shard that is expected to hold `actor`; at first its home.
     pub shard: ShardId,
     pub actor: ObjectId,
     pub connection: ConnectionId,
@@ -146,7 +146,7 @@ pub enum EventKind {
     /// `sequence` is one less. `actor` is as in `Update`.
     View { actor: ObjectId, sequence: u32, frame: Bytes },
     /// Asks for `Detach` if the gateway does not have the connection.
-    Probe { actor: ObjectId },
+    CheckConnection { actor: ObjectId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -33,7 +33,7 @@ pub enum Flow {
     Type(ShardId, u32),
 }
 
-/// How full or slow a queue is. Handlers obey their own server's and their destination's.
+/// How full or slow a queue is. Handlers check their own server's and their destination's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Pressure {
     #[default]
@@ -75,7 +75,7 @@ pub enum Payload {
         is_retransmission: bool,
         messages: Batch,
     },
-    /// Replicas for adjacent zones. They force a cut, but are neither counted, logged nor resent.
+    /// Mirrors for adjacent zones. They force a cut, but are neither counted, logged nor resent.
     Unsaved {
         color: Epoch,
         bytes: Bytes,

@@ -42,8 +42,8 @@ struct Channel {
     received_below: u64,
     /// The highest color that has arrived and not been acknowledged, or 0, and the scan at which
     /// the first such batch arrived.
-    owed_color: Epoch,
-    owed_scan: u64,
+    unacknowledged_color: Epoch,
+    unacknowledged_scan: u64,
     /// The peer is in [`Channels::recent_senders`].
     is_recent_sender: bool,
 }
@@ -64,7 +64,7 @@ pub(super) struct Channels {
     channels: Vec<Channel>,
     /// The peer and sequence number of each batch that has arrived ahead of an earlier one.
     received_early: BTreeSet<(u32, u64)>,
-    /// The peers that may be owed an acknowledgement, and those that have sent a batch since this
+    /// The peers that may await an acknowledgement, and those that have sent a batch since this
     /// server came under pressure. A scan visits no others.
     recent_senders: Vec<u32>,
     /// The batches that may not have arrived, oldest first.
@@ -146,7 +146,7 @@ impl Channels {
 
     fn send_payload(&mut self, peer: u32, payload: Payload, sends: &mut Sends) {
         let channel = &mut self.channels[peer as usize];
-        channel.owed_color = 0;
+        channel.unacknowledged_color = 0;
         let (generation, pressure) = (self.generation, self.pressure);
         let (channel_id, acknowledged) = (channel.id, channel.received_below);
         let traffic = Traffic { generation, channel_id, acknowledged, pressure, payload };
@@ -189,11 +189,12 @@ impl Channels {
         if !std::mem::replace(&mut channel.is_recent_sender, true) {
             self.recent_senders.push(from.index);
         }
-        if channel.owed_color == 0 {
-            channel.owed_scan = self.scan;
+        if channel.unacknowledged_color == 0 {
+            channel.unacknowledged_scan = self.scan;
         }
         // A repeat shows that the sender is waiting, whatever has been sealed.
-        channel.owed_color = if is_new { channel.owed_color.max(color) } else { Epoch::MAX };
+        channel.unacknowledged_color =
+            if is_new { channel.unacknowledged_color.max(color) } else { Epoch::MAX };
         is_new.then_some(traffic.payload)
     }
 
@@ -277,18 +278,19 @@ impl Channels {
         let mut peers = std::mem::take(&mut self.recent_senders);
         peers.retain(|&peer| {
             let channel = &mut self.channels[peer as usize];
-            if channel.owed_color <= sealed {
-                channel.owed_color = 0;
+            if channel.unacknowledged_color <= sealed {
+                channel.unacknowledged_color = 0;
             }
-            let is_owed = channel.owed_color != 0;
-            let is_due = is_owed && self.scan >= channel.owed_scan + ACKNOWLEDGEMENT_SCANS;
-            channel.is_recent_sender = is_owed || has_pressure;
+            let is_unacknowledged = channel.unacknowledged_color != 0;
+            let is_due = is_unacknowledged
+                && self.scan >= channel.unacknowledged_scan + ACKNOWLEDGEMENT_SCANS;
+            channel.is_recent_sender = is_unacknowledged || has_pressure;
             if !self.flow_pressures.is_empty() {
                 self.send_payload(peer, Payload::FlowPressures(self.flow_pressures.clone()), sends);
             } else if is_due || has_pressure {
                 self.send_payload(peer, Payload::Acknowledgement, sends);
             }
-            is_owed || has_pressure
+            is_unacknowledged || has_pressure
         });
         self.recent_senders = peers;
     }

@@ -14,7 +14,7 @@ use crate::defect::{Defect, Defects};
 use crate::ids::Epoch;
 use crate::protocol::control::BatchTotal;
 use crate::protocol::marker::{Marker, ServerSet};
-use crate::world::{Journal, Replicas, Shard};
+use crate::world::{Journal, Mirrors, Shard};
 
 /// A shard in memory, and the snapshots to which it can return without reading the archive.
 pub(super) struct OwnedShard {
@@ -60,8 +60,8 @@ impl OwnedShard {
         let skipped_count = usize::from(defects.contains(Defect::CoalesceUndo));
         let journals = undone.iter().skip(skipped_count).map(|checkpoint| &*checkpoint.journal);
         self.shard.table.undo_journals(journals.rev());
-        if !defects.contains(Defect::KeepReplicas) {
-            self.shard.replicas = Replicas::default();
+        if !defects.contains(Defect::KeepMirrors) {
+            self.shard.mirrors = Mirrors::default();
         }
         let abandoned = std::mem::replace(&mut self.shard.summary, tail.summary.clone());
         if defects.contains(Defect::KeepMessageCounts) {
@@ -122,7 +122,7 @@ impl Server {
 
     /// Ends the current epoch. The cost depends on the shard count and the inbox, not the world.
     fn cut(&mut self, effects: &mut Effects) {
-        self.flush_mail(effects);
+        self.flush_outbox(effects);
         let epoch = self.executor.epoch;
         if !self.is_loaded() {
             self.run.fault = Some(format!("epoch {epoch} was cut before all shards were loaded"));

@@ -19,11 +19,10 @@ impl Server {
                 self.receive_batch(color, &messages, effects)
             }
             Some(Payload::Unsaved { color, bytes }) => {
-                if !self.config.defects.contains(Defect::SkipReplicaColor) {
+                if !self.config.defects.contains(Defect::SkipMirrorColor) {
                     self.advance_epoch(color, effects);
                 }
-                let sets =
-                    codec::decode::<Vec<_>>(&bytes).expect("only the engine writes replicas");
+                let sets = codec::decode::<Vec<_>>(&bytes).expect("only the engine writes mirrors");
                 self.accept_border_sets(sets);
             }
             Some(Payload::Acknowledgement | Payload::FlowPressures(_) | Payload::Missing(_))
@@ -50,7 +49,7 @@ impl Server {
 
     /// Sends what handlers have produced.
     pub(super) fn flush_outputs(&mut self, effects: &mut Effects) {
-        self.flush_mail(effects);
+        self.flush_outbox(effects);
         self.flush_border_sets(effects);
         let (generation, color) = (self.executor.generation, self.executor.epoch);
         self.executor.events.sort_by_key(|(gateway, _)| *gateway);
@@ -63,7 +62,7 @@ impl Server {
         }
     }
 
-    /// Passes replicas to the adjacent zones, in one packet for each other server.
+    /// Passes mirrors to the adjacent zones, in one packet for each other server.
     fn flush_border_sets(&mut self, effects: &mut Effects) {
         let mut sets_by_server = BTreeMap::<NodeId, Vec<BorderSet>>::new();
         for set in self.executor.border_sets.drain(..) {
@@ -79,16 +78,16 @@ impl Server {
     fn accept_border_sets(&mut self, sets: Vec<BorderSet>) {
         for set in sets {
             if let Some(owned) = self.shards.get_mut(&set.to) {
-                owned.shard.replicas.accept_set(set);
+                owned.shard.mirrors.accept_set(set);
             }
         }
     }
 
     /// Colors the messages that handlers have sent, and passes them to the inbox or a channel.
-    pub(super) fn flush_mail(&mut self, effects: &mut Effects) {
+    pub(super) fn flush_outbox(&mut self, effects: &mut Effects) {
         let (own_id, color, run) = (self.config.id, self.executor.epoch, &mut self.run);
-        run.cuts.has_sent_messages |= !self.executor.mail.is_empty();
-        self.executor.mail.drain_batches(|server, batch| match server == own_id {
+        run.cuts.has_sent_messages |= !self.executor.outbox.is_empty();
+        self.executor.outbox.drain_batches(|server, batch| match server == own_id {
             true => run.inbox.push_batch(batch),
             false => {
                 run.cuts.counter.count_sent(server);

@@ -58,7 +58,7 @@ impl<K: Copy + Ord + Hash, T> FairQueue<K, T> {
         &self.expensive
     }
 
-    /// Returns the time that the next handler of flow `key` may take, judging by its last ones.
+    /// Returns the time that the next handler of flow `key` may take, estimated from its last ones.
     pub fn estimate_cost(&self, key: K) -> Duration {
         self.flows.get(&key).map_or(Duration::ZERO, |flow| flow.estimate)
     }

@@ -148,7 +148,7 @@ impl Inbox {
 impl Server {
     /// Applies or defers the oldest arrivals, as many as are prefetched together.
     pub(super) fn apply_arrivals(&mut self, step: &mut Step) {
-        // Handlers send to the executor's mail, so nothing arrives while the buffer is taken.
+        // Handlers send to the executor's outbox, so nothing arrives while the buffer is taken.
         let arrivals = std::mem::take(&mut self.run.inbox.arrivals);
         let queued = &arrivals[self.run.inbox.start..];
         let (mut rest, mut upcoming) = (queued, SmallVec::<[_; PREFETCH_COUNT]>::new());

@@ -4,7 +4,6 @@
 //! cost grows with the world (encoding, loading, freeing) is a job.
 
 mod admission;
-mod agenda;
 mod channel;
 mod counter;
 mod cut;
@@ -21,6 +20,7 @@ mod rewrite;
 mod scheduler;
 mod status;
 mod step;
+mod tick_queue;
 mod ticks;
 mod upload;
 
@@ -29,7 +29,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::admission::Admission;
-use self::agenda::Agenda;
 use self::channel::Channels;
 use self::cut::{Cuts, OwnedShard};
 use self::grants::Grants;
@@ -41,6 +40,7 @@ use self::rewrite::Rewrite;
 use self::scheduler::Scheduler;
 use self::status::Reporter;
 pub use self::step::Clock;
+use self::tick_queue::TickQueue;
 use self::ticks::{MAX_LATE_TICKS, Ticker};
 use self::upload::Uploader;
 use crate::api::{Game, Zone};
@@ -52,7 +52,7 @@ use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::control::{Directive, Preload};
 use crate::protocol::telemetry::HandlerUsage;
-use crate::quarantine::{HandlerId, Probe};
+use crate::quarantine::{HandlerId, HandlerTracker};
 use crate::split::FencedOrder;
 use crate::world::Executor;
 
@@ -104,7 +104,7 @@ struct Run {
     channels: Channels,
     inbox: Inbox,
     requests: RequestQueue,
-    agenda: Agenda,
+    tick_queue: TickQueue,
     scheduler: Scheduler,
     admission: Admission,
     cuts: Cuts,
@@ -146,9 +146,9 @@ impl Server {
         self.clock = clock;
     }
 
-    /// Returns the probe through which a watchdog sees the running handler.
-    pub fn get_probe(&self) -> Arc<Probe> {
-        self.executor.probe.clone()
+    /// Returns the tracker through which a watchdog sees the running handler.
+    pub fn get_handler_tracker(&self) -> Arc<HandlerTracker> {
+        self.executor.tracker.clone()
     }
 
     /// Asks the managers to quarantine `handler`, which ended this server's previous process.
@@ -198,7 +198,7 @@ impl Server {
             && let Some(owned) = self.shards.get_mut(&order.zone)
         {
             let (game, executor) = (&*self.game, &mut self.executor);
-            Zone { game, shard: &mut owned.shard, executor }.obey_split_order(order);
+            Zone { game, shard: &mut owned.shard, executor }.apply_split_order(order);
         }
     }
 

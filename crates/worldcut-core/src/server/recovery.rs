@@ -26,7 +26,7 @@ impl Server {
         }
         effects.topology = Some(placement.topology.clone());
         self.reporter.set_topology(self.config.id, &placement.topology);
-        self.executor.probe.set_topology(placement.topology.clone());
+        self.executor.tracker.set_topology(placement.topology.clone());
         let previous = self.placement.replace(placement.clone());
         let membership = self.find_membership(&placement);
         let is_same_run = previous.is_some_and(|previous| {
@@ -58,7 +58,7 @@ impl Server {
         let id = self.generate_id();
         self.run = Run { id, is_member, uploader: Uploader::new(id), ..Run::default() };
         let executor = &mut self.executor;
-        executor.mail.drain_batches(|_, _| {});
+        executor.outbox.drain_batches(|_, _| {});
         executor.events.clear();
         executor.border_sets.clear();
         executor.complete = placement.base;
@@ -152,7 +152,7 @@ impl Server {
         self.run.has_new_build |= owned.shard.record_build(&self.game) && epoch != 0;
         let tail = owned.get_tail(epoch).expect("the shard is at this snapshot");
         for message in &tail.in_flight {
-            self.executor.post_message(peek_shard(message), message);
+            self.executor.push_message(peek_shard(message), message);
         }
         self.executor.tick = self.executor.tick.max(tail.summary.tick);
         self.shards.insert(owned.shard.id, owned);

@@ -115,7 +115,7 @@ impl Server {
                 Some((class, Turn::DeferredMessage(flow), estimate))
             }
             Class::DeferredTasks => {
-                let (flow, estimate) = run.agenda.deferred.find_next(max_cost)?;
+                let (flow, estimate) = run.tick_queue.deferred.find_next(max_cost)?;
                 Some((class, Turn::DeferredTask(flow), estimate))
             }
         });

@@ -136,7 +136,7 @@ impl Server {
         (ticker.handler_time, ticker.queued_work_time) = Default::default();
         run.requests.queues.decay_costs();
         run.inbox.deferred.decay_costs();
-        run.agenda.deferred.decay_costs();
+        run.tick_queue.deferred.decay_costs();
         self.run.ticker.journal_bytes = self.sum_journal_bytes();
         self.executor.tick += 1;
         self.update_admission(now.saturating_sub(ready_time));
@@ -148,7 +148,7 @@ impl Server {
         let (game, executor, run) = (&*self.game, &mut self.executor, &mut self.run);
         let mut zone = Zone { game, shard: &mut owned.shard, executor };
         let task = zone.take_tick_task(run.ticker.progress.entry(shard).or_default())?;
-        if run.agenda.defer_task(&zone, task, run.ticker.handler_time > HANDLER_BUDGET) {
+        if run.tick_queue.defer_task(&zone, task, run.ticker.handler_time > HANDLER_BUDGET) {
             owned.usage.busy_time += step.measure_cost();
             return Some(());
         }
@@ -162,8 +162,8 @@ impl Server {
             let zone =
                 Zone { game: &self.game, shard: &mut owned.shard, executor: &mut self.executor };
             if let Some(task_type) = timer_type.unwrap_or_else(|| zone.find_task_type(task)) {
-                self.run.agenda.deferred.charge_flow(Flow::Object(object), cost);
-                self.run.agenda.deferred.charge_flow(Flow::Type(shard, task_type), cost);
+                self.run.tick_queue.deferred.charge_flow(Flow::Object(object), cost);
+                self.run.tick_queue.deferred.charge_flow(Flow::Type(shard, task_type), cost);
             }
         }
         Some(())

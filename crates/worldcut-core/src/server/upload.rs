@@ -28,7 +28,7 @@ pub(super) struct Upload {
     /// The unacknowledged writes. The first `sent_count` have been sent.
     writes: VecDeque<Write>,
     sent_count: usize,
-    /// When the store last acknowledged a write, or when it last owed nothing.
+    /// When the store last acknowledged a write, or last had no write outstanding.
     last_progress: Time,
     retransmit_at: Time,
     /// The store has said that a layer does not count as replicated.
@@ -49,7 +49,7 @@ impl Upload {
         self.writes.len()
     }
 
-    /// Returns how long the store has owed an acknowledgement.
+    /// Returns how long an acknowledgement has been outstanding.
     pub fn get_stall(&self, now: Time) -> Duration {
         if self.sent_count == 0 { Duration::ZERO } else { now - self.last_progress }
     }
@@ -80,7 +80,7 @@ impl Upload {
             self.retransmit_at = now + self.get_stall(now).min(MAX_WRITE_TIMEOUT);
         }
         for (index, write) in self.writes.iter().enumerate().take(end).skip(first) {
-            // A store judges a layer when it gets the last block. If that one overtakes, a delta is
+            // A store evaluates a layer when it gets the last block. If that one overtakes, a delta is
             // only sent again, but a base is encoded again, so its last block waits for the others.
             if index > 0 && write.is_bulk() && write.blocks.iter().any(|block| block.is_last) {
                 break;

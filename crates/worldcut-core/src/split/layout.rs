@@ -114,30 +114,30 @@ impl Layout {
         }
     }
 
-    /// Returns the layout in which `host` has the cell of `holder` from `line` on.
-    pub fn divide_cell(&self, holder: ShardId, line: Line, host: ShardId) -> Self {
+    /// Returns the layout in which `secondary` has the cell of `holder` from `line` on.
+    pub fn divide_cell(&self, holder: ShardId, line: Line, secondary: ShardId) -> Self {
         match self {
             Self::Cell(shard) if *shard == holder => {
-                Self::Divided { line, sides: Box::new([holder, host].map(Self::Cell)) }
+                Self::Divided { line, sides: Box::new([holder, secondary].map(Self::Cell)) }
             }
             Self::Cell(_) => self.clone(),
             Self::Divided { line: own_line, sides } => {
-                let sides = sides.each_ref().map(|side| side.divide_cell(holder, line, host));
+                let sides = sides.each_ref().map(|side| side.divide_cell(holder, line, secondary));
                 Self::Divided { line: *own_line, sides: Box::new(sides) }
             }
         }
     }
 
-    /// Returns the layout in which the cells across the last line that bounds the cell of `host`
+    /// Returns the layout in which the cells across the last line that bounds the cell of `secondary`
     /// extend over it.
-    pub fn remove_cell(&self, host: ShardId) -> Self {
+    pub fn remove_cell(&self, secondary: ShardId) -> Self {
         let Self::Divided { line, sides } = self else { return self.clone() };
         match &**sides {
-            [Self::Cell(shard), other] | [other, Self::Cell(shard)] if *shard == host => {
+            [Self::Cell(shard), other] | [other, Self::Cell(shard)] if *shard == secondary => {
                 other.clone()
             }
             _ => {
-                let sides = sides.each_ref().map(|side| side.remove_cell(host));
+                let sides = sides.each_ref().map(|side| side.remove_cell(secondary));
                 Self::Divided { line: *line, sides: Box::new(sides) }
             }
         }
@@ -158,11 +158,11 @@ mod tests {
         let (map, zone) = (WorldMap::new(16, 1), ShardId(5));
         let (area, mut random) = (map.get_zone_area(zone), Pcg64Mcg::seed_from_u64(1));
         let mut layout = Layout::Cell(zone);
-        for host in (6..300).map(ShardId) {
+        for secondary in (6..300).map(ShardId) {
             let (holder, cell) = *layout.list_cells(area).choose(&mut random).unwrap();
             layout = match holder != zone && random.random_bool(0.55) {
                 true => layout.remove_cell(holder),
-                false => layout.divide_cell(holder, Line::from_area(cell), host),
+                false => layout.divide_cell(holder, Line::from_area(cell), secondary),
             };
             let cells = layout.list_cells(area);
             let get_size = |Area { min, max }: Area| (max.x - min.x) * (max.y - min.y);

@@ -54,17 +54,17 @@ impl ZoneLoad {
             .then(|| self.split.build_order(layout.clone(), *is_pinned))
     }
 
-    /// Returns `layout` with half of the objects in `cell` given to `host`. If no line divides
+    /// Returns `layout` with half of the objects in `cell` given to `secondary`. If no line divides
     /// them, it is half of the area.
     pub fn divide_cell(
         &self,
         map: WorldMap,
         layout: &Layout,
         cell: &CellLoad,
-        host: ShardId,
+        secondary: ShardId,
     ) -> Layout {
         let area = layout.find_area(map.get_zone_area(self.split.zone), cell.shard);
         let area = area.expect("a settled zone has measurements of its layout's cells only");
-        layout.divide_cell(cell.shard, cell.median.unwrap_or(Line::from_area(area)), host)
+        layout.divide_cell(cell.shard, cell.median.unwrap_or(Line::from_area(area)), secondary)
     }
 }

@@ -1,8 +1,8 @@
 //! Zone splitting: dividing the area of a crowded zone among several shards.
 //!
 //! A split creates no shard. It cuts the zone into rectangular *cells*. The zone's own shard keeps
-//! one, and each other is held by a *host*: the shard of another zone, on another server. The
-//! objects there are the host's *guests*, and get to it by ordinary migration.
+//! one, and each other is held by a *secondary*: the shard of another zone, on another server. The
+//! objects there are *offloaded*, and get to it by ordinary migration.
 //!
 //! The [`Split`] is world state, so whatever saves or restores the objects does the same for it.
 //! It says only where an object should be. The directory finds the object wherever it is, so an

@@ -14,8 +14,8 @@ use super::policy::{
     FoldBudget, Merge, Plan, count_draining_logs, is_draining, list_draining_blocks, select_merges,
 };
 use super::prefetch::Prefetch;
+use super::requirements::Requirements;
 use super::space::SHARED_RESERVE_BYTES;
-use super::view::View;
 use super::{Event, StoreEvent};
 use crate::archive::{Block, ImageError};
 use crate::bulk::{Budget, Work};
@@ -78,7 +78,7 @@ impl Compactor {
     pub fn admit_plan(
         &self,
         now: Time,
-        view: &View,
+        requirements: &Requirements,
         files: &mut FileTable,
         budget: &mut Budget,
     ) -> bool {
@@ -86,8 +86,9 @@ impl Compactor {
             return false;
         }
         files.mark_sparse_files();
-        (view.is_low_on_space || files.list_files().any(|file| is_draining(file, view)))
-            && (now >= self.pause_end || count_draining_logs(files, view) > 1)
+        (requirements.is_low_on_space
+            || files.list_files().any(|file| is_draining(file, requirements)))
+            && (now >= self.pause_end || count_draining_logs(files, requirements) > 1)
             && now >= budget.request_step(now, Work::Compaction)
     }
 
@@ -96,12 +97,12 @@ impl Compactor {
         &mut self,
         now: Time,
         index: &mut Index,
-        view: &View,
+        requirements: &Requirements,
         files: &mut FileTable,
         variant: u64,
         effects: &mut Effects<StoreEvent>,
     ) {
-        if self.next_shard.is_none() && count_draining_logs(files, view) > 0 {
+        if self.next_shard.is_none() && count_draining_logs(files, requirements) > 0 {
             self.fold_budget.renew();
         }
         self.invalid_shards.retain(|_, retry_time| now < *retry_time);
@@ -111,7 +112,7 @@ impl Compactor {
         let plan =
             (files.space.is_low().then(|| Plan::reclaim_files(files, index, free_bytes / 2)))
                 .filter(|plan| plan.input_bytes > 0)
-                .unwrap_or_else(|| self.build_plan(now, index, view, free_bytes));
+                .unwrap_or_else(|| self.build_plan(now, index, requirements, free_bytes));
         if plan.input_bytes == 0 {
             self.next_start = now + self.pass_delay;
             return;
@@ -119,7 +120,7 @@ impl Compactor {
         self.is_running = true;
         let writer = PackWriter {
             file: files.create_file(FileKind::Pack),
-            watermark: view.get_watermark(),
+            watermark: requirements.get_watermark(),
             variant,
             records: Vec::new(),
             record_bytes: 0,
@@ -128,7 +129,13 @@ impl Compactor {
         effects.spawn(JobClass::Background, || StoreEvent(Event::Compacted(writer.run_plan(plan))));
     }
 
-    fn build_plan(&mut self, now: Time, index: &mut Index, view: &View, free_bytes: u64) -> Plan {
+    fn build_plan(
+        &mut self,
+        now: Time,
+        index: &mut Index,
+        requirements: &Requirements,
+        free_bytes: u64,
+    ) -> Plan {
         let max_bytes = (free_bytes / 2).clamp(1, MAX_PLAN_BYTES);
         let mut plan = Plan::default();
         for (shard, graph) in index.graphs.range_mut(self.next_shard.take().unwrap_or_default()..) {
@@ -136,16 +143,16 @@ impl Compactor {
                 self.next_shard = Some(*shard);
                 break;
             }
-            if view.is_low_on_space
-                || list_draining_blocks(graph.list_layers(), view).next().is_some()
+            if requirements.is_low_on_space
+                || list_draining_blocks(graph.list_layers(), requirements).next().is_some()
             {
                 // The inputs of an earlier plan must not be mistaken for live blocks.
-                view.collect_garbage(now, graph);
+                requirements.collect_garbage(now, graph);
                 let merges = match self.invalid_shards.contains_key(shard) {
                     true => Vec::new(),
-                    false => select_merges(graph, view, &mut self.fold_budget, free_bytes),
+                    false => select_merges(graph, requirements, &mut self.fold_budget, free_bytes),
                 };
-                plan.add_shard(graph, view, merges);
+                plan.add_shard(graph, requirements, merges);
             }
         }
         plan

@@ -134,8 +134,8 @@ impl Merger {
             Entry::Occupied(mut entry) => entry.insert(RowState::Written),
             Entry::Vacant(entry) => {
                 entry.insert(RowState::Written);
-                let is_needless = self.is_base && operation == Operation::Remove;
-                return Ok(if is_needless { None } else { self.writer.push_change(change) });
+                let is_redundant = self.is_base && operation == Operation::Remove;
+                return Ok(if is_redundant { None } else { self.writer.push_change(change) });
             }
         };
         let RowState::Patched(index) = state else { return Ok(None) };

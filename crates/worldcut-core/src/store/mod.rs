@@ -1,7 +1,7 @@
 //! The store: keeps layers on one disk, serves them, compacts them, and repairs them from peers.
 //!
 //! Writes go through an `appender` into files of `frame`s, and enter the `index` once they are
-//! synced. The `view` says which snapshots the catalog needs; garbage collection, the compaction
+//! synced. The `requirements` say which snapshots the catalog needs; garbage collection, the compaction
 //! `policy` and `repair` all compare the index against it.
 //!
 //! A layer states a fact that never changes, so no removal is recorded on disk. A layer that
@@ -22,13 +22,13 @@ mod reader;
 mod recovery;
 mod repair;
 mod reports;
+mod requirements;
 mod scrub;
 mod space;
 mod streams;
 #[cfg(test)]
 mod tests;
 mod urgency;
-mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -50,9 +50,9 @@ pub use self::reader::ArchiveReader;
 use self::recovery::Recovery;
 use self::repair::Repairer;
 use self::reports::{DeferredAcknowledgement, Reports};
+use self::requirements::{Requirements, has_same_replicas};
 use self::scrub::{ScrubStep, Scrubber};
 use self::streams::{ChunkRead, ReadClass, Streams};
-use self::view::{View, has_same_replicas};
 use crate::archive::{Block, LayerId};
 use crate::bulk::{Budget, Work};
 use crate::defect::Defect;
@@ -122,7 +122,7 @@ pub struct Store {
     /// The sender and contents of the newest directive.
     leader: Option<(NodeId, Directive)>,
     placement: Option<Arc<Placement>>,
-    view: Option<View>,
+    requirements: Option<Requirements>,
     /// The newest generation seen in any message.
     generation: Generation,
     watermark: Watermark,
@@ -173,7 +173,7 @@ impl Store {
             displaced_blocks: recovery.displaced_blocks,
             leader: None,
             placement: None,
-            view: None,
+            requirements: None,
             generation: recovery.watermark.generation,
             watermark: recovery.watermark,
             synced_watermark: (recovery.watermark, recovery.watermark_file),
@@ -210,7 +210,10 @@ impl Store {
             records.filter(|r| self.index.find_block(&r.entry).is_none()).collect();
         let is_reported = !is_bulk
             && batching::is_whole_part(&records)
-            && self.view.as_ref().is_some_and(|view| view.placement.generation == generation);
+            && self
+                .requirements
+                .as_ref()
+                .is_some_and(|requirements| requirements.placement.generation == generation);
         let delay = self.config.settings.failure.get_acknowledgement_delay();
         let due_time = is_reported.then_some(now + delay);
         let waiter = Waiter::Writer { node, generation, write_id, ended_layers, due_time };
@@ -219,7 +222,10 @@ impl Store {
         } else if is_bulk {
             self.bulk.enqueue(records, Some(waiter));
         } else {
-            let shard_count = self.view.as_ref().map_or(0, |view| view.assigned_shards.len());
+            let shard_count = self
+                .requirements
+                .as_ref()
+                .map_or(0, |requirements| requirements.assigned_shards.len());
             let may_wait = self.arrivals.count_write(&records, shard_count);
             let min_interval_ms = self.get_directive().map_or(0, |it| it.min_interval_ms);
             let delay = batching::compute_commit_delay(&self.config.settings, min_interval_ms);
@@ -269,9 +275,11 @@ impl Store {
     }
 
     fn report_sync(&mut self, waiters: &[Waiter], effects: &mut Effects<StoreEvent>) {
-        let (Some(view), Some((leader, _))) = (&self.view, self.leader) else { return };
+        let (Some(requirements), Some((leader, _))) = (&self.requirements, self.leader) else {
+            return;
+        };
         let layers = waiters.iter().flat_map(Waiter::list_ended_layers).copied();
-        let report = self.reports.build_report(layers, view, |shard, epoch| {
+        let report = self.reports.build_report(layers, requirements, |shard, epoch| {
             self.index.get_graph(shard).is_reachable(epoch)
                 || self.config.defects.contains(Defect::ReportBrokenChain)
         });
@@ -285,8 +293,9 @@ impl Store {
                 || self.config.defects.contains(Defect::CountBrokenChain);
         }
         // Compaction may have superseded the base, but only once its snapshot was complete.
-        let is_superseded = self.view.as_ref().is_some_and(|view| {
-            layer.to < view.complete && view.find_head(graph).is_some_and(|head| head > layer.to)
+        let is_superseded = self.requirements.as_ref().is_some_and(|requirements| {
+            layer.to < requirements.complete
+                && requirements.find_head(graph).is_some_and(|head| head > layer.to)
         });
         graph.has_written_base(layer.to) && (graph.is_reachable(layer.to) || is_superseded)
     }
@@ -352,9 +361,16 @@ impl Store {
         }
         let shards: BTreeSet<_> = outcome.blocks.iter().map(|b| b.entry.key.id.shard).collect();
         self.index.insert_blocks(now, outcome.blocks);
-        if let Some(view) = self.view.as_ref().filter(|view| view.is_current(self.watermark)) {
+        if let Some(requirements) = self
+            .requirements
+            .as_ref()
+            .filter(|requirements| requirements.is_current(self.watermark))
+        {
             for shard in shards {
-                self.index.graphs.entry(shard).and_modify(|graph| view.collect_garbage(now, graph));
+                self.index
+                    .graphs
+                    .entry(shard)
+                    .and_modify(|graph| requirements.collect_garbage(now, graph));
             }
         }
         self.start_background_work(now, effects);
@@ -373,7 +389,7 @@ impl Store {
         }
         self.is_status_due |= previous.is_none_or(|previous| previous.term < directive.term);
         self.leader = Some((from, directive));
-        self.update_view(now);
+        self.update_requirements(now);
     }
 
     fn handle_placement(
@@ -399,7 +415,7 @@ impl Store {
             self.catalog.poll(effects);
             self.placement = Some(new);
             self.is_status_due = true;
-            self.update_view(now);
+            self.update_requirements(now);
         }
     }
 
@@ -431,8 +447,8 @@ impl Store {
         if self.catalog.is_generation_synced() { self.watermark } else { self.synced_watermark.0 }
     }
 
-    /// Adopts the newest directive. The view changes if it names the placement that the store holds.
-    fn update_view(&mut self, now: Time) {
+    /// Adopts the newest directive. The requirements change if it names the placement that the store holds.
+    fn update_requirements(&mut self, now: Time) {
         let Some(directive) = self.get_directive() else { return };
         self.generation = self.generation.max(directive.generation);
         self.watermark = self.watermark.max(get_watermark(&directive));
@@ -441,20 +457,22 @@ impl Store {
             return;
         }
         let is_new =
-            self.view.as_ref().is_none_or(|old| old.placement.version != placement.version);
-        let mut view = match self.view.take() {
-            Some(view) if has_same_replicas(&view.placement, placement) => view,
+            self.requirements.as_ref().is_none_or(|old| old.placement.version != placement.version);
+        let mut requirements = match self.requirements.take() {
+            Some(requirements) if has_same_replicas(&requirements.placement, placement) => {
+                requirements
+            }
             _ => {
                 self.repairer.forget_unavailable_pins();
-                View::new(now, self.config.id, placement.clone(), directive.complete)
+                Requirements::new(now, self.config.id, placement.clone(), directive.complete)
             }
         };
-        view.placement = placement.clone();
-        view.record_complete(now, directive.complete);
+        requirements.placement = placement.clone();
+        requirements.record_complete(now, directive.complete);
         if is_new {
-            self.index.graphs.values_mut().for_each(|graph| view.check_pins(graph));
+            self.index.graphs.values_mut().for_each(|graph| requirements.check_pins(graph));
         }
-        self.view = Some(view);
+        self.requirements = Some(requirements);
     }
 
     fn run_heartbeat(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
@@ -463,9 +481,9 @@ impl Store {
         self.is_status_due |= self.heartbeat_count.is_multiple_of(STATUS_HEARTBEATS);
         self.is_repair_due = true;
         self.streams.expire_streams(now);
-        if let Some(view) = &mut self.view {
-            view.is_low_on_space = self.files.space.is_low();
-            view.advance_time(
+        if let Some(requirements) = &mut self.requirements {
+            requirements.is_low_on_space = self.files.space.is_low();
+            requirements.advance_time(
                 now,
                 Duration::from_millis(self.config.settings.store.merge_delay_ms),
             );
@@ -486,7 +504,7 @@ impl Store {
     }
 
     fn check_log(&mut self, now: Time) {
-        // A hung disk returns no error, and the leader must not blame the servers that wait for it.
+        // A hung disk returns no error, and the leader must not evict the servers that wait for it.
         let timeout = self.config.settings.failure.get_timeout();
         if self.log.is_overdue(now, timeout) {
             let error = io::Error::other("a write is taking longer than failure.timeout_ms");
@@ -501,7 +519,11 @@ impl Store {
 
     /// Collects garbage in this heartbeat's share of the shards.
     fn sweep_shards(&mut self, now: Time) {
-        let Some(view) = self.view.as_ref().filter(|view| view.is_current(self.watermark)) else {
+        let Some(requirements) = self
+            .requirements
+            .as_ref()
+            .filter(|requirements| requirements.is_current(self.watermark))
+        else {
             return;
         };
         let sweep_ms = self.config.settings.store.segment_age_ms / SWEEPS_PER_SEGMENT;
@@ -511,13 +533,13 @@ impl Store {
         let mut phases = (0..phase_count).cycle();
         self.index.graphs.retain(|shard, graph| {
             phases.next() != Some(phase) || {
-                view.collect_garbage(now, graph);
-                !view.is_released(*shard, graph)
+                requirements.collect_garbage(now, graph);
+                !requirements.is_released(*shard, graph)
             }
         });
         if phase == 0 {
-            let is_whole = |shard: &_| view.is_whole(self.index.get_graph(*shard));
-            if view.assigned_shards.iter().all(is_whole) {
+            let is_whole = |shard: &_| requirements.is_whole(self.index.get_graph(*shard));
+            if requirements.assigned_shards.iter().all(is_whole) {
                 self.scrubber.release_suspects();
             }
         }
@@ -525,15 +547,18 @@ impl Store {
 
     fn start_background_work(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
         self.scrubber.poll(now, &mut self.budget, &self.files, effects);
-        let view = self.view.as_ref().filter(|view| view.is_current(self.watermark));
-        if let Some(view) = view.filter(|_| self.catalog.is_generation_synced())
-            && self.compactor.admit_plan(now, view, &mut self.files, &mut self.budget)
+        let requirements = self
+            .requirements
+            .as_ref()
+            .filter(|requirements| requirements.is_current(self.watermark));
+        if let Some(requirements) = requirements.filter(|_| self.catalog.is_generation_synced())
+            && self.compactor.admit_plan(now, requirements, &mut self.files, &mut self.budget)
         {
             let variant = self.random.random_range(1..=u64::MAX);
             self.compactor.start_plan(
                 now,
                 &mut self.index,
-                view,
+                requirements,
                 &mut self.files,
                 variant,
                 effects,
@@ -543,29 +568,30 @@ impl Store {
 
     /// Returns the groups of which the store holds all that it can get, with what it cannot.
     fn list_repaired_groups(&self) -> BTreeMap<u32, UnavailablePins> {
-        let (Some(view), Some(placement)) = (&self.view, &self.placement) else {
+        let (Some(requirements), Some(placement)) = (&self.requirements, &self.placement) else {
             return BTreeMap::new();
         };
-        if !self.unconfirmed.is_empty() || !has_same_replicas(&view.placement, placement) {
+        if !self.unconfirmed.is_empty() || !has_same_replicas(&requirements.placement, placement) {
             return BTreeMap::new();
         }
         let groups = (0..).zip(&placement.groups);
         let groups = groups.filter(|(_, group)| group.stores.contains(&self.config.id));
         let mut groups: BTreeMap<_, _> =
             groups.map(|(index, _)| (index, UnavailablePins::default())).collect();
-        for shard in &view.assigned_shards {
+        for shard in &requirements.assigned_shards {
             let graph = self.index.get_graph(*shard);
             // A retiring store may be one of the two that hold the newest snapshot.
             let may_lag = placement.get_group(*shard).retiring.is_empty();
-            let has_newest =
-                || view.is_current(self.watermark) && graph.is_reachable(view.complete);
+            let has_newest = || {
+                requirements.is_current(self.watermark) && graph.is_reachable(requirements.complete)
+            };
             let index = placement.shards[shard.to_index()].group;
             let Some(pins) = groups.get_mut(&index) else { continue };
-            let is_repaired = view.find_head(graph).is_some()
-                && (may_lag || has_newest() || view.complete == 0)
+            let is_repaired = requirements.find_head(graph).is_some()
+                && (may_lag || has_newest() || requirements.complete == 0)
                 && self.repairer.collect_unavailable_pins(
                     *shard,
-                    view.list_missing_pins(graph),
+                    requirements.list_missing_pins(graph),
                     pins,
                 );
             if !is_repaired {
@@ -679,9 +705,9 @@ impl Node for Store {
         self.log.poll(now, self.get_frame_watermark(), &mut self.files, effects);
         let mut deadline = self.streams.poll(now, &mut self.budget, effects);
         if std::mem::take(&mut self.is_repair_due)
-            && let Some(view) = &self.view
+            && let Some(requirements) = &self.requirements
         {
-            self.repairer.schedule_repairs(now, &self.index, view, &self.log);
+            self.repairer.schedule_repairs(now, &self.index, requirements, &self.log);
         }
         let (budget, sends) = (&mut self.budget, &mut effects.sends);
         deadline = deadline.min(self.repairer.poll(now, budget, &mut self.bulk, sends));

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::file::{File, FileKind, FileTable, StoredBlock};
 use super::frame::Covers;
 use super::index::{Graph, Index, Layer, Paths, Step};
-use super::view::View;
+use super::requirements::Requirements;
 use crate::archive::LayerId;
 use crate::ids::Epoch;
 
@@ -100,23 +100,24 @@ pub(super) struct Plan {
     pub input_bytes: u64,
 }
 
-pub(super) fn is_draining(file: &File, view: &View) -> bool {
-    let is_old_log = file.kind == FileKind::Log && view.is_settled(file.max_epoch.load(Relaxed));
+pub(super) fn is_draining(file: &File, requirements: &Requirements) -> bool {
+    let is_old_log =
+        file.kind == FileKind::Log && requirements.is_settled(file.max_epoch.load(Relaxed));
     !file.is_open.load(Relaxed)
         && (is_old_log || file.is_sparse.load(Relaxed) || file.is_damaged.load(Relaxed))
 }
 
-pub(super) fn count_draining_logs(files: &FileTable, view: &View) -> usize {
+pub(super) fn count_draining_logs(files: &FileTable, requirements: &Requirements) -> usize {
     let logs = files.list_files().filter(|file| file.kind == FileKind::Log);
-    logs.filter(|file| file.has_live_blocks() && is_draining(file, view)).count()
+    logs.filter(|file| file.has_live_blocks() && is_draining(file, requirements)).count()
 }
 
 pub(super) fn list_draining_blocks<'a>(
     layers: impl Iterator<Item = &'a Layer>,
-    view: &View,
+    requirements: &Requirements,
 ) -> impl Iterator<Item = &'a Arc<StoredBlock>> {
     let blocks = layers.flat_map(|layer| &layer.blocks);
-    blocks.filter(|block| is_draining(&block.file, view))
+    blocks.filter(|block| is_draining(&block.file, requirements))
 }
 
 impl Plan {
@@ -150,7 +151,12 @@ impl Plan {
     }
 
     /// Adds the work that empties the draining files of `graph`'s layers.
-    pub fn add_shard(&mut self, graph: &Graph, view: &View, merges: Vec<Vec<Step>>) {
+    pub fn add_shard(
+        &mut self,
+        graph: &Graph,
+        requirements: &Requirements,
+        merges: Vec<Vec<Step>>,
+    ) {
         let mut is_merged = vec![false; graph.list_layers().len()];
         for steps in merges {
             steps.iter().for_each(|step| is_merged[step.index] = true);
@@ -158,7 +164,7 @@ impl Plan {
             self.merges.push(Merge::new(&steps));
         }
         let unmerged = graph.list_layers().zip(is_merged).filter(|(_, is_merged)| !is_merged);
-        for block in list_draining_blocks(unmerged.map(|(layer, _)| layer), view) {
+        for block in list_draining_blocks(unmerged.map(|(layer, _)| layer), requirements) {
             self.input_bytes += u64::from(block.entry.length);
             self.moves.push(block.clone());
         }
@@ -200,17 +206,17 @@ fn collect_covers(steps: &[Step]) -> Covers {
 /// snapshot or branch in its interior, so merging within a segment keeps the sharing intact.
 pub(super) fn select_merges<'a>(
     graph: &'a Graph,
-    view: &View,
+    requirements: &Requirements,
     budget: &mut FoldBudget,
     free_bytes: u64,
 ) -> Vec<Vec<Step<'a>>> {
     let paths = graph.find_kept_paths();
-    let head = view.find_head(graph);
-    let roots = view.placement.pinned.iter().copied().chain(head);
+    let head = requirements.find_head(graph);
+    let roots = requirements.placement.pinned.iter().copied().chain(head);
     let boundaries = find_boundaries(graph, &paths, roots);
     let is_boundary = |epoch| boundaries.contains(&epoch);
     let keep_settled = |mut steps: Vec<Step<'a>>| {
-        steps.truncate(steps.partition_point(|step| view.is_settled(step.get_to())));
+        steps.truncate(steps.partition_point(|step| requirements.is_settled(step.get_to())));
         steps
     };
     let mut merges = Vec::<Vec<Step>>::new();
@@ -220,7 +226,7 @@ pub(super) fn select_merges<'a>(
         segment.reverse();
         let segment = keep_settled(segment);
         let is_head = Some(end) == head;
-        if view.is_low_on_space && !is_head && may_free_space(&segment) {
+        if requirements.is_low_on_space && !is_head && may_free_space(&segment) {
             // There may not be the space for the output of a second merge.
             return vec![find_fitting_run(&segment, free_bytes).to_vec()];
         }

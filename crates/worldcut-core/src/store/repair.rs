@@ -9,7 +9,7 @@ use rand_pcg::Pcg64Mcg;
 use super::appender::{Appender, Waiter};
 use super::frame::Record;
 use super::index::{Graph, Index};
-use super::view::View;
+use super::requirements::Requirements;
 use crate::archive::{Fetch, FetchEvent};
 use crate::bulk::{Budget, Work};
 use crate::ids::{Epoch, NodeId, ShardId};
@@ -36,10 +36,13 @@ enum Target {
     Pin(Epoch),
 }
 
-fn list_missing_targets(graph: &Graph, view: &View) -> impl Iterator<Item = Target> {
-    let head = view.find_head(graph).is_none().then_some(Target::Head);
-    let open_gap = view.find_open_gap(graph).map(Target::Open);
-    head.into_iter().chain(open_gap).chain(view.list_missing_pins(graph).map(Target::Pin))
+fn list_missing_targets(
+    graph: &Graph,
+    requirements: &Requirements,
+) -> impl Iterator<Item = Target> {
+    let head = requirements.find_head(graph).is_none().then_some(Target::Head);
+    let open_gap = requirements.find_open_gap(graph).map(Target::Open);
+    head.into_iter().chain(open_gap).chain(requirements.list_missing_pins(graph).map(Target::Pin))
 }
 
 struct Repair {
@@ -74,8 +77,14 @@ impl Repairer {
     }
 
     /// Ends the repairs that are obsolete or stuck, and starts others, heads first.
-    pub fn schedule_repairs(&mut self, now: Time, index: &Index, view: &View, log: &Appender) {
-        self.unavailable_pins.retain(|(pin, _), _| view.placement.pinned.contains(pin));
+    pub fn schedule_repairs(
+        &mut self,
+        now: Time,
+        index: &Index,
+        requirements: &Requirements,
+        log: &Appender,
+    ) {
+        self.unavailable_pins.retain(|(pin, _), _| requirements.placement.pinned.contains(pin));
         self.retry_times.retain(|&(target, shard), retry_time| {
             now < *retry_time + FAILURE_EXPIRY
                 || matches!(target, Target::Pin(pin) if self.unavailable_pins.contains_key(&(pin, shard)))
@@ -89,18 +98,18 @@ impl Repairer {
                 }
             }
             !fetch.is_unavailable()
-                && view.assigned_shards.contains(shard)
-                && list_missing_targets(index.get_graph(*shard), view).any(|t| t == *target)
+                && requirements.assigned_shards.contains(shard)
+                && list_missing_targets(index.get_graph(*shard), requirements).any(|t| t == *target)
         });
         let mut candidates = Vec::new();
-        for shard in view.assigned_shards.iter().copied() {
+        for shard in requirements.assigned_shards.iter().copied() {
             let graph = index.get_graph(shard);
-            for target in list_missing_targets(graph, view) {
+            for target in list_missing_targets(graph, requirements) {
                 let retry_time = match target {
                     // If the next delta only awaits this store's disk, another copy would not help.
                     Target::Head
                         if log.list_pending_layers(shard).any(|layer| {
-                            graph.is_reachable(layer.from) && layer.to <= view.complete
+                            graph.is_reachable(layer.from) && layer.to <= requirements.complete
                         }) =>
                     {
                         break;
@@ -121,7 +130,7 @@ impl Repairer {
                 break;
             }
             if self.repairs.values().all(|repair| repair.shard != shard) {
-                self.start_repair(shard, target, index.get_graph(shard), view);
+                self.start_repair(shard, target, index.get_graph(shard), requirements);
             }
         }
     }
@@ -146,15 +155,21 @@ impl Repairer {
         self.unavailable_pins.clear();
     }
 
-    fn start_repair(&mut self, shard: ShardId, target: Target, graph: &Graph, view: &View) {
+    fn start_repair(
+        &mut self,
+        shard: ShardId,
+        target: Target,
+        graph: &Graph,
+        requirements: &Requirements,
+    ) {
         let to = match target {
-            Target::Head => view.complete,
+            Target::Head => requirements.complete,
             Target::Open(epoch) | Target::Pin(epoch) => epoch,
         };
         let mut origins = vec![0];
         origins.extend(graph.list_reachable(to).take(ORIGIN_COUNT));
-        origins.extend(Some(view.placement.base).filter(|base| graph.is_reachable(*base)));
-        let holders = view.placement.get_group(shard).list_holders();
+        origins.extend(Some(requirements.placement.base).filter(|base| graph.is_reachable(*base)));
+        let holders = requirements.placement.get_group(shard).list_holders();
         let mut stores: Vec<_> = holders.filter(|store| *store != self.id).collect();
         let rotation = self.random.random_range(0..stores.len().max(1));
         stores.rotate_left(rotation);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use super::StoreEvent;
-use super::view::View;
+use super::requirements::Requirements;
 use crate::archive::LayerId;
 use crate::ids::{Epoch, NodeId, ShardId};
 use crate::node::{Effects, Time};
@@ -39,16 +39,16 @@ impl Reports {
     pub fn build_report(
         &mut self,
         layers: impl Iterator<Item = LayerId>,
-        view: &View,
+        requirements: &Requirements,
         is_reachable: impl Fn(ShardId, Epoch) -> bool,
     ) -> Option<StoreReport> {
-        let placement = &view.placement;
+        let placement = &requirements.placement;
         let find_group = |shard: ShardId| Some(placement.shards.get(shard.to_index())?.group);
         if !self.placement.replace(placement.clone()).is_some_and(|it| Arc::ptr_eq(&it, placement))
         {
             self.group_shards.clear();
             self.groups.values_mut().for_each(|is_reported| *is_reported = false);
-            for shard in &view.assigned_shards {
+            for shard in &requirements.assigned_shards {
                 self.group_shards.entry(find_group(*shard)?).or_default().push(*shard);
             }
         }
@@ -56,19 +56,20 @@ impl Reports {
             self.groups.entry(key).or_default();
         }
         let newest = self.groups.last_key_value()?.0.0;
-        let complete = view.complete.max(newest.saturating_sub(MAX_OPEN_SNAPSHOTS));
-        let mut has_news = false;
+        let complete = requirements.complete.max(newest.saturating_sub(MAX_OPEN_SNAPSHOTS));
+        let mut has_new_entries = false;
         self.groups.retain(|(epoch, group), is_reported| {
             let shards = self.group_shards.get(group).filter(|_| *epoch > complete);
             let Some(shards) = shards else { return false };
             if !*is_reported && shards.iter().all(|shard| is_reachable(*shard, *epoch)) {
-                (*is_reported, has_news) = (true, true);
+                (*is_reported, has_new_entries) = (true, true);
             }
             true
         });
         let synced = self.groups.iter().filter(|(_, is_reported)| **is_reported);
         let synced = synced.map(|(key, _)| *key);
-        has_news.then(|| StoreReport { placement: placement.get_id(), synced: synced.collect() })
+        has_new_entries
+            .then(|| StoreReport { placement: placement.get_id(), synced: synced.collect() })
     }
 
     /// Sends the due acknowledgements of epochs above `complete`. Returns the time of the next one.

@@ -34,8 +34,10 @@ impl Store {
 
     pub(super) fn update_urgencies(&mut self, now: Time) {
         let has_play = self.get_directive().is_some_and(|it| it.is_running && !it.is_idle);
-        let is_stalled =
-            self.view.as_ref().is_none_or(|view| now >= view.last_completion + STALL_TIMEOUT);
+        let is_stalled = self
+            .requirements
+            .as_ref()
+            .is_none_or(|requirements| now >= requirements.last_completion + STALL_TIMEOUT);
         for (work, is_unpaced) in [
             (Work::Repair, is_stalled),
             (Work::RepairRead, is_stalled),
@@ -51,7 +53,11 @@ impl Store {
     /// While several logs wait, the minimum rate doubles in each log's lifetime, so it overtakes
     /// any rate of writes. Until then, waiting about doubles disk use at most.
     fn compute_compaction_urgency(&mut self, now: Time) -> f64 {
-        if self.view.as_ref().is_none_or(|view| count_draining_logs(&self.files, view) <= 1) {
+        if self
+            .requirements
+            .as_ref()
+            .is_none_or(|requirements| count_draining_logs(&self.files, requirements) <= 1)
+        {
             self.last_without_backlog = now;
         }
         if self.files.space.is_low() || self.has_excess_logs() {

@@ -283,11 +283,11 @@ fn a_quarantine_covers_the_deserialization_of_actions_and_replies() {
 #[test]
 fn ids_of_missing_shards_and_ignored_errors_move_nothing() {
     let (mut world, player) = create_world(|cx, run| cx.reply(run.text));
-    let (gold, nobody) = (Asset::Amount(GOLD, 6), ObjectId(u64::MAX));
+    let (gold, missing_object) = (Asset::Amount(GOLD, 6), ObjectId(u64::MAX));
     let errors = world.run_handler(player, |cx| {
         Ok([
-            cx.send(nobody, Run::with_length(0), &[gold]),
-            cx.credit_object(nobody, Pocket::Main),
+            cx.send(missing_object, Run::with_length(0), &[gold]),
+            cx.credit_object(missing_object, Pocket::Main),
             cx.migrate_to(ShardId(u16::MAX)),
             cx.send(player, Run::with_length(0), &[gold, gold]),
             cx.send(player, Run::with_length(MAX_MESSAGE_BYTES), &[gold]),
@@ -333,15 +333,15 @@ fn a_system_may_reply_and_call_and_its_continuation_may_destroy() {
             cx.reply(run.text)
         });
     });
-    let heir = ObjectId::from_zone(ShardId(1));
+    let recipient = ObjectId::from_zone(ShardId(1));
     let object = world.create_object(ShardId(0), "monster", |cx| {
         cx.mint_currency(GOLD, 10, 0)?;
         _ = cx.reply(())?;
-        _ = cx.call_then(heir, Run::with_length(0), &[Asset::All], Run::with_length(0))?;
+        _ = cx.call_then(recipient, Run::with_length(0), &[Asset::All], Run::with_length(0))?;
         cx.migrate_to(ShardId(2))
     });
     world.deliver_all_messages();
-    assert_eq!((world.find_shard(object), world.get_balance(heir, GOLD)), (None, 10));
+    assert_eq!((world.find_shard(object), world.get_balance(recipient, GOLD)), (None, 10));
     world.take_snapshot();
 }
 

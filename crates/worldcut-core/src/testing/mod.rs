@@ -3,11 +3,11 @@
 #[cfg(test)]
 mod large_objects;
 #[cfg(test)]
+mod mirror_tests;
+#[cfg(test)]
 mod misuse;
 #[cfg(test)]
 mod presence_tests;
-#[cfg(test)]
-mod replica_tests;
 mod sessions;
 #[cfg(test)]
 mod split_tests;
@@ -34,7 +34,7 @@ use crate::ids::{Currency, ItemId, NodeId, ObjectId, Role, ShardId};
 pub use crate::protocol::session::Principal;
 use crate::rows::Envelope;
 use crate::topology::WorldMap;
-use crate::world::{Executor, Replicas, Shard, TickProgress, list_messages, peek_shard};
+use crate::world::{Executor, Mirrors, Shard, TickProgress, list_messages, peek_shard};
 
 /// A game that has not settled after this many messages is taken to loop.
 const MAX_DELIVERY_COUNT: usize = 1_000_000;
@@ -92,11 +92,11 @@ impl TestWorld {
         let (game, executor) = (&self.game, &mut self.executor);
         executor.server = executor.owners[shard.to_index()];
         let value = system(&mut Zone { game, shard: &mut self.shards[shard.to_index()], executor });
-        executor.mail.drain_batches(|_, batch| {
+        executor.outbox.drain_batches(|_, batch| {
             self.in_flight.extend(list_messages(batch).map(<[u8]>::to_vec));
         });
         for set in executor.border_sets.drain(..) {
-            self.shards[set.to.to_index()].replicas.accept_set(set);
+            self.shards[set.to.to_index()].mirrors.accept_set(set);
         }
         self.route_events();
         value
@@ -142,7 +142,7 @@ impl TestWorld {
     }
 
     /// Returns the shard that holds `object`, or `None` if it does not exist. In a split zone that
-    /// can be a host.
+    /// can be a secondary.
     pub fn find_shard(&mut self, object: ObjectId) -> Option<ShardId> {
         for _ in 0..MAX_DELIVERY_COUNT {
             let mut shards = self.shards.iter();
@@ -219,7 +219,7 @@ impl TestWorld {
         for (shard, summary) in self.shards.iter_mut().zip(&self.snapshot.0) {
             shard.table.undo_journals(std::iter::empty());
             shard.summary = summary.clone();
-            shard.replicas = Replicas::default();
+            shard.mirrors = Mirrors::default();
             self.executor.tick = summary.tick;
         }
         self.in_flight.clone_from(&self.snapshot.1);

@@ -180,7 +180,7 @@ impl Client {
                 let update = self.view.convert_to_update(&frame).expect("no frame is lost");
                 self.updates.push(parse(&update));
             }
-            EventKind::Probe { .. } | EventKind::Moved | EventKind::Departed => {}
+            EventKind::CheckConnection { .. } | EventKind::Moved | EventKind::Departed => {}
             event => panic!("a test client got {event:?}"),
         }
     }

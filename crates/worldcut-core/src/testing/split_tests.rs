@@ -10,7 +10,7 @@ use crate::api::{BORDER_HYSTERESIS, Message, Position};
 /// It has the area from (100, 100) to (200, 200).
 const ZONE: ShardId = ShardId(5);
 /// One is adjacent to [`ZONE`], and the others are not.
-const HOSTS: [ShardId; 3] = [ShardId(15), ShardId(6), ShardId(3)];
+const SECONDARIES: [ShardId; 3] = [ShardId(15), ShardId(6), ShardId(3)];
 const VIEW_RADIUS: f32 = 40.0;
 
 #[derive(Serialize, Deserialize, Message)]
@@ -49,11 +49,11 @@ fn get_zone(world: &mut TestWorld, object: ObjectId) -> ShardId {
     world.run_handler(object, |context| Ok(context.get_shard())).unwrap()
 }
 
-/// Returns a world in which the first host has [`ZONE`] from x = 150 on, and the objects there.
+/// Returns a world in which the first secondary has [`ZONE`] from x = 150 on, and the objects there.
 fn create_split_world() -> (TestWorld, Vec<ObjectId>) {
     let mut world = TestWorld::new(register);
     let objects = create_row(&mut world, 10);
-    world.split_zone(ZONE, HOSTS[0]);
+    world.split_zone(ZONE, SECONDARIES[0]);
     world.finish_splits();
     (world, objects)
 }
@@ -65,9 +65,9 @@ fn splits_halve_even_a_dense_crowd_and_a_merge_returns_it() {
         let [x, y] = [(); 2].map(|()| world.executor.random.random_range(181.0..187.0));
         create_object(&mut world, x, y);
     }
-    HOSTS.into_iter().for_each(|host| world.split_zone(ZONE, host));
+    SECONDARIES.into_iter().for_each(|secondary| world.split_zone(ZONE, secondary));
     world.finish_splits();
-    for shard in HOSTS.into_iter().chain([ZONE]) {
+    for shard in SECONDARIES.into_iter().chain([ZONE]) {
         assert!((75..=125).contains(&count_objects(&world, shard)), "shard {shard}");
     }
     world.merge_zone(ZONE);
@@ -75,7 +75,9 @@ fn splits_halve_even_a_dense_crowd_and_a_merge_returns_it() {
     world.take_snapshot();
     assert_eq!(count_objects(&world, ZONE), 400);
     let mut indexes = world.shards.iter().map(|shard| &shard.table.indexes);
-    assert!(indexes.all(|indexes| indexes.guests.is_empty() && indexes.splits.is_empty()));
+    assert!(
+        indexes.all(|indexes| indexes.offloaded_objects.is_empty() && indexes.splits.is_empty())
+    );
 }
 
 #[test]
@@ -83,19 +85,19 @@ fn migration_is_paced_although_every_object_moves_on_every_tick() {
     let mut world = TestWorld::new(register);
     let objects = create_row(&mut world, 300);
     let changes: [fn(&mut TestWorld); 2] =
-        [|world| world.split_zone(ZONE, HOSTS[0]), |world| world.merge_zone(ZONE)];
+        [|world| world.split_zone(ZONE, SECONDARIES[0]), |world| world.merge_zone(ZONE)];
     for (start_change, expected_count) in changes.into_iter().zip([150, 0]) {
         start_change(&mut world);
         for _ in 0..50 {
-            let before = count_objects(&world, HOSTS[0]);
+            let before = count_objects(&world, SECONDARIES[0]);
             for object in &objects {
                 let step = |cx: &mut Context| cx.set_position(cx.get_position(*object).unwrap());
                 world.run_handler(*object, step).unwrap();
             }
             world.run_ticks(1);
-            assert!(count_objects(&world, HOSTS[0]).abs_diff(before) <= 32);
+            assert!(count_objects(&world, SECONDARIES[0]).abs_diff(before) <= 32);
         }
-        assert!(count_objects(&world, HOSTS[0]).abs_diff(expected_count) <= 2);
+        assert!(count_objects(&world, SECONDARIES[0]).abs_diff(expected_count) <= 2);
     }
 }
 
@@ -106,12 +108,12 @@ fn an_object_changes_cells_and_zones_only_beyond_the_hysteresis() {
     let next_zone = ShardId(6);
     for (x, zone, holder) in [
         (150.0 + near, ZONE, ZONE),
-        (150.0 + far, ZONE, HOSTS[0]),
-        (150.0 - near, ZONE, HOSTS[0]),
-        (200.0 + near, ZONE, HOSTS[0]),
+        (150.0 + far, ZONE, SECONDARIES[0]),
+        (150.0 - near, ZONE, SECONDARIES[0]),
+        (200.0 + near, ZONE, SECONDARIES[0]),
         (200.0 + far, next_zone, next_zone),
         (200.0 - near, next_zone, next_zone),
-        (200.0 - far, ZONE, HOSTS[0]),
+        (200.0 - far, ZONE, SECONDARIES[0]),
         (150.0 - far, ZONE, ZONE),
     ] {
         move_object(&mut world, objects[0], x, 150.0);
@@ -124,22 +126,25 @@ fn an_object_changes_cells_and_zones_only_beyond_the_hysteresis() {
 }
 
 #[test]
-fn a_guest_stays_in_its_zone_and_so_does_what_it_creates() {
+fn an_offloaded_object_stays_in_its_zone_and_so_does_what_it_creates() {
     let (mut world, objects) = create_split_world();
-    let guest = objects[9];
-    assert_eq!((world.find_shard(guest), get_zone(&mut world, guest)), (Some(HOSTS[0]), ZONE));
+    let offloaded = objects[9];
+    assert_eq!(
+        (world.find_shard(offloaded), get_zone(&mut world, offloaded)),
+        (Some(SECONDARIES[0]), ZONE)
+    );
     let [egg, chest] = ["egg", "chest"]
-        .map(|kind| world.run_handler(guest, |cx| cx.create_object(kind, Hatch)).unwrap());
+        .map(|kind| world.run_handler(offloaded, |cx| cx.create_object(kind, Hatch)).unwrap());
     world.run_ticks(11);
     let position = world.run_handler(egg, |context| Ok(context.get_position(egg)));
     assert_eq!(position, Ok(Some(Position { x: 150.0, y: 150.0 })));
     assert_eq!((world.find_shard(chest), get_zone(&mut world, chest)), (Some(ZONE), ZONE));
 
-    // The host's own zone is another zone, although the guest needs no migration to get there.
-    world.run_handler(guest, |context| context.migrate_to(HOSTS[0])).unwrap();
-    let position = world.run_handler(guest, |context| Ok(context.get_position(guest)));
+    // The secondary's own zone is another zone, although the object needs no migration to get there.
+    world.run_handler(offloaded, |context| context.migrate_to(SECONDARIES[0])).unwrap();
+    let position = world.run_handler(offloaded, |context| Ok(context.get_position(offloaded)));
     assert_eq!(position, Ok(Some(Position { x: 390.0, y: 350.0 })));
-    assert_eq!(get_zone(&mut world, guest), HOSTS[0]);
+    assert_eq!(get_zone(&mut world, offloaded), SECONDARIES[0]);
 }
 
 #[test]
@@ -155,7 +160,7 @@ fn the_zone_object_sees_objects_far_from_the_cell_of_its_shard() {
 fn a_zone_object_with_a_position_stays_and_delays_no_split() {
     let (mut world, zone_object) = (TestWorld::new(register), ObjectId::from_zone(ZONE));
     move_object(&mut world, zone_object, 190.0, 150.0);
-    world.split_zone(ZONE, HOSTS[0]);
+    world.split_zone(ZONE, SECONDARIES[0]);
     world.finish_splits();
     move_object(&mut world, zone_object, 195.0, 150.0);
     assert_eq!(world.find_shard(zone_object), Some(ZONE));
@@ -164,7 +169,7 @@ fn a_zone_object_with_a_position_stays_and_delays_no_split() {
 #[test]
 #[should_panic(expected = "allow_zone_splits")]
 fn a_game_with_a_system_is_not_split_unless_it_allows_that() {
-    TestWorld::new(|game| game.add_system(|_| {})).split_zone(ZONE, HOSTS[0]);
+    TestWorld::new(|game| game.add_system(|_| {})).split_zone(ZONE, SECONDARIES[0]);
 }
 
 #[test]
@@ -177,7 +182,7 @@ fn a_system_that_a_patch_adds_skips_the_shards_of_a_split_zone_until_it_is_merge
         result.unwrap();
     });
     let count_runs = |world: &mut TestWorld| {
-        [ZONE, HOSTS[0], HOSTS[1]]
+        [ZONE, SECONDARIES[0], SECONDARIES[1]]
             .map(|shard| world.get_balance(ObjectId::from_zone(shard), Currency::GOLD))
     };
     move_object(&mut world, objects[9], 120.0, 150.0);
@@ -199,7 +204,7 @@ fn a_rollback_at_any_tick_of_a_split_leaves_a_world_that_finishes_it() {
         let mut world =
             TestWorld::with_options(register, Json::Null, WorldMap::new(16, 1), tick_count);
         create_row(&mut world, 100);
-        world.split_zone(ZONE, HOSTS[0]);
+        world.split_zone(ZONE, SECONDARIES[0]);
         world.run_ticks(tick_count);
         world.run_tick();
         world.take_snapshot();
@@ -207,7 +212,7 @@ fn a_rollback_at_any_tick_of_a_split_leaves_a_world_that_finishes_it() {
         world.roll_back();
         world.finish_splits();
         world.take_snapshot();
-        assert_eq!([ZONE, HOSTS[0]].map(|shard| count_objects(&world, shard)), [50, 50]);
+        assert_eq!([ZONE, SECONDARIES[0]].map(|shard| count_objects(&world, shard)), [50, 50]);
     }
 }
 
@@ -240,7 +245,7 @@ fn walkers_see_each_other_without_a_gap_or_a_duplicate_through_splits_and_merges
         let steps = Vec::from_iter(
             (0..30).map(|_| [(); 2].map(|()| world.executor.random.random_range(-0.4..0.4))),
         );
-        let (mut frame_counts, mut max_guest_count) = ([0; 30], 0);
+        let (mut frame_counts, mut max_offloaded_count) = ([0; 30], 0);
         for tick in 0..420 {
             let last = ShardId(zone_count as u16 - 1);
             match tick {
@@ -266,10 +271,11 @@ fn walkers_see_each_other_without_a_gap_or_a_duplicate_through_splits_and_merges
                     frame_counts[index] += 1;
                 }
             }
-            let guests = world.shards.iter().map(|shard| shard.table.indexes.guests.len());
-            max_guest_count = max_guest_count.max(guests.sum());
+            let offloaded_objects =
+                world.shards.iter().map(|shard| shard.table.indexes.offloaded_objects.len());
+            max_offloaded_count = max_offloaded_count.max(offloaded_objects.sum());
         }
         assert!(frame_counts.iter().all(|count| *count >= 195), "{frame_counts:?}");
-        assert!(max_guest_count >= 8, "{max_guest_count}");
+        assert!(max_offloaded_count >= 8, "{max_offloaded_count}");
     }
 }

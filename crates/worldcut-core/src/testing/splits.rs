@@ -8,20 +8,23 @@ use crate::split::{Layout, Split, SplitOrder, ZoneLoad};
 const MAX_CHANGE_TICKS: u64 = 10_000;
 
 impl TestWorld {
-    /// Starts to give `host` half of the objects in the fullest cell of `zone`, or of all of `zone`
+    /// Starts to give `secondary` half of the objects in the fullest cell of `zone`, or of all of `zone`
     /// if it is whole. They migrate during later ticks: see [`Self::finish_splits`].
     ///
     /// # Panics
-    /// If the game does not allow splits, or `host` has a cell of `zone` already.
-    pub fn split_zone(&mut self, zone: ShardId, host: ShardId) {
+    /// If the game does not allow splits, or `secondary` has a cell of `zone` already.
+    pub fn split_zone(&mut self, zone: ShardId, secondary: ShardId) {
         assert!(self.game.allows_splits(), "a game with systems must call `allow_zone_splits`");
         self.finish_splits();
         let load = self.measure_zone(zone);
         let layout = &load.split.layout;
-        assert!(!layout.contains_shard(host), "shard {host} has a cell of zone {zone} already");
+        assert!(
+            !layout.contains_shard(secondary),
+            "shard {secondary} has a cell of zone {zone} already"
+        );
         let cell = load.cells.iter().max_by_key(|cell| cell.object_count);
         let cell = cell.expect("a zone's own shard has a cell");
-        let layout = load.divide_cell(self.executor.map, layout, cell, host);
+        let layout = load.divide_cell(self.executor.map, layout, cell, secondary);
         self.send_order(&load.split.build_order(layout, true));
     }
 
@@ -67,6 +70,6 @@ impl TestWorld {
     }
 
     fn send_order(&mut self, order: &SplitOrder) {
-        self.run_system(order.zone, |zone| zone.obey_split_order(order));
+        self.run_system(order.zone, |zone| zone.apply_split_order(order));
     }
 }

@@ -148,10 +148,10 @@ fn a_slowly_migrating_object_is_in_every_frame_exactly_once() {
 fn an_object_that_leaves_or_is_destroyed_disappears() {
     let mut world = TestWorld::new(register);
     let observer = create_player(&mut world, 95.0, 50.0);
-    let [leaver, destroyed] = [90.0, 110.0].map(|x| create_player(&mut world, x, 50.0));
+    let [departing, destroyed] = [90.0, 110.0].map(|x| create_player(&mut world, x, 50.0));
     world.run_ticks(3);
-    assert_eq!(get_last_view(&mut world, observer), [observer, leaver, destroyed]);
-    move_object(&mut world, leaver, 250.0, 250.0);
+    assert_eq!(get_last_view(&mut world, observer), [observer, departing, destroyed]);
+    move_object(&mut world, departing, 250.0, 250.0);
     world.run_handler(destroyed, |context| context.destroy_object()).unwrap();
     world.run_ticks(2);
     assert_eq!(get_last_view(&mut world, observer), [observer]);

@@ -27,7 +27,7 @@ fn get_split_key(zone: ShardId) -> RowKey {
 impl Shard {
     /// Returns the zone that an object of this shard is in.
     pub fn get_zone(&self, object: ObjectId) -> ShardId {
-        self.table.indexes.guests.get(&object).copied().unwrap_or(self.id)
+        self.table.indexes.offloaded_objects.get(&object).copied().unwrap_or(self.id)
     }
 
     /// Returns this shard's copy of the split of `zone`, unless that zone was never split.
@@ -43,10 +43,10 @@ impl Shard {
 
     /// Returns whether this shard holds all of its own zone, and no part of another.
     pub fn is_whole_zone(&self) -> bool {
-        self.list_own_splits().next().is_none() && self.table.indexes.guests.is_empty()
+        self.list_own_splits().next().is_none() && self.table.indexes.offloaded_objects.is_empty()
     }
 
-    /// Returns whether this shard gets every replica that `object` can see from `position`.
+    /// Returns whether this shard gets every mirror that `object` can see from `position`.
     pub fn covers_object(&self, map: WorldMap, object: ObjectId, position: Position) -> bool {
         let zone = self.get_zone(object);
         match self.table.indexes.splits.get(&zone) {
@@ -55,11 +55,11 @@ impl Shard {
         }
     }
 
-    /// Measures this shard's cell of its own zone, and those that it hosts.
+    /// Measures this shard's cell of its own zone, and its cells of other zones.
     pub fn measure_cells(&self, map: WorldMap, tick: Tick) -> Vec<CellLoad> {
         let own = self.read_split(self.id).unwrap_or_else(|| Split::new(self.id));
-        let hosted = self.list_own_splits().filter(|split| split.zone != self.id);
-        let splits = std::iter::once(&own).chain(hosted);
+        let secondary = self.list_own_splits().filter(|split| split.zone != self.id);
+        let splits = std::iter::once(&own).chain(secondary);
         splits.map(|split| self.measure_cell(map, tick, split)).collect()
     }
 
@@ -112,7 +112,7 @@ impl Shard {
 
 impl Zone<'_> {
     /// Changes the split of this shard's own zone if `order` applies, and tells every other shard.
-    pub(crate) fn obey_split_order(&mut self, order: &SplitOrder) {
+    pub(crate) fn apply_split_order(&mut self, order: &SplitOrder) {
         let (zone, executor) = (self.shard.id, &*self.executor);
         let split = self.shard.read_split(zone).unwrap_or_else(|| Split::new(zone));
         let Some(split) = split.apply_order(order, executor.epoch, executor.tick) else { return };
@@ -160,9 +160,9 @@ impl Zone<'_> {
         let (shard, indexes) = (&*self.shard, &self.shard.table.indexes);
         let is_split = indexes.splits.contains_key(&shard.id);
         let own = is_split.then(|| shard.list_movable()).into_iter().flatten();
-        let own = own.map(|(id, _)| id).filter(|id| !indexes.guests.contains_key(id));
+        let own = own.map(|(id, _)| id).filter(|id| !indexes.offloaded_objects.contains_key(id));
         let (map, tick) = (self.executor.map, self.executor.tick);
-        let objects = own.chain(indexes.guests.keys().copied());
+        let objects = own.chain(indexes.offloaded_objects.keys().copied());
         objects.filter(|object| shard.find_new_holder(map, tick, *object).is_some()).collect()
     }
 }

@@ -165,7 +165,7 @@ impl Zone<'_> {
     }
 
     /// Disposes of a message to an object that does not exist. The zone object answers a request
-    /// in its stead, and keeps the assets of a reply or a credit as unclaimed.
+    /// instead, and keeps the assets of a reply or a credit as unclaimed.
     fn return_message(&mut self, envelope: &Envelope) {
         let slot = self.shard.table.find_object(self.get_zone_object());
         let slot = slot.expect("a zone object is never destroyed or migrated");

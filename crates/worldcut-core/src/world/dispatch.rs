@@ -117,7 +117,7 @@ impl Zone<'_> {
         }
     }
 
-    /// Runs a handler that owes a reply. If it fails, the error is the reply, and `cargo` returns.
+    /// Runs a handler that must reply. If it fails, the error is the reply, and `cargo` returns.
     pub(super) fn answer_request(
         &mut self,
         invocation: Invocation,
@@ -243,7 +243,7 @@ impl Zone<'_> {
     /// Counts an encoded envelope as sent by this shard, and queues it.
     pub(super) fn send_message(&mut self, destination: ShardId, message: &[u8]) {
         self.shard.summary.outstanding += Tally::from_bytes(message);
-        self.executor.post_message(destination, message);
+        self.executor.push_message(destination, message);
     }
 }
 

@@ -9,7 +9,7 @@ use rand_pcg::Pcg64Mcg;
 use super::BorderSet;
 use super::directory::Hints;
 use super::handler_meter::HandlerMeter;
-use super::mail::Mail;
+use super::outbox::Outbox;
 use super::prefetch::RandomSlots;
 use super::staging::Staging;
 use crate::api::{Error, Game, Result};
@@ -18,7 +18,7 @@ use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
 use crate::lineage::Lineage;
 use crate::protocol::session::SessionEvent;
 use crate::protocol::traffic::{Flow, Pressure};
-use crate::quarantine::{HandlerId, Probe};
+use crate::quarantine::{HandlerId, HandlerTracker};
 use crate::topology::WorldMap;
 
 /// Counters since the start of the process.
@@ -44,7 +44,7 @@ pub(crate) struct Executor {
     pub tick: Tick,
     pub lineage: Lineage,
     pub quarantined: BTreeSet<HandlerId>,
-    pub probe: Arc<Probe>,
+    pub tracker: Arc<HandlerTracker>,
     pub handler_meter: HandlerMeter,
     pub pressure: Pressure,
     /// The servers that have lately reported an inbox above its limit.
@@ -61,10 +61,10 @@ pub(crate) struct Executor {
     pub scratch: Vec<u8>,
     pub request_buffer: Vec<u8>,
     /// Committed messages that the server has yet to send.
-    pub mail: Mail,
+    pub outbox: Outbox,
     /// Committed events, and their gateways, that the server has yet to send.
     pub events: Vec<(NodeId, SessionEvent)>,
-    /// Replicas for adjacent zones that the server has yet to send.
+    /// Mirrors for adjacent zones that the server has yet to send.
     pub border_sets: Vec<BorderSet>,
     pub statistics: Statistics,
 }
@@ -83,7 +83,7 @@ impl Executor {
             tick: 0,
             lineage: Lineage::default(),
             quarantined: BTreeSet::new(),
-            probe: Arc::default(),
+            tracker: Arc::default(),
             handler_meter: HandlerMeter::default(),
             pressure: Pressure::Normal,
             congested: BTreeMap::new(),
@@ -96,7 +96,7 @@ impl Executor {
             staging: Staging::default(),
             scratch: Vec::new(),
             request_buffer: Vec::new(),
-            mail: Mail::default(),
+            outbox: Outbox::default(),
             events: Vec::new(),
             border_sets: Vec::new(),
             statistics: Statistics::default(),
@@ -112,23 +112,23 @@ impl Executor {
         if handler.is_quarantined(&self.quarantined) {
             return Err(Error::new(Error::QUARANTINED, format!("{handler} is quarantined")));
         }
-        self.probe.enter_handler(handler, self.tick);
+        self.tracker.enter_handler(handler, self.tick);
         self.handler_meter.record_run(handler);
         Ok(())
     }
 
     /// Publishes that the game code has ended, with `error` if it failed.
     pub fn leave_handler(&mut self, game: &Game, error: Option<&Error>) {
-        self.probe.leave_handler();
+        self.tracker.leave_handler();
         if let Some(error) = error {
             self.handler_meter.record_error(game, self.tick, error);
         }
     }
 
     /// Queues an encoded envelope for the owner of `shard`. The caller has counted it as sent.
-    pub fn post_message(&mut self, shard: ShardId, message: &[u8]) {
+    pub fn push_message(&mut self, shard: ShardId, message: &[u8]) {
         let owner = self.owners[shard.to_index()];
         self.statistics.cross_server_message_count += u64::from(owner != self.server);
-        self.mail.post_message(owner, message);
+        self.outbox.push_message(owner, message);
     }
 }

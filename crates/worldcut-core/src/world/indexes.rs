@@ -26,7 +26,7 @@ pub(crate) struct Indexes {
     next_ticking_index: usize,
     pub positions: Positions,
     /// The zone of each object that is in another zone than this shard's own.
-    pub guests: IndexMap<ObjectId, ShardId, FixedState>,
+    pub offloaded_objects: IndexMap<ObjectId, ShardId, FixedState>,
     /// The zones of the world that are not whole.
     pub splits: BTreeMap<ShardId, Split>,
     /// Connections that have not been closed. Those of an earlier generation are stale.
@@ -74,8 +74,12 @@ impl Indexes {
                 let divided = split.filter(|split| !split.is_whole());
                 self.splits.extend(divided.map(|split| (split.zone, split)));
             }
-            tag::POSITION if key == RowKey::GUEST_ZONE => {
-                set_entry(&mut self.guests, id, after.and_then(|row| codec::decode(row).ok()));
+            tag::POSITION if key == RowKey::OFFLOADED_ZONE => {
+                set_entry(
+                    &mut self.offloaded_objects,
+                    id,
+                    after.and_then(|row| codec::decode(row).ok()),
+                );
             }
             tag::POSITION => {
                 self.positions.set_position(id, after.and_then(|row| codec::decode(row).ok()));

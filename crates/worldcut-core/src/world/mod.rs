@@ -11,13 +11,13 @@ mod grid;
 mod handler_meter;
 mod id_map;
 mod indexes;
-mod mail;
+mod mirroring;
+mod mirrors;
 mod nearby;
 mod object;
+mod outbox;
 mod positions;
 mod prefetch;
-mod replicas;
-mod replication;
 mod scan;
 mod session;
 mod shard;
@@ -32,12 +32,12 @@ pub(crate) use directory::Location;
 pub(crate) use dispatch::Invocation;
 pub(crate) use executor::Executor;
 pub(crate) use grid::Circle;
-pub(crate) use mail::{
+pub(crate) use mirroring::{BorderSet, Mirrors};
+pub(crate) use object::Object;
+pub(crate) use outbox::{
     list_messages, peek_credit, peek_destination, peek_shard, push_message, split_message,
 };
-pub(crate) use object::Object;
 pub(crate) use prefetch::Depth;
-pub(crate) use replication::{BorderSet, Replicas};
 pub(crate) use scan::RowImage;
 pub(crate) use shard::Shard;
 #[cfg(test)]

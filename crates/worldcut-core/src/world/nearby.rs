@@ -1,8 +1,8 @@
 //! Reads of the objects around a position: the shard's own as last committed, and others from their
-//! replicas.
+//! mirrors.
 
 use super::grid::{BucketSet, Circle};
-use super::replicas::{Replica, list_component_rows};
+use super::mirrors::{Mirror, list_component_rows};
 use super::{Object, Shard};
 use crate::api::Game;
 use crate::ids::ObjectId;
@@ -13,14 +13,14 @@ use crate::topology::Position;
 #[derive(Clone, Copy)]
 pub(crate) enum Visible<'a> {
     Own(&'a Object),
-    Replica(&'a Replica),
+    Mirror(&'a Mirror),
 }
 
 impl<'a> Visible<'a> {
     pub fn get_kind(self) -> &'a str {
         match self {
             Self::Own(object) => object.get_meta().map_or("", |meta| meta.kind),
-            Self::Replica(replica) => replica.get_meta().kind,
+            Self::Mirror(mirror) => mirror.get_meta().kind,
         }
     }
 
@@ -29,7 +29,7 @@ impl<'a> Visible<'a> {
         let row = match self {
             Self::Own(_) if !game.visible_tags.contains(&type_tag) => None,
             Self::Own(object) => object.get_row(RowKey::new(tag::FIRST_COMPONENT + type_tag, key)),
-            Self::Replica(replica) => replica.get_row(type_tag, key),
+            Self::Mirror(mirror) => mirror.get_row(type_tag, key),
         };
         Typed::from_row(type_tag, row?).ok()
     }
@@ -40,7 +40,7 @@ impl<'a> Visible<'a> {
             Self::Own(object) => {
                 (Some(list_component_rows(game.visible_tags.iter(), object)), None)
             }
-            Self::Replica(replica) => (None, Some(replica.list_rows())),
+            Self::Mirror(mirror) => (None, Some(mirror.list_rows())),
         };
         let rows = own.into_iter().flatten().chain(copied.into_iter().flatten());
         rows.filter_map(|(type_tag, key, row)| Some((key, Typed::from_row(type_tag, row).ok()?)))
@@ -53,27 +53,27 @@ impl Shard {
     pub fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
         let own = &self.table.indexes.positions;
         // The zone from which an object came still reports it for a while.
-        let copied = self.replicas.store.find_nearby(circle);
+        let copied = self.mirrors.store.find_nearby(circle);
         own.find_nearby(circle).chain(copied.filter(|(id, _)| own.get_position(*id).is_none()))
     }
 
     /// Returns where a position or a visible component has changed since the previous call.
     pub fn take_changed_buckets(&mut self) -> BucketSet {
         let own = self.table.indexes.positions.take_changed_buckets();
-        own.unite_with(self.replicas.store.take_changed_buckets())
+        own.unite_with(self.mirrors.store.take_changed_buckets())
     }
 
-    /// Returns the position of an object of this shard, or else that of its replica.
+    /// Returns the position of an object of this shard, or else that of its mirror.
     pub fn get_visible_position(&self, id: ObjectId) -> Option<Position> {
         let own = self.table.indexes.positions.get_position(id);
-        own.or_else(|| Some(self.replicas.store.get_replica(id)?.0))
+        own.or_else(|| Some(self.mirrors.store.get_mirror(id)?.0))
     }
 
     /// Returns `None` exactly if [`Self::get_visible_position`] does.
     pub fn get_visible(&self, id: ObjectId) -> Option<Visible<'_>> {
         match self.table.indexes.positions.get_position(id) {
             Some(_) => self.table.get_object(id).map(Visible::Own),
-            None => Some(Visible::Replica(self.replicas.store.get_replica(id)?.1)),
+            None => Some(Visible::Mirror(self.mirrors.store.get_mirror(id)?.1)),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The index of a shard's position rows, and the log of changes from which replicas are updated.
+//! The index of a shard's position rows, and the log of changes from which mirrors are updated.
 //!
 //! Only committed writes reach it, those of loading and undo included, so it always equals the rows.
 

@@ -86,7 +86,7 @@ struct Caller {
 }
 
 impl Zone<'_> {
-    /// Serves a gateway's request for an object that is believed to be in this shard.
+    /// Serves a gateway's request for an object that is expected to be in this shard.
     pub(crate) fn serve_session_request(&mut self, gateway: NodeId, request: &SessionRequest) {
         if let RequestKind::Keyframe = request.kind {
             return self.shard.views.reset_stream(request.actor);

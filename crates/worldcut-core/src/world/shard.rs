@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::table::Table;
-use super::{Executor, Replicas, Value, Views, list_messages};
+use super::{Executor, Mirrors, Value, Views, list_messages};
 use crate::api::{Game, ZONE_KIND, Zone};
 use crate::archive::{Block, BlockError, Change, Operation, Summary, Tail};
 use crate::audit::Totals;
@@ -20,7 +20,7 @@ pub(crate) struct Shard {
     pub id: ShardId,
     pub table: Table,
     pub summary: Summary,
-    pub replicas: Replicas,
+    pub mirrors: Mirrors,
     pub views: Views,
     /// The generation of the last [`Zone::check_connections`].
     pub checked_generation: Generation,
@@ -37,7 +37,7 @@ impl Shard {
             id,
             table: Table::default(),
             summary: Summary::default(),
-            replicas: Replicas::default(),
+            mirrors: Mirrors::default(),
             views: Views::default(),
             checked_generation: 0,
             misplaced: Vec::new(),
@@ -57,7 +57,7 @@ impl Shard {
             genesis(&mut Zone { game, shard: &mut shard, executor: &mut executor });
         }
         let mut in_flight = Vec::new();
-        executor.mail.drain_batches(|_, batch| {
+        executor.outbox.drain_batches(|_, batch| {
             in_flight.extend(list_messages(batch).map(Bytes::copy_from_slice));
         });
         let held = shard.count_holdings().expect("only the engine writes asset rows");

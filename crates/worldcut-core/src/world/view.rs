@@ -41,7 +41,7 @@ impl Views {
 }
 
 impl Zone<'_> {
-    /// Refreshes the replicas that [`crate::api::Context::find_nearby`] reads in adjacent zones,
+    /// Refreshes the mirrors that [`crate::api::Context::find_nearby`] reads in adjacent zones,
     /// and sends each player that has a position its view: the nearest `max_object_count` objects
     /// within `radius`, which is at most [`MAX_VIEW_RADIUS`], or those that
     /// [`crate::api::Game::set_view_policy`] chooses.
@@ -50,10 +50,10 @@ impl Zone<'_> {
     /// [`crate::api::Game::enable_views`].
     pub fn refresh_views(&mut self, radius: f32, max_object_count: usize) {
         let limits = Limits { radius: radius.clamp(0.0, MAX_VIEW_RADIUS), max_object_count };
-        self.refresh_replicas(limits.radius);
+        self.refresh_mirrors(limits.radius);
         // If game code panics, the half-updated state is dropped, and every stream restarts.
         let mut views = std::mem::take(&mut self.shard.views);
-        if self.shard.replicas.is_complete && !self.shard.table.indexes.connections.is_empty() {
+        if self.shard.mirrors.is_complete && !self.shard.table.indexes.connections.is_empty() {
             let changed_buckets = self.shard.take_changed_buckets();
             self.update_streams(&mut views, limits, &changed_buckets);
             self.send_frames(&mut views);

@@ -139,7 +139,7 @@ impl Catalog {
             .find(|it| matches!(it.cause, Cause::Recovery | Cause::Fork))
     }
 
-    /// Checks that the recovery that began `history` lost no complete snapshot without consent.
+    /// Checks that the recovery that began `history` lost no complete snapshot without confirmation.
     pub(super) fn add_recovery(
         &mut self,
         placement: &Placement,

@@ -21,7 +21,7 @@ use crate::plan::Plan;
 
 pub(crate) struct Causes {
     timeout: Duration,
-    /// Only the default timeout is long enough to ride out random loss and delay.
+    /// Only the default timeout is long enough to tolerate random loss and delay.
     is_network_a_cause: bool,
     /// For how long servers have been out of reach since the cluster last recovered.
     outage_duration: Duration,

@@ -46,7 +46,7 @@ pub(crate) struct History {
     observations: Vec<Observation>,
     /// The actions that were revoked by the `sync` that is being processed.
     revoked: Vec<ActionIndex>,
-    /// The durable actions that each player believes to be in the world, with their epochs.
+    /// The durable actions that each player expects to be in the world, with their epochs.
     confirmed: Vec<Vec<(ActionIndex, Epoch)>>,
     /// The cluster has left a branch of the world, and so cannot answer for every session.
     has_forked: bool,

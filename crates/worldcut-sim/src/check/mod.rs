@@ -170,7 +170,7 @@ impl Checker {
                 }
             }
             Message::Written(_) | Message::StoreReport(_) => {
-                self.replicas.excuse_corruption(from, cluster.get_disk(from))
+                self.replicas.track_corrupt_disk(from, cluster.get_disk(from))
             }
             Message::ServerStatus(status) => {
                 self.server_epochs.insert(from, status.epoch);

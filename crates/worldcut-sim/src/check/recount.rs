@@ -68,7 +68,7 @@ pub struct Snapshot {
     /// Shard 0's copy of the split of each zone that was ever split.
     pub splits: BTreeMap<ShardId, Split>,
     /// The objects that another shard than that of their zone holds.
-    pub guest_count: u64,
+    pub offloaded_count: u64,
     /// Messages, calls, timers, chests and changes of splits: everything that must be gone in the end.
     pub unfinished_count: u64,
     pub(crate) actions: BTreeMap<ActionIndex, Trace>,

@@ -25,7 +25,7 @@ pub(crate) struct Replicas {
 
 impl Replicas {
     /// The snapshots that are on `disk` still count toward a quorum, but no later one does.
-    pub fn excuse_disk_loss(&mut self, node: NodeId, disk: &MemoryDisk) {
+    pub fn record_disk_loss(&mut self, node: NodeId, disk: &MemoryDisk) {
         if node.role == Role::Store {
             self.disks.remove(&node);
             let mut index = self.corrupted_disks.remove(&node).unwrap_or_default();
@@ -43,11 +43,11 @@ impl Replicas {
 
     pub fn record_corruption(&mut self, node: NodeId, disk: &MemoryDisk) {
         self.disks.remove(&node);
-        self.excuse_corruption(node, disk);
+        self.track_corrupt_disk(node, disk);
     }
 
     /// Must precede each acknowledgement of `store`.
-    pub(super) fn excuse_corruption(&mut self, store: NodeId, disk: &MemoryDisk) {
+    pub(super) fn track_corrupt_disk(&mut self, store: NodeId, disk: &MemoryDisk) {
         if store.role == Role::Store && disk.has_corruption() {
             self.corrupted_disks.entry(store).or_default();
         }

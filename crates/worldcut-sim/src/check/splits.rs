@@ -29,7 +29,7 @@ pub(super) fn check_splits<'a>(
         snapshot.unfinished_count +=
             splits.values().filter(|split| split.previous.is_some()).count() as u64;
         for ((object, _), _) in image.rows.iter().filter(|((_, key), _)| *key == RowKey::META) {
-            let zone = read_row(image, *object, RowKey::GUEST_ZONE)?.unwrap_or(shard);
+            let zone = read_row(image, *object, RowKey::OFFLOADED_ZONE)?.unwrap_or(shard);
             let position: Option<Position> = read_row(image, *object, RowKey::POSITION)?;
             let is_in_zone =
                 position.is_none_or(|at| map.is_near_zone(at, zone, BORDER_HYSTERESIS));
@@ -39,7 +39,7 @@ pub(super) fn check_splits<'a>(
                 _ => zone == shard,
             };
             snapshot.unfinished_count += u64::from(!is_placed);
-            snapshot.guest_count += u64::from(zone != shard);
+            snapshot.offloaded_count += u64::from(zone != shard);
         }
     }
     Ok(())

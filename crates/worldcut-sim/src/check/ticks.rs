@@ -26,7 +26,7 @@ struct ServerTicks {
 pub(crate) struct Ticks(BTreeMap<NodeId, ServerTicks>);
 
 impl Ticks {
-    /// Excuses the gap until the next tick of `server`.
+    /// Permits the gap until the next tick of `server`.
     pub fn record_interruption(&mut self, server: NodeId) {
         self.0.entry(server).or_default().last_tick_time = None;
     }

@@ -71,7 +71,7 @@ impl Simulation {
     pub fn replace_disks(&mut self, nodes: &[NodeId], images: Option<&DiskImages>) {
         for &node in nodes {
             let disk = images.and_then(|images| images.disks.get(&node)).cloned();
-            self.checker.replicas.excuse_disk_loss(node, self.cluster.get_disk(node));
+            self.checker.replicas.record_disk_loss(node, self.cluster.get_disk(node));
             self.cluster.replace_disk(node, disk.unwrap_or_else(|| MemoryDisk::new(0)));
         }
     }
@@ -105,7 +105,7 @@ impl Simulation {
     ) -> Result<Result<(), String>, Violation> {
         let topology = Arc::clone(&self.cluster.topology);
         let deadline = self.get_time() + STORE_TIMEOUT;
-        self.operator.start_survey();
+        self.operator.start_store_query();
         while let Err(reason) = {
             let statuses = &self.operator.store_statuses;
             check_recovery(&topology, &self.plan.settings, statuses, choice)

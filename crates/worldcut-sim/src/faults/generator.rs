@@ -142,10 +142,10 @@ impl FaultGenerator {
             }
             FaultKind::Partition => {
                 let directions = [(true, true), (true, true), (true, false), (false, true)];
-                let (is_deaf, is_mute) = self.random.choose_one(&directions);
+                let (drops_incoming, drops_outgoing) = self.random.choose_one(&directions);
                 let (nodes, is_buffered) =
                     (self.widen_target(target, topology), self.random.draw_bool(0.4));
-                Fault::Isolate { nodes, is_deaf, is_mute, is_buffered }
+                Fault::Isolate { nodes, drops_incoming, drops_outgoing, is_buffered }
             }
             FaultKind::PartialPartition => {
                 let role = self.random.choose_one(&ROLES);
@@ -327,7 +327,7 @@ impl FaultGenerator {
     }
 
     /// Returns the nodes of a machine that the cluster can lose for good, if it has one.
-    pub fn choose_expendable_machine(&mut self, topology: &Topology) -> Option<Vec<NodeId>> {
+    pub fn choose_removable_machine(&mut self, topology: &Topology) -> Option<Vec<NodeId>> {
         let store = self.choose_node(topology, Role::Store);
         let nodes = list_neighbors(store, topology);
         let has_other_server =

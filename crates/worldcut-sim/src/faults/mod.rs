@@ -21,12 +21,12 @@ use crate::simulation::{Event, Simulation};
 pub enum Fault {
     Outage(Outage),
     Congestion(Congestion),
-    /// Cuts the nodes off from all others. With `is_deaf` alone they still send, and with
-    /// `is_mute` alone they still receive.
+    /// Cuts the nodes off from all others. With `drops_incoming` alone they still send, and with
+    /// `drops_outgoing` alone they still receive.
     Isolate {
         nodes: Vec<NodeId>,
-        is_deaf: bool,
-        is_mute: bool,
+        drops_incoming: bool,
+        drops_outgoing: bool,
         is_buffered: bool,
     },
     /// Loses every message in transit to or from the node.
@@ -68,11 +68,12 @@ impl Simulation {
         match fault {
             Fault::Outage(outage) => self.cluster.network.start_outage(outage, end_time),
             Fault::Congestion(it) => self.cluster.network.start_congestion(it, end_time),
-            Fault::Isolate { nodes, is_deaf, is_mute, is_buffered } => {
+            Fault::Isolate { nodes, drops_incoming, drops_outgoing, is_buffered } => {
                 let others = self.cluster.topology.nodes.keys().copied();
                 let others = others.filter(|node| !nodes.contains(node)).collect();
-                let (senders, receivers) = if is_mute { (nodes, others) } else { (others, nodes) };
-                let is_two_way = is_deaf && is_mute;
+                let (senders, receivers) =
+                    if drops_outgoing { (nodes, others) } else { (others, nodes) };
+                let is_two_way = drops_incoming && drops_outgoing;
                 let outage = Outage { senders, receivers, is_two_way, lane: None, is_buffered };
                 self.cluster.network.start_outage(outage, end_time);
             }
@@ -131,7 +132,7 @@ impl Simulation {
     }
 
     fn replace_disk(&mut self, node: NodeId, backup: Option<MemoryDisk>, duration: Duration) {
-        self.checker.replicas.excuse_disk_loss(node, self.cluster.get_disk(node));
+        self.checker.replicas.record_disk_loss(node, self.cluster.get_disk(node));
         self.stop_node(node, StopMode::PowerLoss, duration);
         let disk = backup.unwrap_or_else(|| MemoryDisk::new(self.plan.seed));
         self.cluster.replace_disk(node, disk);

@@ -205,7 +205,7 @@ fn start_action(
             (effect.is_issuance, effect.changes) = (true, parcel.list_changes(player, -1));
         }
         Operation::Work(work) => run_work(cx, work, clock)?,
-        Operation::Scribble { offset, length } => {
+        Operation::PatchRow { offset, length } => {
             let canvas_bytes = cx.get_blob::<Canvas>(0).map_or(0, <[u8]>::len);
             cx.patch_blob::<Canvas>(
                 0,

@@ -44,7 +44,7 @@ pub enum Operation {
     /// pays its owner and destroys itself.
     OpenChest { amount: u64, shard: ShardId, lifetime_ticks: u64 },
     /// Patches the player's large row.
-    Scribble { offset: usize, length: usize },
+    PatchRow { offset: usize, length: usize },
     /// Mints, pays, creates an object and migrates, and then fails.
     Abort { to: ObjectId, shard: ShardId, is_panic: bool },
     /// Takes simulated time, at once or in later handlers.

@@ -39,10 +39,10 @@ fn get_detection(defect: Defect) -> (Check, Detector) {
         Defect::SkipActionColor => {
             (Check::ClientCausality, Scenario(rules::act_after_seeing_the_next_epoch))
         }
-        Defect::SkipReplicaColor => {
-            (Check::ConsistentCut, Scenario(rules::read_a_replica_of_the_next_epoch))
+        Defect::SkipMirrorColor => {
+            (Check::ConsistentCut, Scenario(rules::read_a_mirror_of_the_next_epoch))
         }
-        Defect::KeepReplicas => (Check::ConsistentCut, Seeds),
+        Defect::KeepMirrors => (Check::ConsistentCut, Seeds),
         Defect::EarlyDurable => (Check::DurableResult, Seeds),
         Defect::SkipFsync => (Check::Replication, Seeds),
         Defect::CountBrokenChain | Defect::ReportBrokenChain | Defect::SkipReportQuorum => {

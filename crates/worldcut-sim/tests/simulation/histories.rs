@@ -200,7 +200,7 @@ fn a_cold_start_begins_a_history_although_an_empty_server_was_admitted_first() -
 }
 
 #[test]
-fn a_recovery_from_an_old_catalog_hears_the_stores_that_were_added_since() -> Result {
+fn a_recovery_from_an_old_catalog_queries_the_stores_that_were_added_since() -> Result {
     let mut simulation = start_cluster(Plan::without_faults(1))?;
     let (images, expected) = (simulation.copy_disks(), simulation.get_placement().topology.clone());
     let mut topology = Topology::clone(&expected);

@@ -84,7 +84,8 @@ fn a_new_leader_does_not_readmit_a_server_that_cannot_use_the_stores() -> Result
 fn clients_leave_a_gateway_that_can_only_receive() -> Result {
     let mut simulation = start_cluster(Plan { player_count: 6, ..Plan::without_faults(4) })?;
     let nodes = vec![GATEWAYS[0]];
-    let fault = Fault::Isolate { nodes, is_deaf: false, is_mute: true, is_buffered: false };
+    let fault =
+        Fault::Isolate { nodes, drops_incoming: false, drops_outgoing: true, is_buffered: false };
     simulation.inject_fault(fault, Duration::from_secs(30));
     simulation.run_for(Duration::from_secs(3))?;
     force_rollback(&mut simulation, SERVERS[0])?;

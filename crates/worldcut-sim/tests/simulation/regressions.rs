@@ -86,11 +86,16 @@ fn a_manager_that_is_elected_after_its_demotion_steps_down() -> Result {
 }
 
 /// The followers stop receiving from the other nodes, or else sending to them, for two timeouts.
-fn isolate_followers_and_expect_no_rollback(is_deaf: bool) -> Result {
+fn isolate_followers_and_expect_no_rollback(drops_incoming: bool) -> Result {
     let mut simulation = start_cluster(build_manual_plan())?;
     let leader = simulation.get_status()?.leader;
     let nodes = MANAGERS.into_iter().filter(|manager| *manager != leader).collect();
-    let fault = Fault::Isolate { nodes, is_deaf, is_mute: !is_deaf, is_buffered: false };
+    let fault = Fault::Isolate {
+        nodes,
+        drops_incoming,
+        drops_outgoing: !drops_incoming,
+        is_buffered: false,
+    };
     simulation.inject_fault(fault, milliseconds(4_000));
     simulation.run_for(milliseconds(3_950))?;
     // The servers' heartbeats do not all arrive at the moment of the repair.
@@ -101,13 +106,13 @@ fn isolate_followers_and_expect_no_rollback(is_deaf: bool) -> Result {
 }
 
 #[test]
-fn managers_that_were_cut_off_together_blame_no_server() -> Result {
+fn managers_that_were_cut_off_together_remove_no_server() -> Result {
     isolate_followers_and_expect_no_rollback(true)
 }
 
-/// Gateways that hear no leader report to every manager, which hid that no server could.
+/// Gateways without a leader report to every manager, which hid that no server could.
 #[test]
-fn managers_that_could_not_send_blame_no_server() -> Result {
+fn managers_that_could_not_send_remove_no_server() -> Result {
     isolate_followers_and_expect_no_rollback(false)
 }
 

@@ -71,7 +71,7 @@ pub fn pause_every_router(plan: Plan) -> Result {
 }
 
 #[test]
-fn the_leader_tries_a_direct_path_before_it_blames_a_server() -> Result {
+fn the_leader_tries_a_direct_path_before_it_removes_a_server() -> Result {
     pause_every_router(build_manual_plan())
 }
 

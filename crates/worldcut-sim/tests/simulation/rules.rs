@@ -33,18 +33,18 @@ fn message_counts_restart_with_each_generation() -> Result {
     abandon_a_message(build_manual_plan())
 }
 
-/// Player 0 acts after a cut that server 1 and gateway 1 do not hear of, and player 1 acts after
-/// `reveal_epoch`. The snapshot must hold neither action. Replicas would also tell server 1 of the
-/// cut, so they reach it only with `delivers_replicas`.
+/// Player 0 acts after a cut that server 1 and gateway 1 do not learn of, and player 1 acts after
+/// `reveal_epoch`. The snapshot must hold neither action. Mirrors would also tell server 1 of the
+/// cut, so they reach it only with `delivers_mirrors`.
 fn act_across_the_cut(
     mut simulation: Simulation,
-    delivers_replicas: bool,
+    delivers_mirrors: bool,
     reveal_epoch: impl FnOnce(&mut Simulation) -> Result,
 ) -> Result {
     simulation.run_for(milliseconds(200))?;
     simulation.hold_messages(move |_, to, message| match message {
         Message::Directive(_) => [SERVERS[1], GATEWAYS[1]].contains(&to),
-        Message::Traffic(_) => to == SERVERS[1] && !delivers_replicas,
+        Message::Traffic(_) => to == SERVERS[1] && !delivers_mirrors,
         _ => false,
     });
     let request = cut_servers(&mut simulation, &SERVERS[..1])?;
@@ -73,17 +73,17 @@ fn a_gateway_learns_the_epoch_before_it_serves_a_connection() -> Result {
     act_after_seeing_the_next_epoch(build_manual_plan())
 }
 
-/// Player 1 reads the replica of player 0, which has acted after the cut. Nothing but that replica
+/// Player 1 reads the mirror of player 0, which has acted after the cut. Nothing but that mirror
 /// tells its server about the cut.
-pub fn read_a_replica_of_the_next_epoch(plan: Plan) -> Result {
+pub fn read_a_mirror_of_the_next_epoch(plan: Plan) -> Result {
     let mut simulation = start_cluster(plan)?;
     (0..3).try_for_each(|player| simulation.connect_player(player, GATEWAYS[player]))?;
     act_across_the_cut(simulation, true, |simulation| simulation.run_for(milliseconds(150)))
 }
 
 #[test]
-fn a_replica_of_the_next_epoch_forces_the_cut() -> Result {
-    read_a_replica_of_the_next_epoch(build_manual_plan())
+fn a_mirror_of_the_next_epoch_forces_the_cut() -> Result {
+    read_a_mirror_of_the_next_epoch(build_manual_plan())
 }
 
 /// A survivor has changes in three epochs, and does not know that the first of them is complete.
@@ -121,7 +121,7 @@ fn a_long_undo_runs_in_a_job_and_outlasts_a_second_rollback() -> Result {
     simulation.hold_messages(|_, _, message| matches!(message, Message::Write(_)));
     let mut actions = Vec::new();
     for offset in 0..3 {
-        actions.push(simulation.submit_action(0, Operation::Scribble { offset, length: 9 }));
+        actions.push(simulation.submit_action(0, Operation::PatchRow { offset, length: 9 }));
         wait_for_result(&mut simulation, actions[offset])?;
         cut_servers(&mut simulation, &SERVERS)?;
     }
@@ -144,7 +144,7 @@ fn undo_keeps_each_open_epoch_apart() -> Result {
 pub fn bounce_a_message_while_its_object_returns(plan: Plan) -> Result {
     let mut simulation = start_cluster(Plan { server_count: 4, player_count: 4, ..plan })?;
     let player = simulation.get_plan().get_player(0);
-    // The second step teaches server 1 that the player is there.
+    // The second step tells server 1 that the player is there.
     let arrival = simulation.submit_action(0, Operation::Wander { shards: vec![ShardId(1); 2] });
     wait_for_result(&mut simulation, arrival)?;
     simulation.run_for(milliseconds(50))?;
@@ -300,7 +300,7 @@ fn a_delayed_hello_never_replaces_a_newer_connection() -> Result {
 }
 
 /// Two managers commit a generation that the third misses. One of the two then returns with an
-/// old disk while the other is cut off, so a majority has never heard of that generation.
+/// old disk while the other is cut off, so a majority has no record of that generation.
 pub fn restart_a_manager_with_an_old_disk(plan: Plan) -> Result {
     let mut simulation = start_cluster(plan)?;
     let leader = simulation.get_status()?.leader;

@@ -10,10 +10,10 @@ use crate::support::*;
 
 /// The first two share a shard, and the third is on another server.
 const BUSY_PLAYER: usize = 0;
-const BYSTANDER: usize = 3;
+const UNRELATED_PLAYER: usize = 3;
 const REMOTE_PLAYER: usize = 1;
 
-fn start_quiet_cluster() -> Result<Simulation> {
+fn start_idle_cluster() -> Result<Simulation> {
     let mut plan = Plan { has_views: false, ..Plan::without_faults(1) };
     plan.settings.manager.balance = false;
     start_cluster(plan)
@@ -23,16 +23,16 @@ fn build_computation(cost_us: u64) -> Box<Work> {
     Work::Compute { cost_us }.into()
 }
 
-/// Makes payments to and from the bystander for `duration`. Each must succeed within `max_latency`,
+/// Makes payments to and from the unrelated player for `duration`. Each must succeed within `max_latency`,
 /// and snapshots must complete meanwhile.
-fn check_bystander(
+fn check_unrelated_player(
     simulation: &mut Simulation,
     duration: Duration,
     max_latency: Duration,
 ) -> Result {
     let end_time = simulation.get_time() + duration;
     while simulation.get_time() < end_time {
-        for (from, to) in [(BYSTANDER, REMOTE_PLAYER), (REMOTE_PLAYER, BYSTANDER)] {
+        for (from, to) in [(UNRELATED_PLAYER, REMOTE_PLAYER), (REMOTE_PLAYER, UNRELATED_PLAYER)] {
             let (start, action) = (simulation.get_time(), submit_payment(simulation, from, to));
             wait_for_result(simulation, action)?;
             let latency = simulation.get_time() - start;
@@ -45,11 +45,11 @@ fn check_bystander(
 
 /// Submits `action_count` actions that each do `work`, and checks the first seconds of the backlog.
 fn check_backlog(action_count: usize, work: Work, max_latency_ms: u64) -> Result {
-    let mut simulation = start_quiet_cluster()?;
+    let mut simulation = start_idle_cluster()?;
     for _ in 0..action_count {
         simulation.submit_action(BUSY_PLAYER, Operation::Work(work.clone()));
     }
-    check_bystander(&mut simulation, milliseconds(3_000), milliseconds(max_latency_ms))?;
+    check_unrelated_player(&mut simulation, milliseconds(3_000), milliseconds(max_latency_ms))?;
     assert_eq!(simulation.finish()?.rollback_count, 0);
     Ok(())
 }
@@ -80,7 +80,7 @@ fn many_short_timers_do_not_stretch_a_tick() -> Result {
 
 #[test]
 fn a_handler_that_is_known_to_outlast_a_period_starts_right_after_a_tick() -> Result {
-    let mut simulation = start_quiet_cluster()?;
+    let mut simulation = start_idle_cluster()?;
     for index in 0..20 {
         let work = *build_computation(90_000.min(40_000 + index * 10_000));
         let action = simulation.submit_action(BUSY_PLAYER, Operation::Work(work));
@@ -92,7 +92,7 @@ fn a_handler_that_is_known_to_outlast_a_period_starts_right_after_a_tick() -> Re
 
 #[test]
 fn deferred_messages_are_saved_and_survive_a_rollback() -> Result {
-    let mut simulation = start_quiet_cluster()?;
+    let mut simulation = start_idle_cluster()?;
     let request = Work::Send(ObjectId::from_zone(ShardId(0)), build_computation(10_000));
     simulation.submit_action(BUSY_PLAYER, Operation::Work(Work::Repeat(200, request.into())));
     simulation.run_for(milliseconds(500))?;
@@ -103,20 +103,20 @@ fn deferred_messages_are_saved_and_survive_a_rollback() -> Result {
 }
 
 /// Starts `worker_count` workers beside `player`, which each try to send a request of `cost_us` to
-/// the bystander's zone in 60 ticks. Returns the most work that a snapshot had in flight.
+/// the unrelated player's zone in 60 ticks. Returns the most work that a snapshot had in flight.
 fn measure_backlog(player: usize, worker_count: u32, cost_us: u64) -> Result<Duration> {
-    let mut simulation = start_quiet_cluster()?;
+    let mut simulation = start_idle_cluster()?;
     let request = Work::Send(ObjectId::from_zone(ShardId(0)), build_computation(cost_us));
     let worker = Work::Spawn(Work::Tick(60, request.into()).into());
     simulation.submit_action(player, Operation::Work(Work::Repeat(worker_count, worker.into())));
-    check_bystander(&mut simulation, milliseconds(3_000), milliseconds(600))?;
+    check_unrelated_player(&mut simulation, milliseconds(3_000), milliseconds(600))?;
     let counts = simulation.list_snapshots(0).map(|snapshot| snapshot.in_flight_count);
     Ok(Duration::from_micros(counts.max().unwrap_or_default() * cost_us))
 }
 
 /// Without admission control, both backlogs would grow to 3 s of work.
 #[test]
-fn senders_obey_the_delay_of_a_receiver_with_half_the_needed_capacity() -> Result {
+fn senders_adapt_to_the_delay_of_a_receiver_with_half_the_needed_capacity() -> Result {
     for player in [BUSY_PLAYER, REMOTE_PLAYER] {
         let backlog = measure_backlog(player, 20, 5_000)?;
         assert!((milliseconds(150)..milliseconds(600)).contains(&backlog), "{backlog:?}");
@@ -126,7 +126,7 @@ fn senders_obey_the_delay_of_a_receiver_with_half_the_needed_capacity() -> Resul
 
 /// These messages are too cheap to be deferred. The byte limit alone would admit over 1 s of them.
 #[test]
-fn senders_obey_the_delay_of_an_inbox_of_cheap_messages() -> Result {
+fn senders_adapt_to_the_delay_of_an_inbox_of_cheap_messages() -> Result {
     let backlog = measure_backlog(REMOTE_PLAYER, 5_000, 19)?;
     assert!((milliseconds(150)..milliseconds(600)).contains(&backlog), "{backlog:?}");
     Ok(())

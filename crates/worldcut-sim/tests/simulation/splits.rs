@@ -27,7 +27,7 @@ fn count_cells(simulation: &Simulation, snapshot: &Snapshot) -> usize {
 #[test]
 fn every_promise_holds_while_zones_split_and_merge_under_random_faults() {
     let total = run_seeds(0..30, |seed| Plan { has_splits: true, ..Plan::from_seed(seed) });
-    assert!(total.guest_count >= 100 && total.rollback_count >= 20, "{total:?}");
+    assert!(total.offloaded_count >= 100 && total.rollback_count >= 20, "{total:?}");
 }
 
 #[test]
@@ -37,8 +37,8 @@ fn a_split_and_a_merge_under_load_need_no_rollback() -> Result {
     assert_eq!(simulation.get_status()?.split_zones[0].cells.len(), 3);
     assert!(matches!(run_request(&mut simulation, MERGE)?, AdminReply::Done));
     let statistics = simulation.finish()?;
-    assert!(statistics.guest_count > 0 && statistics.rollback_count == 0, "{statistics:?}");
-    assert_eq!(simulation.get_newest_snapshot().guest_count, 0);
+    assert!(statistics.offloaded_count > 0 && statistics.rollback_count == 0, "{statistics:?}");
+    assert_eq!(simulation.get_newest_snapshot().offloaded_count, 0);
     assert!(simulation.get_status()?.split_zones.is_empty());
     Ok(())
 }
@@ -63,7 +63,7 @@ fn a_split_finishes_although_a_server_or_the_leader_crashes_at_any_step() -> Res
         simulation.finish()?;
         let snapshot = simulation.get_newest_snapshot();
         assert_eq!(count_cells(&simulation, snapshot), 3, "{node} after {delay_ms} ms");
-        assert!(snapshot.guest_count >= 5, "{node} after {delay_ms} ms: {snapshot:?}");
+        assert!(snapshot.offloaded_count >= 5, "{node} after {delay_ms} ms: {snapshot:?}");
     }
     Ok(())
 }
@@ -85,7 +85,7 @@ fn a_split_survives_a_power_loss_and_returns_with_a_restored_snapshot() -> Resul
     simulation.inject_fault(Fault::Stop(nodes, StopMode::PowerLoss), milliseconds(100));
     expect_split(&mut simulation)?;
     run_request(&mut simulation, MERGE)?;
-    assert_eq!(simulation.get_newest_snapshot().guest_count, 0);
+    assert_eq!(simulation.get_newest_snapshot().offloaded_count, 0);
     run_request(&mut simulation, AdminRequest::RestoreSnapshot { id: saved.epoch })?;
     expect_split(&mut simulation)
 }

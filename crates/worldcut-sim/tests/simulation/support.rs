@@ -138,7 +138,12 @@ pub fn list_all_nodes(simulation: &Simulation) -> Vec<NodeId> {
 }
 
 pub fn isolate_nodes(nodes: &[NodeId]) -> Fault {
-    Fault::Isolate { nodes: nodes.into(), is_deaf: true, is_mute: true, is_buffered: false }
+    Fault::Isolate {
+        nodes: nodes.into(),
+        drops_incoming: true,
+        drops_outgoing: true,
+        is_buffered: false,
+    }
 }
 
 /// Runs the plan of each seed, and returns the sum of their statistics.

@@ -17,7 +17,7 @@ use crate::cluster::Cluster;
 
 /// A location that is still damaged after this many repairs does not keep what is written to it.
 const MAX_REPAIR_COUNT: usize = 3;
-const FORK_ADVICE: &str = "if the cluster is stale or a clone, `backup restore` recovers that snapshot; \
+const FORK_HINT: &str = "if the cluster is stale or a clone, `backup restore` recovers that snapshot; \
                            to keep the cluster, push to another location";
 
 #[derive(Debug, Default, Serialize)]
@@ -36,7 +36,7 @@ struct Push<'a> {
     cluster_id: String,
     /// The newest complete snapshot when the push started.
     end_id: Epoch,
-    /// No snapshot was going to follow `end_id`, so none would be retained in its stead.
+    /// No snapshot was going to follow `end_id`, so none would be retained instead.
     is_idle: bool,
     /// The ids of the manifests that the current pass has listed or written, in ascending order.
     known_ids: Vec<Epoch>,
@@ -132,7 +132,7 @@ impl Push<'_> {
         ensure!(
             !is_behind,
             "the backup has snapshot {highest_id}, which this cluster does not have (its newest is \
-             {last_id}); {FORK_ADVICE}"
+             {last_id}); {FORK_HINT}"
         );
         // Snapshots expire during a long push, so each one is chosen from a new list.
         while next_id <= last_id {
@@ -168,7 +168,7 @@ impl Push<'_> {
         );
         ensure!(
             lineage.contains(newest.locate_snapshot(lineage)),
-            "the backup's newest snapshot, {id}, is not in this cluster's history; {FORK_ADVICE}"
+            "the backup's newest snapshot, {id}, is not in this cluster's history; {FORK_HINT}"
         );
         Ok(())
     }

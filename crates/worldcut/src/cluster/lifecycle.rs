@@ -25,7 +25,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(15);
 const BLOCKED_TIMEOUT_PER_NODE: Duration = Duration::from_millis(50);
 /// How long a running world waits for the nodes that it can do without.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(10);
+const OPTIONAL_NODE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long `down` waits for a cluster that is blocked, or for a remote node to exit.
 const SHUTDOWN_BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -75,7 +75,7 @@ impl Cluster {
                 && status.state == ClusterState::Running
             {
                 let running_for = running_since.get_or_insert_with(Instant::now).elapsed();
-                if running_for > STRAGGLER_TIMEOUT || self.has_every_node_joined(status)? {
+                if running_for > OPTIONAL_NODE_TIMEOUT || self.has_every_node_joined(status)? {
                     return Ok(Readiness::Running);
                 }
             }

@@ -54,8 +54,8 @@ impl ProcessLock {
     pub fn get_pid(&self) -> Result<Option<u32>> {
         let pid = self.get_holder()?.map(|pid| pid.as_raw_pid() as u32);
         match pid {
-            // If it has finished dying since the first query, the second finds no holder.
-            Some(pid) if is_dying(pid) || self.get_holder()?.is_none() => Ok(None),
+            // If it has finished exiting since the first query, the second finds no holder.
+            Some(pid) if is_exiting(pid) || self.get_holder()?.is_none() => Ok(None),
             pid => Ok(pid),
         }
     }
@@ -153,7 +153,7 @@ fn send_signal(pid: Pid, signal: Signal) -> Result<()> {
 /// If process `pid` has been killed, waits until it holds no resources.
 fn wait_until_released(pid: u32) -> Result<()> {
     let deadline = Instant::now() + EXIT_TIMEOUT;
-    while is_dying(pid) {
+    while is_exiting(pid) {
         ensure!(Instant::now() < deadline, "killed process {pid} did not exit in {EXIT_TIMEOUT:?}");
         std::thread::sleep(POLL_PERIOD);
     }
@@ -162,7 +162,7 @@ fn wait_until_released(pid: u32) -> Result<()> {
 
 /// Returns whether process `pid` has been sent SIGKILL and is not yet a zombie without threads.
 /// It keeps its locks and sockets until the kernel has freed all its memory.
-fn is_dying(pid: u32) -> bool {
+fn is_exiting(pid: u32) -> bool {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
     let get_field =
         |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or("").trim();

@@ -230,7 +230,7 @@ impl Cluster {
         self.directory.join(format!("logs/{node}.log"))
     }
 
-    /// Makes the nodes that are started from now on obey the file of [`Self::get_faults_path`].
+    /// Makes the nodes that are started from now on read the file of [`Self::get_faults_path`].
     pub fn enable_fault_hooks(&self) -> Result<()> {
         write_durably(&self.directory.join(FAULT_HOOKS_MARKER_FILE), "")
     }

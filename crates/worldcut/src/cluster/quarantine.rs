@@ -11,7 +11,7 @@ use worldcut_core::server::Server;
 use worldcut_core::topology::Topology;
 
 use super::Cluster;
-use super::supervisor::share_probe;
+use super::supervisor::share_tracker;
 use crate::admin::AdminClient;
 use crate::runtime::{block_on, start_watchdog};
 
@@ -24,19 +24,21 @@ impl Cluster {
         // Below the failure timeout, so that the report of a hang precedes the rollback.
         let timeout = config.settings.failure.get_timeout() * 3 / 4;
         let NodeConfig { id, incarnation, .. } = *config;
-        let (probe, credentials) = (server.get_probe(), self.credentials.clone());
-        share_probe(&probe)
-            .unwrap_or_else(|error| tracing::warn!("cannot share the probe: {error}"));
-        let send_report = move |handler, verdict| {
-            let topology = probe.get_topology().context("the server has no placement")?;
+        let (tracker, credentials) = (server.get_handler_tracker(), self.credentials.clone());
+        share_tracker(&tracker)
+            .unwrap_or_else(|error| tracing::warn!("cannot share the tracker: {error}"));
+        let send_report = move |handler, fault| {
+            let topology = tracker.get_topology().context("the server has no placement")?;
             block_on(async {
                 let admin = AdminClient::new(resolve_manager_hosts(&topology), &credentials);
-                let report = HandlerReport { server: id, incarnation, handler, verdict };
+                let report = HandlerReport { server: id, incarnation, handler, fault };
                 admin.with_timeout(timeout).report_handler(report).await
             })
         };
         let path = self.get_data_directory(id).join(FATAL_HANDLER_FILE);
-        if let Some(handler) = start_watchdog(server.get_probe(), &path, timeout, send_report)? {
+        if let Some(handler) =
+            start_watchdog(server.get_handler_tracker(), &path, timeout, send_report)?
+        {
             server.report_fatal_handler(handler);
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! The answer of `status`: the leader's view, corrected by this machine's lock files.
+//! The answer of `status`: the leader's status, corrected by this machine's lock files.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -128,19 +128,19 @@ impl Cluster {
         &self,
         answer: Result<&ClusterStatus, &anyhow::Error>,
     ) -> Result<Status> {
-        let view = answer.ok();
-        let placement = view.and_then(|view| view.placement.as_ref());
+        let status = answer.ok();
+        let placement = status.and_then(|status| status.placement.as_ref());
         let topology =
             placement.map_or(self.get_topology(), |placement| placement.topology.clone());
         let nodes =
-            topology.nodes.keys().map(|node| self.build_node_report(*node, &topology, view));
+            topology.nodes.keys().map(|node| self.build_node_report(*node, &topology, status));
         let nodes = nodes.collect::<Result<Vec<_>>>()?;
         let reports = || topology.nodes.keys().zip(&nodes);
 
         let has_lost_member = placement.is_some_and(|placement| {
             reports().any(|(node, report)| !report.up && placement.members.contains_key(node))
         });
-        let (state, reason) = match answer.map(|view| &view.state) {
+        let (state, reason) = match answer.map(|status| &status.state) {
             Ok(ClusterState::Starting) => (State::Starting, None),
             Ok(ClusterState::Running) if !has_lost_member => (State::Running, None),
             Ok(ClusterState::Running | ClusterState::Recovering) => (State::Recovering, None),
@@ -158,22 +158,22 @@ impl Cluster {
             list_nodes(Role::Gateway).map(|node| self.format_gateway_url(&topology, node));
         Ok(Status {
             state,
-            reason: reason.map(|reason| self.explain_blockage(&reason, view)),
+            reason: reason.map(|reason| self.explain_blockage(&reason, status)),
             world: self.get_world_id().map(|world| world.to_string()),
             generation: placement.map_or(0, |placement| placement.generation),
-            newest_complete_snapshot: view.map_or(0, |view| view.newest_complete_snapshot),
-            milliseconds_since_snapshot: view.map(|view| view.milliseconds_since_snapshot),
+            newest_complete_snapshot: status.map_or(0, |status| status.newest_complete_snapshot),
+            milliseconds_since_snapshot: status.map(|status| status.milliseconds_since_snapshot),
             gateways: gateways.collect(),
             dashboard: dashboard.unwrap_or_default(),
-            warnings: view.map(|view| view.warnings.clone()).unwrap_or_default(),
+            warnings: status.map(|status| status.warnings.clone()).unwrap_or_default(),
             nodes,
-            quarantined_handlers: view
+            quarantined_handlers: status
                 .into_iter()
                 .flat_map(HandlerSummary::list_from_status)
                 .filter(HandlerSummary::is_quarantined)
                 .collect(),
-            trace: view.map(|view| TraceReport::from(&view.trace)).unwrap_or_default(),
-            split_zones: view.map(SplitReport::list_from_status).unwrap_or_default(),
+            trace: status.map(|status| TraceReport::from(&status.trace)).unwrap_or_default(),
+            split_zones: status.map(SplitReport::list_from_status).unwrap_or_default(),
         })
     }
 
@@ -186,17 +186,17 @@ impl Cluster {
         &self,
         node: NodeId,
         topology: &Topology,
-        view: Option<&ClusterStatus>,
+        status: Option<&ClusterStatus>,
     ) -> Result<NodeReport> {
-        let reported = view.and_then(|view| view.nodes.get(&node));
+        let reported = status.and_then(|status| status.nodes.get(&node));
         let pid = self.get_pid(node)?;
         let up = pid.is_some() || !self.is_local(node) && reported.is_some_and(|node| node.is_up);
         let NodeStatus { server, store, gateway, .. } =
             reported.filter(|_| up).cloned().unwrap_or_default();
         let details = match node.role {
             Role::Manager => NodeDetails::Manager {
-                leader: up && view.is_some_and(|view| view.leader == node),
-                voter: view.is_some_and(|view| view.voters.contains(&node)),
+                leader: up && status.is_some_and(|status| status.leader == node),
+                voter: status.is_some_and(|status| status.voters.contains(&node)),
                 url: self.format_manager_url(topology, node),
             },
             Role::Store => {
@@ -209,7 +209,8 @@ impl Cluster {
             },
             Role::Server | Role::Tool => {
                 // Until a restarted server has joined, the leader has its predecessor's load.
-                let member = view.and_then(|view| view.placement.as_ref()?.members.get(&node));
+                let member =
+                    status.and_then(|status| status.placement.as_ref()?.members.get(&node));
                 let member_pid = member.map(|member| get_incarnation_pid(member.incarnation));
                 let load =
                     server.filter(|_| pid.is_none() || pid == member_pid).unwrap_or_default();
@@ -234,7 +235,7 @@ impl Cluster {
             role: node.role.get_name(),
             machine: format_machine(topology.nodes[&node].machine),
             up,
-            responsive: view.map(|_| up && reported.is_some_and(NodeStatus::is_responsive)),
+            responsive: status.map(|_| up && reported.is_some_and(NodeStatus::is_responsive)),
             pid,
             build: reported
                 .filter(|node| up && node.is_up)

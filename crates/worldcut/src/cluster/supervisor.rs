@@ -3,7 +3,7 @@
 //! A supervisor watches lock files, not its own children. So nodes outlive it, and a new one can
 //! take over at any time.
 
-mod probes;
+mod trackers;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -15,8 +15,8 @@ use rustix::process::Signal;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::topology::MachineIndex;
 
-use self::probes::Probes;
-pub(super) use self::probes::share_probe;
+use self::trackers::Trackers;
+pub(super) use self::trackers::share_tracker;
 use super::lock::terminate_holders;
 use super::{Cluster, remove_if_present};
 use crate::runtime::block_on;
@@ -36,7 +36,7 @@ pub(crate) struct Supervisor {
     restarts_nodes: bool,
     /// For each node, its last restart and the least time until the next one.
     backoffs: BTreeMap<NodeId, (Instant, Duration)>,
-    probes: Probes,
+    trackers: Trackers,
 }
 
 impl Supervisor {
@@ -54,7 +54,7 @@ impl Supervisor {
             machine,
             restarts_nodes,
             backoffs: BTreeMap::new(),
-            probes: Probes::default(),
+            trackers: Trackers::default(),
         })
     }
 
@@ -90,10 +90,10 @@ impl Supervisor {
     }
 
     fn report_interrupted_handler(&mut self, server: NodeId, pid: Option<u32>) {
-        let Some(report) = self.probes.update_server(server, pid) else { return };
+        let Some(report) = self.trackers.update_server(server, pid) else { return };
         tracing::warn!(node = %server, "ended while running {}", report.handler);
         let cluster = self.cluster.clone();
-        // The request fails unless the leader blames the handler, and it must not delay a restart.
+        // The request fails unless the leader quarantines the handler, and it must not delay a restart.
         _ = std::thread::Builder::new().name("handler-report".into()).spawn(move || {
             block_on(async { cluster.connect_admin().await?.report_handler(report).await })
         });

@@ -11,14 +11,14 @@ use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::AdminReply;
 
 /// A process starts without a world unless its directory names one, and keeps the first that it
-/// adopts. Two processes with different worlds exchange nothing but greetings.
+/// adopts. Two processes with different worlds exchange nothing but hello messages.
 #[derive(Default)]
 pub(crate) struct WorldIdentity {
     world: OnceLock<WorldId>,
     adoption: Notify,
-    /// The roles from whose greetings this process adopts a world.
+    /// The roles from whose hello messages this process adopts a world.
     source_roles: OnceLock<&'static [Role]>,
-    /// The world in each node's latest greeting.
+    /// The world in each node's latest hello.
     peer_worlds: Mutex<BTreeMap<NodeId, WorldId>>,
 }
 
@@ -44,8 +44,8 @@ impl WorldIdentity {
         *self.world.wait()
     }
 
-    /// Records the greeting of `peer`, and fails if it names another world.
-    pub fn check_greeting(&self, peer: NodeId, world: Option<WorldId>) -> Result<(), ForeignPeer> {
+    /// Records the hello of `peer`, and fails if it names another world.
+    pub fn check_hello(&self, peer: NodeId, world: Option<WorldId>) -> Result<(), ForeignPeer> {
         if self.source_roles.get().is_some_and(|roles| roles.contains(&peer.role)) {
             self.adopt_world(world);
         }
@@ -88,7 +88,7 @@ impl WorldIdentity {
         peer_worlds.iter().filter_map(|(peer, world)| self.compare_world(*peer, *world)).collect()
     }
 
-    /// Returns if this process adopts another world than the one that `peer` greeted it with.
+    /// Returns if this process adopts another world than the one in the hello of `peer`.
     pub async fn wait_until_foreign(&self, peer: NodeId) {
         let adoption = self.adoption.notified();
         if self.get_world().is_none() {

@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 use signal_hook_registry::register_sigaction;
-use worldcut_core::quarantine::{HandlerId, Probe, Verdict};
+use worldcut_core::quarantine::{HandlerFault, HandlerId, HandlerTracker};
 
 use super::fatal_report::{FatalReporter, read_saved_handler};
 use super::thread_monitor::{ThreadMonitor, ThreadState};
 
-/// The watchdog counts its own checks, so that a pause of the whole process blames no handler.
+/// The watchdog counts its own checks, so that a pause of the whole process is no handler timeout.
 const CHECKS_PER_TIMEOUT: u32 = 8;
 
 /// How many timeouts a handler that uses no CPU may take.
@@ -34,13 +34,13 @@ thread_local! {
 }
 
 struct ExitGuard {
-    probe: Arc<Probe>,
+    tracker: Arc<HandlerTracker>,
     reporter: Arc<FatalReporter>,
 }
 
 impl Drop for ExitGuard {
     fn drop(&mut self) {
-        if let Some((_, handler)) = self.probe.get_running_handler() {
+        if let Some((_, handler)) = self.tracker.get_running_handler() {
             self.reporter.report_handler(handler);
         }
     }
@@ -52,27 +52,27 @@ impl Drop for ExitGuard {
 ///
 /// Returns the handler that the previous process with this `path` could not have quarantined.
 pub(crate) fn start_watchdog(
-    probe: Arc<Probe>,
+    tracker: Arc<HandlerTracker>,
     path: &Path,
     timeout: Duration,
-    send_report: impl Fn(HandlerId, Verdict) -> Result<()> + Clone + Send + 'static,
+    send_report: impl Fn(HandlerId, HandlerFault) -> Result<()> + Clone + Send + 'static,
 ) -> Result<Option<HandlerId>> {
     let previous = read_saved_handler(path);
     let send_last_report = send_report.clone();
     let reporter = FatalReporter::start(path, timeout, move |handler| {
-        send_last_report(handler, Verdict::Fatal)
+        send_last_report(handler, HandlerFault::Fatal)
     })?;
 
     IS_TICK_THREAD.set(true);
-    limit_panic_messages(probe.clone());
+    limit_panic_messages(tracker.clone());
     EXIT_GUARD.with(|guard| {
-        _ = guard.set(ExitGuard { probe: probe.clone(), reporter: reporter.clone() })
+        _ = guard.set(ExitGuard { tracker: tracker.clone(), reporter: reporter.clone() })
     });
-    let (signal_probe, signal_reporter) = (probe.clone(), reporter.clone());
+    let (signal_tracker, signal_reporter) = (tracker.clone(), reporter.clone());
     let handle_abort = move |signal_code| {
         if signal_code == SI_TKILL
             && IS_TICK_THREAD.get()
-            && let Some((_, handler)) = signal_probe.get_running_handler()
+            && let Some((_, handler)) = signal_tracker.get_running_handler()
         {
             signal_reporter.report_handler(handler);
         }
@@ -87,7 +87,7 @@ pub(crate) fn start_watchdog(
     let thread =
         ThreadMonitor::for_current_thread().context("cannot open /proc/thread-self/stat")?;
     let watch = move || {
-        let handler = wait_for_hang(&probe, &thread, timeout, send_report);
+        let handler = wait_for_hang(&tracker, &thread, timeout, send_report);
         reporter.report_handler(handler);
         std::process::abort();
     };
@@ -97,11 +97,11 @@ pub(crate) fn start_watchdog(
 }
 
 /// A player can make a handler panic thousands of times a second. The engine's panics all print.
-fn limit_panic_messages(probe: Arc<Probe>) {
+fn limit_panic_messages(tracker: Arc<HandlerTracker>) {
     let (print_panic, next_times) = (std::panic::take_hook(), Mutex::new(BTreeMap::new()));
     std::panic::set_hook(Box::new(move |info| {
         if IS_TICK_THREAD.get()
-            && let Some((_, handler)) = probe.get_running_handler()
+            && let Some((_, handler)) = tracker.get_running_handler()
         {
             let (now, mut next_times) = (Instant::now(), next_times.lock().unwrap());
             if next_times.get(&handler.tag).is_some_and(|time| now < *time) {
@@ -117,32 +117,32 @@ fn limit_panic_messages(probe: Arc<Probe>) {
 /// blocked. It may wait for a lock that a starved thread holds, so it must then stay blocked for much
 /// longer, or have stalled another server too, which the leader knows.
 fn wait_for_hang(
-    probe: &Probe,
+    tracker: &HandlerTracker,
     thread: &ThreadMonitor,
     timeout: Duration,
-    send_report: impl Fn(HandlerId, Verdict) -> Result<()>,
+    send_report: impl Fn(HandlerId, HandlerFault) -> Result<()>,
 ) -> HandlerId {
     let (mut previous, mut repeat_count, mut blocked_count) = (None, 0_u32, 0);
     let mut first_cpu_time = Duration::ZERO;
     loop {
         std::thread::sleep(timeout / CHECKS_PER_TIMEOUT);
-        let running @ Some((_, handler)) = probe.get_running_handler() else { continue };
+        let running @ Some((_, handler)) = tracker.get_running_handler() else { continue };
         let Some((state, cpu_time)) = thread.read_sample() else { continue };
         repeat_count += 1;
         if std::mem::replace(&mut previous, running) != running {
             (repeat_count, blocked_count, first_cpu_time) = (0, 0, cpu_time);
         }
         // This thread can be starved too, so the handler may have returned before the sample.
-        if repeat_count < CHECKS_PER_TIMEOUT || probe.get_running_handler() != running {
+        if repeat_count < CHECKS_PER_TIMEOUT || tracker.get_running_handler() != running {
             continue;
         }
         if cpu_time.saturating_sub(first_cpu_time) >= timeout / 2 {
             return handler;
         }
         if repeat_count.is_multiple_of(CHECKS_PER_TIMEOUT) {
-            match judge_stall(state, &mut blocked_count) {
-                Some(Verdict::Fatal) => return handler,
-                Some(verdict) if send_report(handler, verdict).is_ok() => return handler,
+            match classify_stall(state, &mut blocked_count) {
+                Some(HandlerFault::Fatal) => return handler,
+                Some(fault) if send_report(handler, fault).is_ok() => return handler,
                 _ => {}
             }
         }
@@ -150,12 +150,12 @@ fn wait_for_hang(
 }
 
 /// Takes the tick thread's `state` at the end of a timeout, and counts it unless it is runnable.
-fn judge_stall(state: ThreadState, blocked_count: &mut u32) -> Option<Verdict> {
+fn classify_stall(state: ThreadState, blocked_count: &mut u32) -> Option<HandlerFault> {
     *blocked_count += u32::from(state != ThreadState::Runnable);
     match state {
-        _ if *blocked_count >= BLOCKED_TIMEOUT_FACTOR => Some(Verdict::Fatal),
-        ThreadState::Sleeping => Some(Verdict::Stalled { timeout_count: *blocked_count }),
-        // An heir on the same host would wait for a core, or for swapped memory, as well.
+        _ if *blocked_count >= BLOCKED_TIMEOUT_FACTOR => Some(HandlerFault::Fatal),
+        ThreadState::Sleeping => Some(HandlerFault::Stalled { timeout_count: *blocked_count }),
+        // A new owner on the same host would wait for a core, or for swapped memory, as well.
         ThreadState::Runnable | ThreadState::WaitingForDisk => None,
     }
 }
@@ -167,10 +167,10 @@ mod tests {
     #[test]
     fn only_the_timeouts_in_which_the_thread_was_blocked_count() {
         let count = &mut 0;
-        assert!((0..100).all(|_| judge_stall(ThreadState::Runnable, count).is_none()));
-        let expected = Some(Verdict::Stalled { timeout_count: 1 });
-        assert_eq!(judge_stall(ThreadState::Sleeping, count), expected);
-        assert!((0..8).all(|_| judge_stall(ThreadState::WaitingForDisk, count).is_none()));
-        assert_eq!(judge_stall(ThreadState::WaitingForDisk, count), Some(Verdict::Fatal));
+        assert!((0..100).all(|_| classify_stall(ThreadState::Runnable, count).is_none()));
+        let expected = Some(HandlerFault::Stalled { timeout_count: 1 });
+        assert_eq!(classify_stall(ThreadState::Sleeping, count), expected);
+        assert!((0..8).all(|_| classify_stall(ThreadState::WaitingForDisk, count).is_none()));
+        assert_eq!(classify_stall(ThreadState::WaitingForDisk, count), Some(HandlerFault::Fatal));
     }
 }

@@ -16,13 +16,13 @@ const MIN_RATE_FRACTION: f64 = 0.98;
 /// shorter time, one tick is added for each span, at whose end such a tick would be missing.
 const MIN_TICK_RATE_SPAN_S: f64 = 5.0;
 
-/// The part of a run in which no fault excuses a lower rate.
-pub struct QuietTime {
+/// The part of a run in which no fault permits a lower rate.
+pub struct SteadyState {
     pub duration_s: f64,
     pub disturbances: Vec<Interval>,
 }
 
-impl QuietTime {
+impl SteadyState {
     pub fn contains(&self, interval: Interval) -> bool {
         interval.start_s >= 0.0
             && interval.end_s <= self.duration_s
@@ -62,7 +62,7 @@ pub struct ServerRates {
 
 /// One server's ticks outside faults.
 #[derive(Default)]
-struct QuietTicks {
+struct SteadyTicks {
     tick_count: u64,
     time_s: f64,
     /// The number of runs of adjacent samples, and the end of the last.
@@ -70,7 +70,7 @@ struct QuietTicks {
     end_s: Option<f64>,
 }
 
-impl QuietTicks {
+impl SteadyTicks {
     fn add_sample(&mut self, sample: &ServerSample) {
         let Interval { start_s, end_s } = sample.interval;
         let is_adjacent = self.end_s.replace(end_s).is_some_and(|last_s| start_s < last_s + 0.01);
@@ -91,15 +91,15 @@ impl QuietTicks {
 
 pub fn check_server_rates(
     samples: &[ServerSample],
-    quiet_time: &QuietTime,
+    steady_state: &SteadyState,
     violations: &mut Violations,
 ) -> ServerRates {
-    let samples: Vec<_> = samples.iter().filter(|it| quiet_time.contains(it.interval)).collect();
-    let mut ticks_by_server = BTreeMap::<NodeId, QuietTicks>::new();
+    let samples: Vec<_> = samples.iter().filter(|it| steady_state.contains(it.interval)).collect();
+    let mut ticks_by_server = BTreeMap::<NodeId, SteadyTicks>::new();
     for sample in &samples {
         ticks_by_server.entry(sample.server).or_default().add_sample(sample);
     }
-    let has_long_span = ticks_by_server.values().any(QuietTicks::is_long);
+    let has_long_span = ticks_by_server.values().any(SteadyTicks::is_long);
     let mut min_ticks_per_s = None::<f64>;
     for (server, ticks) in ticks_by_server {
         let ticks_per_s = ticks.tick_count as f64 / ticks.time_s;
@@ -131,7 +131,7 @@ fn sum_rates(samples: &[&ServerSample], get_count: fn(&ServerSample) -> u64) -> 
             *seconds.entry(second).or_default() += rate;
         }
     }
-    // At the edge of a quiet time, only some servers have a sample that is wholly inside it.
+    // At the edge of the steady state, only some servers have a sample that is wholly inside it.
     let is_interior =
         |second: i64| seconds.contains_key(&(second - 1)) && seconds.contains_key(&(second + 1));
     let rates: Vec<_> = seconds.iter().filter(|(second, _)| is_interior(**second)).collect();
@@ -141,12 +141,12 @@ fn sum_rates(samples: &[&ServerSample], get_count: fn(&ServerSample) -> u64) -> 
 /// Returns the fraction of each of the workload's nonzero rates that was reached outside faults.
 pub fn check_rates<'a>(
     logs: impl Iterator<Item = &'a RateLog>,
-    quiet_time: &QuietTime,
+    steady_state: &SteadyState,
     violations: &mut Violations,
 ) -> BTreeMap<Rate, f64> {
     let mut totals = BTreeMap::<Rate, Attainment>::new();
     for ((rate, start_s, end_s), attainment) in logs.flat_map(|log| &log.0) {
-        if quiet_time.contains(Interval::new(f64::from(*start_s), f64::from(*end_s))) {
+        if steady_state.contains(Interval::new(f64::from(*start_s), f64::from(*end_s))) {
             let total = totals.entry(*rate).or_default();
             total.expected += attainment.expected;
             total.actual += attainment.actual;
@@ -170,8 +170,8 @@ mod tests {
     use super::*;
 
     /// Returns 20 s whose second half is disturbed.
-    fn create_quiet_time() -> QuietTime {
-        QuietTime { duration_s: 20.0, disturbances: vec![Interval::new(10.0, 20.0)] }
+    fn create_steady_state() -> SteadyState {
+        SteadyState { duration_s: 20.0, disturbances: vec![Interval::new(10.0, 20.0)] }
     }
 
     fn create_sample(server_index: u32, start_s: f64, tick_count: u64) -> ServerSample {
@@ -207,18 +207,18 @@ mod tests {
             });
             let mut violations = Violations::default();
             let samples: Vec<_> = samples.collect();
-            let rates = check_server_rates(&samples, &create_quiet_time(), &mut violations);
+            let rates = check_server_rates(&samples, &create_steady_state(), &mut violations);
             assert_eq!(violations.list_rules(), expected_rules);
             assert_eq!(rates.cross_server_messages_per_s, 200.0);
         }
     }
 
     #[test]
-    fn a_short_quiet_time_excuses_only_one_late_tick() {
+    fn a_short_steady_state_permits_only_one_late_tick() {
         for (tick_count, expected_rules) in [(19, vec![]), (18, vec!["tick_rate"])] {
             let samples = [create_sample(0, 0.0, 20), create_sample(0, 1.0, tick_count)];
             let mut violations = Violations::default();
-            check_server_rates(&samples, &create_quiet_time(), &mut violations);
+            check_server_rates(&samples, &create_steady_state(), &mut violations);
             assert_eq!(violations.list_rules(), expected_rules);
         }
     }
@@ -228,7 +228,7 @@ mod tests {
         for (actual, expected_rules) in [(5880.0, vec![]), (5879.0, vec!["rate"])] {
             let (mut log, mut violations) = (RateLog::default(), Violations::default());
             log.add_span(Rate::SimulationMessages, Interval::new(0.7, 2.7), 6000.0, actual);
-            check_rates([&log].into_iter(), &create_quiet_time(), &mut violations);
+            check_rates([&log].into_iter(), &create_steady_state(), &mut violations);
             assert_eq!(violations.list_rules(), expected_rules);
         }
     }
@@ -242,7 +242,7 @@ mod tests {
                 log.add_counts(Rate::Actions, f64::from(second), 100.0, actual);
             }
             let mut violations = Violations::default();
-            check_rates([&log].into_iter(), &create_quiet_time(), &mut violations);
+            check_rates([&log].into_iter(), &create_steady_state(), &mut violations);
             assert_eq!(violations.list_rules(), expected_rules);
         }
     }

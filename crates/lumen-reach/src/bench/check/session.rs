@@ -8,7 +8,7 @@ use worldcut_core::ids::{Epoch, Generation};
 const REMEMBERED_DURABLE_COUNT: u64 = 16;
 
 /// The name of a broken rule, and how it was broken.
-pub type Breach = (&'static str, String);
+pub type RuleViolation = (&'static str, String);
 
 #[derive(Debug, Default)]
 pub struct SessionChecker {
@@ -47,7 +47,7 @@ impl SessionChecker {
         generation: Generation,
         next_seq: u64,
         is_restored: bool,
-    ) -> Result<(), Breach> {
+    ) -> Result<(), RuleViolation> {
         if is_restored {
             *self = Self { generation: self.generation, ..Self::default() };
         }
@@ -59,27 +59,41 @@ impl SessionChecker {
                 result.state = ResultState::Void;
             }
         }
-        let breach = |rule, problem: String| {
+        let build_violation = |rule, problem: String| {
             Err((
                 rule,
                 format!("sync of generation {generation} has next_seq {next_seq}, {problem}"),
             ))
         };
         if generation < previous_generation {
-            breach("generation_order", format!("after generation {previous_generation}"))
+            build_violation("generation_order", format!("after generation {previous_generation}"))
         } else if next_seq <= self.highest_durable {
-            breach("durable_action_lost", format!("but seq {} was durable", self.highest_durable))
+            build_violation(
+                "durable_action_lost",
+                format!("but seq {} was durable", self.highest_durable),
+            )
         } else if next_seq > highest_sent + 1 {
-            breach("lost_action_started", format!("but the last live seq is {highest_sent}"))
+            build_violation(
+                "lost_action_started",
+                format!("but the last live seq is {highest_sent}"),
+            )
         } else if lost_results.values().any(|result| result.generation == generation) {
-            breach("loss_without_rollback", "but a later action had a result in it".to_owned())
+            build_violation(
+                "loss_without_rollback",
+                "but a later action had a result in it".to_owned(),
+            )
         } else {
             Ok(())
         }
     }
 
     /// `digest` identifies the result's `ok`, `value` and `error`.
-    pub fn observe_result(&mut self, seq: u64, epoch: Epoch, digest: u64) -> Result<(), Breach> {
+    pub fn observe_result(
+        &mut self,
+        seq: u64,
+        epoch: Epoch,
+        digest: u64,
+    ) -> Result<(), RuleViolation> {
         if seq > self.highest_sent {
             return Err((
                 "lost_action_started",
@@ -106,7 +120,7 @@ impl SessionChecker {
         Ok(())
     }
 
-    pub fn observe_durable(&mut self, snapshot: Epoch, seq: u64) -> Result<(), Breach> {
+    pub fn observe_durable(&mut self, snapshot: Epoch, seq: u64) -> Result<(), RuleViolation> {
         if seq <= self.forgotten {
             return Ok(());
         }
@@ -147,7 +161,7 @@ mod tests {
         checker
     }
 
-    fn get_rule(outcome: Result<(), Breach>) -> &'static str {
+    fn get_rule(outcome: Result<(), RuleViolation>) -> &'static str {
         outcome.unwrap_err().0
     }
 

@@ -68,7 +68,7 @@ struct Gateway {
     url: String,
     handshakes: Arc<Semaphore>,
     /// Its last sign of contact with the leader, or the last time that it had no connection.
-    heard_at: Instant,
+    last_frame_time: Instant,
     avoided_until: Instant,
 }
 
@@ -96,7 +96,7 @@ impl Gateways {
         let now = Instant::now();
         let create_gateway = |(node, url)| {
             let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
-            Gateway { node, url, handshakes, heard_at: now, avoided_until: now }
+            Gateway { node, url, handshakes, last_frame_time: now, avoided_until: now }
         };
         Self { gateways: urls.map(create_gateway).collect(), inbox, link_count: 0 }
     }
@@ -125,7 +125,7 @@ impl Gateways {
         let (outbox, frames) = mpsc::channel(MAX_QUEUED_FRAMES);
         let task = tokio::spawn(async move {
             let deliver = |event| inbox.send(Delivery { player_index, link_id, event });
-            // Every failure has the same remedy: another connection.
+            // Every failure is handled by reconnecting.
             _ = exchange_frames(&url, &handshakes, frames, deliver).await;
             _ = deliver(LinkEvent::Closed).await;
         });
@@ -138,7 +138,7 @@ impl Gateways {
 
     pub fn record_frame(&mut self, link: &Link, frame: &GatewayFrame, now: Instant) {
         if frame.proves_liveness() {
-            self.gateways[link.gateway_index].heard_at = now;
+            self.gateways[link.gateway_index].last_frame_time = now;
         }
     }
 
@@ -159,7 +159,7 @@ impl Gateways {
         links.for_each(|link| is_used[link.gateway_index] = true);
         let gateways = self.gateways.iter().zip(&is_used);
         let alternatives = gateways.filter(|(gateway, is_used)| match is_used {
-            true => now - gateway.heard_at < SILENCE_TIMEOUT / 2,
+            true => now - gateway.last_frame_time < SILENCE_TIMEOUT / 2,
             false => gateway.avoided_until <= now,
         });
         let timeout = match alternatives.count() {
@@ -168,9 +168,9 @@ impl Gateways {
             _ => SILENCE_TIMEOUT,
         };
         let assess_gateway = |(gateway, is_used): (&mut Gateway, bool)| {
-            let silence = now - gateway.heard_at;
+            let silence = now - gateway.last_frame_time;
             if !is_used {
-                gateway.heard_at = now;
+                gateway.last_frame_time = now;
             } else if silence >= timeout {
                 gateway.avoided_until = now + AVOID_AFTER_SILENCE;
                 return GatewayAction::Leave;

@@ -183,8 +183,8 @@ impl Player {
     }
 
     fn submit_request(&mut self, recorder: &Recorder) -> Option<ClientFrame> {
-        let has_room = self.session.get_unfinished_count() < MAX_UNFINISHED_ACTIONS;
-        let generation = self.generation.filter(|_| has_room && self.is_synced())?;
+        let has_capacity = self.session.get_unfinished_count() < MAX_UNFINISHED_ACTIONS;
+        let generation = self.generation.filter(|_| has_capacity && self.is_synced())?;
         let request = self.backlog.pop_front()?;
         let action = Json::from_value(&request.action).expect("an action is valid JSON");
         let (floor, sent_s) = (recorder.get_newest_durable(), recorder.time_s);

@@ -17,7 +17,7 @@ use crate::bench::recording::{
 use crate::game::actions::Action;
 
 /// A result within this time counts toward the rate of the second that scheduled it, so that a
-/// burst at the edge of a quiet time is not missed. A later one counts when it arrives.
+/// burst at the edge of the steady state is not missed. A later one counts when it arrives.
 const MAX_PROMPT_RESULT_S: f64 = 1.0;
 
 pub struct Recorder {
@@ -58,9 +58,9 @@ impl Recorder {
         self.summary.violations.add_violation(rule, example);
     }
 
-    pub fn record_unfinished(&mut self, action_count: usize, overtime_s: f64) {
+    pub fn record_unfinished(&mut self, action_count: usize, overrun_s: f64) {
         let example = format_args!(
-            "{action_count} actions were not durable {overtime_s:.0} s after the load ended"
+            "{action_count} actions were not durable {overrun_s:.0} s after the load ended"
         );
         self.summary.violations.add_violation("unfinished_actions", example);
     }

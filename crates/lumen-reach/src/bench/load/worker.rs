@@ -185,14 +185,14 @@ impl Worker {
 
     /// Returns whether the run is over, and records a violation if it left actions unfinished.
     fn check_end(&mut self) -> bool {
-        let overtime_s = self.group.recorder.time_s - self.workload.duration_s;
-        if overtime_s < 0.0 {
+        let overrun_s = self.group.recorder.time_s - self.workload.duration_s;
+        if overrun_s < 0.0 {
             return false;
         }
         let unfinished_count = self.group.get_unfinished_count();
-        if unfinished_count > 0 && overtime_s > DRAIN_TIMEOUT_S {
-            self.group.recorder.record_unfinished(unfinished_count, overtime_s);
+        if unfinished_count > 0 && overrun_s > DRAIN_TIMEOUT_S {
+            self.group.recorder.record_unfinished(unfinished_count, overrun_s);
         }
-        unfinished_count == 0 || overtime_s > DRAIN_TIMEOUT_S
+        unfinished_count == 0 || overrun_s > DRAIN_TIMEOUT_S
     }
 }

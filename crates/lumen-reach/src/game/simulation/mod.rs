@@ -98,7 +98,10 @@ impl Plan {
             hot_set: get_hot_set(&load.hotspot),
             target_populations: [Shop..=Shop, Chest..=BankAccount, Shop..=BankAccount]
                 .map(|kinds| layout.get_population(kinds)),
-            protected_sets: hotspots.filter(|spot| spot.has_targets()).map(get_hot_set).collect(),
+            protected_sets: hotspots
+                .filter(|hotspot| hotspot.has_targets())
+                .map(get_hot_set)
+                .collect(),
             load,
         }
     }

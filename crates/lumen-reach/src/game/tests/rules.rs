@@ -129,13 +129,13 @@ fn make_offer(fixture: &mut Fixture, [seller, buyer]: [ObjectId; 2], price: u64)
 #[test]
 fn an_offer_stays_in_escrow_until_it_expires_if_nobody_can_accept_it() {
     let mut fixture = Fixture::new(0);
-    let [seller, buyer, stranger] = fixture.get_players();
+    let [seller, buyer, third_party] = fixture.get_players();
     let before = fixture.inspect(seller);
     let (offer, item) = make_offer(&mut fixture, [seller, buyer], u64::MAX);
     let accept = json!({"kind": "trade_accept", "from": seller, "offer": offer});
     let cancel = json!({"kind": "trade_cancel", "offer": offer});
     for (actor, action, code) in [
-        (stranger, &accept, "wrong_recipient"),
+        (third_party, &accept, "wrong_recipient"),
         (buyer, &accept, "insufficient_funds"),
         (buyer, &cancel, "offer_not_found"),
         (seller, &json!({"kind": "give", "to": buyer, "item": item}), "item_not_owned"),

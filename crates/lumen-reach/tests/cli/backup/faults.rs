@@ -123,15 +123,15 @@ fn a_cluster_that_returns_to_a_disk_image_is_refused() {
 
 #[test]
 fn a_second_world_with_the_same_credentials_is_refused() {
-    let (cluster, twin, backup) = (TestCluster::new(), TestCluster::new(), TestBackup::new());
+    let (cluster, clone, backup) = (TestCluster::new(), TestCluster::new(), TestBackup::new());
     let hosts = ["127.0.0.1"; 4].join(",");
     cluster.run_command(&format!("init --workload {WORKLOAD} --hosts {hosts}"));
-    copy_directory(&cluster.get_directory(), &twin.get_directory());
+    copy_directory(&cluster.get_directory(), &clone.get_directory());
     cluster.run_command("up --detach");
     backup.push_from(&cluster);
     drop(cluster);
-    twin.run_command("up --detach");
-    twin.expect_error(&format!("backup push {backup}"), "another cluster's");
+    clone.run_command("up --detach");
+    clone.expect_error(&format!("backup push {backup}"), "another cluster's");
 }
 
 #[test]

@@ -8,12 +8,12 @@ use raft::StateRole;
 use raft::prelude::{Message as RaftMessage, MessageType};
 
 use super::restart::compute_restart_quorum;
-use super::{PeerMessage, Replica, send_to_peer, to_node_id, to_raft_id};
+use super::{PeerMessage, RaftNode, send_to_peer, to_node_id, to_raft_id};
 use crate::ids::NodeId;
 use crate::manager::Event;
 use crate::node::Effects;
 
-impl Replica {
+impl RaftNode {
     /// Returns whether `message` is a vote for this candidate that needs a confirmation.
     pub(super) fn is_unconfirmed_vote(&self, message: &RaftMessage) -> bool {
         if message.get_msg_type() != MessageType::MsgRequestVoteResponse {
@@ -84,14 +84,14 @@ mod tests {
             (NodeId::new(Role::Manager, index), Default::default(), Defects::default());
         let config = NodeConfig { id, incarnation: 0, topology, settings, defects };
         let (disk, rng) = (Arc::new(MemoryDisk::new(0)), Pcg64Mcg::seed_from_u64(0));
-        let replica = Replica::new(&config, image, disk.clone(), rng, Time::ZERO);
+        let raft_node = RaftNode::new(&config, image, disk.clone(), rng, Time::ZERO);
         let consensus = Consensus::open(config, disk, &ManagerOptions::default()).unwrap();
-        Consensus { phase: Phase::Running(Box::new(replica)), ..consensus }
+        Consensus { phase: Phase::Running(Box::new(raft_node)), ..consensus }
     }
 
     impl Voters {
-        fn get_replica(&mut self, index: usize) -> &mut Replica {
-            self.voters[index].get_replica().unwrap()
+        fn get_raft_node(&mut self, index: usize) -> &mut RaftNode {
+            self.voters[index].get_raft_node().unwrap()
         }
 
         /// Runs `step` on a voter, and then the writes that follow from it.
@@ -112,7 +112,9 @@ mod tests {
         }
 
         fn start_campaign(&mut self, index: usize) {
-            self.run_step(index, |voter, _| voter.get_replica().unwrap().node.campaign().unwrap());
+            self.run_step(index, |voter, _| {
+                voter.get_raft_node().unwrap().node.campaign().unwrap()
+            });
         }
 
         /// Delivers the messages within `group`, for `hop_count` hops. The others stay in flight.
@@ -143,8 +145,9 @@ mod tests {
         voters.start_campaign(4);
         voters.deliver_messages(&[1, 3, 4], 10);
         voters.deliver_messages(&[0, 1, 2], 10);
-        assert!((0..5).all(|index| voters.get_replica(index).get_term() == 2));
-        let leaders = Vec::from_iter((0..5).filter(|index| voters.get_replica(*index).is_leader()));
+        assert!((0..5).all(|index| voters.get_raft_node(index).get_term() == 2));
+        let leaders =
+            Vec::from_iter((0..5).filter(|index| voters.get_raft_node(*index).is_leader()));
         assert_eq!(leaders, [4]);
     }
 }

@@ -1,8 +1,8 @@
-//! A replica's whole Raft state in memory, and its encoding in the log file.
+//! A Raft node's whole state in memory, and its encoding in the log file.
 //!
 //! The file is a sequence of checksummed records: a format version, an [`Image`], and then one
 //! [`Append`] for each write. A damaged record ends the file. What remains is an older state of
-//! the replica, which the restart rule tolerates.
+//! the Raft node, which the restart rule tolerates.
 
 use std::collections::BTreeSet;
 use std::io;

@@ -1,15 +1,15 @@
 //! Keeps Raft's membership equal to the topology's managers, with live ones as the voters.
 //!
 //! A change is *settled* once a later proposal has been committed. Until then a candidate that has
-//! not applied the change can still win among the old voters, so the restart rule must hear those
-//! too. Every replica takes a checkpoint at that proposal, which drops the old voters from its log.
+//! not applied the change can still win among the old voters, so the restart rule must query those
+//! too. Every Raft node takes a checkpoint at that proposal, which drops the old voters from its log.
 //! A new member needs that checkpoint as well: it accepts only one that lists it.
 
 use std::collections::BTreeSet;
 
 use raft::prelude::{ConfChange, ConfChangeType};
 
-use super::{Replica, to_node_id, to_raft_id};
+use super::{RaftNode, to_node_id, to_raft_id};
 use crate::ids::NodeId;
 use crate::manager::health::Health;
 use crate::node::Time;
@@ -18,7 +18,7 @@ use crate::settings::VOTER_COUNTS;
 /// The most committed entries that a standby may lack when it is promoted.
 const MAX_STANDBY_LAG: u64 = 16;
 
-impl Replica {
+impl RaftNode {
     /// Returns the voters and the standbys.
     pub fn list_members(&self) -> BTreeSet<NodeId> {
         self.node.raft.prs().iter().map(|(id, _)| to_node_id(*id)).collect()

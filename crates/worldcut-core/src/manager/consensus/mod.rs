@@ -1,13 +1,13 @@
 //! Replicates the [`Catalog`] through Raft.
 //!
-//! A manager is either restarted ([`restart`]) or a running [`Replica`]. A disk error sends it
+//! A manager is either restarted ([`restart`]) or a running [`RaftNode`]. A disk error sends it
 //! back to the first state, so one mechanism repairs an old, empty, corrupt or failing disk.
 
 mod backoff;
 mod election;
 mod image;
 mod membership;
-mod replica;
+mod raft_node;
 mod restart;
 
 use std::io;
@@ -20,7 +20,7 @@ use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 
 use self::image::{Image, LogPosition, Protobuf};
-pub use self::replica::Replica;
+pub use self::raft_node::RaftNode;
 use self::restart::{PeerState, Restart};
 use super::catalog::Catalog;
 use super::{Event, ManagerOptions};
@@ -42,13 +42,13 @@ enum PeerMessage {
     Raft(Box<Protobuf<raft::prelude::Message>>),
     /// From a restarted manager, whose most complete log ends at `position`. The receiver makes
     /// `fence_term` or a higher term durable.
-    Probe {
+    LogQuery {
         nonce: u64,
         position: LogPosition,
         fence_term: Option<u64>,
     },
-    /// `log` is present if it is more complete than the probe's.
-    ProbeReply {
+    /// `log` is present if it is more complete than the query's.
+    LogReply {
         nonce: u64,
         state: PeerState,
         log: Option<Box<Image>>,
@@ -85,7 +85,7 @@ fn apply_entry(catalog: &mut Catalog, entry: &Entry) {
 
 enum Phase {
     Restarted(Box<Restart>),
-    Running(Box<Replica>),
+    Running(Box<RaftNode>),
 }
 
 pub struct Consensus {
@@ -94,9 +94,9 @@ pub struct Consensus {
     disk: Arc<dyn Disk>,
     rng: Pcg64Mcg,
     phase: Phase,
-    /// The write of a fence or of a stopped replica is still running, so no other may start.
+    /// The write of a fence or of a stopped Raft node is still running, so no other may start.
     is_writing: bool,
-    /// Why the last replica stopped, until another one has written its log.
+    /// Why the last Raft node stopped, until another one has written its log.
     stop_cause: Option<String>,
 }
 
@@ -133,9 +133,9 @@ impl Consensus {
         })
     }
 
-    pub fn get_replica(&mut self) -> Option<&mut Replica> {
+    pub fn get_raft_node(&mut self) -> Option<&mut RaftNode> {
         match &mut self.phase {
-            Phase::Running(replica) => Some(replica),
+            Phase::Running(raft_node) => Some(raft_node),
             Phase::Restarted(_) => None,
         }
     }
@@ -146,13 +146,13 @@ impl Consensus {
         match (&self.phase, &self.stop_cause) {
             (_, Some(cause)) => (None, format!("{id} is out of service: {cause}")),
             (Phase::Restarted(restart), None) => {
-                let obstacle = restart.find_obstacle(self.may_create_world);
-                (None, obstacle.unwrap_or_else(|| format!("{id} is starting")))
+                let wait_reason = restart.find_wait_reason(self.may_create_world);
+                (None, wait_reason.unwrap_or_else(|| format!("{id} is starting")))
             }
-            (Phase::Running(replica), None) => match replica.get_leader() {
+            (Phase::Running(raft_node), None) => match raft_node.get_leader() {
                 Some(leader) if leader != id => (Some(leader), format!("{leader} is the leader")),
                 _ => {
-                    let voters = super::join_names(replica.list_voters());
+                    let voters = super::join_names(raft_node.list_voters());
                     (None, format!("{id} waits for a quorum of {voters}"))
                 }
             },
@@ -167,29 +167,29 @@ impl Consensus {
         effects: &mut Effects<Event>,
     ) {
         match (codec::decode(bytes), &mut self.phase) {
-            (Ok(PeerMessage::Raft(message)), Phase::Running(replica)) => {
-                match replica.has_lost_entries(&message.0) {
+            (Ok(PeerMessage::Raft(message)), Phase::Running(raft_node)) => {
+                match raft_node.has_lost_entries(&message.0) {
                     true => self.leave_quorum(now, "its log lacks acknowledged entries".into()),
-                    false => replica.handle_message(now, message.0, effects),
+                    false => raft_node.handle_message(now, message.0, effects),
                 }
             }
-            (Ok(PeerMessage::ConfirmVote { term }), Phase::Running(replica)) => {
-                replica.confirm_vote(from, term, effects);
+            (Ok(PeerMessage::ConfirmVote { term }), Phase::Running(raft_node)) => {
+                raft_node.confirm_vote(from, term, effects);
             }
-            (Ok(PeerMessage::VoteConfirmed { term }), Phase::Running(replica)) => {
-                replica.count_vote(from, term);
+            (Ok(PeerMessage::VoteConfirmed { term }), Phase::Running(raft_node)) => {
+                raft_node.count_vote(from, term);
             }
-            (Ok(PeerMessage::Probe { nonce, position, fence_term }), phase) => {
+            (Ok(PeerMessage::LogQuery { nonce, position, fence_term }), phase) => {
                 match (phase, fence_term) {
                     (Phase::Restarted(restart), Some(term)) => restart.accept_fence(term),
-                    (Phase::Running(replica), Some(term)) => replica.accept_fence(term),
+                    (Phase::Running(raft_node), Some(term)) => raft_node.accept_fence(term),
                     (_, None) => {}
                 }
                 let (state, image) = self.get_peer_state(now);
                 let log = (image.get_position() > position).then(|| Box::new(image.clone()));
-                send_to_peer(from, &PeerMessage::ProbeReply { nonce, state, log }, effects);
+                send_to_peer(from, &PeerMessage::LogReply { nonce, state, log }, effects);
             }
-            (Ok(PeerMessage::ProbeReply { nonce, state, log }), Phase::Restarted(restart)) => {
+            (Ok(PeerMessage::LogReply { nonce, state, log }), Phase::Restarted(restart)) => {
                 restart.handle_reply(now, from, nonce, state, log.map(|log| *log));
             }
             (Ok(_), _) => {}
@@ -206,7 +206,7 @@ impl Consensus {
     fn get_peer_state(&self, now: Time) -> (PeerState, &Image) {
         match &self.phase {
             Phase::Restarted(restart) => (restart.get_state(), &restart.image),
-            Phase::Running(replica) => (replica.get_state(now), replica.node.store()),
+            Phase::Running(raft_node) => (raft_node.get_state(now), raft_node.node.store()),
         }
     }
 
@@ -217,9 +217,9 @@ impl Consensus {
         effects: &mut Effects<Event>,
     ) {
         match (&mut self.phase, result) {
-            (Phase::Running(replica), Ok(())) => {
+            (Phase::Running(raft_node), Ok(())) => {
                 self.stop_cause = None;
-                replica.finish_write(effects);
+                raft_node.finish_write(effects);
             }
             (Phase::Restarted(restart), Ok(())) => restart.finish_write(),
             (_, Err(error)) => self.leave_quorum(now, format!("cannot write its log: {error}")),
@@ -227,7 +227,7 @@ impl Consensus {
         self.is_writing = false;
     }
 
-    /// Stops the replica, if it runs, and delays the next write.
+    /// Stops the Raft node, if it runs, and delays the next write.
     fn leave_quorum(&mut self, now: Time, cause: String) {
         if self.stop_cause.as_ref() != Some(&cause) {
             tracing::error!("{} leaves the quorum: {cause}", self.config.id);
@@ -236,9 +236,9 @@ impl Consensus {
         let retry_time = now + DISK_RETRY_DELAY;
         match &mut self.phase {
             Phase::Restarted(restart) => restart.earliest_join_time = retry_time,
-            Phase::Running(replica) => {
-                self.is_writing = replica.is_writing();
-                let (nonce, image) = (self.rng.random(), replica.node.store().clone());
+            Phase::Running(raft_node) => {
+                self.is_writing = raft_node.is_writing();
+                let (nonce, image) = (self.rng.random(), raft_node.node.store().clone());
                 let restart = Restart::new(self.config.id, nonce, image, retry_time, None);
                 self.phase = Phase::Restarted(Box::new(restart));
             }
@@ -247,19 +247,19 @@ impl Consensus {
 
     /// Returns the time of the next call.
     pub fn poll(&mut self, now: Time, effects: &mut Effects<Event>) -> Time {
-        if self.get_replica().is_some_and(|replica| replica.is_write_overdue()) {
+        if self.get_raft_node().is_some_and(|raft_node| raft_node.is_write_overdue()) {
             self.leave_quorum(now, "a write to its log has timed out".into());
         }
         self.advance_restart(now, effects);
         match &mut self.phase {
             Phase::Restarted(restart) => {
-                restart.send_probes(now, self.config.topology.list_nodes(Role::Manager), effects);
-                restart.next_probe_time
+                restart.send_queries(now, self.config.topology.list_nodes(Role::Manager), effects);
+                restart.next_query_time
             }
-            Phase::Running(replica) => {
-                replica.run_timers(now, effects);
-                replica.advance(effects);
-                replica.next_tick_time
+            Phase::Running(raft_node) => {
+                raft_node.run_timers(now, effects);
+                raft_node.advance(effects);
+                raft_node.next_tick_time
             }
         }
     }
@@ -270,7 +270,7 @@ impl Consensus {
         if self.is_writing || now < restart.earliest_join_time {
             return;
         }
-        let image = match restart.find_obstacle(self.may_create_world) {
+        let image = match restart.find_wait_reason(self.may_create_world) {
             _ if self.config.defects.contains(Defect::SkipRestartRule) => restart.image.clone(),
             Some(_)
                 if self.config.defects.contains(Defect::SkipTermFence) && restart.needs_fence() =>
@@ -285,7 +285,7 @@ impl Consensus {
         };
         tracing::debug!("joining Raft at log position {:?}", image.get_position());
         let rng = Pcg64Mcg::from_rng(&mut self.rng);
-        let replica = Replica::new(&self.config, image, self.disk.clone(), rng, now);
-        self.phase = Phase::Running(Box::new(replica));
+        let raft_node = RaftNode::new(&self.config, image, self.disk.clone(), rng, now);
+        self.phase = Phase::Running(Box::new(raft_node));
     }
 }

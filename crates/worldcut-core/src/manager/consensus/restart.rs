@@ -1,7 +1,7 @@
 //! The restart rule. A manager cannot tell that its disk is old, so after any start it stays out
 //! of Raft until it has copied whatever it may have promised before.
 //!
-//! It probes its peers. A *restart quorum* is `n - majority + 2` of the `n` voters, so it shares two
+//! It queries its peers. A *restart quorum* is `n - majority + 2` of the `n` voters, so it shares two
 //! voters with any majority, and one of those has a current disk. The manager counts itself, and
 //! may join when it has fresh replies from
 //!
@@ -29,7 +29,7 @@ use crate::ids::NodeId;
 use crate::manager::{Event, join_names};
 use crate::node::{Effects, JobClass, Time};
 
-const PROBE_PERIOD: Duration = Duration::from_millis(100);
+const QUERY_PERIOD: Duration = Duration::from_millis(100);
 
 /// The last reply of a candidate that has died could name a term that never gets a leader.
 const REPLY_LIFETIME: Duration = Duration::from_secs(2);
@@ -48,7 +48,7 @@ pub enum PeerRole {
     Leader,
 }
 
-/// A manager's answer to a probe.
+/// A manager's answer to a `LogQuery`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PeerState {
     pub term: u64,
@@ -80,7 +80,7 @@ pub struct Restart {
     /// The term that the outstanding write makes durable.
     writing_term: Option<u64>,
     pub earliest_join_time: Time,
-    pub next_probe_time: Time,
+    pub next_query_time: Time,
     /// See [`crate::manager::ManagerOptions::forced_voters`].
     survivors: Option<BTreeSet<NodeId>>,
 }
@@ -106,7 +106,7 @@ impl Restart {
             synced_term: 0,
             writing_term: None,
             earliest_join_time,
-            next_probe_time: earliest_join_time,
+            next_query_time: earliest_join_time,
             survivors,
         }
     }
@@ -116,25 +116,25 @@ impl Restart {
         PeerState { term, synced_term, role: self.role }
     }
 
-    pub fn send_probes(
+    pub fn send_queries(
         &mut self,
         now: Time,
         managers: impl Iterator<Item = NodeId>,
         effects: &mut Effects<Event>,
     ) {
-        if now < self.next_probe_time {
+        if now < self.next_query_time {
             return;
         }
-        self.next_probe_time = now + PROBE_PERIOD;
+        self.next_query_time = now + QUERY_PERIOD;
         self.replies.retain(|peer, _| now < self.reply_times[peer] + REPLY_LIFETIME);
         let voters = self.image.list_voter_sets().into_iter().flatten();
         let peers: BTreeSet<_> = managers.chain(voters).filter(|peer| *peer != self.id).collect();
         // A manager that cannot write the fence itself must not interrupt the others' election.
         let fence_term = self.fence_term.filter(|term| *term <= self.synced_term);
         let position = self.image.get_position();
-        let probe = PeerMessage::Probe { nonce: self.nonce, position, fence_term };
+        let query = PeerMessage::LogQuery { nonce: self.nonce, position, fence_term };
         for peer in peers {
-            send_to_peer(peer, &probe, effects);
+            send_to_peer(peer, &query, effects);
         }
     }
 
@@ -211,13 +211,13 @@ impl Restart {
     pub fn finish_write(&mut self) {
         if let Some(term) = self.writing_term.take() {
             self.synced_term = term;
-            self.next_probe_time = Time::ZERO;
+            self.next_query_time = Time::ZERO;
             self.image.hard_state.0.term = self.image.hard_state.0.term.max(term);
         }
     }
 
     /// Returns why this manager may not join yet, or `None` if it may.
-    pub fn find_obstacle(&self, may_create_world: bool) -> Option<String> {
+    pub fn find_wait_reason(&self, may_create_world: bool) -> Option<String> {
         let missing = match &self.survivors {
             Some(survivors) => self.list_missing_survivors(survivors),
             None => self.list_missing_voters(),
@@ -376,8 +376,8 @@ mod tests {
             (&[RESTARTED; 3], false),
             (&[LEADER, FOLLOWER, PeerState { term: 5, ..FOLLOWER }], false),
         ] {
-            let obstacle = restart_with_replies(NONCE, replies).find_obstacle(true);
-            assert_eq!(obstacle.is_none(), may_join, "{replies:?}");
+            let wait_reason = restart_with_replies(NONCE, replies).find_wait_reason(true);
+            assert_eq!(wait_reason.is_none(), may_join, "{replies:?}");
         }
     }
 
@@ -401,9 +401,9 @@ mod tests {
         let unsynced = PeerState { term: 5, ..RESTARTED };
         let synced = PeerState { synced_term: 5, ..unsynced };
         deliver_replies(&mut restart, NONCE, &[synced, synced, unsynced]);
-        assert!(restart.find_obstacle(false).is_some());
+        assert!(restart.find_wait_reason(false).is_some());
         deliver_replies(&mut restart, NONCE, &[synced; 3]);
-        assert_eq!(restart.find_obstacle(false), None);
+        assert_eq!(restart.find_wait_reason(false), None);
     }
 
     #[test]
@@ -419,7 +419,7 @@ mod tests {
 
     #[test]
     fn replies_to_an_earlier_restart_do_not_count() {
-        assert!(restart_with_replies(NONCE + 1, &[FOLLOWER; 4]).find_obstacle(true).is_some());
+        assert!(restart_with_replies(NONCE + 1, &[FOLLOWER; 4]).find_wait_reason(true).is_some());
     }
 
     #[test]

@@ -312,7 +312,7 @@ impl Cluster {
 
     /// Checks that the cluster is blocked, or has no leader, for a reason that contains `text`.
     #[track_caller]
-    pub fn expect_blockage(&mut self, text: &str) {
+    pub fn expect_blocked(&mut self, text: &str) {
         let replies = self.ask_managers(0, &AdminRequest::GetStatus);
         let reasons = replies.iter().filter_map(|reply| match reply {
             AdminReply::NotLeader { reason, .. } => Some(reason),
@@ -358,7 +358,7 @@ impl Cluster {
             sends.extend(effects.sends.into_iter().map(|(to, message)| (*id, to, message)));
             if let Some(leader) = node.leader.filter(|_| is_due) {
                 let mut status = node.build_status(&self.busy_fractions);
-                // A store has the layers of a snapshot before it hears of its completion.
+                // A store has the layers of a snapshot before it learns of its completion.
                 if let Message::StoreStatus(status) = &mut status
                     && let Some(inventory) = &mut status.inventory
                 {

@@ -64,7 +64,7 @@ fn run_stale_majority(defects: Defects) {
     cluster.start_node(stale);
     cluster.run_for(3 * SECOND);
     assert_eq!(cluster.newest.term, term, "managers that lack committed entries elected a leader");
-    cluster.expect_blockage(&format!("{stale} has restarted and waits for {leader}"));
+    cluster.expect_blocked(&format!("{stale} has restarted and waits for {leader}"));
     cluster.paused.clear();
     cluster.broken_links.clear();
     cluster.expect_progress(3 * SECOND);
@@ -94,7 +94,7 @@ fn a_cold_start_waits_for_every_voter_and_takes_the_most_complete_log() {
     cluster.start_all();
     cluster.kill_node(leader);
     cluster.expect_no_progress(3 * SECOND);
-    cluster.expect_blockage(&format!("waits for {leader}"));
+    cluster.expect_blocked(&format!("waits for {leader}"));
     let owners = cluster.get_placement().shards.clone();
     cluster.start_node(leader);
     cluster.expect_progress(SECOND);
@@ -130,7 +130,7 @@ fn a_manager_with_a_failing_disk_leaves_the_quorum_until_it_works() {
     assert!(!cluster.get_status().nodes[&leader].is_up);
     cluster.disks[&followers[0]].set_error_probability(1.0);
     cluster.expect_no_progress(4 * SECOND);
-    cluster.expect_blockage("cannot write its log");
+    cluster.expect_blocked("cannot write its log");
     cluster.disks[&leader].set_error_probability(0.0);
     cluster.expect_progress(3 * SECOND);
     assert_eq!(cluster.newest.generation, 1);
@@ -228,7 +228,7 @@ fn dead_voters_are_demoted_down_to_three_and_their_old_logs_decide_nothing() {
 }
 
 #[test]
-fn a_restarted_manager_that_cannot_reach_the_leader_does_not_depose_it() {
+fn a_restarted_manager_that_cannot_reach_the_leader_does_not_replace_it() {
     let mut cluster = Cluster::launch(5, 2);
     let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
     let term = cluster.newest.term;
@@ -259,7 +259,7 @@ fn a_catalog_that_is_behind_the_stores_blocks_until_it_is_recovered() {
     // The stale managers reuse the lost terms, which only the restarted nodes have forgotten.
     cluster.forget_terms();
     cluster.expect_no_progress(3 * SECOND);
-    cluster.expect_blockage("but the catalog ends at");
+    cluster.expect_blocked("but the catalog ends at");
     force_quorum(&mut cluster, &managers);
     cluster.run_for(SECOND);
     assert_eq!(cluster.get_status().voters, managers);
@@ -298,7 +298,7 @@ fn empty_catalogs_never_create_a_second_world() {
     cluster.disks.clear();
     cluster.start_all();
     cluster.expect_no_progress(3 * SECOND);
-    cluster.expect_blockage("catalog is empty");
+    cluster.expect_blocked("catalog is empty");
     let complete = cluster.newest.complete;
     force_quorum(&mut cluster, &[0, 1, 2].map(to_manager));
     assert_eq!(cluster.get_placement().base, complete);
@@ -317,7 +317,7 @@ fn one_survivor_recovers_the_quorum_and_others_join_it() {
 }
 
 #[test]
-fn a_deposed_leader_issues_no_ticket() {
+fn a_replaced_leader_issues_no_ticket() {
     let mut cluster = Cluster::launch(3, 3);
     let (gateway, old_leader) = (NodeId::new(Role::Gateway, 0), cluster.get_leader());
     let request_ticket = |cluster: &mut Cluster, leader| {

@@ -6,7 +6,7 @@ use crate::node::Time;
 use crate::protocol::control::ServerStatus;
 use crate::settings::FailureSettings;
 
-/// Returns a detector that has just heard servers 0 and 1.
+/// Returns a detector to which servers 0 and 1 have just reported.
 fn build_health() -> Health {
     let mut health = Health::new(Time::ZERO, &FailureSettings::default());
     (0..2).for_each(|index| record_status(&mut health, index, 1));
@@ -29,7 +29,7 @@ fn a_pause_of_the_leader_is_no_silence_of_a_server() {
 }
 
 #[test]
-fn a_time_in_which_the_leader_heard_nobody_is_excused_by_the_first_status() {
+fn a_period_without_any_status_does_not_count_as_silence() {
     let mut health = build_health();
     run_clock(&mut health, 2);
     assert!(health.is_nearly_lost(to_server(1)));

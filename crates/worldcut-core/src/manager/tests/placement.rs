@@ -183,7 +183,7 @@ fn get_busy_fraction(cluster: &Cluster, server: NodeId) -> f32 {
 }
 
 #[test]
-fn the_balancer_relieves_a_hot_server_and_then_leaves_the_world_alone() {
+fn the_balancer_offloads_a_hot_server_and_then_moves_nothing() {
     let mut cluster = Cluster::launch(3, 6);
     let version = cluster.get_placement().version;
     cluster.busy_fractions[..4].fill(0.027);

@@ -3,22 +3,22 @@
 use super::{Cluster, SECOND, to_server};
 use crate::ids::ObjectId;
 use crate::protocol::admin::{AdminReply, AdminRequest};
-use crate::quarantine::{HandlerId, HandlerReport, Verdict};
+use crate::quarantine::{HandlerFault, HandlerId, HandlerReport};
 
 const HANDLER: HandlerId = HandlerId { object: ObjectId(1), tag: 1 };
 
 /// Returns whether the leader answers that the handler is quarantined.
-fn report_handler(cluster: &mut Cluster, server_index: u32, verdict: Verdict) -> bool {
+fn report_handler(cluster: &mut Cluster, server_index: u32, fault: HandlerFault) -> bool {
     let server = to_server(server_index);
     let incarnation = cluster.get_placement().members[&server].incarnation;
-    let report = HandlerReport { server, incarnation, handler: HANDLER, verdict };
+    let report = HandlerReport { server, incarnation, handler: HANDLER, fault };
     matches!(cluster.run_request(AdminRequest::ReportHandler(report)), AdminReply::Done)
 }
 
 #[test]
 fn a_fatal_handler_costs_one_rollback_even_if_its_server_does_not_exit() {
     let mut cluster = Cluster::launch(3, 3);
-    assert!(report_handler(&mut cluster, 0, Verdict::Fatal));
+    assert!(report_handler(&mut cluster, 0, HandlerFault::Fatal));
     cluster.run_for(5 * SECOND);
     assert!(cluster.get_placement().quarantined.contains(&HANDLER));
     let causes = cluster.get_status().rollbacks.into_iter().map(|rollback| rollback.cause);
@@ -31,14 +31,14 @@ fn a_stalled_handler_is_quarantined_only_while_it_stalls_two_servers() {
     let mut cluster = Cluster::launch(3, 3);
     for reports in [[(0, 1), (0, 2)], [(1, 1), (2, 1)]] {
         for (index, timeout_count) in reports {
-            assert!(!report_handler(&mut cluster, index, Verdict::Stalled { timeout_count }));
+            assert!(!report_handler(&mut cluster, index, HandlerFault::Stalled { timeout_count }));
         }
         cluster.run_for(5 * SECOND);
     }
     assert!(cluster.get_placement().quarantined.is_empty());
     assert_eq!(cluster.newest.generation, 1);
-    assert!(!report_handler(&mut cluster, 1, Verdict::Stalled { timeout_count: 2 }));
-    assert!(report_handler(&mut cluster, 2, Verdict::Stalled { timeout_count: 1 }));
+    assert!(!report_handler(&mut cluster, 1, HandlerFault::Stalled { timeout_count: 2 }));
+    assert!(report_handler(&mut cluster, 2, HandlerFault::Stalled { timeout_count: 1 }));
     cluster.run_for(SECOND);
     assert!(cluster.get_placement().quarantined.contains(&HANDLER));
 }
@@ -51,7 +51,7 @@ fn stalls_blame_no_handler_while_most_servers_are_starved() {
     }
     cluster.run_for(SECOND);
     for index in 0..3 {
-        assert!(!report_handler(&mut cluster, index, Verdict::Stalled { timeout_count: 2 }));
+        assert!(!report_handler(&mut cluster, index, HandlerFault::Stalled { timeout_count: 2 }));
     }
 }
 
@@ -83,8 +83,8 @@ fn an_interrupted_handler_is_quarantined_only_if_rollbacks_replay_it() {
     let mut cluster = Cluster::launch(3, 3);
     let reports = [(1, 100), (2, 200), (3, 300), (3, 300), (4, 301), (5, 300)];
     let results = reports.map(|(incarnation, tick)| {
-        let verdict = Verdict::Interrupted { tick };
-        let report = HandlerReport { server: to_server(0), incarnation, handler: HANDLER, verdict };
+        let fault = HandlerFault::Interrupted { tick };
+        let report = HandlerReport { server: to_server(0), incarnation, handler: HANDLER, fault };
         matches!(cluster.run_request(AdminRequest::ReportHandler(report)), AdminReply::Done)
     });
     assert_eq!(results, [false, false, false, false, false, true]);
@@ -99,7 +99,7 @@ fn a_handler_that_is_fatal_on_three_objects_is_quarantined_on_all() {
             server: to_server(0),
             incarnation: 0,
             handler,
-            verdict: Verdict::Fatal,
+            fault: HandlerFault::Fatal,
         };
         cluster.run_request(AdminRequest::ReportHandler(report));
         HANDLER.is_quarantined(&cluster.get_placement().quarantined)
@@ -112,7 +112,7 @@ fn a_handler_that_is_fatal_on_three_objects_is_quarantined_on_all() {
 fn an_operator_releases_a_fatal_handler_until_it_is_fatal_again() {
     let mut cluster = Cluster::launch(3, 3);
     for server_index in 0..2 {
-        assert!(report_handler(&mut cluster, server_index, Verdict::Fatal));
+        assert!(report_handler(&mut cluster, server_index, HandlerFault::Fatal));
         cluster
             .run_request(AdminRequest::SetQuarantine { tag: HANDLER.tag, is_quarantined: false });
         cluster.run_for(SECOND);

@@ -20,7 +20,7 @@ fn a_pause_below_a_second_of_any_node_causes_no_rollback() {
 }
 
 #[test]
-fn managers_that_were_all_paused_blame_no_one() {
+fn managers_that_were_all_paused_remove_no_server() {
     let mut cluster = Cluster::launch(3, 3);
     cluster.paused.extend(cluster.list_all());
     cluster.run_for(10 * SECOND);
@@ -212,7 +212,7 @@ fn starved_servers_that_then_die_do_not_extend_the_timeout() {
 }
 
 #[test]
-fn a_server_that_does_not_hear_the_leader_is_removed() {
+fn a_server_that_receives_no_directive_is_removed() {
     let mut cluster = Cluster::launch(3, 3);
     let leader = cluster.get_leader();
     cluster.broken_links.insert((leader, to_server(2)));
@@ -224,7 +224,7 @@ fn a_server_that_does_not_hear_the_leader_is_removed() {
 }
 
 #[test]
-fn a_server_is_blamed_for_a_missing_part_only_if_working_stores_do_not_answer_it() {
+fn a_server_is_removed_for_a_missing_part_only_if_working_stores_do_not_answer_it() {
     let mut cluster = Cluster::launch(3, 3);
     cluster.edit_server_status(to_server(0), |status| status.parts.clear());
     cluster.expect_no_progress(60 * SECOND);
@@ -253,11 +253,11 @@ fn missing_shards_block_without_an_older_base() {
     });
     [to_server(0), to_store(0), to_store(1)].into_iter().for_each(|id| cluster.kill_node(id));
     cluster.expect_no_progress(60 * SECOND);
-    cluster.expect_blockage("no store can supply shards 2");
+    cluster.expect_blocked("no store can supply shards 2");
     assert!(!cluster.nodes[&to_server(2)].directive.is_running);
     cluster.status_edits.clear();
     cluster.expect_no_progress(SECOND);
-    cluster.expect_blockage("too few stores can record generation 2");
+    cluster.expect_blocked("too few stores can record generation 2");
     cluster.start_node(to_store(0));
     cluster.expect_progress(SECOND);
     assert_eq!((cluster.newest.generation, cluster.get_status().state), (2, ClusterState::Running));
@@ -275,7 +275,7 @@ fn a_cold_start_goes_on_without_a_server_that_stays_down() {
 }
 
 #[test]
-fn a_new_leader_blames_no_server_while_first_reports_keep_arriving() {
+fn a_new_leader_removes_no_server_while_first_reports_keep_arriving() {
     let mut cluster = Cluster::launch(6, 12);
     for index in 8..12 {
         // The leader ignores a status of another term.

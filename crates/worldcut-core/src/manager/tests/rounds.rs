@@ -91,7 +91,7 @@ fn a_failed_audit_rolls_back_and_halts_the_world_if_it_recurs() {
     cluster.kill_node(cluster.get_leader());
     cluster.status_edits.clear();
     cluster.expect_no_progress(2 * SECOND);
-    cluster.expect_blockage("audit of items failed");
+    cluster.expect_blocked("audit of items failed");
     (0..3).for_each(|index| cluster.start_node(to_server(index)));
     cluster.expect_progress(SECOND);
 }
@@ -168,7 +168,7 @@ fn an_idle_world_is_cut_only_when_it_changes() {
 }
 
 #[test]
-fn stores_hear_of_each_completion_without_waiting_for_a_heartbeat() {
+fn stores_receive_each_completion_without_waiting_for_a_heartbeat() {
     let mut cluster = Cluster::launch(3, 3);
     for _ in 0..10 {
         let complete = cluster.newest.complete;

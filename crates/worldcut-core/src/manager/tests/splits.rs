@@ -69,7 +69,7 @@ fn launch_crowd(object_count: u16, busy_fraction: f32) -> (Cluster, Rc<RefCell<C
     (cluster, crowd)
 }
 
-/// Runs for `second_count` seconds, and obeys the leader's orders.
+/// Runs for `second_count` seconds, and applies the leader's orders.
 fn run_crowd(cluster: &mut Cluster, crowd: &RefCell<Crowd>, second_count: u32) {
     for _ in 0..second_count * 10 {
         cluster.run_for(SECOND / 10);

@@ -21,9 +21,12 @@ impl Zone<'_> {
         let checked_generation = std::mem::replace(&mut self.shard.checked_generation, generation);
         let mut abandoned = Vec::new();
         for (&actor, &connection) in &self.shard.table.indexes.connections {
-            let probe =
-                connection.build_event(self.executor, self.shard.id, EventKind::Probe { actor });
-            self.executor.events.extend(probe);
+            let event = connection.build_event(
+                self.executor,
+                self.shard.id,
+                EventKind::CheckConnection { actor },
+            );
+            self.executor.events.extend(event);
             abandoned.extend(
                 (connection.generation < checked_generation).then_some((actor, connection)),
             );

@@ -13,7 +13,7 @@ use crate::codec::encode_into;
 use crate::ids::ObjectId;
 use crate::rows::Typed;
 use crate::topology::Position;
-use crate::world::replicas::list_component_rows;
+use crate::world::mirrors::list_component_rows;
 use crate::world::{Shard, Value};
 
 /// Names an object in the frames of one zone. It is reused after a round in which nobody saw it.

@@ -1,4 +1,4 @@
-//! Opens connections: TCP, then mutual TLS, then a greeting in each direction.
+//! Opens connections: TCP, then mutual TLS, then a hello in each direction.
 
 use std::fmt::Debug;
 use std::io;
@@ -94,7 +94,7 @@ impl Stream {
     }
 }
 
-/// The dialer's greeting. The listener's is its `NodeId` and its world, or why it refuses.
+/// The dialer's hello. The listener's is its `NodeId` and its world, or why it refuses.
 #[derive(Serialize, Deserialize)]
 pub struct Hello {
     pub from: Endpoint,
@@ -132,11 +132,11 @@ async fn send_hello<S: Socket>(
     let token_proof =
         credentials.token_proof.filter(|_| certificate.role >= CertificateRole::Manager);
     let hello = Hello { from, to: link.peer, lane: link.lane, world, token_proof };
-    write_greeting(&mut stream, &hello).await?;
-    let greeting: Result<_, String> = read_greeting(&mut stream).await?;
-    let (peer, peer_world) = greeting.map_err(create_rejection)?;
+    write_hello(&mut stream, &hello).await?;
+    let reply: Result<_, String> = read_hello(&mut stream).await?;
+    let (peer, peer_world) = reply.map_err(create_rejection)?;
     check_node(link.peer.get_node(), peer)?;
-    credentials.identity.check_greeting(peer, peer_world).map_err(io::Error::other)?;
+    credentials.identity.check_hello(peer, peer_world).map_err(io::Error::other)?;
     Ok((Peer { is_operator: certificate.role == CertificateRole::Operator, certificate }, stream))
 }
 
@@ -165,13 +165,13 @@ async fn receive_hello<S: Socket>(
     let stream = TlsAcceptor::from(credentials.get_state().server.clone()).accept(socket).await;
     let mut stream = TlsStream::from(stream.map_err(explain_tls_error)?);
     let certificate = check_certificate(&stream, credentials);
-    let greeting = certificate.as_ref().map(|_| (node, credentials.identity.get_world()));
-    write_greeting(&mut stream, &greeting).await?;
-    let hello: Hello = read_greeting(&mut stream).await?;
+    let reply = certificate.as_ref().map(|_| (node, credentials.identity.get_world()));
+    write_hello(&mut stream, &reply).await?;
+    let hello: Hello = read_hello(&mut stream).await?;
     let certificate = certificate.map_err(create_rejection)?;
     check_node(hello.to.get_node(), node)?;
     let peer = hello.from.get_node();
-    credentials.identity.check_greeting(peer, hello.world).map_err(io::Error::other)?;
+    credentials.identity.check_hello(peer, hello.world).map_err(io::Error::other)?;
     let has_token = hello.token_proof.is_some_and(|proof| credentials.is_valid_proof(&proof));
     let required_role =
         if has_token { CertificateRole::Manager } else { CertificateRole::Operator };
@@ -244,14 +244,14 @@ fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
 }
 
 /// Writes the protocol version, and then `value`, whose encoding may depend on the version.
-async fn write_greeting(stream: &mut impl Socket, value: &impl Serialize) -> io::Result<()> {
+async fn write_hello(stream: &mut impl Socket, value: &impl Serialize) -> io::Result<()> {
     let value = codec::encode(value);
-    let greeting = [&PROTOCOL_VERSION.to_be_bytes()[..], &[value.len() as u8], &value].concat();
-    stream.write_all(&greeting).await?;
+    let bytes = [&PROTOCOL_VERSION.to_be_bytes()[..], &[value.len() as u8], &value].concat();
+    stream.write_all(&bytes).await?;
     stream.flush().await
 }
 
-async fn read_greeting<T: DeserializeOwned>(stream: &mut impl Socket) -> io::Result<T> {
+async fn read_hello<T: DeserializeOwned>(stream: &mut impl Socket) -> io::Result<T> {
     let version = stream.read_u32().await.map_err(explain_tls_error)?;
     if version != PROTOCOL_VERSION {
         return Err(create_rejection(format!(

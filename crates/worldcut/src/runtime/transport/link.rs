@@ -25,7 +25,7 @@ use super::connection::{ActiveStream, Peer, Stream, connect_link, connect_local_
 use super::dialer::SYSTEM_DIALER;
 use super::frame::{FrameReader, Frames, append_frame};
 use super::outbox::{Batch, Outbox};
-use super::{Host, access, decode_message, local};
+use super::{Shared, access, decode_message, local};
 use crate::runtime::threads::{Task, get_io_runtime, run_on_io_thread};
 
 /// The timeouts of consecutive connection attempts. Short ones find a healed network sooner than
@@ -89,7 +89,7 @@ pub enum Input {
 
 /// The links of one endpoint.
 pub struct Links {
-    host: Arc<Host>,
+    shared: Arc<Shared>,
     endpoint: Endpoint,
     /// Runs every lane but the bulk lane.
     runtime: Handle,
@@ -105,8 +105,8 @@ struct Link {
 
 impl Links {
     /// Creates links that report to `inputs`, and run in the current runtime.
-    pub fn new(host: Arc<Host>, endpoint: Endpoint, inputs: mpsc::Sender<Input>) -> Self {
-        Self { host, endpoint, runtime: Handle::current(), inputs, links: HashMap::default() }
+    pub fn new(shared: Arc<Shared>, endpoint: Endpoint, inputs: mpsc::Sender<Input>) -> Self {
+        Self { shared, endpoint, runtime: Handle::current(), inputs, links: HashMap::default() }
     }
 
     pub fn send_message(&mut self, to: NodeId, message: Message) {
@@ -136,7 +136,7 @@ impl Links {
             let (streams, stream_receiver) = mpsc::channel(2);
             let worker = Worker {
                 id,
-                host: self.host.clone(),
+                shared: self.shared.clone(),
                 endpoint: self.endpoint,
                 outbox: outbox.clone(),
                 inputs: self.inputs.clone(),
@@ -152,7 +152,7 @@ impl Links {
 #[derive(Clone)]
 struct Worker {
     id: LinkId,
-    host: Arc<Host>,
+    shared: Arc<Shared>,
     endpoint: Endpoint,
     outbox: Arc<Outbox>,
     inputs: mpsc::Sender<Input>,
@@ -226,9 +226,9 @@ impl Worker {
     ) {
         let LinkId { peer, lane } = self.id;
         let mut reader = FrameReader::new(reader, self.id.get_buffer_bytes().1);
-        let identity = &self.host.credentials.identity;
+        let identity = &self.shared.credentials.identity;
         let mut exclusion = pin!(identity.wait_until_foreign(peer.get_node()));
-        let mut revocation = pin!(self.host.credentials.wait_until_revoked(&certificate));
+        let mut revocation = pin!(self.shared.credentials.wait_until_revoked(&certificate));
         let is_restricted = peer.get_node().role == Role::Tool && !is_operator;
         loop {
             let result = tokio::select! {
@@ -259,8 +259,12 @@ impl Worker {
     /// Returns whether a tool with a machine's `certificate` may send `message`, and answers a
     /// request that it may not.
     fn authorize_request(&self, certificate: &CertificateInfo, message: &Message) -> bool {
-        let is_allowed =
-            access::may_request(certificate, message, self.host.id, &self.host.topology.borrow());
+        let is_allowed = access::may_request(
+            certificate,
+            message,
+            self.shared.id,
+            &self.shared.topology.borrow(),
+        );
         if let (false, &Message::AdminRequest { request_id, .. }) = (is_allowed, message) {
             let reply = AdminReply::Failed(format!(
                 "the request needs an operator's certificate, and this is that of {}",
@@ -290,7 +294,7 @@ impl Worker {
     /// stale, and waits until the next attempt is due.
     async fn try_dial(self, connect_timeout: Duration, is_probing: bool) {
         let peer = self.id.peer;
-        let error = match self.host.find_address(peer.get_node()) {
+        let error = match self.shared.find_address(peer.get_node()) {
             Some(address) => match self.connect(address, connect_timeout).await {
                 Ok(stream) => {
                     _ = self.streams.send(stream).await;
@@ -333,16 +337,16 @@ impl Worker {
         let stream = if matches!(self.id.peer, Endpoint::Router(_))
             && let Some(socket) = local::connect_socket(&address).await
         {
-            connect_local_link(socket, &self.host.credentials, self.endpoint, self.id).await?
+            connect_local_link(socket, &self.shared.credentials, self.endpoint, self.id).await?
         } else {
             let socket = SYSTEM_DIALER.connect_socket(address, limit).await?;
-            connect_link(socket, &self.host.credentials, self.endpoint, self.id).await?
+            connect_link(socket, &self.shared.credentials, self.endpoint, self.id).await?
         };
-        stream.check_claim(self.id.peer, &self.host.topology.borrow())
+        stream.check_claim(self.id.peer, &self.shared.topology.borrow())
     }
 
     fn is_partitioned(&self) -> bool {
-        self.host.is_partitioned_from(self.id.peer.get_node())
+        self.shared.is_partitioned_from(self.id.peer.get_node())
     }
 }
 

@@ -13,7 +13,7 @@ use worldcut_core::ids::Role;
 use super::connection::{accept_link, accept_local_link};
 use super::link::{Endpoint, Input, LinkId};
 use super::router_thread::RouterThread;
-use super::{Host, local};
+use super::{Shared, local};
 use crate::runtime::public_listener::get_descriptor_limit;
 use crate::runtime::threads::{Task, get_io_runtime};
 
@@ -25,7 +25,7 @@ const MAX_HANDSHAKE_COUNT: usize = 2048;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 struct Acceptor {
-    host: Arc<Host>,
+    shared: Arc<Shared>,
     node_inputs: mpsc::Sender<Input>,
     /// Started by its first connection, so that nodes need not agree on which gateways route.
     router: OnceLock<RouterThread>,
@@ -34,13 +34,13 @@ struct Acceptor {
 /// Passes each authenticated connection to `node_inputs` or to the router.
 pub async fn run_listener(
     listener: TcpListener,
-    host: Arc<Host>,
+    shared: Arc<Shared>,
     node_inputs: mpsc::Sender<Input>,
 ) {
     // Without a Unix socket, as on other systems than Linux, local nodes use TCP.
-    let address = host.find_address(host.id).filter(|_| host.id.role == Role::Gateway);
+    let address = shared.find_address(shared.id).filter(|_| shared.id.role == Role::Gateway);
     let local_listener = address.and_then(|address| local::bind_listener(&address).ok());
-    let acceptor = Arc::new(Acceptor { host, node_inputs, router: OnceLock::new() });
+    let acceptor = Arc::new(Acceptor { shared, node_inputs, router: OnceLock::new() });
     let mut handshakes = Vec::<Task>::new();
     let max_handshake_count = MAX_HANDSHAKE_COUNT.min(get_descriptor_limit() / 4);
     loop {
@@ -72,7 +72,7 @@ enum Socket {
 
 impl Acceptor {
     async fn accept_socket(self: Arc<Self>, socket: Socket) {
-        let Host { id, credentials, .. } = &*self.host;
+        let Shared { id, credentials, .. } = &*self.shared;
         let (result, source) = match socket {
             Socket::Tcp(socket, address) => {
                 (accept_link(socket, credentials, *id).await, address.to_string())
@@ -82,7 +82,7 @@ impl Acceptor {
             }
         };
         let result = result.and_then(|(hello, stream)| {
-            Ok((stream.check_claim(hello.from, &self.host.topology.borrow())?, hello))
+            Ok((stream.check_claim(hello.from, &self.shared.topology.borrow())?, hello))
         });
         let (stream, hello) = match result {
             Ok(accepted) => accepted,
@@ -94,7 +94,7 @@ impl Acceptor {
         let inputs = match hello.to {
             Endpoint::Node(_) => &self.node_inputs,
             Endpoint::Router(_) => {
-                &self.router.get_or_init(|| RouterThread::spawn(self.host.clone())).inputs
+                &self.router.get_or_init(|| RouterThread::spawn(self.shared.clone())).inputs
             }
         };
         let link = LinkId { peer: hello.from, lane: hello.lane };

@@ -59,7 +59,7 @@ pub enum Delivery {
 }
 
 /// What the threads of one node share.
-struct Host {
+struct Shared {
     id: NodeId,
     settings: Settings,
     credentials: Credentials,
@@ -69,7 +69,7 @@ struct Host {
     placement: watch::Sender<Option<Arc<Placement>>>,
 }
 
-impl Host {
+impl Shared {
     fn find_address(&self, node: NodeId) -> Option<(String, u16)> {
         let topology = self.topology.borrow();
         let address = topology.nodes.get(&node)?;
@@ -94,7 +94,7 @@ impl Host {
 
 /// A node's end of the network.
 pub(super) struct Transport {
-    host: Arc<Host>,
+    shared: Arc<Shared>,
     links: Links,
     input_sender: mpsc::Sender<Input>,
     input_receiver: mpsc::Receiver<Input>,
@@ -119,7 +119,7 @@ impl Transport {
         credentials: &Credentials,
         hooks: &FaultHooks,
     ) -> Self {
-        let host = Arc::new(Host {
+        let shared = Arc::new(Shared {
             id,
             settings: settings.clone(),
             credentials: credentials.clone(),
@@ -129,8 +129,8 @@ impl Transport {
         });
         let (input_sender, input_receiver) = mpsc::channel(INPUT_QUEUE_CAPACITY);
         Self {
-            links: Links::new(host.clone(), Endpoint::Node(id), input_sender.clone()),
-            host,
+            links: Links::new(shared.clone(), Endpoint::Node(id), input_sender.clone()),
+            shared,
             input_sender,
             input_receiver,
             inputs: Vec::new(),
@@ -144,32 +144,33 @@ impl Transport {
 
     /// Accepts connections at the node's address in the topology.
     pub async fn listen(&mut self) -> anyhow::Result<()> {
-        let id = self.host.id;
+        let id = self.shared.id;
         let (host, port) =
-            self.host.find_address(id).with_context(|| format!("{id} is not in the topology"))?;
+            self.shared.find_address(id).with_context(|| format!("{id} is not in the topology"))?;
         let context = format!("{id} cannot listen on {host}:{port}");
         let bind = async move { connection::bind_listener(&host, port).await };
         let listener = run_on_io_thread(bind).await.context(context)?;
-        let future = listener::run_listener(listener, self.host.clone(), self.input_sender.clone());
+        let future =
+            listener::run_listener(listener, self.shared.clone(), self.input_sender.clone());
         self.listener = Some(Task::spawn(get_io_runtime(), future));
         Ok(())
     }
 
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
-        if topology != *self.host.topology.borrow() {
+        if topology != *self.shared.topology.borrow() {
             self.flush_port(false);
-            self.port = Port::new(self.host.id, count_cores(), &topology, &self.host.settings);
-            self.host.topology.send_replace(topology);
+            self.port = Port::new(self.shared.id, count_cores(), &topology, &self.shared.settings);
+            self.shared.topology.send_replace(topology);
         }
     }
 
     /// Queues the messages of `sends`, and leaves it empty. A link writes once the caller yields to
     /// the runtime, and the one to a router only after [`Transport::flush_port`].
     pub fn send_messages(&mut self, now: Instant, sends: &mut Vec<(NodeId, Message)>) {
-        if let Some(fault) = self.host.hooks.read_faults(|faults| faults.slow_net) {
+        if let Some(fault) = self.shared.hooks.read_faults(|faults| faults.slow_net) {
             let is_affected = |(to, message): &mut (NodeId, Message)| {
-                *to != self.host.id
-                    && fault.affects_receiver(*to, &self.host.topology.borrow())
+                *to != self.shared.id
+                    && fault.affects_receiver(*to, &self.shared.topology.borrow())
                     && (!fault.is_world_only || message.get_lane() == Lane::World)
             };
             for (to, message) in sends.extract_if(.., is_affected) {
@@ -182,14 +183,14 @@ impl Transport {
         while let Some((_, to, message)) = self.delayed.pop_front_if(|(due, ..)| *due <= now) {
             sends.push((to, message));
         }
-        if self.host.hooks.read_faults(|faults| faults.partition.is_some()) {
-            sends.retain(|(to, _)| !self.host.is_partitioned_from(*to));
+        if self.shared.hooks.read_faults(|faults| faults.partition.is_some()) {
+            sends.retain(|(to, _)| !self.shared.is_partitioned_from(*to));
         }
         if let Some(port) = &mut self.port {
             port.route_messages(now - self.start, sends);
         }
         for (to, message) in sends.drain(..) {
-            match to == self.host.id {
+            match to == self.shared.id {
                 true => self.loopback.push(message),
                 false => self.links.send_message(to, message),
             }
@@ -229,15 +230,15 @@ impl Transport {
     /// Passes everything that has arrived to `deliver`, and sends what is due.
     pub fn receive_all(&mut self, now: Instant, mut deliver: impl FnMut(Delivery)) {
         for message in self.loopback.drain(..) {
-            deliver(Delivery::Message { from: self.host.id, message });
+            deliver(Delivery::Message { from: self.shared.id, message });
         }
         let mut inputs = std::mem::take(&mut self.inputs);
         let queued_count = self.input_receiver.len();
         inputs.extend((0..queued_count).map_while(|_| self.input_receiver.try_recv().ok()));
-        let host = self.host.clone();
+        let shared = self.shared.clone();
         let mut deliver = |delivery| match &delivery {
             Delivery::Message { from, message }
-                if !access::may_send(from.role, message) || !host.admit_message(message) => {}
+                if !access::may_send(from.role, message) || !shared.admit_message(message) => {}
             _ => deliver(delivery),
         };
         for input in inputs.drain(..) {
@@ -259,8 +260,8 @@ impl Transport {
             Input::Frames(router @ Endpoint::Router(_), frames) => {
                 let Some(port) = &mut self.port else { return };
                 let result = port.handle_packet(now, &frames, |from, message| {
-                    if access::may_be_routed(&message, &self.host.settings)
-                        && !self.host.is_partitioned_from(from)
+                    if access::may_be_routed(&message, &self.shared.settings)
+                        && !self.shared.is_partitioned_from(from)
                     {
                         deliver(Delivery::Message { from, message });
                     }

@@ -13,7 +13,7 @@ use worldcut_core::router::{Router, find_sending_node, split_frames};
 use worldcut_core::settings::HEARTBEAT_PERIOD;
 
 use super::link::{Endpoint, Input, LinkId, Links};
-use super::{Host, MAX_DELAYED_MESSAGE_COUNT};
+use super::{MAX_DELAYED_MESSAGE_COUNT, Shared};
 use crate::runtime::faults::{SlowNet, convert_delay};
 use crate::runtime::threads::{Task, block_on, count_cores};
 
@@ -27,14 +27,14 @@ pub struct RouterThread {
 }
 
 impl RouterThread {
-    pub fn spawn(host: Arc<Host>) -> Self {
+    pub fn spawn(shared: Arc<Shared>) -> Self {
         let (inputs, receiver) = mpsc::channel(INPUT_QUEUE_CAPACITY);
         let (stop, stopped) = oneshot::channel();
         let sender = inputs.clone();
         let run = move || {
             block_on(async {
-                let links = Links::new(host.clone(), Endpoint::Router(host.id), sender);
-                let _task = Task::spawn(&Handle::current(), run_router(host, links, receiver));
+                let links = Links::new(shared.clone(), Endpoint::Router(shared.id), sender);
+                let _task = Task::spawn(&Handle::current(), run_router(shared, links, receiver));
                 _ = stopped.await;
             });
         };
@@ -44,15 +44,15 @@ impl RouterThread {
     }
 }
 
-async fn run_router(host: Arc<Host>, mut links: Links, mut inputs: mpsc::Receiver<Input>) {
-    let (mut topology, mut placement) = (host.topology.subscribe(), host.placement.subscribe());
+async fn run_router(shared: Arc<Shared>, mut links: Links, mut inputs: mpsc::Receiver<Input>) {
+    let (mut topology, mut placement) = (shared.topology.subscribe(), shared.placement.subscribe());
     topology.mark_changed();
     let (start, mut router, mut first_input) = (Instant::now(), None, None);
     let mut delayed = VecDeque::<(Time, Endpoint, Vec<u8>)>::new();
     loop {
         if topology.has_changed().unwrap_or(false) {
-            let settings = &host.settings.transport;
-            router = Router::new(host.id, count_cores(), &topology.borrow_and_update(), settings);
+            let settings = &shared.settings.transport;
+            router = Router::new(shared.id, count_cores(), &topology.borrow_and_update(), settings);
             placement.mark_changed();
         }
         if placement.has_changed().unwrap_or(false)
@@ -84,10 +84,11 @@ async fn run_router(host: Arc<Host>, mut links: Links, mut inputs: mpsc::Receive
         while let Some((_, peer, mut frames)) = delayed.pop_front_if(|(due, ..)| *due <= now) {
             send(peer, &mut frames);
         }
-        let fault = host.hooks.read_faults(|faults| faults.slow_net).filter(|it| !it.is_world_only);
+        let fault =
+            shared.hooks.read_faults(|faults| faults.slow_net).filter(|it| !it.is_world_only);
         let write = |peer, frames: &mut Vec<u8>| {
             if let Some(fault) = fault {
-                let held = take_slow_frames(&host, fault, peer, frames);
+                let held = take_slow_frames(&shared, fault, peer, frames);
                 delayed.push_back((now + convert_delay(fault.delay_ms), peer, held));
                 delayed.truncate(MAX_DELAYED_MESSAGE_COUNT);
             }
@@ -107,9 +108,14 @@ async fn run_router(host: Arc<Host>, mut links: Links, mut inputs: mpsc::Receive
 
 /// Removes the `frames` for another host that `fault` affects, and returns those that it does not
 /// lose. The messages of this host's nodes stay, since their senders' faults have applied to them.
-fn take_slow_frames(host: &Host, fault: SlowNet, peer: Endpoint, frames: &mut Vec<u8>) -> Vec<u8> {
-    let (topology, peer) = (host.topology.borrow(), peer.get_node());
-    let local_nodes = Vec::from_iter(topology.list_host_nodes(host.id));
+fn take_slow_frames(
+    shared: &Shared,
+    fault: SlowNet,
+    peer: Endpoint,
+    frames: &mut Vec<u8>,
+) -> Vec<u8> {
+    let (topology, peer) = (shared.topology.borrow(), peer.get_node());
+    let local_nodes = Vec::from_iter(topology.list_host_nodes(shared.id));
     let mut held = Vec::new();
     if local_nodes.contains(&peer) || !fault.affects_receiver(peer, &topology) {
         return held;

@@ -29,13 +29,13 @@ struct Epochs {
     complete: Epoch,
 }
 
-pub(super) struct ClusterView {
+pub(super) struct ClusterState {
     topology: Arc<Topology>,
     failure_timeout: Duration,
     defects: Defects,
     term: u64,
     leader: Option<NodeId>,
-    /// Heartbeats since the last directive. A clock would blame the leader for our own pauses.
+    /// Heartbeats since the last directive. A clock would count this process's pauses.
     silent_heartbeat_count: u32,
     generation: Generation,
     epochs: Epochs,
@@ -43,7 +43,7 @@ pub(super) struct ClusterView {
     placement: Option<Arc<Placement>>,
 }
 
-impl ClusterView {
+impl ClusterState {
     pub fn new(config: NodeConfig) -> Self {
         Self {
             topology: config.topology,
@@ -161,7 +161,7 @@ impl ClusterView {
         self.silent_heartbeat_count >= SILENT_HEARTBEAT_COUNT
     }
 
-    /// Returns whether a leader is cutting snapshots that this gateway does not hear of. Its
+    /// Returns whether a leader is cutting snapshots that this gateway does not learn of. Its
     /// clients would get results, and so see no fault, but never `durable`.
     pub fn is_cut_off_from_leader(&self) -> bool {
         HEARTBEAT_PERIOD * self.silent_heartbeat_count > self.failure_timeout

@@ -16,7 +16,7 @@ const PARTIAL_LAYER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A placement, and a `complete` that the leader announced together with it. A snapshot is pinned
 /// only while it is the newest, so every pin below `complete` is in the placement.
-pub(super) struct View {
+pub(super) struct Requirements {
     pub placement: Arc<Placement>,
     pub complete: Epoch,
     /// The shards whose group lists this store in `stores`.
@@ -43,7 +43,7 @@ pub(super) fn has_same_replicas(left: &Placement, right: &Placement) -> bool {
             && list_groups(left) == list_groups(right)
 }
 
-impl View {
+impl Requirements {
     pub fn new(now: Time, id: NodeId, placement: Arc<Placement>, complete: Epoch) -> Self {
         let shards = (0..placement.shards.len()).map(|index| ShardId(index as u16));
         let is_assigned = |shard: &ShardId| placement.get_group(*shard).stores.contains(&id);
@@ -62,7 +62,7 @@ impl View {
         }
     }
 
-    /// Returns whether the view is as new as every catalog state that the store has seen. An older
+    /// Returns whether the requirements are as new as every catalog state that the store has seen. An older
     /// one may omit snapshots that are needed, so nothing is deleted or merged by it.
     pub fn is_current(&self, newest_known: Watermark) -> bool {
         self.get_watermark() >= newest_known

@@ -47,7 +47,7 @@ pub(crate) fn peek_credit(mut message: &[u8]) -> Option<(Currency, u64)> {
 
 /// The messages that handlers have sent since the last flush, chained by destination.
 #[derive(Default)]
-pub(crate) struct Mail {
+pub(crate) struct Outbox {
     bytes: Vec<u8>,
     entries: Vec<Entry>,
     /// Each destination server, and the index of its first entry.
@@ -64,8 +64,8 @@ struct Entry {
     next: Option<u32>,
 }
 
-impl Mail {
-    pub fn post_message(&mut self, server: NodeId, message: &[u8]) {
+impl Outbox {
+    pub fn push_message(&mut self, server: NodeId, message: &[u8]) {
         let (server, start, index) = (server.index, self.bytes.len(), self.entries.len());
         push_message(&mut self.bytes, message);
         if self.last_entries.len() <= server as usize {
@@ -128,19 +128,19 @@ mod tests {
 
     #[test]
     fn each_flush_gives_each_server_its_own_messages_in_order() {
-        let (mut mail, mut random) = (Mail::default(), Pcg64Mcg::seed_from_u64(1));
+        let (mut outbox, mut random) = (Outbox::default(), Pcg64Mcg::seed_from_u64(1));
         for flush in 0..200 {
             let [mut expected, mut actual] = [(); 2].map(|()| BTreeMap::<_, Vec<Vec<u8>>>::new());
             for index in 0..random.random_range(0..20) {
                 let server = NodeId::new(Role::Server, random.random_range(0..8));
                 let byte_count = if random.random_bool(0.05) { TARGET_BATCH_BYTES } else { 3 };
                 let message = expected.entry(server).or_default().push_mut(vec![index; byte_count]);
-                mail.post_message(server, message);
+                outbox.push_message(server, message);
             }
-            mail.drain_batches(|server, batch| {
+            outbox.drain_batches(|server, batch| {
                 actual.entry(server).or_default().extend(list_messages(batch).map(Vec::from));
             });
-            assert!(actual == expected && mail.is_empty(), "flush {flush}");
+            assert!(actual == expected && outbox.is_empty(), "flush {flush}");
         }
     }
 }

@@ -15,13 +15,13 @@ use crate::topology::Position;
 
 /// What other objects and players can see of an object, beside its position.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Replica {
+pub(crate) struct Mirror {
     meta: Value,
     /// The rows of the visible components, by type tag and then by key.
     rows: Box<[(u32, u64, Value)]>,
 }
 
-impl Replica {
+impl Mirror {
     pub(super) fn new(game: &Game, object: &Object) -> Self {
         let rows = list_component_rows(game.visible_tags.iter(), object)
             .map(|(tag, key, row)| (tag, key, row.clone()));
@@ -60,17 +60,17 @@ pub(super) fn list_component_rows<'a>(
     })
 }
 
-/// The replicas that a shard has, by their source. While an object migrates it has several
+/// The mirrors that a shard has, by their source. While an object migrates it has several
 /// sources, and only the copy with the highest migration count can be read.
 #[derive(Default)]
-pub(crate) struct ReplicaStore {
-    newest: Grid<(ShardId, Replica)>,
-    superseded: BTreeMap<(ObjectId, ShardId), (Position, Replica)>,
+pub(crate) struct MirrorStore {
+    newest: Grid<(ShardId, Mirror)>,
+    superseded: BTreeMap<(ObjectId, ShardId), (Position, Mirror)>,
 }
 
-impl ReplicaStore {
-    pub fn get_replica(&self, id: ObjectId) -> Option<(Position, &Replica)> {
-        self.newest.get_entry(id).map(|(position, (_, replica))| (position, replica))
+impl MirrorStore {
+    pub fn get_mirror(&self, id: ObjectId) -> Option<(Position, &Mirror)> {
+        self.newest.get_entry(id).map(|(position, (_, mirror))| (position, mirror))
     }
 
     #[inline]
@@ -83,12 +83,12 @@ impl ReplicaStore {
     }
 
     #[inline(always)]
-    pub fn prefetch_replica(&self, id: ObjectId, depth: Depth) {
+    pub fn prefetch_mirror(&self, id: ObjectId, depth: Depth) {
         self.newest.prefetch_entry(id, depth);
     }
 
     /// Adds or replaces the copy from `source`.
-    pub fn put_copy(&mut self, source: ShardId, id: ObjectId, position: Position, copy: Replica) {
+    pub fn put_copy(&mut self, source: ShardId, id: ObjectId, position: Position, copy: Mirror) {
         if let Some((_, (known_source, known))) = self.newest.get_entry(id) {
             if *known_source != source && known.is_newer_than(&copy) {
                 return drop(self.superseded.insert((id, source), (position, copy)));

@@ -16,14 +16,14 @@ use crate::protocol::traffic::Flow;
 use crate::world::TickTask;
 
 #[derive(Default)]
-pub(super) struct Agenda {
+pub(super) struct TickQueue {
     pub deferred: FairQueue<Flow, (ShardId, TickTask)>,
     tasks: HashSet<(ShardId, TickTask), FixedState>,
     /// The flow and the number of each object's deferred tasks. One flow keeps them in order.
     objects: HashMap<ObjectId, (Flow, usize), FixedState>,
 }
 
-impl Agenda {
+impl TickQueue {
     /// Returns false if the tick should run `task` itself.
     pub fn defer_task(&mut self, zone: &Zone, task: TickTask, is_over_budget: bool) -> bool {
         let may_defer = is_over_budget || self.deferred.has_flows();
@@ -62,10 +62,10 @@ impl Agenda {
 
 impl Server {
     pub(super) fn run_deferred_task(&mut self, flow: Flow, step: &mut Step) {
-        let cost = match self.run.agenda.pop_task(flow) {
+        let cost = match self.run.tick_queue.pop_task(flow) {
             Some((shard, task)) if self.runs_shard(shard) => self.run_tick_task(shard, task, step),
             _ => step.measure_cost(),
         };
-        self.run.agenda.deferred.charge_flow(flow, cost);
+        self.run.tick_queue.deferred.charge_flow(flow, cost);
     }
 }

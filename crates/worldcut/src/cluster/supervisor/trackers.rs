@@ -1,7 +1,7 @@
 //! Finds the handler that was running when a server ended without notice, as by `_exit`, a
 //! segmentation fault or the out-of-memory killer.
 //!
-//! The server keeps its [`Probe`] in an anonymous file in memory, which its supervisor holds open.
+//! The server keeps its [`HandlerTracker`] in an anonymous file in memory, which its supervisor holds open.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -9,23 +9,25 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::Result;
 use worldcut_core::ids::NodeId;
-use worldcut_core::quarantine::{HandlerReport, Probe, Verdict, decode_probe_state};
+use worldcut_core::quarantine::{
+    HandlerFault, HandlerReport, HandlerTracker, decode_tracker_state,
+};
 
-const FILE_NAME: &str = "worldcut-probe";
+const FILE_NAME: &str = "worldcut-tracker";
 
-/// Lets a supervisor read `probe` after this process has ended.
+/// Lets a supervisor read `tracker` after this process has ended.
 #[cfg(target_os = "linux")]
-pub(crate) fn share_probe(probe: &Probe) -> Result<()> {
+pub(crate) fn share_tracker(tracker: &HandlerTracker) -> Result<()> {
     use rustix::mm::{MapFlags, ProtFlags, mmap};
-    use worldcut_core::quarantine::ProbeState;
+    use worldcut_core::quarantine::TrackerState;
 
     let file = File::from(rustix::fs::memfd_create(FILE_NAME, rustix::fs::MemfdFlags::CLOEXEC)?);
-    let (length, protection) = (size_of::<ProbeState>(), ProtFlags::READ | ProtFlags::WRITE);
+    let (length, protection) = (size_of::<TrackerState>(), ProtFlags::READ | ProtFlags::WRITE);
     file.set_len(length as u64)?;
     // SAFETY: the mapping is new, page-aligned, zeroed and never removed. Zeros are valid atomics,
     // and the supervisor only reads the file.
     #[expect(unsafe_code, reason = "only a shared mapping is written without a system call")]
-    probe.share_state(unsafe {
+    tracker.share_state(unsafe {
         &*mmap(std::ptr::null_mut(), length, protection, MapFlags::SHARED, &file, 0)?.cast()
     });
     // The supervisor finds the file by this descriptor.
@@ -34,33 +36,38 @@ pub(crate) fn share_probe(probe: &Probe) -> Result<()> {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn share_probe(_: &Probe) -> Result<()> {
+pub(crate) fn share_tracker(_: &HandlerTracker) -> Result<()> {
     Ok(())
 }
 
-/// The pid and the probe of each running server.
+/// The pid and the tracker of each running server.
 #[derive(Default)]
-pub(super) struct Probes(BTreeMap<NodeId, (u32, File)>);
+pub(super) struct Trackers(BTreeMap<NodeId, (u32, File)>);
 
-impl Probes {
+impl Trackers {
     /// Takes the current `pid` of `server`. Returns a report if its last process ended in a handler.
     pub fn update_server(&mut self, server: NodeId, pid: Option<u32>) -> Option<HandlerReport> {
         if self.0.get(&server).map(|(last_pid, _)| *last_pid) == pid {
             return None;
         }
         let ended = self.0.remove(&server);
-        self.0.extend(pid.and_then(|pid| Some((server, (pid, open_probe(pid)?)))));
+        self.0.extend(pid.and_then(|pid| Some((server, (pid, open_tracker(pid)?)))));
         let (ended_pid, file) = ended?;
         let mut values = [[0; 8]; 4];
         file.read_exact_at(values.as_flattened_mut(), 0).ok()?;
-        let (handler, tick) = decode_probe_state(values.map(u64::from_ne_bytes))?;
+        let (handler, tick) = decode_tracker_state(values.map(u64::from_ne_bytes))?;
         // The leader needs this only to tell processes apart.
         let incarnation = u64::from(server.index) << u32::BITS | u64::from(ended_pid);
-        Some(HandlerReport { server, incarnation, handler, verdict: Verdict::Interrupted { tick } })
+        Some(HandlerReport {
+            server,
+            incarnation,
+            handler,
+            fault: HandlerFault::Interrupted { tick },
+        })
     }
 }
 
-fn open_probe(pid: u32) -> Option<File> {
+fn open_tracker(pid: u32) -> Option<File> {
     let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten();
     let target = format!("/memfd:{FILE_NAME} (deleted)");
     let mut paths = descriptors.map(|descriptor| descriptor.path());

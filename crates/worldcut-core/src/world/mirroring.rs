@@ -1,4 +1,4 @@
-//! Keeps the replicas of adjacent shards up to date (`journal/spatial-index.md`).
+//! Keeps the mirrors of adjacent shards up to date (`journal/spatial-index.md`).
 //!
 //! A shard sends each neighbor the objects near that neighbor's area once, and then in each *round*
 //! only what has changed. Every update names the version to which it applies. A neighbor that has
@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use super::grid::measure_separation;
+use super::mirrors::{Mirror, MirrorStore};
 use super::positions::PositionChange;
 use super::prefetch::prefetch_ahead;
-use super::replicas::{Replica, ReplicaStore};
 use super::table::Table;
 use crate::api::{BORDER_HYSTERESIS, Zone};
 use crate::ids::{Epoch, ObjectId, ShardId, Tick};
@@ -59,7 +59,7 @@ enum Content {
 struct Delta {
     operations: Vec<(ObjectId, Operation)>,
     /// One for each [`Operation::Put`].
-    replicas: Vec<Replica>,
+    mirrors: Vec<Mirror>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -69,10 +69,10 @@ enum Operation {
     Remove,
 }
 
-/// A shard's replicas. A rollback, or a move to another server, starts them afresh.
+/// A shard's mirrors. A rollback, or a move to another server, starts them afresh.
 #[derive(Default)]
-pub(crate) struct Replicas {
-    pub(super) store: ReplicaStore,
+pub(crate) struct Mirrors {
+    pub(super) store: MirrorStore,
     round_count: u64,
     /// Each neighbor's first set has arrived, or is overdue. Until then a view could have a gap.
     pub(super) is_complete: bool,
@@ -108,7 +108,7 @@ struct Subscriber {
 struct Departure {
     tick: Tick,
     position: Position,
-    replica: Replica,
+    mirror: Mirror,
 }
 
 /// A rectangle on a map that wraps.
@@ -135,7 +135,7 @@ impl Region {
 }
 
 impl Subscriber {
-    /// Returns the part of `changes` that concerns this subscriber's regions, without its replicas.
+    /// Returns the part of `changes` that concerns this subscriber's regions, without its mirrors.
     fn build_delta(&mut self, changes: impl Iterator<Item = PositionChange>) -> Delta {
         let is_near = |at: &Position| self.regions.iter().any(|region| region.contains(*at));
         let mut delta = Delta::default();
@@ -160,11 +160,11 @@ impl Subscriber {
 }
 
 impl Delta {
-    fn add_replicas(&mut self, table: &Table, copy_object: impl Fn(ObjectId) -> Replica) {
+    fn add_mirrors(&mut self, table: &Table, copy_object: impl Fn(ObjectId) -> Mirror) {
         let puts =
             self.operations.iter().filter(|(_, operation)| matches!(operation, Operation::Put(_)));
         let ids = Vec::from_iter(puts.map(|(id, _)| *id));
-        self.replicas.extend(ids.iter().enumerate().map(|(index, id)| {
+        self.mirrors.extend(ids.iter().enumerate().map(|(index, id)| {
             prefetch_ahead(|distance, depth| {
                 ids.get(index + distance).and_then(|id| table.prefetch_object(*id, depth));
             });
@@ -181,7 +181,7 @@ impl BorderSet {
     }
 }
 
-impl Replicas {
+impl Mirrors {
     /// Takes a neighbor's packet. Packets can be lost, repeated and reordered.
     pub fn accept_set(&mut self, BorderSet { from, content, .. }: BorderSet) {
         match content {
@@ -212,21 +212,21 @@ impl Replicas {
         }
     }
 
-    fn apply_delta(&mut self, source: ShardId, Delta { operations, replicas }: Delta) {
-        let mut replicas = replicas.into_iter();
+    fn apply_delta(&mut self, source: ShardId, Delta { operations, mirrors }: Delta) {
+        let mut mirrors = mirrors.into_iter();
         for (index, &(id, operation)) in operations.iter().enumerate() {
             prefetch_ahead(
                 #[inline(always)]
                 |distance, depth| {
                     if let Some((id, _)) = operations.get(index + distance) {
-                        self.store.prefetch_replica(*id, depth);
+                        self.store.prefetch_mirror(*id, depth);
                     }
                 },
             );
             match operation {
                 Operation::Put(position) => {
-                    let replica = replicas.next().expect("each `Put` has a replica");
-                    self.store.put_copy(source, id, position, replica);
+                    let mirror = mirrors.next().expect("each `Put` has a mirror");
+                    self.store.put_copy(source, id, position, mirror);
                 }
                 Operation::Move(position) => self.store.move_copy(source, id, position),
                 Operation::Remove => self.store.remove_copy(source, id),
@@ -312,12 +312,12 @@ impl Shard {
 
     /// Forgets the emigrants that have expired or returned, or that a neighbor now reports.
     fn drop_outdated_departures(&mut self, tick: Tick) {
-        let Replicas { store, departures, departure_check_tick, .. } = &mut self.replicas;
+        let Mirrors { store, departures, departure_check_tick, .. } = &mut self.mirrors;
         *departure_check_tick = tick;
         departures.retain(|id, departure| {
-            let newest = store.get_replica(*id);
+            let newest = store.get_mirror(*id);
             let is_outdated = tick >= departure.tick + DEPARTURE_TICKS
-                || newest.is_some_and(|(_, newest)| newest.is_newer_than(&departure.replica))
+                || newest.is_some_and(|(_, newest)| newest.is_newer_than(&departure.mirror))
                 || self.table.find_object(*id).is_some();
             if is_outdated {
                 store.remove_copy(self.id, *id);
@@ -329,42 +329,42 @@ impl Shard {
 
 impl Zone<'_> {
     /// Runs one round, for observers that see as far as `radius`.
-    pub(crate) fn refresh_replicas(&mut self, radius: f32) {
+    pub(crate) fn refresh_mirrors(&mut self, radius: f32) {
         let (game, from, sets) = (self.game, self.shard.id, &mut self.executor.border_sets);
         self.shard.drop_outdated_departures(self.executor.tick);
         let neighbors = self.shard.list_neighbors(self.executor.map, radius);
-        let (table, replicas) = (&mut self.shard.table, &mut self.shard.replicas);
-        replicas.update_neighbors(neighbors);
-        for (to, missed) in std::mem::take(&mut replicas.missed) {
+        let (table, mirrors) = (&mut self.shard.table, &mut self.shard.mirrors);
+        mirrors.update_neighbors(neighbors);
+        for (to, missed) in std::mem::take(&mut mirrors.missed) {
             sets.push(BorderSet { to, from, content: Content::Request { missed } });
         }
 
         let visible_tags = game.visible_tags.iter().map(|type_tag| tag::FIRST_COMPONENT + type_tag);
         let own_changes = table.indexes.positions.take_changes(visible_tags).unwrap_or_else(|| {
-            replicas.subscribers.values_mut().for_each(|subscriber| subscriber.version = None);
+            mirrors.subscribers.values_mut().for_each(|subscriber| subscriber.version = None);
             Vec::new()
         });
-        let changes = replicas.add_departures(own_changes);
-        let copy_object = |id| match replicas.departures.get(&id) {
-            Some(departure) => departure.replica.clone(),
-            None => Replica::new(game, table.get_object(id).expect("it has a position")),
+        let changes = mirrors.add_departures(own_changes);
+        let copy_object = |id| match mirrors.departures.get(&id) {
+            Some(departure) => departure.mirror.clone(),
+            None => Mirror::new(game, table.get_object(id).expect("it has a position")),
         };
-        let (new_version, mut copy_count) = ((self.executor.epoch, replicas.round_count), 0);
-        let is_heartbeat_due = replicas.round_count.is_multiple_of(HEARTBEAT_ROUNDS);
-        for (&to, subscriber) in &mut replicas.subscribers {
+        let (new_version, mut copy_count) = ((self.executor.epoch, mirrors.round_count), 0);
+        let is_heartbeat_due = mirrors.round_count.is_multiple_of(HEARTBEAT_ROUNDS);
+        for (&to, subscriber) in &mut mirrors.subscribers {
             let base = subscriber.version;
             let mut delta = if base.is_some() {
                 subscriber.build_delta(changes.iter().copied())
             } else if copy_count < ROUND_COPY_COUNT {
                 (subscriber.object_count, subscriber.full_version) = (0, new_version);
-                let departed = replicas.reported_departures.iter().copied();
+                let departed = mirrors.reported_departures.iter().copied();
                 let objects = table.indexes.positions.list_positions().chain(departed);
                 subscriber.build_delta(objects.map(describe_addition))
             } else {
                 continue;
             };
-            delta.add_replicas(table, copy_object);
-            copy_count += if base.is_none() { delta.replicas.len() } else { 0 };
+            delta.add_mirrors(table, copy_object);
+            copy_count += if base.is_none() { delta.mirrors.len() } else { 0 };
             let version = base.filter(|_| delta.operations.is_empty()).unwrap_or(new_version);
             subscriber.version = Some(version);
             let is_empty = subscriber.object_count == 0;
@@ -379,16 +379,16 @@ impl Zone<'_> {
     pub(super) fn record_departure(&mut self, id: ObjectId) {
         let (shard, tick) = (&mut *self.shard, self.executor.tick);
         // Rounds may have stopped, so they cannot be what bounds the departures.
-        if tick >= shard.replicas.departure_check_tick + DEPARTURE_TICKS {
+        if tick >= shard.mirrors.departure_check_tick + DEPARTURE_TICKS {
             shard.drop_outdated_departures(tick);
         }
-        if shard.replicas.round_count > 0
+        if shard.mirrors.round_count > 0
             && let Some(position) = shard.table.indexes.positions.get_position(id)
             && let Some(object) = shard.table.get_object(id)
         {
-            let replica = Replica::new(self.game, object);
-            shard.replicas.store.put_copy(shard.id, id, position, replica.clone());
-            shard.replicas.departures.insert(id, Departure { tick, position, replica });
+            let mirror = Mirror::new(self.game, object);
+            shard.mirrors.store.put_copy(shard.id, id, position, mirror.clone());
+            shard.mirrors.departures.insert(id, Departure { tick, position, mirror });
         }
     }
 }

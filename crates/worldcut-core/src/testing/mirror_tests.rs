@@ -1,4 +1,4 @@
-//! Searches and replicas, through failed handlers, rollbacks, shard moves and an unreliable network.
+//! Searches and mirrors, through failed handlers, rollbacks, shard moves and an unreliable network.
 
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -8,7 +8,7 @@ use serde_json::Value as Json;
 
 use super::TestWorld;
 use crate::api::{Component, Error, ObjectId, Position, Result, ShardId, WorldMap, Zone};
-use crate::world::{BorderSet, Replicas};
+use crate::world::{BorderSet, Mirrors};
 
 const RADIUS: f32 = 30.0;
 
@@ -32,13 +32,13 @@ fn create_monster(world: &mut TestWorld, position: Position) -> ObjectId {
 fn run_round(world: &mut TestWorld) -> Vec<BorderSet> {
     world.run_ticks(2);
     for shard in &mut world.shards {
-        Zone { game: &world.game, shard, executor: &mut world.executor }.refresh_replicas(RADIUS);
+        Zone { game: &world.game, shard, executor: &mut world.executor }.refresh_mirrors(RADIUS);
     }
     std::mem::take(&mut world.executor.border_sets)
 }
 
 fn deliver_sets(world: &mut TestWorld, sets: impl IntoIterator<Item = BorderSet>) {
-    sets.into_iter().for_each(|set| world.shards[set.to.to_index()].replicas.accept_set(set));
+    sets.into_iter().for_each(|set| world.shards[set.to.to_index()].mirrors.accept_set(set));
 }
 
 /// Runs rounds without loss, and returns the number of operations in their packets.
@@ -169,7 +169,7 @@ fn change_monster(world: &mut TestWorld, monster: &mut ObjectId, random: &mut Pc
 }
 
 #[test]
-fn replicas_converge_after_lost_packets_shard_moves_splits_and_rollbacks() {
+fn mirrors_converge_after_lost_packets_shard_moves_splits_and_rollbacks() {
     for seed in 0..60 {
         let mut world = create_world([2, 4, 9][seed as usize % 3], seed);
         let mut random = Pcg64Mcg::seed_from_u64(seed);
@@ -193,7 +193,7 @@ fn replicas_converge_after_lost_packets_shard_moves_splits_and_rollbacks() {
                     world.take_snapshot();
                     saved_monsters.clone_from(&monsters);
                     let index = random.random_range(0..world.shards.len());
-                    world.shards[index].replicas = Replicas::default();
+                    world.shards[index].mirrors = Mirrors::default();
                 }
                 (_, 3) => {
                     world.roll_back();

@@ -1,4 +1,4 @@
-//! A running Raft replica: drives the library's `RawNode`, writes its log, applies the catalog.
+//! A running Raft node: drives the library's `RawNode`, writes its log, applies the catalog.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -38,7 +38,7 @@ struct Batch {
     messages: Vec<RaftMessage>,
 }
 
-pub struct Replica {
+pub struct RaftNode {
     pub(super) node: RawNode<Image>,
     /// The state at `applied_index`.
     pub catalog: Catalog,
@@ -65,14 +65,14 @@ pub struct Replica {
     next_checkpoint: Option<Snapshot>,
     /// No proposal has been applied since the last membership change. See [`super::membership`].
     pub(super) is_membership_unsettled: bool,
-    heard_times: BTreeMap<u64, Time>,
+    last_message_times: BTreeMap<u64, Time>,
     /// See [`super::election`].
     pub(super) held_votes: BTreeMap<NodeId, RaftMessage>,
     /// The highest term and number of `request_confirmation` that a quorum has confirmed.
     confirmed: (u64, u64),
 }
 
-impl Replica {
+impl RaftNode {
     pub fn new(
         node_config: &NodeConfig,
         image: Image,
@@ -93,7 +93,7 @@ impl Replica {
             ..raft::Config::default()
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
-        let mut replica = Self {
+        let mut raft_node = Self {
             catalog: image.decode_catalog(),
             applied_index: image.get_checkpoint_index(),
             led_term: image.hard_state.0.term,
@@ -113,13 +113,13 @@ impl Replica {
             max_log_bytes: node_config.settings.manager.max_log_bytes,
             next_checkpoint: None,
             is_membership_unsettled: false,
-            heard_times: BTreeMap::new(),
+            last_message_times: BTreeMap::new(),
             held_votes: BTreeMap::new(),
             confirmed: (0, 0),
         };
-        replica.rewrite_file();
-        replica.expedite_election();
-        replica
+        raft_node.rewrite_file();
+        raft_node.skip_election_timeout();
+        raft_node
     }
 
     pub fn get_term(&self) -> u64 {
@@ -152,7 +152,7 @@ impl Replica {
         }
     }
 
-    /// Returns whether this replica leads, and has applied every entry of earlier terms.
+    /// Returns whether this manager leads, and has applied every entry of earlier terms.
     pub fn is_established_leader(&self) -> bool {
         self.is_leader() && self.node.raft.raft_log.match_term(self.applied_index, self.get_term())
     }
@@ -172,22 +172,22 @@ impl Replica {
         voters
     }
 
-    /// Returns the last other manager that this replica has followed.
+    /// Returns the last other manager that this manager has followed.
     pub fn get_previous_leader(&self) -> Option<NodeId> {
         self.previous_leader
     }
 
-    /// Returns the time since the last Raft message of `manager`. Only a leader hears every peer.
+    /// Returns the time since the last Raft message of `manager`. Only a leader contacts every peer.
     pub fn get_silence(&self, now: Time, manager: NodeId) -> Duration {
         match to_raft_id(manager) {
             id if id == self.node.raft.id => Duration::ZERO,
-            id => now - self.heard_times.get(&id).copied().unwrap_or(self.start_time),
+            id => now - self.last_message_times.get(&id).copied().unwrap_or(self.start_time),
         }
     }
 
     pub fn is_in_contact(&self, now: Time, manager: NodeId) -> bool {
         let id = to_raft_id(manager);
-        (id == self.node.raft.id || self.heard_times.contains_key(&id))
+        (id == self.node.raft.id || self.last_message_times.contains_key(&id))
             && self.get_silence(now, manager) < CONTACT_TIMEOUT
     }
 
@@ -203,7 +203,7 @@ impl Replica {
         self.node.propose(Vec::new(), codec::encode(changes)).expect("`can_propose` holds");
     }
 
-    /// Asks a quorum to confirm that this replica still leads. `number` increases with each call.
+    /// Asks a quorum to confirm that this manager still leads. `number` increases with each call.
     pub fn request_confirmation(&mut self, number: u64) {
         self.node.read_index(codec::encode(&(self.get_term(), number)));
     }
@@ -237,7 +237,7 @@ impl Replica {
     pub fn handle_refusal(&mut self, peer: NodeId) {
         if !self.is_leader() && self.get_leader() == Some(peer) {
             self.node.raft.leader_id = INVALID_ID;
-            self.expedite_election();
+            self.skip_election_timeout();
         }
     }
 
@@ -252,12 +252,12 @@ impl Replica {
     }
 
     /// Skips the wait for a leader that is known not to exist.
-    fn expedite_election(&mut self) {
+    fn skip_election_timeout(&mut self) {
         self.stagger_election();
         self.node.raft.election_elapsed = ELECTION_TICKS.start;
     }
 
-    /// Returns whether the leader counts on entries that this replica lacks. The library would
+    /// Returns whether the leader counts on entries that this manager lacks. The library would
     /// panic on such a message.
     pub fn has_lost_entries(&self, message: &RaftMessage) -> bool {
         message.get_msg_type() == MessageType::MsgHeartbeat
@@ -271,7 +271,7 @@ impl Replica {
         message: RaftMessage,
         effects: &mut Effects<Event>,
     ) {
-        self.heard_times.insert(message.from, now);
+        self.last_message_times.insert(message.from, now);
         if message.get_msg_type() == MessageType::MsgTimeoutNow && !self.can_campaign() {
             return;
         }
@@ -371,7 +371,7 @@ impl Replica {
             self.rewrite_file();
         }
         for state in ready.take_read_states() {
-            let context = codec::decode(&state.request_ctx).expect("this replica encoded it");
+            let context = codec::decode(&state.request_ctx).expect("this manager encoded it");
             self.confirmed = self.confirmed.max(context);
         }
         // A heartbeat response promises no entry, so a slow disk need not look like a dead peer.
