@@ -138,3 +138,11 @@ fn new_work_does_not_inherit_an_unused_rate() {
     machine.run_for(20, &[]);
     assert!(machine.run_for(1, &[Work::Preload]).mib_per_s[&Work::Preload] < 10.0);
 }
+
+#[test]
+fn a_short_read_by_a_tool_needs_no_ramp_and_is_still_paced() {
+    let measure_rate = |work| Machine::new(1.0).run_for(2, &[work]).mib_per_s[&work];
+    assert_eq!(measure_rate(Work::Preload).round(), 8.0);
+    let rate = measure_rate(Work::ToolRead);
+    assert!((250.0..260.0).contains(&rate), "{rate} MiB/s");
+}
