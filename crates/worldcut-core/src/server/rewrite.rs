@@ -1,9 +1,10 @@
 //! Writes shards as new bases: for a new world, for `snapshot create --full`, and when the stores
 //! have lost their chains.
 //!
-//! A cut starts a scan of each shard. The shards are then encoded and uploaded one after another,
-//! within the bulk budget, while ordinary snapshots go on. A base that is left unfinished leads to
-//! no epoch, so it can never be loaded.
+//! A cut starts the scan of a shard, which is then encoded and uploaded within the bulk budget,
+//! while ordinary snapshots go on. A scan copies every object before its first change, so the next
+//! shard's starts only afterwards, at a later cut. A base that is left unfinished leads to no epoch,
+//! so it can never be loaded.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -28,10 +29,13 @@ const STEP_BYTES: usize = 512 << 10;
 const MAX_BACKLOG: usize = 12;
 /// A store that is silent for this long is left to repair itself, if a quorum is not.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Up to this `snapshot.interval_ms`, each scan waits for a periodic cut. If each requested one, the
+/// servers would force hundreds of cuts within seconds.
+const MAX_AWAITED_INTERVAL_MS: u64 = 500;
 
 #[derive(Default)]
 pub(super) struct Rewrite {
-    /// The shards whose scan starts at the next cut.
+    /// The shards whose scan has yet to start.
     waiting: BTreeSet<ShardId>,
     /// The shards whose scan has started. The first one is being written.
     bases: VecDeque<Base>,
@@ -41,8 +45,8 @@ pub(super) struct Rewrite {
     is_awaited: bool,
     /// Since when the stores have lacked a chain, with no base in progress.
     chain_loss_time: Option<Time>,
-    /// Since when awaited bases have needed nothing but a cut.
-    cut_wait_start: Option<Time>,
+    /// No periodic cut will come soon, because the world is idle or the interval is long.
+    are_cuts_rare: bool,
     pub needs_repair_cut: bool,
 }
 
@@ -70,7 +74,22 @@ pub(super) struct EncodedRows {
 
 impl Rewrite {
     pub fn needs_cut(&self) -> bool {
-        if self.is_awaited { self.needs_repair_cut } else { !self.waiting.is_empty() }
+        match self.is_awaited {
+            true => self.needs_repair_cut,
+            false => self.are_cuts_rare && !self.waiting.is_empty(),
+        }
+    }
+
+    /// Returns the shards whose scans start at this cut: all, if the next cut may be far off.
+    fn take_next_shards(&mut self) -> BTreeSet<ShardId> {
+        self.needs_repair_cut = false;
+        if self.are_cuts_rare || self.is_awaited {
+            std::mem::take(&mut self.waiting)
+        } else if self.bases.is_empty() {
+            self.waiting.pop_first().into_iter().collect()
+        } else {
+            BTreeSet::new()
+        }
     }
 
     /// Returns the shard whose base is being written.
@@ -136,33 +155,30 @@ impl Server {
         let rewrite = &mut self.run.rewrite;
         let groups = self.run.uploader.list_broken_groups(placement);
         rewrite.is_awaited = !groups.is_empty();
+        let is_stalled = rewrite.is_awaited && rewrite.bases.is_empty();
+        rewrite.chain_loss_time = is_stalled.then(|| rewrite.chain_loss_time.unwrap_or(now));
+        let stall = now - rewrite.chain_loss_time.unwrap_or(now);
         // Only a few cuts remain while no snapshot completes. The request is delayed, so that the
         // other servers queue their bases too, and one cut starts them all.
         let timeout = self.config.settings.failure.get_timeout();
-        let is_ready =
-            rewrite.is_awaited && !rewrite.waiting.is_empty() && rewrite.bases.is_empty();
-        rewrite.cut_wait_start = is_ready.then(|| rewrite.cut_wait_start.unwrap_or(now));
-        rewrite.needs_repair_cut =
-            rewrite.cut_wait_start.is_some_and(|start| now - start > timeout / 4);
-        if groups.is_empty() || !rewrite.waiting.is_empty() || !rewrite.bases.is_empty() {
-            rewrite.chain_loss_time = None;
-            return;
-        }
-        let loss_time = *rewrite.chain_loss_time.get_or_insert(now);
-        if now - loss_time > timeout {
-            tracing::warn!("the stores of groups {groups:?} have lost shards: writing new bases");
+        if stall > timeout {
             let is_lost =
                 |shard: &&ShardId| groups.contains(&placement.shards[shard.to_index()].group);
+            let old_count = rewrite.waiting.len();
             rewrite.waiting.extend(self.shards.keys().filter(is_lost));
+            if rewrite.waiting.len() > old_count {
+                tracing::warn!(
+                    "the stores of groups {groups:?} have lost shards: writing new bases"
+                );
+            }
         }
+        rewrite.needs_repair_cut = stall > timeout + timeout / 4 && !rewrite.waiting.is_empty();
     }
 
-    /// At a cut, starts the scans of the queued shards and of those that have no base yet.
+    /// At a cut, starts the scans of the next queued shards and of those that have no base yet.
     pub(super) fn start_bases(&mut self, part: &OpenPart) {
-        let waiting = std::mem::take(&mut self.run.rewrite.waiting);
-        self.run.rewrite.needs_repair_cut = false;
-        for cut in part.shards.iter().filter(|cut| cut.parent == 0 || waiting.contains(&cut.shard))
-        {
+        let shards = self.run.rewrite.take_next_shards();
+        for cut in part.shards.iter().filter(|cut| cut.parent == 0 || shards.contains(&cut.shard)) {
             let layer = LayerId { shard: cut.shard, from: 0, to: part.epoch };
             let (id, state) = (self.generate_id(), EncoderState::Idle(LayerWriter::new(layer)));
             let base = Base { id, layer, tail: None, state, blocks: Vec::new(), uploads: None };
@@ -181,6 +197,9 @@ impl Server {
     ) -> Time {
         self.request_lost_bases(now, placement);
         let rewrite = &mut self.run.rewrite;
+        rewrite.are_cuts_rare = !self.run.is_running
+            || self.directive.is_some_and(|(_, directive)| directive.is_idle)
+            || self.config.settings.snapshot.interval_ms > MAX_AWAITED_INTERVAL_MS;
         let Some(base) = rewrite.bases.front_mut() else {
             if rewrite.waiting.is_empty() && rewrite.finished_id != rewrite.requested_id {
                 rewrite.finished_id = rewrite.requested_id;

@@ -1,8 +1,11 @@
 //! Full snapshots within the machines' bulk budgets.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
-use worldcut_core::ids::ShardId;
+use worldcut_core::ids::{Epoch, ShardId};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::AdminRequest;
 use worldcut_sim::{Plan, Simulation};
@@ -48,5 +51,37 @@ fn a_drain_does_not_wait_for_a_full_snapshot_and_its_target_rewrites_the_shard()
     simulation.release_messages();
     assert!(wait_for_snapshot(&mut simulation, full_snapshot)?.epoch > epoch_without_base);
     assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
+/// Returns the epochs of the bases that one server writes for a full snapshot, in shard order.
+fn list_base_epochs(mut simulation: Simulation) -> Result<Vec<Epoch>> {
+    let epochs = Rc::new(RefCell::new(BTreeMap::new()));
+    let recorded_epochs = epochs.clone();
+    simulation.hold_messages(move |from, _, message| {
+        if let Message::Write(write) = message
+            && write.is_bulk()
+            && from == SERVERS[0]
+        {
+            let layer = write.blocks[0].layer;
+            recorded_epochs.borrow_mut().insert(layer.shard, layer.to);
+        }
+        false
+    });
+    let request = request_retained_snapshot(&mut simulation, true);
+    wait_for_snapshot(&mut simulation, request)?;
+    simulation.finish()?;
+    assert!(epochs.borrow().len() > 1);
+    Ok(epochs.take().into_values().collect())
+}
+
+#[test]
+fn a_server_scans_one_shard_at_a_time_unless_cuts_are_rare() -> Result {
+    let plan = Plan { shards_per_server: 3, ..Plan::without_faults(3) };
+    let epochs = list_base_epochs(start_loaded_cluster(plan)?)?;
+    assert!(epochs.is_sorted_by(|left, right| left < right), "{epochs:?}");
+    let plan = Plan { shards_per_server: 3, ..build_manual_plan() };
+    let epochs = list_base_epochs(start_cluster(plan)?)?;
+    assert!(epochs.iter().all(|epoch| *epoch == epochs[0]), "{epochs:?}");
     Ok(())
 }
