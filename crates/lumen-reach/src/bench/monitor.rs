@@ -177,6 +177,9 @@ fn subtract_loads(
         interval,
         tick_count: subtract(|load| load.tick_count)?,
         tick_gaps_ms: gaps.into_iter().filter(|(_, count)| *count > 0).collect(),
+        long_tick_gaps: (later.long_tick_gaps.iter().copied())
+            .filter(|gap| !earlier.long_tick_gaps.contains(gap))
+            .collect(),
         cross_server_message_count: subtract(|load| load.cross_server_message_count)?,
         migration_count: subtract(|load| load.migration_count)?,
         changed_bytes: subtract(|load| load.changed_bytes)?,

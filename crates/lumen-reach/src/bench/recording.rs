@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use worldcut_core::codec;
 use worldcut_core::ids::{Epoch, Generation, ItemId, NodeId, ObjectId};
 use worldcut_core::protocol::admin::{RollbackInfo, SnapshotInfo};
+use worldcut_core::protocol::tick_gap::LongTickGap;
 
 use super::check::Violations;
 use super::check::recount::Recount;
@@ -260,6 +261,7 @@ pub struct ServerSample {
     pub tick_count: u64,
     /// Each duration in milliseconds, and the number of tick gaps that took it.
     pub tick_gaps_ms: Vec<(u32, u64)>,
+    pub long_tick_gaps: Vec<LongTickGap>,
     pub cross_server_message_count: u64,
     pub migration_count: u64,
     pub changed_bytes: u64,

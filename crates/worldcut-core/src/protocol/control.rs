@@ -16,6 +16,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
+use super::tick_gap::LongTickGap;
 use crate::audit::Audit;
 use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
 use crate::inventory::Inventory;
@@ -210,6 +211,8 @@ pub struct ServerLoad {
     /// Gaps that span a rollback are left out.
     pub tick_gaps_ms: Vec<(u32, u64)>,
     pub max_tick_gap_ms: f32,
+    /// The newest long gaps of the last seconds.
+    pub long_tick_gaps: Vec<LongTickGap>,
     pub cross_server_message_count: u64,
     /// Objects sent to another server.
     pub migration_count: u64,

@@ -8,6 +8,7 @@ pub mod probe;
 pub mod session;
 pub mod storage;
 pub mod telemetry;
+pub mod tick_gap;
 pub mod trace;
 pub mod traffic;
 pub mod trust;

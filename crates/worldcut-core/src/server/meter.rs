@@ -1,6 +1,6 @@
 //! Measures tick gaps, and how much of the tick thread's time each shard takes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::Server;
@@ -9,10 +9,14 @@ use crate::api::Zone;
 use crate::ids::ShardId;
 use crate::node::Time;
 use crate::protocol::control::{ServerLoad, ShardLoad};
+use crate::protocol::tick_gap::{LongTickGap, ThreadUsage};
 use crate::settings::TICK_PERIOD;
 
 /// Longer tick gaps are counted as this long, which bounds the histogram.
 const MAX_GAP_MS: u32 = 1_000;
+/// Load reports repeat this many long gaps for this long, because a tool does not see each report.
+const LONG_GAP_COUNT: usize = 8;
+const LONG_GAP_RETENTION: Duration = Duration::from_secs(15);
 
 /// What a shard's handlers and systems have used since the last load report.
 #[derive(Default)]
@@ -27,6 +31,11 @@ pub(super) struct Meter {
     last_tick: Time,
     tick_gaps_ms: BTreeMap<u32, u64>,
     max_tick_gap: Duration,
+    /// With the time at which each ended, newest first.
+    long_gaps: VecDeque<(Time, LongTickGap)>,
+    /// The time in handlers since the start of the last tick.
+    handler_time: Duration,
+    thread_sampler: Option<Box<dyn FnMut() -> Option<ThreadUsage> + Send>>,
     pub changed_bytes: u64,
 }
 
@@ -35,10 +44,16 @@ impl Meter {
     pub fn record_tick(&mut self, now: Time, gap: Option<Duration>) {
         self.tick_count += 1;
         self.last_tick = now;
+        let handler_time = std::mem::take(&mut self.handler_time);
+        let thread = self.thread_sampler.as_mut().and_then(|take_usage| take_usage());
         if let Some(gap) = gap {
             let gap_ms = gap.as_micros().div_ceil(1_000).min(MAX_GAP_MS.into()) as u32;
             if gap > 2 * TICK_PERIOD {
-                tracing::warn!(gap_ms = gap.as_millis() as u64, "a tick gap exceeded two periods");
+                let long_gap = LongTickGap { gap_ms, handler_time, thread };
+                let gap_ms = gap.as_millis() as u64;
+                tracing::warn!(gap_ms, "a tick gap exceeded two periods ({long_gap})");
+                self.long_gaps.push_front((now, long_gap));
+                self.long_gaps.truncate(LONG_GAP_COUNT);
             }
             *self.tick_gaps_ms.entry(gap_ms).or_default() += 1;
             self.max_tick_gap = self.max_tick_gap.max(gap);
@@ -51,6 +66,14 @@ impl Meter {
 }
 
 impl Server {
+    /// Sets a function that returns the tick thread's usage since its last call. Each tick calls it.
+    pub fn set_thread_sampler(
+        &mut self,
+        take_usage: impl FnMut() -> Option<ThreadUsage> + Send + 'static,
+    ) {
+        self.meter.thread_sampler = Some(Box::new(take_usage));
+    }
+
     /// Runs `work` on `shard`, which is loaded, and returns the cost that it charges to the shard.
     pub(super) fn run_metered(
         &mut self,
@@ -62,6 +85,7 @@ impl Server {
         work(&mut Zone { game: &self.game, shard: &mut owned.shard, executor: &mut self.executor });
         let cost = step.measure_cost();
         owned.usage.busy_time += cost;
+        self.meter.handler_time += cost;
         self.executor.handler_meter.finish_task(cost);
         cost
     }
@@ -76,6 +100,7 @@ impl Server {
         let (meter, statistics) = (&mut self.meter, self.executor.statistics);
         let elapsed =
             (now - std::mem::replace(&mut meter.last_report, now)).max(Duration::from_millis(1));
+        meter.long_gaps.retain(|(end, _)| now < *end + LONG_GAP_RETENTION);
         let mut shards = Vec::new();
         for (shard, owned) in
             self.shards.iter_mut().filter(|(id, _)| self.executor.owns_shard(**id))
@@ -99,6 +124,7 @@ impl Server {
             tick_time_us: meter.last_tick.as_micros() as u64,
             tick_gaps_ms: meter.tick_gaps_ms.iter().map(|(gap, count)| (*gap, *count)).collect(),
             max_tick_gap_ms: meter.max_tick_gap.as_secs_f32() * 1e3,
+            long_tick_gaps: meter.long_gaps.iter().map(|(_, gap)| *gap).collect(),
             cross_server_message_count: statistics.cross_server_message_count,
             migration_count: statistics.migration_count,
             overloaded_count: statistics.overloaded_count,

@@ -12,6 +12,8 @@ mod identity;
 #[cfg(target_os = "linux")]
 mod priority;
 mod public_listener;
+#[cfg(target_os = "linux")]
+mod stall_monitor;
 mod telemetry;
 mod thread_monitor;
 mod threads;

@@ -4,14 +4,13 @@
 //! need, and a nice value has no effect on other sessions and control groups. A thread that is
 //! always real-time instead delays the host's network processing by a whole tick
 //! (`journal/real-machines.md`). Another thread makes the switch, because a late one may be waiting
-//! for a core, or inside a long system.
+//! for a core, or inside a long system. That thread's own delays reveal stalls of the host.
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -20,6 +19,7 @@ use worldcut_core::node::{NodeConfig, Time};
 use worldcut_core::server::Server;
 use worldcut_core::settings::TICK_PERIOD;
 
+use super::stall_monitor::{MeasuredTimer, StallMonitor};
 use super::threads::read_core_count;
 use super::tuning::HugePageSwitch;
 use super::{Credentials, Driver, FaultHooks, block_on};
@@ -49,15 +49,17 @@ pub(crate) fn run_server(
     let origin = Instant::now();
     server.set_clock(Arc::new(move || origin.elapsed()));
     server.set_core_count(super::count_cores());
+    let timer = Arc::new(MeasuredTimer::new());
+    match StallMonitor::for_current_thread(timer.clone()) {
+        Ok(mut monitor) => server.set_thread_sampler(move || monitor.take_usage()),
+        Err(error) => tracing::info!(%error, "long tick gaps will lack scheduler statistics"),
+    }
     block_on(async {
         let driver = Driver::bind(server, config, credentials, hooks).await?;
-        let booster = Arc::new(Booster::new(driver.get_start()));
+        let booster = Arc::new(Booster::new(driver.get_start(), timer));
         let host_nodes = config.topology.list_host_nodes(config.id);
         let server_count = host_nodes.filter(|node| node.role == Role::Server).count();
-        if config.settings.server.boost_late_ticks && find_servers_per_core(server_count).is_some()
-        {
-            booster.clone().spawn_thread(server_count)?;
-        }
+        booster.clone().spawn_thread(server_count, config.settings.server.boost_late_ticks)?;
         let mut huge_pages = HugePageSwitch::new();
         let after_poll = move |server: &mut Server| {
             booster.set_deadline(server.get_tick_deadline());
@@ -77,19 +79,28 @@ struct Booster {
     origin: Instant,
     /// The time since `origin` after which the tick thread is late.
     deadline_us: AtomicU64,
+    timer: Arc<MeasuredTimer>,
 }
 
 impl Booster {
-    fn new(origin: Instant) -> Self {
-        Self { origin, deadline_us: AtomicU64::new(u64::MAX) }
+    fn new(origin: Instant, timer: Arc<MeasuredTimer>) -> Self {
+        Self { origin, deadline_us: AtomicU64::new(u64::MAX), timer }
     }
 
-    /// Call this on the tick thread.
-    fn spawn_thread(self: Arc<Self>, server_count: usize) -> io::Result<()> {
+    /// Call this on the tick thread. A thread that cannot boost only measures its timer's delays.
+    fn spawn_thread(self: Arc<Self>, server_count: usize, may_boost: bool) -> io::Result<()> {
         let thread_id = rustix::thread::gettid().as_raw_pid();
         let run = move || {
-            let Err(error) = self.boost_thread(thread_id, server_count);
-            tracing::info!(%error, "late ticks get no real-time priority; see RLIMIT_RTPRIO");
+            let permission = set_realtime_priority(CURRENT_THREAD, 2);
+            self.timer.is_realtime.store(permission.is_ok(), Relaxed);
+            if may_boost && find_servers_per_core(server_count).is_some() {
+                let Err(error) =
+                    permission.and_then(|()| self.boost_thread(thread_id, server_count));
+                tracing::info!(%error, "late ticks get no real-time priority; see RLIMIT_RTPRIO");
+            }
+            loop {
+                self.timer.sleep(TICK_PERIOD);
+            }
         };
         std::thread::Builder::new().name("booster".into()).spawn(run).map(drop)
     }
@@ -103,25 +114,24 @@ impl Booster {
     }
 
     fn boost_thread(&self, thread_id: i32, server_count: usize) -> io::Result<Infallible> {
-        set_realtime_priority(CURRENT_THREAD, 2)?;
         loop {
             let slack = self.get_slack();
             if !slack.is_zero() {
-                sleep(slack.min(TICK_PERIOD));
+                self.timer.sleep(slack.min(TICK_PERIOD));
                 continue;
             }
             // With a budget for cores that the host has lost, boosts would starve its other nodes.
             let Some(servers_per_core) = find_servers_per_core(server_count) else {
-                sleep(TICK_PERIOD);
+                self.timer.sleep(TICK_PERIOD);
                 continue;
             };
             set_realtime_priority(thread_id, 1)?;
             let check_count = (1..=MAX_CHECK_COUNT).find(|_| {
-                sleep(CHECK_PERIOD);
+                self.timer.sleep(CHECK_PERIOD);
                 !self.get_slack().is_zero()
             });
             set_realtime_priority(thread_id, 0)?;
-            sleep(compute_pause(check_count, servers_per_core));
+            self.timer.sleep(compute_pause(check_count, servers_per_core));
         }
     }
 }

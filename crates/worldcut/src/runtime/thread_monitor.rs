@@ -22,19 +22,38 @@ impl ThreadMonitor {
 
     /// Returns field 3 of proc_pid_stat(5), and the sum of fields 14 and 15.
     pub fn read_sample(&self) -> Option<(ThreadState, Duration)> {
-        let mut buffer = [0; 1024];
-        let length = self.0.read_at(&mut buffer, 0).ok()?;
-        let text = String::from_utf8_lossy(&buffer[..length]);
-        // Field 2 is the thread's name, which may contain spaces and parentheses.
-        let mut fields = text.rsplit_once(") ")?.1.split(' ');
-        let state = match fields.next()? {
+        let stat = read_text(&self.0)?;
+        let state = match get_stat_field(&stat, 3)? {
             "R" => ThreadState::Runnable,
             "D" => ThreadState::WaitingForDisk,
             _ => ThreadState::Sleeping,
         };
-        let ticks: Option<u64> = fields.skip(10).take(2).map(|it| it.parse::<u64>().ok()).sum();
-        Some((state, Duration::from_secs(ticks?) / rustix::param::clock_ticks_per_second() as u32))
+        let ticks = parse_stat_field(&stat, 14)? + parse_stat_field(&stat, 15)?;
+        Some((state, Duration::from_secs(ticks) / rustix::param::clock_ticks_per_second() as u32))
     }
+
+    /// Returns the numbers of minor and of major page faults.
+    #[cfg(target_os = "linux")]
+    pub fn read_fault_counts(&self) -> Option<(u64, u64)> {
+        let stat = read_text(&self.0)?;
+        parse_stat_field(&stat, 10).zip(parse_stat_field(&stat, 12))
+    }
+}
+
+/// Reads the current contents of a short file in `/proc` with one system call.
+pub(super) fn read_text(file: &File) -> Option<String> {
+    let mut buffer = [0; 1024];
+    let length = file.read_at(&mut buffer, 0).ok()?;
+    Some(String::from_utf8_lossy(&buffer[..length]).into_owned())
+}
+
+/// `number` is at least 3. Field 2 is the thread's name, which may contain spaces and parentheses.
+fn get_stat_field(stat: &str, number: usize) -> Option<&str> {
+    stat.rsplit_once(") ")?.1.split(' ').nth(number - 3)
+}
+
+fn parse_stat_field(stat: &str, number: usize) -> Option<u64> {
+    get_stat_field(stat, number)?.parse().ok()
 }
 
 #[cfg(test)]

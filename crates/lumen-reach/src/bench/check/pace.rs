@@ -36,13 +36,15 @@ pub fn check_tick_gaps<'a>(
     violations: &mut Violations,
 ) -> Latencies {
     let mut gaps = Latencies::default();
-    for ServerSample { server, interval, tick_gaps_ms, .. } in samples {
+    for ServerSample { server, interval, tick_gaps_ms, long_tick_gaps, .. } in samples {
         for (gap_ms, count) in tick_gaps_ms {
             gaps.record_count(u64::from(*gap_ms) * 1000, *count);
             if *gap_ms > MAX_TICK_GAP_MS {
                 let Interval { start_s, end_s } = interval;
+                let details = long_tick_gaps.iter().find(|gap| gap.gap_ms == *gap_ms);
+                let details = details.map(|gap| format!(" ({gap})")).unwrap_or_default();
                 let example = format_args!(
-                    "{server} took {gap_ms} ms between {start_s:.1} s and {end_s:.1} s"
+                    "{server} took {gap_ms} ms between {start_s:.1} s and {end_s:.1} s{details}"
                 );
                 violations.add_violation("tick_gap", example);
             }
@@ -180,6 +182,7 @@ mod tests {
             interval: Interval::new(start_s, start_s + 1.0),
             tick_count,
             tick_gaps_ms: vec![(50, tick_count)],
+            long_tick_gaps: Vec::new(),
             cross_server_message_count: 100,
             migration_count: 0,
             changed_bytes: 0,

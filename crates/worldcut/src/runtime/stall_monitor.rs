@@ -1,0 +1,99 @@
+//! Measures what delays the tick thread, for the report of a long tick gap.
+
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
+
+use worldcut_core::protocol::tick_gap::ThreadUsage;
+
+use super::thread_monitor::{ThreadMonitor, read_text};
+
+/// The timer of one thread, whose delays another thread reads.
+pub(super) struct MeasuredTimer {
+    origin: Instant,
+    /// The time since `origin` at which the current or last sleep should end.
+    wake_time_us: AtomicU64,
+    max_delay_us: AtomicU64,
+    pub is_realtime: AtomicBool,
+}
+
+impl MeasuredTimer {
+    pub fn new() -> Self {
+        Self {
+            origin: Instant::now(),
+            wake_time_us: u64::MAX.into(),
+            max_delay_us: 0.into(),
+            is_realtime: false.into(),
+        }
+    }
+
+    /// The time between two calls counts as delay too.
+    pub fn sleep(&self, duration: Duration) {
+        self.max_delay_us.fetch_max(self.measure_delay_us(), SeqCst);
+        self.wake_time_us.store((self.origin.elapsed() + duration).as_micros() as u64, SeqCst);
+        std::thread::sleep(duration);
+    }
+
+    /// Returns the longest delay since the last call. It includes one that has not ended, because
+    /// after a stall of the host the caller may run first.
+    fn take_max_delay(&self) -> Duration {
+        Duration::from_micros(self.measure_delay_us().max(self.max_delay_us.swap(0, SeqCst)))
+    }
+
+    fn measure_delay_us(&self) -> u64 {
+        (self.origin.elapsed().as_micros() as u64).saturating_sub(self.wake_time_us.load(SeqCst))
+    }
+}
+
+pub(super) struct StallMonitor {
+    thread: ThreadMonitor,
+    schedstat: File,
+    timer: Arc<MeasuredTimer>,
+    /// The nanoseconds on a core and in a run queue, and the minor and major page faults.
+    totals: [u64; 4],
+}
+
+impl StallMonitor {
+    pub fn for_current_thread(timer: Arc<MeasuredTimer>) -> io::Result<Self> {
+        let schedstat = File::open("/proc/thread-self/schedstat")?;
+        Ok(Self { thread: ThreadMonitor::for_current_thread()?, schedstat, timer, totals: [0; 4] })
+    }
+
+    /// Returns the usage since the last call.
+    pub fn take_usage(&mut self) -> Option<ThreadUsage> {
+        let schedstat = read_text(&self.schedstat)?;
+        let mut times_ns = schedstat.split(' ').map_while(|field| field.parse().ok());
+        let (minor_total, major_total) = self.thread.read_fault_counts()?;
+        let totals = [times_ns.next()?, times_ns.next()?, minor_total, major_total];
+        let previous = std::mem::replace(&mut self.totals, totals);
+        let [cpu_ns, run_queue_ns, minor_fault_count, major_fault_count] =
+            std::array::from_fn(|index| totals[index].saturating_sub(previous[index]));
+        Some(ThreadUsage {
+            cpu_time: Duration::from_nanos(cpu_ns),
+            run_queue_time: Duration::from_nanos(run_queue_ns),
+            minor_fault_count,
+            major_fault_count,
+            timer_delay: self.timer.take_max_delay(),
+            is_timer_realtime: self.timer.is_realtime.load(SeqCst),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_timer_delay_is_reported_before_and_after_its_thread_runs_again() {
+        let (timer, stall) = (MeasuredTimer::new(), Duration::from_millis(20));
+        assert_eq!(timer.take_max_delay(), Duration::ZERO);
+        timer.sleep(Duration::ZERO);
+        std::thread::sleep(stall);
+        assert!(timer.take_max_delay() >= stall);
+        timer.sleep(Duration::ZERO);
+        assert!(timer.take_max_delay() >= stall);
+    }
+}
