@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::SECOND;
 use super::cluster::{Cluster, STORE_COUNT, get_store_id};
 use crate::disk::Disk;
-use crate::store::RECOVERY_DURATION;
+use crate::store::maintenance::RECOVERY_DURATION;
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const MERGE_DELAY: Duration = Duration::from_secs(10);

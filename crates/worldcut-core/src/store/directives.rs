@@ -1,0 +1,97 @@
+//! Follows the leader's directives and placements, unless they are of another history.
+
+use std::sync::Arc;
+
+use super::frame::Watermark;
+use super::requirements::{Requirements, has_same_replicas};
+use super::{Store, StoreEvent};
+use crate::ids::NodeId;
+use crate::inventory::Relation;
+use crate::node::{Effects, Time};
+use crate::placement::Placement;
+use crate::protocol::control::Directive;
+
+fn get_watermark(directive: &Directive) -> Watermark {
+    let Directive { generation, complete, placement_version, .. } = *directive;
+    Watermark { generation, complete, placement_version }
+}
+
+impl Store {
+    pub(super) fn handle_directive(&mut self, now: Time, from: NodeId, directive: Directive) {
+        let get_order = |directive: &Directive| (directive.term, get_watermark(directive));
+        let previous = self.leader.map(|(_, directive)| directive);
+        let is_outdated = |previous: Directive| match directive.generation {
+            // A leader that has found a fork withdraws its generation within its term.
+            0 => directive.term < previous.term,
+            _ => get_order(&directive) < get_order(&previous),
+        };
+        if previous.is_some_and(is_outdated) {
+            return;
+        }
+        self.is_status_due |= previous.is_none_or(|previous| previous.term < directive.term);
+        self.leader = Some((from, directive));
+        self.update_requirements(now);
+    }
+
+    pub(super) fn handle_placement(
+        &mut self,
+        now: Time,
+        new: Arc<Placement>,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        let relation = self.catalog.copy.compare(self.watermark.complete, &new.lineage);
+        if relation == Relation::Diverged && !std::mem::replace(&mut self.is_diverged, true) {
+            let (snapshot, history) = (self.watermark.complete, new.lineage.get_current().id);
+            tracing::error!("keeping snapshot {snapshot}, which history {history} does not know");
+        }
+        let is_newer = self.placement.as_ref().is_none_or(|old| old.version < new.version);
+        if relation == Relation::Covered && is_newer {
+            self.is_diverged = false;
+            effects.topology = Some(new.topology.clone());
+            if self.placement.as_ref().is_some_and(|old| old.generation < new.generation) {
+                self.yield_to_rollback(now);
+            }
+            self.generation = self.generation.max(new.generation);
+            self.catalog.follow_placement(&new);
+            self.catalog.poll(effects);
+            self.placement = Some(new);
+            self.is_status_due = true;
+            self.update_requirements(now);
+        }
+    }
+
+    /// Returns the newest directive, if it is of the store's own history.
+    pub(super) fn get_directive(&self) -> Option<Directive> {
+        let (_, directive) = self.leader?;
+        let is_own = self.catalog.get_history() == Some(directive.history);
+        (is_own && directive.generation > 0).then_some(directive)
+    }
+
+    /// Adopts the newest directive, and its requirements if it names the placement that is here.
+    fn update_requirements(&mut self, now: Time) {
+        let Some(directive) = self.get_directive() else { return };
+        self.generation = self.generation.max(directive.generation);
+        self.watermark = self.watermark.max(get_watermark(&directive));
+        let Some(placement) = &self.placement else { return };
+        if directive.placement_version != placement.version {
+            return;
+        }
+        let is_new =
+            self.requirements.as_ref().is_none_or(|old| old.placement.version != placement.version);
+        let mut requirements = match self.requirements.take() {
+            Some(requirements) if has_same_replicas(&requirements.placement, placement) => {
+                requirements
+            }
+            _ => {
+                self.repairer.forget_unavailable_pins();
+                Requirements::new(now, self.config.id, placement.clone(), directive.complete)
+            }
+        };
+        requirements.placement = placement.clone();
+        requirements.record_complete(now, directive.complete);
+        if is_new {
+            self.index.graphs.values_mut().for_each(|graph| requirements.check_pins(graph));
+        }
+        self.requirements = Some(requirements);
+    }
+}

@@ -1,0 +1,110 @@
+//! Schedules garbage collection, compaction and scrubbing, and delays them during a recovery.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::compaction::Outcome;
+use super::{Store, StoreEvent};
+use crate::bulk::Work;
+use crate::node::{Effects, Time};
+
+/// How often garbage collection visits each shard in the lifetime of one log file. Each heartbeat
+/// takes a share of the shards, so that no call is long.
+const SWEEPS_PER_SEGMENT: u64 = 4;
+
+/// How long a recovery counts as going on after its last sign. Clients resubmit in this time.
+pub(super) const RECOVERY_DURATION: Duration = Duration::from_secs(2);
+
+impl Store {
+    pub(super) fn start_background_work(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
+        self.scrubber.poll(now, &mut self.budget, &self.files, effects);
+        let requirements = self.requirements.as_ref().filter(|it| it.is_current(self.watermark));
+        if let Some(requirements) = requirements.filter(|_| self.catalog.is_generation_synced())
+            && self.compactor.admit_plan(now, requirements, &mut self.files, &mut self.budget)
+        {
+            let variant = self.random.random_range(1..=u64::MAX);
+            self.compactor.start_plan(
+                now,
+                &mut self.index,
+                requirements,
+                &mut self.files,
+                variant,
+                effects,
+            );
+        }
+    }
+
+    pub(super) fn handle_compaction(
+        &mut self,
+        now: Time,
+        outcome: Outcome,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        self.compactor.handle_outcome(now, &outcome);
+        let lengths = outcome.blocks.iter().map(|block| u64::from(block.entry.length));
+        self.budget.charge_bytes(Work::Compaction, lengths.sum());
+        if let Some(error) = &outcome.write_error {
+            self.record_disk_error(error);
+        }
+        for error in outcome.read_errors {
+            self.scrubber.handle_read_error(error, &mut self.index);
+        }
+        let shards: BTreeSet<_> = outcome.blocks.iter().map(|b| b.entry.key.id.shard).collect();
+        self.index.insert_blocks(now, outcome.blocks);
+        if let Some(requirements) =
+            self.requirements.as_ref().filter(|it| it.is_current(self.watermark))
+        {
+            for shard in shards {
+                self.index
+                    .graphs
+                    .entry(shard)
+                    .and_modify(|graph| requirements.collect_garbage(now, graph));
+            }
+        }
+        self.start_background_work(now, effects);
+    }
+
+    /// Collects garbage in this heartbeat's share of the shards.
+    pub(super) fn sweep_shards(&mut self, now: Time) {
+        let Some(requirements) =
+            self.requirements.as_ref().filter(|it| it.is_current(self.watermark))
+        else {
+            return;
+        };
+        let sweep_ms = self.config.settings.store.segment_age_ms / SWEEPS_PER_SEGMENT;
+        let period = self.config.settings.failure.get_heartbeat_period();
+        let phase_count = (sweep_ms / period.as_millis() as u64).max(1);
+        let phase = self.heartbeat_count % phase_count;
+        let mut phases = (0..phase_count).cycle();
+        self.index.graphs.retain(|shard, graph| {
+            phases.next() != Some(phase) || {
+                requirements.collect_garbage(now, graph);
+                !requirements.is_released(*shard, graph)
+            }
+        });
+        if phase == 0 {
+            let is_whole = |shard: &_| requirements.is_whole(self.index.get_graph(*shard));
+            if requirements.assigned_shards.iter().all(is_whole) {
+                self.scrubber.release_suspects();
+            }
+        }
+    }
+
+    /// Leaves the processors to the clients' backlog. A rollback also makes every closed log old
+    /// enough to merge, so each store draws its own delay, or all would compact at once.
+    pub(super) fn yield_to_rollback(&mut self, now: Time) {
+        let jitter_ms = self.random.random_range(0..=self.config.settings.store.merge_delay_ms);
+        self.compactor.pause_until(now + RECOVERY_DURATION + Duration::from_millis(jitter_ms));
+        self.yield_to_recovery(now);
+    }
+
+    /// Lowers the bulk rate to its minimum. Compaction pauses, but only when a recovery begins.
+    pub(super) fn yield_to_recovery(&mut self, now: Time) {
+        if now >= std::mem::replace(&mut self.recovering_until, now + RECOVERY_DURATION) {
+            self.compactor.pause_until(self.recovering_until);
+        }
+        self.budget.reset_rate();
+    }
+}

@@ -1,0 +1,81 @@
+//! Builds the store's status and its inventory of snapshots.
+
+use std::collections::BTreeMap;
+
+use super::Store;
+use super::requirements::has_same_replicas;
+use crate::ids::Epoch;
+use crate::inventory::Inventory;
+use crate::protocol::control::{MAX_OPEN_SNAPSHOTS, StoreStatus, UnavailablePins};
+
+/// An inventory lists the open snapshots of a few generations.
+const INVENTORY_EPOCH_COUNT: usize = 4 * MAX_OPEN_SNAPSHOTS as usize;
+
+impl Store {
+    /// Returns what the store reports to the leader.
+    pub fn build_status(&self) -> StoreStatus {
+        let mut groups = self.list_repaired_groups();
+        let whole_groups = groups.iter().filter(|(_, pins)| pins.possible_sources.is_empty());
+        let whole_groups = whole_groups.map(|(index, _)| *index).collect();
+        groups.retain(|_, pins| !pins.snapshots.is_empty());
+        StoreStatus {
+            incarnation: self.config.incarnation,
+            placement_version: self.placement.as_ref().map_or(0, |placement| placement.version),
+            newest_known: (self.watermark.generation, self.watermark.complete),
+            synced_generation: self.catalog.get_synced_generation(),
+            inventory: self.get_directive().is_none().then(|| self.build_inventory()),
+            disk_bytes: self.files.get_disk_bytes() + self.catalog.byte_count,
+            whole_groups,
+            unavailable_pins: groups,
+            free_bytes: self.files.space.get_free_bytes(),
+            written_bytes: self.files.get_written_bytes(),
+            repaired_bytes: self.repairer.fetched_bytes,
+            corrupt_block_count: self.scrubber.corrupt_block_count,
+            disk_error: self.disk_error.clone(),
+        }
+    }
+
+    pub(super) fn build_inventory(&self) -> Box<Inventory> {
+        let complete = self.watermark.complete;
+        let epochs = self.index.graphs.iter().map(|(shard, graph)| {
+            let newest = graph.list_reachable(Epoch::MAX).take(INVENTORY_EPOCH_COUNT);
+            (*shard, newest.chain(graph.is_reachable(complete).then_some(complete)).collect())
+        });
+        Box::new(Inventory { catalog_copy: self.catalog.copy.clone(), epochs: epochs.collect() })
+    }
+
+    /// Returns the groups of which the store holds all that it can get, with what it cannot.
+    fn list_repaired_groups(&self) -> BTreeMap<u32, UnavailablePins> {
+        let (Some(requirements), Some(placement)) = (&self.requirements, &self.placement) else {
+            return BTreeMap::new();
+        };
+        if !self.unconfirmed.is_empty() || !has_same_replicas(&requirements.placement, placement) {
+            return BTreeMap::new();
+        }
+        let groups = (0..).zip(&placement.groups);
+        let groups = groups.filter(|(_, group)| group.stores.contains(&self.config.id));
+        let mut groups: BTreeMap<_, _> =
+            groups.map(|(index, _)| (index, UnavailablePins::default())).collect();
+        for shard in &requirements.assigned_shards {
+            let graph = self.index.get_graph(*shard);
+            // A retiring store may be one of the two that hold the newest snapshot.
+            let may_lag = placement.get_group(*shard).retiring.is_empty();
+            let has_newest = || {
+                requirements.is_current(self.watermark) && graph.is_reachable(requirements.complete)
+            };
+            let index = placement.shards[shard.to_index()].group;
+            let Some(pins) = groups.get_mut(&index) else { continue };
+            let is_repaired = requirements.find_head(graph).is_some()
+                && (may_lag || has_newest() || requirements.complete == 0)
+                && self.repairer.collect_unavailable_pins(
+                    *shard,
+                    requirements.list_missing_pins(graph),
+                    pins,
+                );
+            if !is_repaired {
+                groups.remove(&index);
+            }
+        }
+        groups
+    }
+}

@@ -1,0 +1,177 @@
+//! The write path: accepts a server's blocks, and acknowledges or reports them once they are synced.
+
+use std::io;
+use std::time::Duration;
+
+use super::appender::{Commit, Waiter};
+use super::batching;
+use super::file::FileKind;
+use super::frame::{LayerKey, Record};
+use super::reports::DeferredAcknowledgement;
+use super::{Event, Store, StoreEvent};
+use crate::archive::{Block, LayerId};
+use crate::defect::Defect;
+use crate::ids::NodeId;
+use crate::node::{Effects, JobClass, Time};
+use crate::protocol::Message;
+use crate::protocol::bulk::Signal;
+use crate::protocol::storage::{Write, Written};
+
+const EMPTY_FRAME_DELAY: Duration = Duration::from_millis(500);
+
+impl Store {
+    pub(super) fn handle_write(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        write: Write,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        let is_bulk = write.is_bulk();
+        let Write { generation, write_id, blocks } = write;
+        if generation < self.generation || if is_bulk { &self.bulk } else { &self.log }.is_full() {
+            return;
+        }
+        let is_invalid = |b: &&Block| b.layer.from >= b.layer.to || b.verify().is_err();
+        if let Some(block) = blocks.iter().find(is_invalid) {
+            return tracing::warn!(%node, layer = ?block.layer, "ignoring a write: invalid block");
+        }
+        self.generation = generation;
+        let ended_layers = blocks.iter().filter(|b| b.is_last).map(|b| b.layer).collect();
+        let records = blocks.into_iter().map(|block| Record::new(block, LayerKey::SERVER_VARIANT));
+        let records: Vec<_> =
+            records.filter(|r| self.index.find_block(&r.entry).is_none()).collect();
+        let is_reported = !is_bulk
+            && batching::is_whole_part(&records)
+            && self.requirements.as_ref().is_some_and(|it| it.placement.generation == generation);
+        let delay = self.config.settings.failure.get_acknowledgement_delay();
+        let due_time = is_reported.then_some(now + delay);
+        let waiter = Waiter::Writer { node, generation, write_id, ended_layers, due_time };
+        if records.is_empty() && self.unconfirmed.is_empty() {
+            self.notify_waiter(waiter, effects);
+        } else if is_bulk {
+            self.bulk.enqueue(records, Some(waiter));
+        } else {
+            let shard_count = self.requirements.as_ref().map_or(0, |it| it.assigned_shards.len());
+            let may_wait = self.arrivals.count_write(&records, shard_count);
+            let min_interval_ms = self.get_directive().map_or(0, |it| it.min_interval_ms);
+            let delay = batching::compute_commit_delay(&self.config.settings, min_interval_ms);
+            self.log.enqueue_until(if may_wait { now + delay } else { now }, records, Some(waiter));
+        }
+    }
+
+    pub(super) fn handle_commit(
+        &mut self,
+        now: Time,
+        commit: Commit,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        let is_log = commit.file.kind == FileKind::Log;
+        let appender = if is_log { &mut self.log } else { &mut self.bulk };
+        let blocks = match commit.result {
+            Ok(blocks) => blocks,
+            Err(error) => {
+                appender.handle_failure(now);
+                if !is_log {
+                    self.repairer.abort_repairs(now);
+                } else if !self.unconfirmed.is_empty() {
+                    appender.enqueue(self.unconfirmed.clone(), None);
+                }
+                return self.record_disk_error(&error);
+            }
+        };
+        appender.handle_success(now, blocks, &mut self.index);
+        self.disk_error = None;
+        let duration = appender.get_frame_duration(now);
+        if is_log {
+            self.budget.record_delay(Signal::Log, duration);
+            if self.log_cache.record_frame(now, duration) && now >= self.recovering_until {
+                let file = commit.file.clone();
+                effects.spawn(JobClass::Urgent, move || {
+                    file.disk.release_cache(&file.name);
+                    StoreEvent(Event::Finished)
+                });
+            }
+            self.unconfirmed.clear();
+            self.displaced_blocks.clear();
+            self.synced_watermark = (commit.watermark, Some(commit.file));
+            self.report_sync(&commit.waiters, effects);
+        }
+        for waiter in commit.waiters {
+            self.notify_waiter(waiter, effects);
+        }
+    }
+
+    fn report_sync(&mut self, waiters: &[Waiter], effects: &mut Effects<StoreEvent>) {
+        let (Some(requirements), Some((leader, _))) = (&self.requirements, self.leader) else {
+            return;
+        };
+        let layers = waiters.iter().flat_map(Waiter::list_ended_layers).copied();
+        let report = self.reports.build_report(layers, requirements, |shard, epoch| {
+            self.index.get_graph(shard).is_reachable(epoch)
+                || self.config.defects.contains(Defect::ReportBrokenChain)
+        });
+        effects.sends.extend(report.map(|report| (leader, Message::StoreReport(report))));
+    }
+
+    fn notify_waiter(&mut self, waiter: Waiter, effects: &mut Effects<StoreEvent>) {
+        match waiter {
+            Waiter::Writer {
+                node,
+                generation,
+                write_id,
+                ended_layers: mut incomplete,
+                due_time,
+            } => {
+                let epoch = incomplete.iter().map(|layer| layer.to).max().unwrap_or(0);
+                incomplete.retain(|layer| !self.is_replicated(*layer));
+                let due_time = due_time.filter(|_| incomplete.is_empty());
+                let written = Written { generation, write_id, incomplete };
+                let Some(due_time) = due_time else {
+                    return effects.send(node, Message::Written(written));
+                };
+                let deferred = DeferredAcknowledgement { due_time, epoch, server: node, written };
+                self.reports.acknowledgements.push_back(deferred);
+            }
+            Waiter::Repair { fetch_id } => {
+                self.repairer.finish_repair(fetch_id);
+                self.is_repair_due = true;
+            }
+        }
+    }
+
+    fn is_replicated(&self, layer: LayerId) -> bool {
+        let graph = self.index.get_graph(layer.shard);
+        if layer.from != 0 {
+            return graph.is_reachable(layer.to)
+                || self.config.defects.contains(Defect::CountBrokenChain);
+        }
+        // Compaction may have superseded the base, but only once its snapshot was complete.
+        let is_superseded = self.requirements.as_ref().is_some_and(|requirements| {
+            layer.to < requirements.complete
+                && requirements.find_head(graph).is_some_and(|head| head > layer.to)
+        });
+        graph.has_written_base(layer.to) && (graph.is_reachable(layer.to) || is_superseded)
+    }
+
+    pub(super) fn check_log(&mut self, now: Time) {
+        // A hung disk returns no error, and the leader must not evict the servers that wait for it.
+        let timeout = self.config.settings.failure.get_timeout();
+        if self.log.is_overdue(now, timeout) {
+            let error = io::Error::other("a write is taking longer than failure.timeout_ms");
+            self.record_disk_error(&error);
+        }
+        // An empty frame saves the watermark of an idle world, and probes a disk that has failed.
+        let needs_frame = self.synced_watermark.0 < self.watermark || self.disk_error.is_some();
+        if needs_frame && self.log.is_idle_for(now, EMPTY_FRAME_DELAY) {
+            self.log.enqueue(Vec::new(), None);
+        }
+    }
+
+    pub(super) fn record_disk_error(&mut self, error: &io::Error) {
+        if self.disk_error.replace(error.to_string()).is_none() {
+            tracing::error!(%error, "cannot write to the archive");
+            self.is_status_due = true;
+        }
+    }
+}
