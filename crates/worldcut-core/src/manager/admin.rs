@@ -12,19 +12,20 @@ use super::catalog::{
     Catalog, Change, Hold, KeptSnapshot, Operation, OrderStage, RequestKey, SnapshotOrder,
     edit_placement,
 };
-
+use super::generations::StartError;
 use super::observations::{LeaderContext, Observations};
-use super::recovery::{Recovery, StartError};
+use super::orders::count_rewrites;
+use super::recovery::Recovery;
 use super::retention::{self, Retention};
 use super::splitter::{self, Progress};
 use super::status::find_blocked_reason;
+use super::topology_change::check_topology;
 use crate::ids::{Epoch, NodeId, Role, ShardId};
 use crate::lineage::Cause;
 use crate::node::Effects;
 use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
 use crate::quarantine::HandlerId;
-use crate::settings::{ManagerSettings, VOTER_COUNTS};
 use crate::split::MAX_CELL_COUNT;
 use crate::topology::Topology;
 
@@ -413,110 +414,4 @@ impl<'a> Evaluator<'a> {
             Change::SetTargetTopology(Some(topology.clone())),
         ]))
     }
-}
-
-fn check_topology(
-    current: &Topology,
-    new: &Topology,
-    settings: &ManagerSettings,
-) -> Result<(), String> {
-    let voter_count = settings.voter_count.unwrap_or(*VOTER_COUNTS.start());
-    if new.map != current.map {
-        return Err("the world's map cannot change".into());
-    }
-    for (role, min_count) in
-        [(Role::Manager, voter_count), (Role::Server, 1), (Role::Store, 1), (Role::Gateway, 1)]
-    {
-        let (count, name) = (new.list_nodes(role).count(), role.get_name());
-        if count < min_count {
-            return Err(format!("the topology has {count} {name} nodes; it needs {min_count}"));
-        }
-    }
-    for (node, address) in &new.nodes {
-        let machine = address.machine;
-        if !new.machines.contains_key(&machine) {
-            return Err(format!("{node} is on machine-{machine}, which is not in the topology"));
-        }
-        // Two replicas of a group could otherwise end up on one machine.
-        if node.role == Role::Store && current.get_machine(*node).is_some_and(|old| old != machine)
-        {
-            return Err(format!("{node} cannot move to machine-{machine}; add a new store there"));
-        }
-    }
-    Ok(())
-}
-
-/// Drops the departing nodes from the placement once none holds a shard, replica or Raft role.
-pub fn finish_topology_change(
-    context: LeaderContext,
-    managers: &BTreeSet<NodeId>,
-) -> Option<Vec<Change>> {
-    let LeaderContext { catalog, placement, .. } = context;
-    let target = catalog.target_topology.as_ref()?;
-    let stores = placement.groups.iter().flat_map(|group| group.list_holders());
-    let mut used = stores.chain(placement.members.keys().chain(managers).copied());
-    if used.any(|node| catalog.is_departing(node)) {
-        return None;
-    }
-    let removed = catalog.drained.iter().filter(|server| catalog.is_departing(**server));
-    let mut changes: Vec<_> =
-        removed.map(|&server| Change::SetDrained { server, is_drained: false }).collect();
-    changes.push(Change::SetTargetTopology(None));
-    if *target != placement.topology {
-        changes.push(edit_placement(placement, |next| next.topology = target.clone()));
-    }
-    Some(changes)
-}
-
-/// Returns the number of owners that have finished a rewrite, and the number of owners.
-fn count_rewrites(context: LeaderContext, rewrite_id: u64) -> (u64, u64) {
-    let owners = context.rounds.get_owners(context.rounds.cut + 1);
-    let statuses = owners
-        .iter()
-        .filter_map(|owner| context.health.get_member_status(context.placement, *owner));
-    let finished = statuses.filter(|status| status.finished_rewrite_id == rewrite_id);
-    (finished.count() as u64, owners.len() as u64)
-}
-
-/// Orders the snapshot that follows a rewrite, once every base is durable.
-pub fn finish_rewrite(context: LeaderContext) -> Option<Vec<Change>> {
-    // The target of a handoff has yet to rewrite the shards that it gets.
-    let rewrite_id =
-        context.catalog.get_rewrite_id().filter(|_| context.placement.handoff.is_none())?;
-    let (finished_count, owner_count) = count_rewrites(context, rewrite_id);
-    let stage = OrderStage::Rewriting { rewrite_id };
-    let (key, order) = context.catalog.list_orders().find(|(_, order)| order.stage == stage)?;
-    let stage = OrderStage::Cutting { first_epoch: context.rounds.cut + 1 };
-    let operation = Operation::Pending(SnapshotOrder { stage, ..order.clone() });
-    (finished_count == owner_count).then(|| vec![Change::SetOperation(key, operation)])
-}
-
-/// Returns the highest epoch that must be cut for the pending orders, or 0.
-pub fn get_requested_epoch(catalog: &Catalog) -> Epoch {
-    let epochs = catalog.list_orders().filter_map(|(_, order)| match order.stage {
-        OrderStage::Cutting { first_epoch } => Some(first_epoch.max(catalog.newest.id + 1)),
-        OrderStage::Rewriting { .. } => None,
-    });
-    epochs.max().unwrap_or(0)
-}
-
-/// Finishes the orders that the completion of `info` satisfies. A snapshot has one name, so a
-/// second named order waits for the next.
-pub fn fulfill_orders(catalog: &Catalog, info: &SnapshotInfo) -> Vec<Change> {
-    let (mut info, mut hold, mut keys) = (info.clone(), None, Vec::new());
-    for (key, order) in catalog.list_orders() {
-        let is_due =
-            matches!(order.stage, OrderStage::Cutting { first_epoch } if first_epoch <= info.id);
-        if is_due && (order.name.is_none() || info.name.is_none()) {
-            info.name = info.name.or(order.name.clone());
-            hold = hold.max(order.hold);
-            keys.push(key);
-        }
-    }
-    info.is_retained = hold.is_some();
-    let replies =
-        keys.into_iter().map(|key| Change::SetOperation(key, Operation::Created(info.clone())));
-    replies
-        .chain(hold.map(|hold| Change::Keep(KeptSnapshot { info: info.clone(), hold })))
-        .collect()
 }

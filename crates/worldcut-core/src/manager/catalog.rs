@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::probation::Probation;
+use super::probation_record::Probation;
 use crate::ids::{Epoch, Generation, NodeId};
 use crate::placement::Placement;
 use crate::protocol::admin::{RollbackInfo, SnapshotInfo};

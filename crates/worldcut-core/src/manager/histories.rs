@@ -5,10 +5,9 @@ use rand_pcg::Pcg64Mcg;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::catalog::Catalog;
-use super::observations::LeaderContext;
 use crate::codec;
 use crate::defect::{Defect, Defects};
-use crate::ids::{Incarnation, NodeId};
+use crate::ids::Incarnation;
 use crate::lineage::{Cause, History, HistoryId, Lineage};
 use crate::placement::Placement;
 
@@ -56,21 +55,4 @@ impl LeaderId {
         let history = lineage.get_current();
         history.first_epoch + self.term.saturating_sub(history.first_term)
     }
-}
-
-/// Returns whether a recovery from the stores would find the current generation.
-///
-/// Until then the generation does not run. Otherwise that recovery could miss its snapshots, or
-/// continue an epoch that it abandoned, with actions that were reported as lost. A recovery queries
-/// all holders but one of every shard, so the quorum of any one shard is enough.
-pub fn is_generation_recorded(
-    LeaderContext { placement, health, leader_id, .. }: LeaderContext,
-) -> bool {
-    let generation = Some((placement.lineage.get_current().id, placement.generation));
-    let has_synced = |store: &NodeId| {
-        health.stores.get(store).is_some_and(|record| record.status.synced_generation == generation)
-    };
-    let mut groups = placement.topology.map.list_shards().map(|shard| placement.get_group(shard));
-    groups.any(|group| group.list_holders().filter(has_synced).count() >= group.get_quorum())
-        || leader_id.defects.contains(Defect::RunUnrecordedGeneration)
 }

@@ -1,42 +1,38 @@
 //! The leader's loop: reads status messages, chooses the next proposal, and announces the result.
 
-use std::collections::BTreeSet;
+mod proposals;
+mod requests;
+mod statuses;
+
 use std::time::Duration;
 
-use super::admin::{self, Admin};
+use self::proposals::RESIGNATION_RETRY_DELAY;
+use super::admin::Admin;
 use super::broadcast::Broadcaster;
-use super::catalog::{Catalog, Change};
+use super::catalog::Catalog;
 use super::consensus::RaftNode;
 use super::groups::GroupMaintenance;
 use super::handoff::Handoffs;
 use super::health::Health;
-use super::histories::{LeaderId, is_generation_recorded};
+use super::histories::LeaderId;
 use super::identity::Identity;
 use super::observations::Observations;
-use super::probation::{Probations, is_on_slow_machine};
+use super::orders;
+use super::probation::Probations;
 use super::queries::Queries;
-use super::recovery::{self, Recovery};
-use super::retention::{self, Retention};
+use super::recovery::Recovery;
+use super::retention::Retention;
 use super::rounds::Rounds;
-use super::splitter::{self, Splitter};
+use super::splitter::Splitter;
 use super::standbys::Standbys;
 use super::tickets::Tickets;
-use super::{Event, ManagerOptions, reconstruction, status};
-use crate::defect::Defect;
-use crate::ids::{Epoch, Generation, NodeId, Role};
-use crate::inventory::Relation;
+use super::{Event, ManagerOptions};
+use crate::ids::{Epoch, NodeId, Role};
 use crate::node::{Effects, NodeConfig, Time};
 use crate::protocol::Message;
-use crate::protocol::admin::{AdminReply, AdminRequest};
-use crate::protocol::control::{Directive, MAX_OPEN_SNAPSHOTS, ServerStatus, StoreStatus};
+use crate::protocol::admin::AdminRequest;
+use crate::protocol::control::Directive;
 use crate::protocol::probe::Probe;
-use crate::quarantine::HandlerReport;
-
-/// The time between two reviews: the decisions that look at every node.
-const REVIEW_PERIOD: Duration = Duration::from_millis(50);
-
-/// How long a leader on a slow machine waits after a transfer of its role has failed.
-const RESIGNATION_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub struct Leader {
     pub term: u64,
@@ -187,99 +183,6 @@ impl Leader {
         }
     }
 
-    fn handle_server_status(
-        &mut self,
-        now: Time,
-        server: NodeId,
-        status: ServerStatus,
-        catalog: &Catalog,
-    ) {
-        // A server that has not seen this term may still follow an earlier leader.
-        if status.term != self.term {
-            return;
-        }
-        let first_epoch = catalog.placement.as_ref().map_or(0, |placement| placement.first_epoch);
-        let implied_complete = status.epoch.saturating_sub(MAX_OPEN_SNAPSHOTS + 1);
-        let implied_complete = if implied_complete < first_epoch { 0 } else { implied_complete };
-        let known = (status.generation, implied_complete);
-        self.check_staleness(server, status.placement_version, known, catalog);
-        self.probations.lateness.record_status(now, server, &status);
-        let Observations { health, rounds, .. } = &mut self.observed;
-        if health.get_incarnation(server) != Some(status.incarnation) {
-            self.next_review_time = self.next_review_time.min(now + recovery::GATHER_DELAY);
-        }
-        if health.record_server(server, status)
-            && let Some(rounds) = rounds
-            && let Some(status) = health.get_member_status(&rounds.placement, server)
-        {
-            rounds.handle_status(now, server, status);
-        }
-    }
-
-    /// Lets the generation run once the stores have recorded it.
-    fn check_generation_record(&mut self, catalog: &Catalog) {
-        let context = self.observed.get_context(catalog).filter(|it| !it.rounds.is_running);
-        if context.is_some_and(is_generation_recorded) {
-            self.observed.rounds.iter_mut().for_each(Rounds::set_recorded);
-        }
-    }
-
-    /// Compares the catalog with a store: by ancestry, and within one history by numbers.
-    fn check_store(&mut self, store: NodeId, status: &StoreStatus, catalog: &Catalog) {
-        let complete = status.newest_known.1;
-        let relation = status.inventory.as_ref().zip(catalog.placement.as_ref()).map(
-            |(inventory, placement)| inventory.catalog_copy.compare(complete, &placement.lineage),
-        );
-        if relation != Some(Relation::Diverged) {
-            self.check_staleness(store, status.placement_version, status.newest_known, catalog);
-        } else if !catalog.is_recovered
-            && !self.observed.has_found_fork
-            && !self.observed.config.defects.contains(Defect::IgnoreFork)
-        {
-            tracing::error!("{store} has snapshot {complete}, which this history does not know");
-            (self.observed.has_found_fork, self.next_review_time) = (true, Time::ZERO);
-            self.observed.inventory_request_time = self.observed.health.clock;
-        }
-    }
-
-    /// Compares the catalog with a placement version, generation and snapshot that `node` has seen.
-    fn check_staleness(
-        &mut self,
-        node: NodeId,
-        version: u64,
-        (generation, complete): (Generation, Epoch),
-        catalog: &Catalog,
-    ) {
-        let known =
-            (catalog.get_placement_version(), catalog.get_generation(), catalog.highest_epoch);
-        // The lineage accounts for the snapshots of earlier histories, which a recovery may not count.
-        let history = catalog.placement.as_ref().map(|it| it.lineage.get_current());
-        let is_own = history.is_none_or(|history| complete >= history.first_epoch);
-        let is_ahead = version > known.0 || generation > known.1 || is_own && complete > known.2;
-        if is_ahead && self.observed.is_authoritative(catalog) {
-            let reason = format!(
-                "{node} knows placement {version}, generation {generation} and snapshot \
-                 {complete}, but the catalog ends at placement {}, generation {} and snapshot {}; \
-                 start a manager that has the newer catalog, or run `manager recover`",
-                known.0, known.1, known.2
-            );
-            tracing::warn!("{reason}");
-            self.observed.staleness = Some((reason, self.observed.health.clock));
-        }
-    }
-
-    fn handle_handler_report(&mut self, report: HandlerReport, catalog: &Catalog) {
-        let health = &mut self.observed.health;
-        if !self.recovery.quarantine.record_report(report, health) {
-            return;
-        }
-        self.next_review_time = Time::ZERO;
-        let member = catalog.placement.as_ref().and_then(|it| it.members.get(&report.server));
-        if let Some(member) = member.filter(|member| member.incarnation == report.incarnation) {
-            health.aborting_members.insert(report.server, *member);
-        }
-    }
-
     fn handle_probe(&mut self, now: Time, probe: Probe, effects: &mut Effects<Event>) {
         if !probe.has_returned() {
             return probe.forward(effects);
@@ -299,68 +202,6 @@ impl Leader {
         }
     }
 
-    fn serve_admin_request(
-        &mut self,
-        now: Time,
-        key @ (tool, request_id): (NodeId, u64),
-        request: AdminRequest,
-        raft_node: &RaftNode,
-        effects: &mut Effects<Event>,
-    ) {
-        if let Some(reply) = self.answer_admin_request(now, key, request, raft_node) {
-            effects.send(tool, Message::AdminReply { request_id, reply });
-        }
-    }
-
-    /// Returns `None` if the answer waits for the next `poll`.
-    fn answer_admin_request(
-        &mut self,
-        now: Time,
-        key: (NodeId, u64),
-        request: AdminRequest,
-        raft_node: &RaftNode,
-    ) -> Option<AdminReply> {
-        if !raft_node.has_quorum_contact(now) {
-            let reason = format!("{} has lost contact with its quorum", self.observed.config.id);
-            return Some(AdminReply::NotLeader { leader: None, reason });
-        }
-        let (observed, recovery) = (&self.observed, &self.recovery);
-        match request {
-            AdminRequest::GetStatus | AdminRequest::ListSnapshots
-                if status::is_catalog_unverified(observed, now - self.start_time) =>
-            {
-                let reason =
-                    format!("{} is comparing its catalog with the stores", observed.config.id);
-                Some(AdminReply::NotLeader { leader: None, reason })
-            }
-            AdminRequest::GetStatus => {
-                let mut status = status::build_status(now, observed, recovery, raft_node);
-                self.identity.report_foreign_peers(now, &mut status);
-                if let Some(context) = observed.get_context(&raft_node.catalog) {
-                    status.warnings.extend(self.probations.list_warnings(context));
-                }
-                Some(AdminReply::Status(Box::new(status)))
-            }
-            AdminRequest::ListSnapshots => {
-                Some(AdminReply::Snapshots(retention::list_snapshots(&raft_node.catalog)))
-            }
-            AdminRequest::FinishRecovery(choice) if raft_node.catalog.is_recovered => {
-                let branches = reconstruction::collect_branches(observed, &raft_node.catalog);
-                let has_inventory_timed_out = observed.health.clock
-                    > observed.inventory_request_time + observed.health.timeout;
-                match branches.find_chosen(choice.history) {
-                    Err(reason) if has_inventory_timed_out => {
-                        return Some(AdminReply::Failed(reason));
-                    }
-                    Err(_) => {}
-                    Ok(_) => self.recovery.choice = Some(choice),
-                }
-                Some(AdminReply::Pending { finished_steps: 0, total_steps: 1 })
-            }
-            request => self.admin.add_request(key, request, observed.health.clock),
-        }
-    }
-
     /// Brings the rounds up to date with the entries that were applied since the last call.
     fn follow_catalog(&mut self, raft_node: &RaftNode) {
         if raft_node.applied_index == self.applied_index {
@@ -373,7 +214,7 @@ impl Leader {
         if catalog.is_recovered {
             (self.observed.has_found_fork, self.observed.staleness) = (false, None);
         }
-        self.requested_epoch = admin::get_requested_epoch(catalog);
+        self.requested_epoch = orders::get_requested_epoch(catalog);
         let Some(placement) = &catalog.placement else { return };
         match &mut self.observed.rounds {
             Some(rounds) if rounds.placement.version == placement.version => {}
@@ -466,128 +307,6 @@ impl Leader {
             time => time,
         }
         .unwrap_or(Time::MAX)
-    }
-
-    /// Completions come last, because at a short interval one is nearly always ready.
-    fn propose_next_entry(
-        &mut self,
-        now: Time,
-        raft_node: &mut RaftNode,
-        effects: &mut Effects<Event>,
-    ) {
-        let is_review_due = now >= self.next_review_time;
-        if is_review_due {
-            self.next_review_time = now + REVIEW_PERIOD;
-            self.admin.needs_evaluation = true;
-            self.observed.health.adapt_timeout();
-            self.review_managers(now, raft_node);
-            if let Some(context) = self.observed.get_context(&raft_node.catalog) {
-                self.recovery.preloads.review(context, effects);
-            }
-            if !raft_node.can_propose() {
-                return;
-            }
-        }
-        let changes = (is_review_due
-            .then(|| self.plan_recovery(now, &raft_node.catalog))
-            .flatten())
-        .or_else(|| {
-            let (observed, catalog) = (&self.observed, &raft_node.catalog);
-            self.admin.serve_requests(
-                observed,
-                catalog,
-                &self.recovery,
-                &mut self.retention,
-                effects,
-            )
-        })
-        .or_else(|| is_review_due.then(|| self.plan_maintenance(now, raft_node, effects)).flatten())
-        .or_else(|| self.plan_completion(&raft_node.catalog));
-        if let Some(mut changes) = changes {
-            self.identity.assign_world(self.observed.config.incarnation, &mut changes);
-            let is_placement = |change: &Change| matches!(change, Change::SetPlacement(_));
-            self.is_placement_pending = changes.iter().any(is_placement);
-            raft_node.propose_changes(&changes);
-        }
-    }
-
-    fn review_managers(&mut self, now: Time, raft_node: &mut RaftNode) {
-        let health = &self.observed.health;
-        if !self.has_resigned && health.is_isolated() {
-            tracing::warn!("most nodes are silent, so another manager should take over");
-            self.has_resigned = true;
-            return raft_node.resign(now);
-        }
-        let is_slow = |manager| is_on_slow_machine(&raft_node.catalog, manager);
-        let is_better = |voter| !is_slow(voter) && raft_node.is_in_contact(now, voter);
-        if now >= self.next_resignation_time
-            && is_slow(self.observed.config.id)
-            && raft_node.list_voters().into_iter().any(is_better)
-        {
-            self.next_resignation_time = now + RESIGNATION_RETRY_DELAY;
-            return raft_node.resign(now);
-        }
-        let managers = self.observed.get_topology().list_nodes(Role::Manager);
-        let managers: BTreeSet<_> =
-            managers.filter(|manager| !raft_node.catalog.is_departing(*manager)).collect();
-        raft_node.update_membership(now, health, &managers, self.observed.get_voter_count());
-    }
-
-    fn plan_recovery(&mut self, now: Time, catalog: &Catalog) -> Option<Vec<Change>> {
-        if self.observed.has_found_fork {
-            return Some(vec![Change::RecordFork]);
-        }
-        if self.observed.staleness.is_some() {
-            return None;
-        }
-        let changes = self.recovery.plan_changes(&self.observed, catalog, &self.options);
-        if self.recovery.is_gathering {
-            self.next_review_time = now + recovery::GATHER_DELAY;
-        }
-        changes
-    }
-
-    fn plan_maintenance(
-        &mut self,
-        now: Time,
-        raft_node: &RaftNode,
-        effects: &mut Effects<Event>,
-    ) -> Option<Vec<Change>> {
-        let context = self.observed.get_context(&raft_node.catalog)?;
-        if !self.observed.is_authoritative(context.catalog) || context.health.stores.is_empty() {
-            return None;
-        }
-        let is_steady = context.rounds.is_fenced() && !self.recovery.is_pending();
-        if is_steady {
-            let orders = self.splitter.plan_orders(context).into_iter();
-            effects.sends.extend(orders.map(|order| splitter::address_order(context, order)));
-        }
-        let splitting = &self.splitter.affected_servers;
-        self.groups
-            .plan_changes(context)
-            .or_else(|| is_steady.then(|| self.probations.plan_changes(context)).flatten())
-            .or_else(|| is_steady.then(|| self.handoffs.plan_changes(context, splitting)).flatten())
-            .or_else(|| is_steady.then(|| admin::finish_rewrite(context)).flatten())
-            .or_else(|| admin::finish_topology_change(context, &raft_node.list_members()))
-            .or_else(|| {
-                let allocator = self.options.node_allocator.as_deref().filter(|_| is_steady)?;
-                self.standbys
-                    .plan_changes(context, allocator, |peer| raft_node.is_in_contact(now, peer))
-            })
-            .or_else(|| self.retention.plan_changes(context))
-    }
-
-    fn plan_completion(&mut self, catalog: &Catalog) -> Option<Vec<Change>> {
-        let is_authoritative = self.observed.is_authoritative(catalog);
-        let mut info =
-            self.observed.rounds.as_mut().filter(|_| is_authoritative)?.take_audited()?;
-        info.unix_time_ms = self.observed.unix_time_ms;
-        let context = self.observed.get_context(catalog)?;
-        let mut changes = vec![Change::Complete(info.clone())];
-        changes.extend(context.rounds.plan_id_count(catalog));
-        changes.extend(retention::retain_if_due(context, &info));
-        changes.extend(admin::fulfill_orders(catalog, &info));
-        Some(changes)
     }
 }
 

@@ -1,7 +1,8 @@
 //! The archive manager: decides which snapshots are complete and who owns and stores each shard.
 //!
 //! Every manager replicates the `catalog` through `consensus`. The Raft leader also runs a
-//! `leader`, whose own state can be rebuilt from the catalog and the nodes' status messages:
+//! `leader`, whose own state can be rebuilt from the catalog and the nodes' status messages.
+//! It calls these modules, which read its `observations` and never call back:
 //!
 //! | Module | Job |
 //! |---|---|
@@ -10,7 +11,7 @@
 //! | `health`, `eviction` | Detect servers that are lost, or alive but unusable. |
 //! | `links`, `admission` | Probe the links of servers before they are removed or admitted. |
 //! | `lateness`, `self_test`, `probation` | Keep shards off servers that are slow or keep failing. |
-//! | `recovery` | Starts generations and maintains their membership. |
+//! | `recovery`, `generations` | Start generations and maintain their membership. |
 //! | `histories` | Begins a history at a cold start, a restore or a recovery. |
 //! | `branches`, `reconstruction` | Continue from the stores when the catalog is lost or forked. |
 //! | `identity` | Gives the world its id, and lists the nodes of other worlds. |
@@ -20,6 +21,7 @@
 //! | `handoff`, `balancer` | Move shards between servers without a rollback. |
 //! | `splitter` | Divides crowded zones among shards, and merges them. |
 //! | `standbys` | Adds managers on healthy machines. |
+//! | `orders`, `topology_change` | Finish the snapshots and topologies that operators ask for. |
 //! | `retention` | Chooses the snapshots to keep. |
 //! | `broadcast`, `tickets`, `admin`, `queries`, `status` | Talk to the other nodes and to tools. |
 
@@ -35,6 +37,7 @@ mod eviction;
 mod exits;
 mod failover;
 mod format1;
+mod generations;
 mod groups;
 mod handoff;
 mod health;
@@ -45,8 +48,10 @@ mod leader;
 mod links;
 mod observations;
 mod open_snapshot;
+mod orders;
 mod pacing;
 mod probation;
+mod probation_record;
 mod quarantine;
 mod queries;
 mod reconstruction;
@@ -60,6 +65,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod tickets;
+mod topology_change;
 mod trace;
 
 use std::collections::BTreeSet;
@@ -68,11 +74,11 @@ use std::sync::Arc;
 
 use self::addresses::Addresses;
 use self::consensus::Consensus;
+#[cfg(test)]
+pub(crate) use self::generations::build_initial_placement;
 use self::leader::Leader;
 pub use self::queries::compute_max_query_delay;
 pub use self::reconstruction::check_recovery;
-#[cfg(test)]
-pub(crate) use self::recovery::build_initial_placement;
 pub use self::standbys::NodeAllocator;
 use crate::disk::Disk;
 use crate::ids::{NodeId, Role};

@@ -6,19 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use super::catalog::{Catalog, Change};
 use super::join_names;
 use super::lateness::Lateness;
 use super::observations::LeaderContext;
+use super::probation_record::{Cause, Probation};
 use super::self_test::SelfTest;
-use crate::ids::{Generation, NodeId, Role, ShardId};
+use crate::ids::{NodeId, Role, ShardId};
 use crate::node::{Effects, Time};
-
-/// Each repeat multiplies the duration by this, up to [`MAX_DURATION`].
-const GROWTH_FACTOR: u32 = 4;
-const MAX_DURATION: Duration = Duration::from_secs(60 * 60);
 
 /// A probation is a repeat if it starts within this time of the last one's end. A server keeps
 /// failing if it causes two rollbacks within this time.
@@ -36,43 +31,6 @@ const SATURATED_BUSY_FRACTION: f32 = 0.95;
 const SETTLING_TIME: Duration = Duration::from_secs(15);
 /// A server's lateness outlasts its cause by this long at most.
 const LATENESS_DECAY_TIME: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Cause {
-    Slowness,
-    Failures,
-}
-
-/// A server's current or last probation.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Probation {
-    cause: Cause,
-    repeat_count: u32,
-    /// The generation in which it started.
-    generation: Generation,
-    /// `None` while it lasts.
-    end_unix_time_ms: Option<u64>,
-}
-
-impl Probation {
-    pub fn is_active(&self) -> bool {
-        self.end_unix_time_ms.is_none()
-    }
-
-    /// Ends it, so that the next one is no repeat.
-    pub fn cancel(&mut self) {
-        self.end_unix_time_ms = Some(0);
-    }
-
-    /// Returns for how long the server must be up and on time.
-    fn get_duration(&self) -> Duration {
-        let first = match self.cause {
-            Cause::Slowness => Duration::from_secs(20),
-            Cause::Failures => Duration::from_secs(10),
-        };
-        first.saturating_mul(GROWTH_FACTOR.saturating_pow(self.repeat_count)).min(MAX_DURATION)
-    }
-}
 
 /// A shard that has left a slow server, and whose load may have been the cause.
 struct Suspect {

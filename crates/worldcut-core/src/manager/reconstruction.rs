@@ -6,9 +6,11 @@ use std::sync::Arc;
 use super::branches::{Branch, Branches};
 use super::catalog::{Catalog, Change, Hold, KeptSnapshot};
 use super::failover::{Targets, assign_lost_shards};
+use super::generations::{
+    StartError, build_initial_placement, list_live_servers, start_generation,
+};
 use super::join_names;
 use super::observations::Observations;
-use super::recovery::{StartError, build_initial_placement, list_live_servers, start_generation};
 use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::lineage::Cause;

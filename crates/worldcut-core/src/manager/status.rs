@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use super::catalog::Catalog;
 use super::consensus::RaftNode;
+use super::generations::StartError;
 use super::observations::{LeaderContext, Observations};
-use super::recovery::{Recovery, StartError};
+use super::recovery::Recovery;
 use super::trace::TRACE_WINDOW;
 use super::{join_names, retention, splitter};
 use crate::ids::{NodeId, Role, SERIAL_COUNT, get_serial_offset};

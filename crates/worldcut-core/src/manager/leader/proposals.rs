@@ -1,0 +1,146 @@
+//! Chooses the next change of the catalog: recovery, requests, maintenance, then completions.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::Leader;
+use crate::ids::Role;
+use crate::manager::Event;
+use crate::manager::catalog::{Catalog, Change};
+use crate::manager::consensus::RaftNode;
+use crate::manager::probation::is_on_slow_machine;
+use crate::manager::recovery::{self};
+use crate::manager::retention::{self};
+use crate::manager::splitter::{self};
+use crate::manager::{orders, topology_change};
+use crate::node::{Effects, Time};
+
+/// The time between two reviews: the decisions that look at every node.
+const REVIEW_PERIOD: Duration = Duration::from_millis(50);
+
+/// How long a leader on a slow machine waits after a transfer of its role has failed.
+pub(super) const RESIGNATION_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+impl Leader {
+    /// Completions come last, because at a short interval one is nearly always ready.
+    pub(super) fn propose_next_entry(
+        &mut self,
+        now: Time,
+        raft_node: &mut RaftNode,
+        effects: &mut Effects<Event>,
+    ) {
+        let is_review_due = now >= self.next_review_time;
+        if is_review_due {
+            self.next_review_time = now + REVIEW_PERIOD;
+            self.admin.needs_evaluation = true;
+            self.observed.health.adapt_timeout();
+            self.review_managers(now, raft_node);
+            if let Some(context) = self.observed.get_context(&raft_node.catalog) {
+                self.recovery.preloads.review(context, effects);
+            }
+            if !raft_node.can_propose() {
+                return;
+            }
+        }
+        let changes = (is_review_due
+            .then(|| self.plan_recovery(now, &raft_node.catalog))
+            .flatten())
+        .or_else(|| {
+            let (observed, catalog) = (&self.observed, &raft_node.catalog);
+            self.admin.serve_requests(
+                observed,
+                catalog,
+                &self.recovery,
+                &mut self.retention,
+                effects,
+            )
+        })
+        .or_else(|| is_review_due.then(|| self.plan_maintenance(now, raft_node, effects)).flatten())
+        .or_else(|| self.plan_completion(&raft_node.catalog));
+        if let Some(mut changes) = changes {
+            self.identity.assign_world(self.observed.config.incarnation, &mut changes);
+            let is_placement = |change: &Change| matches!(change, Change::SetPlacement(_));
+            self.is_placement_pending = changes.iter().any(is_placement);
+            raft_node.propose_changes(&changes);
+        }
+    }
+
+    fn review_managers(&mut self, now: Time, raft_node: &mut RaftNode) {
+        let health = &self.observed.health;
+        if !self.has_resigned && health.is_isolated() {
+            tracing::warn!("most nodes are silent, so another manager should take over");
+            self.has_resigned = true;
+            return raft_node.resign(now);
+        }
+        let is_slow = |manager| is_on_slow_machine(&raft_node.catalog, manager);
+        let is_better = |voter| !is_slow(voter) && raft_node.is_in_contact(now, voter);
+        if now >= self.next_resignation_time
+            && is_slow(self.observed.config.id)
+            && raft_node.list_voters().into_iter().any(is_better)
+        {
+            self.next_resignation_time = now + RESIGNATION_RETRY_DELAY;
+            return raft_node.resign(now);
+        }
+        let managers = self.observed.get_topology().list_nodes(Role::Manager);
+        let managers: BTreeSet<_> =
+            managers.filter(|manager| !raft_node.catalog.is_departing(*manager)).collect();
+        raft_node.update_membership(now, health, &managers, self.observed.get_voter_count());
+    }
+
+    fn plan_recovery(&mut self, now: Time, catalog: &Catalog) -> Option<Vec<Change>> {
+        if self.observed.has_found_fork {
+            return Some(vec![Change::RecordFork]);
+        }
+        if self.observed.staleness.is_some() {
+            return None;
+        }
+        let changes = self.recovery.plan_changes(&self.observed, catalog, &self.options);
+        if self.recovery.is_gathering {
+            self.next_review_time = now + recovery::GATHER_DELAY;
+        }
+        changes
+    }
+
+    fn plan_maintenance(
+        &mut self,
+        now: Time,
+        raft_node: &RaftNode,
+        effects: &mut Effects<Event>,
+    ) -> Option<Vec<Change>> {
+        let context = self.observed.get_context(&raft_node.catalog)?;
+        if !self.observed.is_authoritative(context.catalog) || context.health.stores.is_empty() {
+            return None;
+        }
+        let is_steady = context.rounds.is_fenced() && !self.recovery.is_pending();
+        if is_steady {
+            let orders = self.splitter.plan_orders(context).into_iter();
+            effects.sends.extend(orders.map(|order| splitter::address_order(context, order)));
+        }
+        let splitting = &self.splitter.affected_servers;
+        self.groups
+            .plan_changes(context)
+            .or_else(|| is_steady.then(|| self.probations.plan_changes(context)).flatten())
+            .or_else(|| is_steady.then(|| self.handoffs.plan_changes(context, splitting)).flatten())
+            .or_else(|| is_steady.then(|| orders::finish_rewrite(context)).flatten())
+            .or_else(|| topology_change::finish_topology_change(context, &raft_node.list_members()))
+            .or_else(|| {
+                let allocator = self.options.node_allocator.as_deref().filter(|_| is_steady)?;
+                self.standbys
+                    .plan_changes(context, allocator, |peer| raft_node.is_in_contact(now, peer))
+            })
+            .or_else(|| self.retention.plan_changes(context))
+    }
+
+    fn plan_completion(&mut self, catalog: &Catalog) -> Option<Vec<Change>> {
+        let is_authoritative = self.observed.is_authoritative(catalog);
+        let mut info =
+            self.observed.rounds.as_mut().filter(|_| is_authoritative)?.take_audited()?;
+        info.unix_time_ms = self.observed.unix_time_ms;
+        let context = self.observed.get_context(catalog)?;
+        let mut changes = vec![Change::Complete(info.clone())];
+        changes.extend(context.rounds.plan_id_count(catalog));
+        changes.extend(retention::retain_if_due(context, &info));
+        changes.extend(orders::fulfill_orders(catalog, &info));
+        Some(changes)
+    }
+}

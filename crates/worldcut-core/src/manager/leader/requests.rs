@@ -1,0 +1,88 @@
+//! Answers a tool's reads, and queues its other requests.
+
+use super::Leader;
+use crate::ids::NodeId;
+use crate::manager::catalog::Catalog;
+use crate::manager::consensus::RaftNode;
+use crate::manager::retention::{self};
+use crate::manager::{Event, reconstruction, status};
+use crate::node::{Effects, Time};
+use crate::protocol::Message;
+use crate::protocol::admin::{AdminReply, AdminRequest};
+use crate::quarantine::HandlerReport;
+
+impl Leader {
+    pub(super) fn serve_admin_request(
+        &mut self,
+        now: Time,
+        key @ (tool, request_id): (NodeId, u64),
+        request: AdminRequest,
+        raft_node: &RaftNode,
+        effects: &mut Effects<Event>,
+    ) {
+        if let Some(reply) = self.answer_admin_request(now, key, request, raft_node) {
+            effects.send(tool, Message::AdminReply { request_id, reply });
+        }
+    }
+
+    /// Returns `None` if the answer waits for the next `poll`.
+    fn answer_admin_request(
+        &mut self,
+        now: Time,
+        key: (NodeId, u64),
+        request: AdminRequest,
+        raft_node: &RaftNode,
+    ) -> Option<AdminReply> {
+        if !raft_node.has_quorum_contact(now) {
+            let reason = format!("{} has lost contact with its quorum", self.observed.config.id);
+            return Some(AdminReply::NotLeader { leader: None, reason });
+        }
+        let (observed, recovery) = (&self.observed, &self.recovery);
+        match request {
+            AdminRequest::GetStatus | AdminRequest::ListSnapshots
+                if status::is_catalog_unverified(observed, now - self.start_time) =>
+            {
+                let reason =
+                    format!("{} is comparing its catalog with the stores", observed.config.id);
+                Some(AdminReply::NotLeader { leader: None, reason })
+            }
+            AdminRequest::GetStatus => {
+                let mut status = status::build_status(now, observed, recovery, raft_node);
+                self.identity.report_foreign_peers(now, &mut status);
+                if let Some(context) = observed.get_context(&raft_node.catalog) {
+                    status.warnings.extend(self.probations.list_warnings(context));
+                }
+                Some(AdminReply::Status(Box::new(status)))
+            }
+            AdminRequest::ListSnapshots => {
+                Some(AdminReply::Snapshots(retention::list_snapshots(&raft_node.catalog)))
+            }
+            AdminRequest::FinishRecovery(choice) if raft_node.catalog.is_recovered => {
+                let branches = reconstruction::collect_branches(observed, &raft_node.catalog);
+                let has_inventory_timed_out = observed.health.clock
+                    > observed.inventory_request_time + observed.health.timeout;
+                match branches.find_chosen(choice.history) {
+                    Err(reason) if has_inventory_timed_out => {
+                        return Some(AdminReply::Failed(reason));
+                    }
+                    Err(_) => {}
+                    Ok(_) => self.recovery.choice = Some(choice),
+                }
+                Some(AdminReply::Pending { finished_steps: 0, total_steps: 1 })
+            }
+            request => self.admin.add_request(key, request, observed.health.clock),
+        }
+    }
+
+    pub(super) fn handle_handler_report(&mut self, report: HandlerReport, catalog: &Catalog) {
+        let health = &mut self.observed.health;
+        if !self.recovery.quarantine.record_report(report, health) {
+            return;
+        }
+        self.next_review_time = Time::ZERO;
+        let member = catalog.placement.as_ref().and_then(|it| it.members.get(&report.server));
+        if let Some(member) = member.filter(|member| member.incarnation == report.incarnation) {
+            health.aborting_members.insert(report.server, *member);
+        }
+    }
+}

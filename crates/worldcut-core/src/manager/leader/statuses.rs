@@ -1,0 +1,96 @@
+//! Records the statuses of servers and stores, and checks the catalog against them.
+
+use super::Leader;
+use crate::defect::Defect;
+use crate::ids::{Epoch, Generation, NodeId};
+use crate::inventory::Relation;
+use crate::manager::catalog::Catalog;
+use crate::manager::generations::is_generation_recorded;
+use crate::manager::observations::Observations;
+use crate::manager::recovery::{self};
+use crate::manager::rounds::Rounds;
+use crate::node::Time;
+use crate::protocol::control::{MAX_OPEN_SNAPSHOTS, ServerStatus, StoreStatus};
+
+impl Leader {
+    pub(super) fn handle_server_status(
+        &mut self,
+        now: Time,
+        server: NodeId,
+        status: ServerStatus,
+        catalog: &Catalog,
+    ) {
+        // A server that has not seen this term may still follow an earlier leader.
+        if status.term != self.term {
+            return;
+        }
+        let first_epoch = catalog.placement.as_ref().map_or(0, |placement| placement.first_epoch);
+        let implied_complete = status.epoch.saturating_sub(MAX_OPEN_SNAPSHOTS + 1);
+        let implied_complete = if implied_complete < first_epoch { 0 } else { implied_complete };
+        let known = (status.generation, implied_complete);
+        self.check_staleness(server, status.placement_version, known, catalog);
+        self.probations.lateness.record_status(now, server, &status);
+        let Observations { health, rounds, .. } = &mut self.observed;
+        if health.get_incarnation(server) != Some(status.incarnation) {
+            self.next_review_time = self.next_review_time.min(now + recovery::GATHER_DELAY);
+        }
+        if health.record_server(server, status)
+            && let Some(rounds) = rounds
+            && let Some(status) = health.get_member_status(&rounds.placement, server)
+        {
+            rounds.handle_status(now, server, status);
+        }
+    }
+
+    /// Compares the catalog with a store: by ancestry, and within one history by numbers.
+    pub(super) fn check_store(&mut self, store: NodeId, status: &StoreStatus, catalog: &Catalog) {
+        let complete = status.newest_known.1;
+        let relation = status.inventory.as_ref().zip(catalog.placement.as_ref()).map(
+            |(inventory, placement)| inventory.catalog_copy.compare(complete, &placement.lineage),
+        );
+        if relation != Some(Relation::Diverged) {
+            self.check_staleness(store, status.placement_version, status.newest_known, catalog);
+        } else if !catalog.is_recovered
+            && !self.observed.has_found_fork
+            && !self.observed.config.defects.contains(Defect::IgnoreFork)
+        {
+            tracing::error!("{store} has snapshot {complete}, which this history does not know");
+            (self.observed.has_found_fork, self.next_review_time) = (true, Time::ZERO);
+            self.observed.inventory_request_time = self.observed.health.clock;
+        }
+    }
+
+    /// Compares the catalog with a placement version, generation and snapshot that `node` has seen.
+    fn check_staleness(
+        &mut self,
+        node: NodeId,
+        version: u64,
+        (generation, complete): (Generation, Epoch),
+        catalog: &Catalog,
+    ) {
+        let known =
+            (catalog.get_placement_version(), catalog.get_generation(), catalog.highest_epoch);
+        // The lineage accounts for the snapshots of earlier histories, which a recovery may not count.
+        let history = catalog.placement.as_ref().map(|it| it.lineage.get_current());
+        let is_own = history.is_none_or(|history| complete >= history.first_epoch);
+        let is_ahead = version > known.0 || generation > known.1 || is_own && complete > known.2;
+        if is_ahead && self.observed.is_authoritative(catalog) {
+            let reason = format!(
+                "{node} knows placement {version}, generation {generation} and snapshot \
+                 {complete}, but the catalog ends at placement {}, generation {} and snapshot {}; \
+                 start a manager that has the newer catalog, or run `manager recover`",
+                known.0, known.1, known.2
+            );
+            tracing::warn!("{reason}");
+            self.observed.staleness = Some((reason, self.observed.health.clock));
+        }
+    }
+
+    /// Lets the generation run once the stores have recorded it.
+    pub(super) fn check_generation_record(&mut self, catalog: &Catalog) {
+        let context = self.observed.get_context(catalog).filter(|it| !it.rounds.is_running);
+        if context.is_some_and(is_generation_recorded) {
+            self.observed.rounds.iter_mut().for_each(Rounds::set_recorded);
+        }
+    }
+}
