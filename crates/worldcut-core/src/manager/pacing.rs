@@ -4,13 +4,16 @@
 //! duration of a whole round, it does not grow with distance, a slow disk, a lost message or a
 //! straggler, which fewer snapshots would not help.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::ids::NodeId;
+use crate::node::Time;
 
-/// Only a delay that lasts for this many cuts counts.
+/// Only a delay that lasts for this many cuts, and for this long, counts. A leader whose own machine
+/// is the cause has resigned by then.
 const SAMPLE_COUNT: usize = 4;
+const SAMPLE_WINDOW: Duration = Duration::from_secs(1);
 /// A round passes those queues about four times, so at this interval little more than one is open.
 const QUEUE_DELAYS_PER_INTERVAL: u32 = 3;
 /// A longer interval would save little more.
@@ -18,8 +21,9 @@ const MAX_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Pacer {
-    /// Newest first.
-    round_trips: [Duration; SAMPLE_COUNT],
+    /// Oldest first, each with the time of its cut.
+    round_trips: VecDeque<(Time, Duration)>,
+    queue_delay: Duration,
     /// The round trip without queue delay.
     min_round_trip: Option<Duration>,
     /// See [`crate::router::compute_cut_interval`].
@@ -40,21 +44,18 @@ impl Pacer {
         self.max_host_interval = self.host_intervals.values().copied().max().unwrap_or_default();
     }
 
-    pub fn record_round_trip(&mut self, round_trip: Duration) {
-        self.round_trips.rotate_right(1);
-        self.round_trips[0] = round_trip;
-        self.min_round_trip = Some(round_trip.min(self.min_round_trip.unwrap_or(round_trip)));
-    }
-
-    fn get_queue_delay(&self) -> Duration {
-        let round_trip = self.round_trips.into_iter().fold(Duration::MAX, Duration::min);
-        round_trip.saturating_sub(self.min_round_trip.unwrap_or_default())
+    pub fn record_round_trip(&mut self, now: Time, round_trip: Duration) {
+        self.round_trips.push_back((now, round_trip));
+        while self.round_trips.len() > SAMPLE_COUNT && self.round_trips[0].0 + SAMPLE_WINDOW < now {
+            self.round_trips.pop_front();
+        }
+        let recent = self.round_trips.iter().map(|sample| sample.1).fold(round_trip, Duration::min);
+        let min_round_trip = recent.min(self.min_round_trip.unwrap_or(recent));
+        (self.min_round_trip, self.queue_delay) = (Some(min_round_trip), recent - min_round_trip);
     }
 
     pub fn get_min_interval(&self) -> Duration {
-        (self.get_queue_delay() * QUEUE_DELAYS_PER_INTERVAL)
-            .max(self.max_host_interval)
-            .min(MAX_INTERVAL)
+        (self.queue_delay * QUEUE_DELAYS_PER_INTERVAL).max(self.max_host_interval).min(MAX_INTERVAL)
     }
 }
 
@@ -72,12 +73,24 @@ mod tests {
 
     #[test]
     fn the_interval_rises_only_with_a_lasting_delay_and_falls_at_once() {
-        let mut pacer = Pacer::default();
+        let (mut pacer, mut now) = (Pacer::default(), Time::ZERO);
         let intervals_ms = [20, 900, 900, 900, 900, 25, 60, 70, 80, 90].map(|round_trip_ms| {
-            pacer.record_round_trip(Duration::from_millis(round_trip_ms));
+            now += SAMPLE_WINDOW;
+            pacer.record_round_trip(now, Duration::from_millis(round_trip_ms));
             pacer.get_min_interval().as_millis()
         });
         assert_eq!(intervals_ms, [0, 0, 0, 0, 300, 15, 15, 15, 15, 120]);
+    }
+
+    #[test]
+    fn a_delay_of_under_a_second_does_not_count_however_many_cuts_it_spans() {
+        let mut pacer = Pacer::default();
+        let rise_index = (0..100).find(|index| {
+            let round_trip = Duration::from_millis(if *index == 0 { 1 } else { 150 });
+            pacer.record_round_trip(Time::from_millis(20 * index), round_trip);
+            !pacer.get_min_interval().is_zero()
+        });
+        assert_eq!(rise_index, Some(51));
     }
 
     #[test]

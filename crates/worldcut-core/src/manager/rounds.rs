@@ -266,7 +266,10 @@ impl Rounds {
     fn audit_snapshot(&mut self, epoch: Epoch) {
         let snapshot = &self.open[&epoch];
         let timelines = snapshot.list_timelines();
-        self.pacer.record_round_trip(find_median(timelines.iter().map(|[(_, cut), ..]| *cut)));
+        self.pacer.record_round_trip(
+            snapshot.cut_time,
+            find_median(timelines.iter().map(|[(_, cut), ..]| *cut)),
+        );
         self.tracer.record_parts(epoch, snapshot.cut_time, timelines);
         let audit = &snapshot.audit;
         if let Err(violation) = audit.check(self.placement.shards.len()) {

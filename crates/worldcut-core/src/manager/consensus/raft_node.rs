@@ -212,12 +212,16 @@ impl RaftNode {
         self.confirmed >= (self.get_term(), number)
     }
 
-    /// Hands leadership to another voter, if one is in contact. Those on slow machines come last.
+    /// Hands leadership to another voter, if one is in contact. Those on slow machines come last, and
+    /// the rest take turns, so that two slow ones do not pass it back and forth.
     pub fn resign(&mut self, now: Time) {
         let is_peer = |voter: &NodeId| to_raft_id(*voter) != self.node.raft.id;
         let peers = self.list_voters().into_iter().filter(is_peer);
         let peers = peers.filter(|peer| self.is_in_contact(now, *peer));
-        if let Some(successor) = peers.min_by_key(|peer| is_on_slow_machine(&self.catalog, *peer)) {
+        let get_rank = |peer: &NodeId| {
+            (is_on_slow_machine(&self.catalog, *peer), to_raft_id(*peer) < self.node.raft.id)
+        };
+        if let Some(successor) = peers.min_by_key(get_rank) {
             tracing::info!("transferring leadership to {successor}");
             self.node.transfer_leader(to_raft_id(successor));
         }
