@@ -3,7 +3,6 @@
 mod handshake;
 mod mailbox;
 mod pacer;
-mod retransmissions;
 mod socket;
 
 use std::cell::Cell;
@@ -20,10 +19,10 @@ use worldcut_core::settings::GatewaySettings;
 
 use self::mailbox::Mailboxes;
 use self::pacer::Pacer;
-use self::retransmissions::RetransmissionMeter;
 use crate::runtime::tls::load_acceptor;
 use crate::runtime::{
-    Credentials, Driver, FaultHooks, PublicListener, bind_public_listener, block_on_with_idle_hook,
+    Credentials, Driver, FaultHooks, PublicListener, RetransmissionMeter, bind_public_listener,
+    block_on_with_idle_hook,
 };
 use crate::token::TokenKey;
 
@@ -65,7 +64,7 @@ pub fn run_gateway(
             is_ready: Cell::new(false),
         });
         spawn_local(accept_sockets(listener, Rc::clone(&shared)));
-        let mut retransmissions = RetransmissionMeter::new();
+        let mut retransmissions = RetransmissionMeter::default();
         let deliver_outputs = move |gateway: &mut Gateway| {
             gateway.retransmission_percent = retransmissions.measure_percent();
             pacer.set_connection_count(gateway.get_connection_count());

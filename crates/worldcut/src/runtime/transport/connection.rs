@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -76,6 +76,11 @@ impl Stream {
                 self.peer.certificate.holder
             ))),
         }
+    }
+
+    pub fn clone_tcp_socket(&self) -> Option<OwnedFd> {
+        let IdleSocket::Tls(stream) = &self.socket else { return None };
+        stream.get_ref().0.get_ref().as_fd().try_clone_to_owned().ok()
     }
 
     /// Registers the stream with the current runtime instead of the one that performed its

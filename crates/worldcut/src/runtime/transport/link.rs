@@ -25,6 +25,7 @@ use super::connection::{ActiveStream, Peer, Stream, connect_link, connect_local_
 use super::dialer::SYSTEM_DIALER;
 use super::frame::{FrameReader, Frames, append_frame};
 use super::outbox::{Batch, Outbox};
+use super::retransmissions::SegmentCounter;
 use super::{Shared, access, decode_message, local};
 use crate::runtime::threads::{Task, get_io_runtime, run_on_io_thread};
 
@@ -185,7 +186,7 @@ impl Worker {
         stream: Stream,
         streams: &mut mpsc::Receiver<Stream>,
     ) -> io::Result<()> {
-        let (mut reader, mut writer) = self.start_reader(stream)?;
+        let (mut reader, mut writer, mut segments) = self.start_reader(stream)?;
         let mut _previous_reader = None;
         let mut buffer = Vec::new();
         loop {
@@ -193,7 +194,7 @@ impl Worker {
                 biased;
                 Some(stream) = streams.recv() => {
                     let new_reader;
-                    (new_reader, writer) = self.start_reader(stream)?;
+                    (new_reader, writer, segments) = self.start_reader(stream)?;
                     _previous_reader = Some(std::mem::replace(&mut reader, new_reader));
                     continue;
                 }
@@ -209,14 +210,26 @@ impl Worker {
             let write = write_batch(writer, batch);
             (writer, buffer) =
                 if is_inline { write.await? } else { run_on_io_thread(write).await? };
+            segments.iter_mut().for_each(SegmentCounter::update_totals);
         }
     }
 
-    fn start_reader(&self, stream: Stream) -> io::Result<(Task, WriteHalf<ActiveStream>)> {
+    fn start_reader(
+        &self,
+        stream: Stream,
+    ) -> io::Result<(Task, WriteHalf<ActiveStream>, Option<SegmentCounter>)> {
         let peer = stream.peer.clone();
+        // A gateway reports for its whole machine.
+        let is_gateway = self.endpoint.get_node().role == Role::Gateway;
+        let segments =
+            is_gateway.then(|| stream.clone_tcp_socket()).flatten().map(SegmentCounter::new);
         let stream = stream.activate(self.id.get_buffer_bytes().1)?;
         let (reader, writer) = tokio::io::split(stream);
-        Ok((Task::spawn(&Handle::current(), self.clone().read_stream(reader, peer)), writer))
+        Ok((
+            Task::spawn(&Handle::current(), self.clone().read_stream(reader, peer)),
+            writer,
+            segments,
+        ))
     }
 
     async fn read_stream(

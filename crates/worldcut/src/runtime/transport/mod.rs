@@ -11,6 +11,7 @@ mod link;
 mod listener;
 mod local;
 mod outbox;
+mod retransmissions;
 mod router_thread;
 #[cfg(test)]
 mod tests;
@@ -35,6 +36,7 @@ use worldcut_core::topology::Topology;
 
 pub(crate) use self::dialer::wait_for_manager_addresses;
 use self::link::{Endpoint, Input, LinkId, Links};
+pub(crate) use self::retransmissions::RetransmissionMeter;
 use super::faults::convert_delay;
 use super::threads::{Task, count_cores, get_io_runtime, run_on_io_thread};
 use super::{Credentials, FaultHooks};

@@ -1,0 +1,115 @@
+//! Measures the share of its TCP segments to other nodes that this process sends again.
+//!
+//! TCP repairs most losses within a round trip, so the leader cannot see them in its own
+//! measurements. The rest take a retransmission timeout, and each of those delays a snapshot. The
+//! host's counters would include acknowledgements, clients and other programs.
+
+use std::os::fd::OwnedFd;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use worldcut_core::settings::HEARTBEAT_PERIOD;
+
+/// A sample goes on until it has this many segments.
+const MIN_SEGMENT_COUNT: u32 = 200;
+
+/// The data segments that all links have sent, and the retransmissions among them. Both wrap around.
+static TOTALS: [AtomicU32; 2] = [const { AtomicU32::new(0) }; 2];
+
+/// Adds the segments of one connection to [`TOTALS`].
+pub(super) struct SegmentCounter {
+    socket: OwnedFd,
+    counts: [u32; 2],
+    read_time: Instant,
+}
+
+impl SegmentCounter {
+    pub fn new(socket: OwnedFd) -> Self {
+        Self { socket, counts: [0; 2], read_time: Instant::now() }
+    }
+
+    pub fn update_totals(&mut self) {
+        if self.read_time.elapsed() < HEARTBEAT_PERIOD {
+            return;
+        }
+        let counts = read_counts(&self.socket).unwrap_or(self.counts);
+        for (total, increase) in TOTALS.iter().zip(subtract_counts(counts, self.counts)) {
+            total.fetch_add(increase, Relaxed);
+        }
+        (self.counts, self.read_time) = (counts, Instant::now());
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct RetransmissionMeter {
+    /// At the start of the current sample.
+    totals: [u32; 2],
+    percent: u32,
+}
+
+impl RetransmissionMeter {
+    /// Returns the percentage in the last sample, or 0 if the kernel has no such counters.
+    pub fn measure_percent(&mut self) -> u32 {
+        self.update_percent(TOTALS.each_ref().map(|total| total.load(Relaxed)))
+    }
+
+    fn update_percent(&mut self, totals: [u32; 2]) -> u32 {
+        let [sent_count, repeated_count] = subtract_counts(totals, self.totals);
+        if sent_count >= MIN_SEGMENT_COUNT {
+            (self.totals, self.percent) = (totals, repeated_count.saturating_mul(100) / sent_count);
+        }
+        self.percent
+    }
+}
+
+fn subtract_counts(new: [u32; 2], old: [u32; 2]) -> [u32; 2] {
+    [0, 1].map(|index| new[index].wrapping_sub(old[index]))
+}
+
+#[cfg(target_os = "linux")]
+fn read_counts(socket: &OwnedFd) -> Option<[u32; 2]> {
+    let socket = std::os::fd::AsRawFd::as_raw_fd(socket);
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` has only integers, and the kernel writes at most `length` bytes to it.
+    #[expect(unsafe_code, reason = "socket2 and rustix do not have `TCP_INFO`")]
+    let (result, info) = unsafe {
+        let mut info = std::mem::zeroed::<libc::tcp_info>();
+        let value = (&raw mut info).cast();
+        (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut length), info)
+    };
+    (result == 0).then_some([info.tcpi_data_segs_out, info.tcpi_total_retrans])
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_counts(_: &OwnedFd) -> Option<[u32; 2]> {
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_percentage_is_that_of_the_last_sample_with_enough_segments() {
+        let mut meter = RetransmissionMeter::default();
+        let totals = [[20, 10], [1_000, 150], [1_010, 160], [3_000, 160]];
+        assert_eq!(totals.map(|totals| meter.update_percent(totals)), [0, 15, 15, 0]);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn only_segments_with_data_are_counted() {
+        use std::io::{Read, Write};
+        use std::net::{TcpListener, TcpStream};
+
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut receiver, _) = listener.accept().unwrap();
+        for _ in 0..3 {
+            sender.write_all(&[0]).and_then(|()| receiver.read_exact(&mut [0])).unwrap();
+        }
+        let counts = [sender, receiver].map(|socket| read_counts(&socket.into()).unwrap());
+        assert_eq!(counts.map(|[sent_count, repeated_count]| sent_count - repeated_count), [3, 0]);
+    }
+}
