@@ -283,7 +283,7 @@ async fn kill_server(
     State(service): ServiceState,
     Path(name): Path<String>,
 ) -> ApiResult<StatusCode> {
-    if !service.cluster.is_demo() {
+    if !service.cluster.directory.is_demo() {
         return Err(ApiError::new(StatusCode::FORBIDDEN, "servers can be killed only in `demo`"));
     }
     service.cluster.signal_node(parse_server(&name)?, crate::cluster::Signal::KILL)?;

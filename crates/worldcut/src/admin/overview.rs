@@ -105,7 +105,7 @@ impl Overview {
         Self {
             status,
             has_leader: view.is_some(),
-            is_demo: cluster.is_demo(),
+            is_demo: cluster.directory.is_demo(),
             is_idle: view.is_some_and(|view| view.is_idle),
             snapshot_interval_ms: cluster.get_config().get_settings().snapshot.interval_ms,
             retained_snapshots: listed.into_iter().map(Into::into).collect(),

@@ -58,7 +58,7 @@ impl Backup {
             backup: self,
             cluster,
             admin,
-            cluster_id: cluster.read_id()?,
+            cluster_id: cluster.directory.read_id()?,
             end_id: status.newest_complete_snapshot,
             is_idle: status.is_idle,
             known_ids: Vec::new(),

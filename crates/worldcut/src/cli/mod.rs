@@ -26,7 +26,7 @@ pub use up::{UpOptions, run_foreground};
 use worldcut_core::api::Game;
 
 use crate::cluster::supervisor::{CHECK_PERIOD, Supervisor};
-use crate::cluster::{Cluster, Config};
+use crate::cluster::{Cluster, Config, NodeProcess};
 use crate::runtime::hash_executable;
 
 const DEFAULT_WORKLOAD: &str = "[cluster]\nmachines = 3\nservers = 3\n";
@@ -98,7 +98,7 @@ impl Cli {
             Command::Token(arguments) => nodes::print_token(&open_cluster()?, options, arguments),
             Command::Node(NodeCommand::Run(arguments)) => {
                 let cluster = open_cluster()?;
-                cluster.run_node(arguments, || self.build_game(cluster.get_config()))
+                NodeProcess::run(&cluster, arguments, || self.build_game(cluster.get_config()))
             }
             Command::Node(NodeCommand::Start { name }) => {
                 block_on(nodes::start_node(&open_cluster()?, options, name))

@@ -129,7 +129,7 @@ pub(super) async fn start_node(cluster: &Cluster, options: &Options, node: NodeI
     {
         joined?;
     }
-    cluster.check_children()?;
+    cluster.processes.check_children()?;
     let value = json!({"name": node.to_string(), "pid": cluster.get_pid(node)?});
     print_result(options, value, format!("Started {node}."))
 }
@@ -265,7 +265,7 @@ pub(super) async fn print_summary(
 ) -> Result<()> {
     let status = cluster.get_status(admin).await?;
     let mut text = format_summary(&status);
-    if cluster.is_demo() {
+    if cluster.directory.is_demo() {
         text = text.replace(
             &status.dashboard,
             &format!("{}/#token={}", status.dashboard, cluster.read_admin_token()?),

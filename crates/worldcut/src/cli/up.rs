@@ -65,7 +65,7 @@ pub(super) fn run_up(cli: &Cli, options: &Options, arguments: UpArguments) -> Re
         machine.is_some() || cluster.is_on_loopback(),
         "this cluster is on real machines; run `up --machine NAME` on each"
     );
-    cluster.disable_demo_controls()?;
+    cluster.directory.disable_demo_controls()?;
     let up = UpOptions { machine, restarts_nodes: !arguments.no_restart };
     match arguments.detach {
         true => block_on(run_detached(&cluster, options, up, arguments.restore)),

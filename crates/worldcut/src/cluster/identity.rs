@@ -26,18 +26,10 @@ impl Cluster {
         self.credentials.identity.get_world()
     }
 
-    pub(super) fn is_world_created(&self) -> io::Result<bool> {
-        self.directory.join(WORLD_MARKER_FILE).try_exists()
-    }
-
-    pub(super) fn is_world_id_recorded(&self) -> Result<bool> {
-        Ok(read_world_id(&self.directory.join(WORLD_MARKER_FILE))?.is_some())
-    }
-
     pub(super) fn mark_world_created(&self) -> Result<()> {
         let line = match self.get_world_id() {
-            Some(world) if !self.is_world_id_recorded()? => format_world_line(world),
-            None if !self.is_world_created()? => String::new(),
+            Some(world) if !self.directory.is_world_id_recorded()? => format_world_line(world),
+            None if !self.directory.is_world_created()? => String::new(),
             _ => return Ok(()),
         };
         write_durably(&self.directory.join(WORLD_MARKER_FILE), &format!("{line}{MARKER_TEXT}\n"))
@@ -86,7 +78,11 @@ impl Cluster {
     }
 
     /// Appends the nodes of other worlds to `reason`, since they may be why the cluster is blocked.
-    pub(super) fn explain_blockage(&self, reason: &str, status: Option<&ClusterStatus>) -> String {
+    pub(super) fn append_foreign_peers(
+        &self,
+        reason: &str,
+        status: Option<&ClusterStatus>,
+    ) -> String {
         let peers = match status {
             Some(status) => status.foreign_peers.clone(),
             None => self.credentials.identity.list_foreign_peers(),

@@ -54,7 +54,7 @@ impl Cluster {
         let poll_period = self.choose_poll_period();
         let (mut unblocked_at, mut running_since) = (Instant::now(), None);
         loop {
-            self.check_children()?;
+            self.processes.check_children()?;
             let status = admin.with_timeout(status_timeout).get_status().await;
             let blocking_reason = match &status {
                 Ok(status) => self.follow_start(status, admin)?,
@@ -65,7 +65,7 @@ impl Cluster {
                     if unblocked_at.elapsed() > blocked_timeout
                         || reason.starts_with(INCOMPATIBLE_BUILD) =>
                 {
-                    let reason = self.explain_blockage(&reason, status.as_ref().ok());
+                    let reason = self.append_foreign_peers(&reason, status.as_ref().ok());
                     return Ok(Readiness::Blocked { reason });
                 }
                 Some(_) => {}
@@ -197,7 +197,9 @@ impl Cluster {
     ) -> Result<Vec<NodeId>> {
         let (mut local, mut remote) = (Vec::new(), Vec::new());
         for node in nodes {
-            match self.is_local(node) && !self.get_lock(node).is_held_in_other_namespace()? {
+            match self.is_local(node)
+                && !self.directory.get_lock(node).is_held_in_other_namespace()?
+            {
                 true => local.push(node),
                 false => remote.push(node),
             }

@@ -150,7 +150,7 @@ impl Cluster {
     /// Waits until the leader has heard from each of `nodes`.
     pub async fn wait_until_up(&self, admin: &AdminClient, nodes: &[NodeId]) -> Result<()> {
         loop {
-            self.check_children()?;
+            self.processes.check_children()?;
             let status = admin.get_status().await?;
             if nodes.iter().all(|node| status.nodes.get(node).is_some_and(|node| node.is_up)) {
                 return Ok(());

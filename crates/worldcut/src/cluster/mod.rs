@@ -1,31 +1,24 @@
-//! A cluster directory, and the processes that run from it.
+//! Creates a cluster directory, and starts, changes and stops the cluster that runs from it.
 //!
-//! | Path | Contents |
-//! |---|---|
-//! | `worldcut.toml` | The workload file with its overrides. |
-//! | `shape.json` | Its `[cluster]` section at creation. |
-//! | `topology.json` | Machines, nodes and ports. It is written last, so it marks a whole directory. |
-//! | `credentials/` | TLS credentials, the token key and the admin token, for the owner only. |
-//! | `world-created` | The world's id, once a snapshot has completed: empty disks now mean lost data. |
-//! | `origin.json` | Present if the world came from a backup. |
-//! | `data/NODE/` | What a store or manager keeps, and nothing else. |
-//! | `logs/NODE.log` | Standard output and standard error. |
-//! | `run/` | Lock files, and markers of the nodes that an operator has stopped. |
+//! [`Cluster`] is an operator's handle. `directory` has the layout of the files, `processes` starts
+//! this host's processes, `supervisor` restarts them, and `node` is the `main` of each.
 
 mod certificates;
 mod config;
 pub(crate) mod config_file;
 mod config_keys;
+mod creation;
+mod directory;
 mod handlers;
 mod identity;
 mod lifecycle;
+mod local_nodes;
 mod lock;
 mod membership;
 mod node;
 mod origin;
 mod ports;
 mod processes;
-mod quarantine;
 mod recovery;
 mod replacement;
 mod restart;
@@ -36,9 +29,8 @@ mod topology_file;
 mod topology_sync;
 mod trace;
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -47,7 +39,7 @@ use anyhow::{Context, Result, ensure};
 pub use config::{Config, Shape};
 pub use handlers::HandlerSummary;
 pub use lifecycle::Readiness;
-pub(crate) use node::NodeOptions;
+pub(crate) use node::{NodeOptions, NodeProcess};
 pub use rustix::process::Signal;
 pub use splits::{CellReport, SplitReport};
 pub use status::{NodeDetails, NodeReport, State, Status};
@@ -56,91 +48,38 @@ use worldcut_client::ClientOptions;
 use worldcut_core::gateway::format_gateway_url;
 use worldcut_core::ids::{NodeId, ObjectId, Role};
 use worldcut_core::protocol::session::Principal;
-use worldcut_core::topology::{Machine, MachineIndex, Topology, WorldMap};
+use worldcut_core::topology::{MachineIndex, Topology};
 
-use self::ports::PortAllocator;
-use self::topology_file::StoredTopology;
-use self::topology_sync::{load_topology, write_topology};
+use self::directory::{
+    CREDENTIALS_DIRECTORY, ClusterDirectory, DEMO_MARKER_FILE, FAULT_HOOKS_MARKER_FILE,
+    TOPOLOGY_FILE, WORLD_MARKER_FILE,
+};
+use self::processes::Processes;
+use self::topology_sync::load_topology;
 use crate::admin::AdminClient;
-use crate::runtime::credentials::files::{ADMIN_TOKEN_FILE, AUTHORITY_FILE, read_optional_file};
+use crate::runtime::credentials::files::{ADMIN_TOKEN_FILE, read_optional_file};
 use crate::runtime::tls::load_client_config;
 use crate::runtime::{Credentials, write_durably};
 use crate::token::TokenKey;
 
-const TOPOLOGY_FILE: &str = "topology.json";
-const WORLD_MARKER_FILE: &str = "world-created";
-/// Present while the directory is being created, and so after an interrupted creation.
-const CREATION_MARKER_FILE: &str = "creating";
-const FAULT_HOOKS_MARKER_FILE: &str = "run/fault-hooks";
-const DEMO_MARKER_FILE: &str = "run/demo";
-const CREDENTIALS_DIRECTORY: &str = "credentials";
 pub(crate) const LOOPBACK_HOST: &str = "127.0.0.1";
 pub(crate) const DEFAULT_TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// An open cluster directory. Clones share their state.
 #[derive(Clone)]
 pub struct Cluster {
-    directory: PathBuf,
-    executable: PathBuf,
+    pub(crate) directory: ClusterDirectory,
+    pub(crate) processes: Processes,
     config: Arc<Config>,
     topology: Arc<Mutex<Arc<Topology>>>,
     credentials: Credentials,
     token_key: TokenKey,
-    children: Arc<processes::Children>,
 }
 
 impl Cluster {
     /// Returns whether `directory` holds a cluster.
     pub fn exists(directory: &Path) -> bool {
         directory.join(TOPOLOGY_FILE).exists()
-    }
-
-    /// Creates a cluster whose machines are all simulated on this one, on loopback.
-    pub fn create(directory: impl AsRef<Path>, config: &Config) -> Result<Self> {
-        let hosts = vec![LOOPBACK_HOST.to_owned(); config.get_shape().machines as usize];
-        Self::create_on_hosts(directory, config, &hosts)
-    }
-
-    /// Creates a cluster with one machine on each of `hosts`.
-    pub fn create_on_hosts(
-        directory: impl AsRef<Path>,
-        config: &Config,
-        hosts: &[String],
-    ) -> Result<Self> {
-        config.check_misplaced_settings()?;
-        let server_count = config.get_shape().servers;
-        Self::create_with_files(directory.as_ref(), config, hosts, server_count, |_| Ok(()))
-    }
-
-    /// `write_files` adds to the directory before it counts as a cluster.
-    fn create_with_files(
-        directory: &Path,
-        config: &Config,
-        hosts: &[String],
-        server_count: u32,
-        write_files: impl FnOnce(&Path) -> Result<()>,
-    ) -> Result<Self> {
-        hosts.iter().try_for_each(|host| check_host(host))?;
-        let directory = create_directory(directory)?;
-        let lock = File::open(&directory)?;
-        lock.lock()?;
-        let marker_path = directory.join(CREATION_MARKER_FILE);
-        if marker_path.exists() && !Self::exists(&directory) && !directory.join("data").exists() {
-            let _ = fs::remove_dir_all(directory.join(CREDENTIALS_DIRECTORY));
-            remove_if_present(&directory.join(origin::ORIGIN_FILE))?;
-        }
-        for name in [TOPOLOGY_FILE, WORLD_MARKER_FILE, CREDENTIALS_DIRECTORY, "data"] {
-            let path = directory.join(name);
-            ensure!(!path.exists(), "cannot create a cluster, because {} exists", path.display());
-        }
-        let topology = build_topology(&directory, config, server_count, hosts)?;
-        config_file::create_config(&directory, config)?;
-        write_durably(&marker_path, "")?;
-        generate_credentials(&directory.join(CREDENTIALS_DIRECTORY))?;
-        write_files(&directory)?;
-        write_topology(&directory, &StoredTopology { topology, has_new_hosts: false })?;
-        remove_if_present(&marker_path)?;
-        Self::open(directory)
     }
 
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
@@ -160,20 +99,21 @@ impl Cluster {
         let credentials = Credentials::load(&credentials_directory)?;
         let world = identity::read_world_id(&directory.join(WORLD_MARKER_FILE))?;
         credentials.identity.adopt_world(world);
+        let directory = ClusterDirectory(directory);
         Ok(Self {
-            executable: std::env::current_exe()?,
+            processes: Processes::new(directory.clone())?,
             config: Arc::new(config),
             topology: Arc::new(Mutex::new(Arc::new(topology))),
             credentials,
             token_key: TokenKey::load(&credentials_directory)?,
-            children: Arc::default(),
             directory,
         })
     }
 
     /// Runs nodes with `executable` instead of this program. It must call [`crate::Cli::run`].
-    pub fn with_executable(self, executable: impl Into<PathBuf>) -> Self {
-        Self { executable: executable.into(), ..self }
+    pub fn with_executable(mut self, executable: impl Into<PathBuf>) -> Self {
+        self.processes.executable = executable.into();
+        self
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -227,7 +167,7 @@ impl Cluster {
     }
 
     pub fn get_log_path(&self, node: impl std::fmt::Display) -> PathBuf {
-        self.directory.join(format!("logs/{node}.log"))
+        self.directory.get_log_path(node)
     }
 
     /// Makes the nodes that are started from now on read the file of [`Self::get_faults_path`].
@@ -245,14 +185,6 @@ impl Cluster {
         write_durably(&self.directory.join(DEMO_MARKER_FILE), "")
     }
 
-    pub(crate) fn disable_demo_controls(&self) -> Result<()> {
-        remove_if_present(&self.directory.join(DEMO_MARKER_FILE))
-    }
-
-    pub(crate) fn is_demo(&self) -> bool {
-        self.directory.join(DEMO_MARKER_FILE).exists()
-    }
-
     /// Returns the bearer token of the HTTP admin API and the dashboard.
     pub fn read_admin_token(&self) -> Result<String> {
         let path = self.directory.join(CREDENTIALS_DIRECTORY).join(ADMIN_TOKEN_FILE);
@@ -263,12 +195,6 @@ impl Cluster {
     /// Returns the credentials for requests on behalf of the bearer of `token`, if it is valid.
     pub(crate) fn verify_admin_token(&self, token: &str) -> Option<Credentials> {
         self.credentials.with_admin_token(token)
-    }
-
-    /// Returns a public name that no other cluster has.
-    pub(crate) fn read_id(&self) -> Result<String> {
-        let path = self.directory.join(CREDENTIALS_DIRECTORY).join(AUTHORITY_FILE);
-        Ok(format!("{:016x}", xxhash_rust::xxh3::xxh3_64(read_file(&path)?.as_bytes())))
     }
 
     pub(crate) fn check_started(&self) -> Result<()> {
@@ -325,40 +251,6 @@ fn check_host(host: &str) -> Result<()> {
     let is_address = host.parse::<std::net::IpAddr>().is_ok();
     ensure!(is_name || is_address, "{host:?} is not a host name or an IP address without a port");
     Ok(())
-}
-
-fn build_topology(
-    directory: &Path,
-    config: &Config,
-    server_count: u32,
-    hosts: &[String],
-) -> Result<Topology> {
-    let shape = config.get_shape();
-    let voter_count = config.get_settings().manager.get_voter_count(hosts.len());
-    let build_machine =
-        |(index, host): (_, &String)| Machine { host: host.clone(), rack: shape.get_rack(index) };
-    let machines = (0..).zip(hosts).map(build_machine).collect();
-    // A world from a backup has the map of a cluster with another number of servers.
-    let layout = WorldMap::new(server_count, 1);
-    let mut topology = Topology::with_voter_count(machines, layout, voter_count, |_| 0);
-    topology.map = shape.get_map();
-    let mut ports = PortAllocator::new(directory);
-    for (node, address) in &mut topology.nodes {
-        if node.role == Role::Server {
-            address.machine = shape.get_server_machine(node.index);
-        }
-        for port in address.public_port.iter_mut().chain([&mut address.port]) {
-            *port = ports.allocate_port(&hosts[address.machine as usize])?;
-        }
-    }
-    Ok(topology)
-}
-
-fn generate_credentials(directory: &Path) -> Result<()> {
-    DirBuilder::new().mode(0o700).create(directory)?;
-    Credentials::generate(directory)?;
-    TokenKey::generate(directory)?;
-    write_durably(&directory.join(ADMIN_TOKEN_FILE), &format!("{:032x}", rand::random::<u128>()))
 }
 
 /// Returns the canonical path.

@@ -86,7 +86,7 @@ impl Cluster {
     }
 
     async fn replace_processes(&self, nodes: &[NodeId]) -> Result<()> {
-        nodes.iter().try_for_each(|node| self.link_executable(*node))?;
+        nodes.iter().try_for_each(|node| self.processes.link_executable(*node))?;
         self.kill_nodes(nodes)?;
         self.start_supervised_nodes(nodes).await?;
         if nodes[0].role == Role::Manager {
@@ -104,7 +104,7 @@ impl Cluster {
         nodes: &[NodeId],
         timeout: Duration,
     ) -> Result<()> {
-        let (start, expected) = (Instant::now(), hash_file(&self.executable)?);
+        let (start, expected) = (Instant::now(), hash_file(&self.processes.executable)?);
         loop {
             let reported = admin.get_status().await?.nodes;
             let get_build = |node| reported.get(node).and_then(|status| status.build);
@@ -116,7 +116,7 @@ impl Cluster {
                 start.elapsed() < timeout,
                 "{others} did not start with build {}; can the supervisor read {}?",
                 format_build(expected),
-                self.executable.display()
+                self.processes.executable.display()
             );
             sleep(POLL_PERIOD).await;
         }
@@ -125,7 +125,7 @@ impl Cluster {
     async fn wait_until_healthy(&self, admin: &AdminClient, timeout: Duration) -> Result<()> {
         let start = Instant::now();
         loop {
-            self.check_children()?;
+            self.processes.check_children()?;
             match self.find_degradation(&admin.get_status().await?)? {
                 None => return Ok(()),
                 Some(cause) if start.elapsed() > timeout => bail!("after {timeout:?}, {cause}"),

@@ -117,7 +117,7 @@ impl Cluster {
     /// Returns whether every node is local and none is running.
     pub(crate) fn is_stopped(&self) -> Result<bool> {
         for node in self.list_nodes(None)? {
-            if !self.is_local(node) || self.get_lock(node).is_held()? {
+            if !self.is_local(node) || self.directory.get_lock(node).is_held()? {
                 return Ok(false);
             }
         }
@@ -158,7 +158,7 @@ impl Cluster {
             list_nodes(Role::Gateway).map(|node| self.format_gateway_url(&topology, node));
         Ok(Status {
             state,
-            reason: reason.map(|reason| self.explain_blockage(&reason, status)),
+            reason: reason.map(|reason| self.append_foreign_peers(&reason, status)),
             world: self.get_world_id().map(|world| world.to_string()),
             generation: placement.map_or(0, |placement| placement.generation),
             newest_complete_snapshot: status.map_or(0, |status| status.newest_complete_snapshot),

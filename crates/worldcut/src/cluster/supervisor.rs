@@ -47,7 +47,10 @@ impl Supervisor {
         restarts_nodes: bool,
     ) -> Result<Self> {
         let name = get_supervisor_name(machine);
-        ensure!(cluster.get_lock(&name).acquire()?, "another process is already the {name}");
+        ensure!(
+            cluster.directory.get_lock(&name).acquire()?,
+            "another process is already the {name}"
+        );
         remove_if_present(&cluster.get_service_marker(machine))?;
         Ok(Self {
             cluster,
@@ -69,7 +72,7 @@ impl Supervisor {
 
     /// Restarts the nodes that have crashed. Returns false once an operator has stopped all nodes.
     pub fn check_nodes(&mut self) -> Result<bool> {
-        for (name, status) in self.cluster.reap_children() {
+        for (name, status) in self.cluster.processes.reap_children() {
             if !self.is_stopped(&name) {
                 tracing::warn!(node = %name, "exited ({status})");
             }
@@ -100,7 +103,7 @@ impl Supervisor {
     }
 
     fn is_stopped(&self, node: impl Display) -> bool {
-        self.cluster.get_stop_marker(node).exists()
+        self.cluster.directory.get_stop_marker(node).exists()
     }
 
     fn restart_node(&mut self, node: NodeId) -> Result<()> {
@@ -115,8 +118,8 @@ impl Supervisor {
         };
         self.backoffs.insert(node, (Instant::now(), delay.min(MAX_RESTART_DELAY)));
         tracing::warn!(%node, "restarting node");
-        let child = self.cluster.spawn_node(node, &[])?;
-        self.cluster.wait_for_locks(vec![(node.to_string(), child)])?;
+        let child = self.cluster.processes.spawn_node(node, &[])?;
+        self.cluster.processes.wait_for_locks(vec![(node.to_string(), child)])?;
         // A stop during the start has found no process to kill.
         if self.is_stopped(node) { self.cluster.kill_nodes(&[node]) } else { Ok(()) }
     }
@@ -128,13 +131,13 @@ impl Cluster {
         let name = get_supervisor_name(machine);
         let mut arguments = vec!["supervise".to_owned()];
         arguments.extend(machine.map(|machine| format!("--machine={machine}")));
-        let child = self.spawn_process(&name, &arguments)?;
-        self.wait_for_locks(vec![(name, child)])
+        let child = self.processes.spawn_process(&name, &arguments)?;
+        self.processes.wait_for_locks(vec![(name, child)])
     }
 
     /// Returns whether a foreground `up --machine` supervises `machine`.
     pub(crate) fn has_service(&self, machine: Option<MachineIndex>) -> Result<bool> {
-        let lock = self.get_lock(get_supervisor_name(machine));
+        let lock = self.directory.get_lock(get_supervisor_name(machine));
         Ok(self.get_service_marker(machine).exists() && lock.is_held()?)
     }
 
@@ -145,7 +148,9 @@ impl Cluster {
     /// Like [`Self::start_nodes`], but a supervisor gets time to do it. Its children stay in its
     /// service or container, unlike those of this process.
     pub(crate) async fn start_supervised_nodes(&self, nodes: &[NodeId]) -> Result<()> {
-        nodes.iter().try_for_each(|node| remove_if_present(&self.get_stop_marker(node)))?;
+        nodes
+            .iter()
+            .try_for_each(|node| remove_if_present(&self.directory.get_stop_marker(node)))?;
         tokio::time::sleep(START_DELAY).await;
         self.start_nodes(nodes)
     }
@@ -167,7 +172,8 @@ impl Cluster {
         &self,
         scopes: impl IntoIterator<Item = Option<MachineIndex>>,
     ) -> Result<()> {
-        let locks = scopes.into_iter().map(|machine| self.get_lock(get_supervisor_name(machine)));
+        let locks =
+            scopes.into_iter().map(|machine| self.directory.get_lock(get_supervisor_name(machine)));
         let mut locks: Vec<_> = locks.collect();
         // A foreground `up` is the supervisor itself.
         locks.retain(|lock| !lock.is_held_by_this_process());

@@ -10,21 +10,22 @@ use worldcut_core::quarantine::HandlerReport;
 use worldcut_core::server::Server;
 use worldcut_core::topology::Topology;
 
-use super::Cluster;
-use super::supervisor::share_tracker;
+use super::NodeProcess;
 use crate::admin::AdminClient;
+use crate::cluster::supervisor::share_tracker;
 use crate::runtime::{block_on, start_watchdog};
 
 /// The only file of a server.
 const FATAL_HANDLER_FILE: &str = "fatal-handler";
 
-impl Cluster {
+impl NodeProcess {
     /// Call this on the tick thread. Reports use a tool's transport, since its own is stuck.
-    pub(super) fn watch_handlers(&self, server: &mut Server, config: &NodeConfig) -> Result<()> {
+    pub(super) fn watch_handlers(&self, server: &mut Server) -> Result<()> {
         // Below the failure timeout, so that the report of a hang precedes the rollback.
-        let timeout = config.settings.failure.get_timeout() * 3 / 4;
-        let NodeConfig { id, incarnation, .. } = *config;
-        let (tracker, credentials) = (server.get_handler_tracker(), self.credentials.clone());
+        let timeout = self.config.settings.failure.get_timeout() * 3 / 4;
+        let NodeConfig { id, incarnation, .. } = self.config;
+        let (tracker, credentials) =
+            (server.get_handler_tracker(), self.cluster.credentials.clone());
         share_tracker(&tracker)
             .unwrap_or_else(|error| tracing::warn!("cannot share the tracker: {error}"));
         let send_report = move |handler, fault| {
@@ -35,7 +36,7 @@ impl Cluster {
                 admin.with_timeout(timeout).report_handler(report).await
             })
         };
-        let path = self.get_data_directory(id).join(FATAL_HANDLER_FILE);
+        let path = self.cluster.get_data_directory(id).join(FATAL_HANDLER_FILE);
         if let Some(handler) =
             start_watchdog(server.get_handler_tracker(), &path, timeout, send_report)?
         {

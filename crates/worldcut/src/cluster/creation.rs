@@ -1,0 +1,107 @@
+//! Creates a cluster directory, so that an interrupted creation can be repeated.
+
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use worldcut_core::ids::Role;
+use worldcut_core::topology::{Machine, Topology, WorldMap};
+
+use super::directory::{
+    CREATION_MARKER_FILE, CREDENTIALS_DIRECTORY, TOPOLOGY_FILE, WORLD_MARKER_FILE,
+};
+use super::ports::PortAllocator;
+use super::topology_file::StoredTopology;
+use super::topology_sync::write_topology;
+use super::{
+    Cluster, Config, LOOPBACK_HOST, check_host, config_file, create_directory, origin,
+    remove_if_present,
+};
+use crate::runtime::credentials::files::ADMIN_TOKEN_FILE;
+use crate::runtime::{Credentials, write_durably};
+use crate::token::TokenKey;
+
+impl Cluster {
+    /// Creates a cluster whose machines are all simulated on this one, on loopback.
+    pub fn create(directory: impl AsRef<Path>, config: &Config) -> Result<Self> {
+        let hosts = vec![LOOPBACK_HOST.to_owned(); config.get_shape().machines as usize];
+        Self::create_on_hosts(directory, config, &hosts)
+    }
+
+    /// Creates a cluster with one machine on each of `hosts`.
+    pub fn create_on_hosts(
+        directory: impl AsRef<Path>,
+        config: &Config,
+        hosts: &[String],
+    ) -> Result<Self> {
+        config.check_misplaced_settings()?;
+        let server_count = config.get_shape().servers;
+        Self::create_with_files(directory.as_ref(), config, hosts, server_count, |_| Ok(()))
+    }
+
+    /// `write_files` adds to the directory before it counts as a cluster.
+    pub(super) fn create_with_files(
+        directory: &Path,
+        config: &Config,
+        hosts: &[String],
+        server_count: u32,
+        write_files: impl FnOnce(&Path) -> Result<()>,
+    ) -> Result<Self> {
+        hosts.iter().try_for_each(|host| check_host(host))?;
+        let directory = create_directory(directory)?;
+        let lock = File::open(&directory)?;
+        lock.lock()?;
+        let marker_path = directory.join(CREATION_MARKER_FILE);
+        if marker_path.exists() && !Self::exists(&directory) && !directory.join("data").exists() {
+            let _ = fs::remove_dir_all(directory.join(CREDENTIALS_DIRECTORY));
+            remove_if_present(&directory.join(origin::ORIGIN_FILE))?;
+        }
+        for name in [TOPOLOGY_FILE, WORLD_MARKER_FILE, CREDENTIALS_DIRECTORY, "data"] {
+            let path = directory.join(name);
+            ensure!(!path.exists(), "cannot create a cluster, because {} exists", path.display());
+        }
+        let topology = build_topology(&directory, config, server_count, hosts)?;
+        config_file::create_config(&directory, config)?;
+        write_durably(&marker_path, "")?;
+        generate_credentials(&directory.join(CREDENTIALS_DIRECTORY))?;
+        write_files(&directory)?;
+        write_topology(&directory, &StoredTopology { topology, has_new_hosts: false })?;
+        remove_if_present(&marker_path)?;
+        Self::open(directory)
+    }
+}
+
+fn build_topology(
+    directory: &Path,
+    config: &Config,
+    server_count: u32,
+    hosts: &[String],
+) -> Result<Topology> {
+    let shape = config.get_shape();
+    let voter_count = config.get_settings().manager.get_voter_count(hosts.len());
+    let build_machine =
+        |(index, host): (_, &String)| Machine { host: host.clone(), rack: shape.get_rack(index) };
+    let machines = (0..).zip(hosts).map(build_machine).collect();
+    // A world from a backup has the map of a cluster with another number of servers.
+    let layout = WorldMap::new(server_count, 1);
+    let mut topology = Topology::with_voter_count(machines, layout, voter_count, |_| 0);
+    topology.map = shape.get_map();
+    let mut ports = PortAllocator::new(directory);
+    for (node, address) in &mut topology.nodes {
+        if node.role == Role::Server {
+            address.machine = shape.get_server_machine(node.index);
+        }
+        for port in address.public_port.iter_mut().chain([&mut address.port]) {
+            *port = ports.allocate_port(&hosts[address.machine as usize])?;
+        }
+    }
+    Ok(topology)
+}
+
+fn generate_credentials(directory: &Path) -> Result<()> {
+    DirBuilder::new().mode(0o700).create(directory)?;
+    Credentials::generate(directory)?;
+    TokenKey::generate(directory)?;
+    write_durably(&directory.join(ADMIN_TOKEN_FILE), &format!("{:032x}", rand::random::<u128>()))
+}

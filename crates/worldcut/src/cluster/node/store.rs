@@ -1,0 +1,95 @@
+//! Runs a store, which also keeps its machine's `topology.json` current.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::sync::watch;
+use tokio::task::{spawn_blocking, spawn_local};
+use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::store::Store;
+use worldcut_core::topology::Topology;
+
+use super::NodeProcess;
+use crate::admin::AdminClient;
+use crate::cluster::TOPOLOGY_FILE;
+use crate::cluster::supervisor::CHECK_PERIOD;
+use crate::cluster::topology_sync::{load_topology, merge_topology};
+use crate::runtime::{Driver, block_on};
+
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+
+impl NodeProcess {
+    /// Runs `store`, which updates the file because every machine has one.
+    pub(super) fn run_store(&self, store: Store) -> Result<()> {
+        let (sender, receiver) = watch::channel(None);
+        let publish_topology = move |store: &mut Store| {
+            let topology = store.get_topology();
+            if topology.map(Arc::as_ptr) != sender.borrow().as_ref().map(Arc::as_ptr) {
+                sender.send_replace(topology.cloned());
+            }
+        };
+        block_on(async {
+            let driver =
+                Driver::bind(store, &self.config, &self.cluster.credentials, &self.hooks).await?;
+            spawn_local(self.clone().follow_topology(receiver));
+            Ok(spawn_local(driver.run(publish_topology)).await?)
+        })
+    }
+
+    async fn follow_topology(self, mut receiver: watch::Receiver<Option<Arc<Topology>>>) {
+        let mut previous = self.cluster.get_topology();
+        while receiver.changed().await.is_ok() {
+            let Some(topology) = receiver.borrow_and_update().clone() else { continue };
+            if let Err(error) = self.synchronize_topology(topology.clone()).await {
+                tracing::warn!("cannot update {TOPOLOGY_FILE}: {error:#}");
+                tokio::time::sleep(RETRY_DELAY).await;
+                receiver.mark_changed();
+                continue;
+            }
+            for manager in topology.list_nodes(Role::Manager) {
+                let is_colocated =
+                    topology.get_machine(manager) == topology.get_machine(self.config.id);
+                if is_colocated && !previous.nodes.contains_key(&manager) {
+                    let process = self.clone();
+                    std::thread::spawn(move || process.run_added_manager(manager));
+                }
+            }
+            previous = topology;
+        }
+    }
+
+    /// Runs a `manager` that the leader has added to this machine, unless a supervisor starts it. It
+    /// would outlive nodes that are [tied to a process](crate::cluster::Cluster::tie_nodes_to_process), so those get none.
+    fn run_added_manager(&self, manager: NodeId) {
+        std::thread::sleep(CHECK_PERIOD * 5);
+        if self.cluster.is_local(manager)
+            || std::env::args_os().any(|argument| argument == "--exit-on-eof")
+        {
+            return;
+        }
+        if let Err(error) =
+            self.cluster.processes.spawn_node(manager, &[]).and_then(|mut child| Ok(child.wait()?))
+        {
+            tracing::error!(node = %manager, "{error:#}");
+        }
+    }
+
+    /// A command may have written a newer topology than the `announced` one. So this writes what the
+    /// leader reports after the file was read, and only if the file has not changed since.
+    async fn synchronize_topology(&self, mut announced: Arc<Topology>) -> Result<()> {
+        loop {
+            let directory = self.cluster.directory.clone();
+            let old = spawn_blocking(move || load_topology(&directory)).await??;
+            if merge_topology(&old, &announced) == old {
+                return Ok(());
+            }
+            let status =
+                AdminClient::new(announced, &self.cluster.credentials).get_status().await?;
+            announced = status.placement.context("the leader has no placement")?.topology.clone();
+            let (cluster, new) = (self.cluster.clone(), merge_topology(&old, &announced));
+            let replace_old = move |stored| Ok(if stored == old { new } else { stored });
+            spawn_blocking(move || cluster.edit_topology(replace_old)).await??;
+        }
+    }
+}
