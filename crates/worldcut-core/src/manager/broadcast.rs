@@ -1,6 +1,6 @@
 //! Sends each directive and placement to the nodes that wait for it, and heartbeats to the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use crate::protocol::Message;
 use crate::protocol::control::Directive;
 use crate::settings::HEARTBEAT_PERIOD;
 
-/// The shortest time between two copies of a placement to one node.
+/// The shortest time between two copies of a placement to one node of a small cluster.
 const PLACEMENT_RESEND_DELAY: Duration = Duration::from_millis(200);
 
 /// The same, to a node that is silent.
@@ -22,6 +22,9 @@ const SILENT_RESEND_DELAY: Duration = Duration::from_secs(2);
 /// This many stores receive each completion at once, so that they expose a catalog that lacks it.
 /// The rest receive it with the next heartbeat.
 const NOTIFIED_STORE_COUNT: usize = 3;
+
+/// Repeats of a placement are 1 ms apart for every this many nodes. Those that ask meanwhile share one.
+const NODES_PER_REPEAT_MS: u64 = 20;
 
 /// Gateways come first, since players wait for their notices.
 const ROLES: [Role; 3] = [Role::Gateway, Role::Server, Role::Store];
@@ -33,6 +36,8 @@ pub struct Broadcaster {
     /// For each of [`ROLES`]. Any directive to all the nodes of a role counts as its heartbeat.
     next_heartbeat_times: [Time; ROLES.len()],
     placement_send_times: BTreeMap<NodeId, Time>,
+    outdated_nodes: BTreeSet<NodeId>,
+    next_repeat_time: Time,
     next_silent_send_time: Time,
 }
 
@@ -41,7 +46,7 @@ impl Broadcaster {
         self.next_heartbeat_times.fill(Time::ZERO);
     }
 
-    /// Sends `placement` to a node whose status shows an older one.
+    /// Sends `placement` to a node whose status shows an older one, now or in a later `poll`.
     pub fn resend_placement(
         &mut self,
         now: Time,
@@ -49,12 +54,51 @@ impl Broadcaster {
         placement: &Arc<Placement>,
         effects: &mut Effects<Event>,
     ) {
+        if self.directive.is_some_and(|last| last.placement_version < placement.version) {
+            return;
+        }
+        // In a large cluster a status waits in two routers, and may be older than the placement.
+        let delay = PLACEMENT_RESEND_DELAY + 2 * compute_repeat_spacing(placement);
         let last_time = self.placement_send_times.get(&node);
-        if last_time.is_none_or(|time| now >= *time + PLACEMENT_RESEND_DELAY) {
+        if last_time.is_none_or(|time| now >= *time + delay) {
+            self.outdated_nodes.insert(node);
+            self.repeat_placement(now, placement, effects);
+        }
+    }
+
+    /// Routers carry one copy of a message only for consecutive sends, so nothing comes in between.
+    fn send_placement(
+        &mut self,
+        now: Time,
+        nodes: impl Iterator<Item = NodeId>,
+        placement: &Arc<Placement>,
+        effects: &mut Effects<Event>,
+    ) {
+        for node in nodes {
             self.placement_send_times.insert(node, now);
             effects.send(node, Message::Placement(placement.clone()));
+        }
+    }
+
+    /// Returns when the next repeat is due.
+    fn repeat_placement(
+        &mut self,
+        now: Time,
+        placement: &Arc<Placement>,
+        effects: &mut Effects<Event>,
+    ) -> Time {
+        if self.outdated_nodes.is_empty() {
+            return Time::MAX;
+        } else if now < self.next_repeat_time {
+            return self.next_repeat_time;
+        }
+        self.next_repeat_time = now + compute_repeat_spacing(placement);
+        let nodes = std::mem::take(&mut self.outdated_nodes);
+        self.send_placement(now, nodes.iter().copied(), placement, effects);
+        for node in nodes {
             effects.sends.extend(self.directive.map(|last| (node, Message::Directive(last))));
         }
+        Time::MAX
     }
 
     /// Sends `placement` to one silent node in each heartbeat period. A node that was down while
@@ -75,8 +119,7 @@ impl Broadcaster {
         if let Some((last_time, node)) = oldest
             && last_time.is_none_or(|time| now >= time + SILENT_RESEND_DELAY)
         {
-            self.placement_send_times.insert(node, now);
-            effects.send(node, Message::Placement(placement.clone()));
+            self.send_placement(now, [node].into_iter(), placement, effects);
         }
     }
 
@@ -94,6 +137,19 @@ impl Broadcaster {
         let last = self.directive.replace(directive).unwrap_or(directive);
         let new_placement = placement.filter(|new| new.version != last.placement_version);
         let is_handoff = placement.is_some_and(|placement| placement.handoff.is_some());
+        // A gateway that only receives must stop answering pings, so that its clients leave.
+        // It needs no directive to come back, since it then reports to every manager.
+        let is_served =
+            |node: &NodeId| node.role != Role::Gateway || !observed.health.is_lost(*node);
+        if let Some(placement) = new_placement {
+            let nodes = ROLES.into_iter().flat_map(|role| topology.list_nodes(role));
+            self.send_placement(
+                now,
+                nodes.filter(|it| observed.health.is_up(*it)),
+                placement,
+                effects,
+            );
+        }
         for (role, heartbeat_time) in ROLES.into_iter().zip(&mut self.next_heartbeat_times) {
             let recipient_count = match now >= *heartbeat_time || new_placement.is_some() {
                 true => usize::MAX,
@@ -102,20 +158,17 @@ impl Broadcaster {
             if recipient_count == usize::MAX {
                 *heartbeat_time = now + HEARTBEAT_PERIOD;
             }
-            // A gateway that only receives must stop answering pings, so that its clients leave.
-            // It needs no directive to come back, since it then reports to every manager.
-            let is_served =
-                |node: &NodeId| role != Role::Gateway || !observed.health.is_lost(*node);
             for node in topology.list_nodes(role).take(recipient_count).filter(is_served) {
-                if let Some(placement) = new_placement.filter(|_| observed.health.is_up(node)) {
-                    self.placement_send_times.insert(node, now);
-                    effects.send(node, Message::Placement(placement.clone()));
-                }
                 effects.send(node, Message::Directive(directive));
             }
         }
-        self.next_heartbeat_times.into_iter().fold(Time::MAX, Time::min)
+        let deadline = placement.map_or(Time::MAX, |it| self.repeat_placement(now, it, effects));
+        self.next_heartbeat_times.into_iter().fold(deadline, Time::min)
     }
+}
+
+fn compute_repeat_spacing(placement: &Placement) -> Duration {
+    Duration::from_millis(placement.topology.nodes.len() as u64 / NODES_PER_REPEAT_MS)
 }
 
 /// Returns how many nodes with `role` need the difference between two directives at once.

@@ -31,6 +31,11 @@ const MAX_MESH_SERVER_COUNT: usize = 24;
 /// A host runs out of memory and CPU time while it opens more sockets (`journal/overload.md`).
 const MAX_HOST_SOCKET_COUNT: usize = 1 << 16;
 
+/// Returns whether a router that has no route may connect to nodes outside its row and column.
+pub(super) fn is_bypass_affordable(router_count: usize) -> bool {
+    router_count <= MAX_ROW_ROUTER_COUNT.pow(2)
+}
+
 /// Returns whether direct connections are cheap enough to be the default.
 pub(super) fn is_mesh_affordable(topology: &Topology) -> bool {
     topology.count_hosts() == 1 && topology.count_colocated_servers() <= MAX_MESH_SERVER_COUNT

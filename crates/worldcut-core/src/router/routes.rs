@@ -1,12 +1,15 @@
 //! Measures a router's links, and chooses the next hop toward each other router.
+//!
+//! Every detour stays on the links of the grid. If routers dialed whoever they had no route to, a
+//! host that started late or paused would get a handshake from every other one.
 
 use std::time::Duration;
 
 use foldhash::HashMap;
 
-use super::MAX_SILENT_PERIOD_COUNT;
 use super::frame::Pong;
 use super::grid::{Grid, RouterIndex};
+use super::{MAX_SILENT_PERIOD_COUNT, cost};
 use crate::node::Time;
 use crate::settings::HEARTBEAT_PERIOD;
 
@@ -15,22 +18,23 @@ const SWITCH_FACTOR: u32 = 2;
 
 #[derive(Clone, Default)]
 struct Link {
-    /// The periods since the last pong. A link that is not being probed is presumed to work.
+    is_neighbor: bool,
+    /// The periods since the last pong. Only neighbors are pinged.
     silent_period_count: u32,
     /// The highest recent round trip.
     round_trip: Duration,
     /// The peer's round trips to its own neighbors, by gateway index, once it has answered.
     onward_round_trips_us: Option<HashMap<u32, u32>>,
-    is_probed: bool,
-    /// The first hop toward the peer, or `None` if its nodes must be reached without routers.
-    first_hop: Option<RouterIndex>,
+    /// The next hop toward the peer for a frame that has crossed no link, and one link.
+    next_hops: [Option<RouterIndex>; 2],
 }
 
 impl Link {
     /// Returns `None` if the link is down.
     fn get_round_trip(&self) -> Option<Duration> {
         let wait = HEARTBEAT_PERIOD * self.silent_period_count.saturating_sub(1);
-        (self.silent_period_count <= MAX_SILENT_PERIOD_COUNT).then_some(self.round_trip.max(wait))
+        let is_live = self.is_neighbor && self.silent_period_count <= MAX_SILENT_PERIOD_COUNT;
+        is_live.then_some(self.round_trip.max(wait))
     }
 }
 
@@ -44,7 +48,8 @@ impl Routes {
     pub fn new(grid: &Grid, own_index: RouterIndex) -> Self {
         let mut routes =
             Self { own_index, links: vec![Link::default(); grid.list_routers().len()] };
-        routes.choose_first_hops(grid);
+        grid.list_neighbors(own_index).for_each(|it| routes.links[it].is_neighbor = true);
+        routes.choose_next_hops(grid);
         routes
     }
 
@@ -54,8 +59,8 @@ impl Routes {
     pub fn find_next_hop(&self, target: RouterIndex, hop_count: u8) -> Option<RouterIndex> {
         let link = &self.links[target];
         match hop_count {
-            0 => link.first_hop,
-            1 => (link.silent_period_count <= MAX_SILENT_PERIOD_COUNT).then_some(target),
+            0 | 1 => link.next_hops[usize::from(hop_count)],
+            2 => link.get_round_trip().map(|_| target),
             _ => None,
         }
     }
@@ -70,12 +75,13 @@ impl Routes {
     /// Starts a heartbeat period, and returns the routers to ping. Periods are counted and not
     /// timed, so that a router that was itself paused blames no one.
     pub fn start_period(&mut self, grid: &Grid) -> Vec<RouterIndex> {
-        for link in &mut self.links {
-            let count = link.silent_period_count.saturating_add(1);
-            link.silent_period_count = if link.is_probed { count } else { 0 };
+        let neighbors = Vec::from_iter(grid.list_neighbors(self.own_index));
+        for router in &neighbors {
+            let count = &mut self.links[*router].silent_period_count;
+            *count = count.saturating_add(1);
         }
-        self.choose_first_hops(grid);
-        (0..self.links.len()).filter(|router| self.links[*router].is_probed).collect()
+        self.choose_next_hops(grid);
+        neighbors
     }
 
     pub fn handle_pong(&mut self, now: Time, router: RouterIndex, pong: Pong) {
@@ -88,7 +94,7 @@ impl Routes {
     pub fn handle_refusal(&mut self, grid: &Grid, router: RouterIndex) {
         if self.links[router].get_round_trip().is_some() {
             self.links[router].silent_period_count = MAX_SILENT_PERIOD_COUNT + 1;
-            self.choose_first_hops(grid);
+            self.choose_next_hops(grid);
         }
     }
 
@@ -100,29 +106,58 @@ impl Routes {
         grid.list_neighbors(self.own_index).filter_map(measure).collect()
     }
 
-    fn choose_first_hops(&mut self, grid: &Grid) {
+    /// Returns the round trip to `target` through `forwarder`, if both links work.
+    fn measure_route(
+        &self,
+        grid: &Grid,
+        forwarder: RouterIndex,
+        target: RouterIndex,
+    ) -> Option<Duration> {
+        let link = &self.links[forwarder];
+        let round_trip = link.get_round_trip()?;
+        let onward_us = match &link.onward_round_trips_us {
+            Some(round_trips) => *round_trips.get(&grid.list_routers()[target].index)?,
+            None => 0,
+        };
+        Some(round_trip + Duration::from_micros(onward_us.into()))
+    }
+
+    /// Returns a neighbor that reaches a neighbor of `target`.
+    fn find_detour(&self, grid: &Grid, target: RouterIndex) -> Option<RouterIndex> {
+        let mut live = grid.list_neighbors(self.own_index).filter(|it| self.is_live(*it));
+        live.find(|&neighbor| {
+            let crossings =
+                [grid.find_crossing(neighbor, target), grid.find_crossing(target, neighbor)];
+            crossings.into_iter().flatten().any(|crossing| {
+                !self.links[crossing].is_neighbor
+                    && self.measure_route(grid, neighbor, crossing).is_some()
+            })
+        })
+    }
+
+    fn is_live(&self, router: RouterIndex) -> bool {
+        self.links[router].get_round_trip().is_some()
+    }
+
+    fn choose_next_hops(&mut self, grid: &Grid) {
+        let may_bypass_grid = cost::is_bypass_affordable(self.links.len());
         for target in (0..self.links.len()).filter(|target| *target != self.own_index) {
-            let is_neighbor = grid.are_neighbors(self.own_index, target);
             let forwarders = grid.list_forwarders(self.own_index, target);
             let direct = self.links[target].get_round_trip().map(|delay| (target, delay));
-            let measure = |forwarder: &RouterIndex| {
-                let link = &self.links[*forwarder];
-                let onward_us = match &link.onward_round_trips_us {
-                    Some(round_trips) => *round_trips.get(&grid.list_routers()[target].index)?,
-                    None => 0,
-                };
-                Some((*forwarder, link.get_round_trip()? + Duration::from_micros(onward_us.into())))
-            };
-            let routes = direct.filter(|_| is_neighbor).into_iter();
-            let routes = routes.chain(forwarders.iter().filter_map(measure)).enumerate();
+            let measure = |it: &RouterIndex| Some((*it, self.measure_route(grid, *it, target)?));
+            let routes =
+                direct.into_iter().chain(forwarders.iter().filter_map(measure)).enumerate();
             let weigh = |rank, delay| if rank == 0 { delay } else { delay * SWITCH_FACTOR };
-            let best = routes.min_by_key(|(rank, (_, delay))| weigh(*rank, *delay)).map(|it| it.1);
-            // A forwarder that cannot reach the target still reaches the target's nodes.
-            let is_live = |router: &RouterIndex| self.links[*router].get_round_trip().is_some();
-            let last_resort = forwarders.iter().copied().find(is_live);
-            let link = &mut self.links[target];
-            link.first_hop = best.or(direct).map(|(router, _)| router).or(last_resort);
-            link.is_probed = is_neighbor || best.is_none();
+            let best = routes.min_by_key(|(rank, (_, delay))| weigh(*rank, *delay));
+            let mut first_hop = best.map(|(_, (router, _))| router);
+            if !self.links[target].is_neighbor {
+                // A forwarder that cannot reach the target still reaches the target's nodes.
+                first_hop = first_hop
+                    .or_else(|| forwarders.iter().copied().find(|it| self.is_live(*it)))
+                    .or_else(|| self.find_detour(grid, target))
+                    .or(forwarders.first().copied().filter(|_| !may_bypass_grid));
+            }
+            self.links[target].next_hops = [first_hop, direct.map(|_| target).or(first_hop)];
         }
     }
 }

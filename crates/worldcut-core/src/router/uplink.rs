@@ -27,11 +27,13 @@ pub(super) struct Uplink {
 
 impl Uplink {
     pub fn new(grid: &Grid, node: NodeId) -> Self {
-        let mut routers = grid.list_routers().to_vec();
-        routers.rotate_left(grid.find_home(node).unwrap_or(0));
-        // The nodes of a lost router spread over the others.
+        let (home, mut routers) = (grid.find_home(node).unwrap_or(0), grid.list_routers().to_vec());
+        routers.rotate_left(home);
+        // The nodes of a lost router spread over the others, and first over its neighbors.
         let offset = (node.index as usize).checked_rem(routers.len() - 1).unwrap_or(0);
         routers[1..].rotate_left(offset);
+        routers
+            .sort_by_cached_key(|it| grid.find_router(*it).map(|it| !grid.are_neighbors(home, it)));
         Self {
             routers,
             current_index: 0,
