@@ -19,6 +19,7 @@ pub struct Tally {
 
 impl Tally {
     /// Returns the tally of the multiset whose only element is `bytes`.
+    #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Self {
         Self { count: 1, digest: xxh3_64(bytes) }
     }
@@ -85,7 +86,7 @@ impl Totals {
         self.currencies.get(&currency).copied().unwrap_or(0)
     }
 
-    fn add_amount(&mut self, currency: Currency, amount: i128) {
+    pub(crate) fn add_amount(&mut self, currency: Currency, amount: i128) {
         let total = self.currencies.entry(currency).or_default();
         *total += amount;
         if *total == 0 {

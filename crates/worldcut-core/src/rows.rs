@@ -75,6 +75,8 @@ impl PartialOrd for RowKey {
 
 impl RowKey {
     pub const META: Self = Self::new(tag::META, 0);
+    /// The balance of [`Currency::GOLD`] in the main pocket.
+    pub const GOLD: Self = Self::new(tag::BALANCE, 0);
     pub const POSITION: Self = Self::new(tag::POSITION, 0);
     pub const OFFLOADED_ZONE: Self = Self::new(tag::POSITION, 1);
 

@@ -1,53 +1,40 @@
 //! Zipf-distributed ranks, by rejection sampling from a step function.
 //!
-//! Every simulated transfer draws one. `rand_distr` evaluates about four powers for each, which was
-//! a twentieth of a server's CPU time; here about one draw in twelve evaluates one.
+//! Every simulated transfer draws one. `rand_distr` evaluates about four powers for each. Here an
+//! alias table yields a step in constant time, and about one draw in thirty evaluates a power.
+
+use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 
 use rand::{Rng, RngExt};
+use rand_distr::weighted::WeightedAliasIndex;
 
-/// Each step ends about this fraction of its first rank later.
-const STEP_WIDTH_DIVISOR: u32 = 12;
+/// A *step* is the ranks that share their highest set bit and this many bits after it. They are
+/// all proposed with the weight of the first.
+const STEP_BITS: u32 = 3;
 
 /// Draws rank `k` with a probability proportional to `k` to the power of minus the exponent.
 #[derive(Clone, Debug)]
 pub struct ZipfRanks {
     exponent: f64,
-    steps: Vec<Step>,
-}
-
-/// Consecutive ranks, which are all proposed with the weight of the first.
-#[derive(Clone, Debug)]
-struct Step {
-    first: u32,
-    last: u32,
-    /// The weight of this step and all earlier ones.
-    cumulative_weight: f64,
+    /// Element `n` draws one of the steps up to `n`. It is built on its first use.
+    step_choices: Vec<OnceLock<WeightedAliasIndex<f64>>>,
 }
 
 impl ZipfRanks {
     /// `exponent` must not be negative.
     pub fn new(exponent: f64) -> Self {
-        let get_last = |first: u32| first.saturating_add(first / STEP_WIDTH_DIVISOR);
-        let mut cumulative_weight = 0.0;
-        let create_step = |first| {
-            let last = get_last(first);
-            cumulative_weight += f64::from(last - first + 1) * f64::from(first).powf(-exponent);
-            Step { first, last, cumulative_weight }
-        };
-        let firsts = std::iter::successors(Some(1), |first| get_last(*first).checked_add(1));
-        Self { exponent, steps: firsts.map(create_step).collect() }
+        Self { exponent, step_choices: vec![OnceLock::new(); find_step(u32::MAX) + 1] }
     }
 
     /// Returns a rank from 1 to `count`, or `None` if `count` is 0.
     pub fn choose_rank(&self, count: u32, generator: &mut impl Rng) -> Option<u32> {
-        let steps = &self.steps[..count_prefix(&self.steps, |step| step.first <= count)];
-        let total_weight = steps.last()?.cumulative_weight;
+        let last_step = (count > 0).then(|| find_step(count))?;
+        let steps = self.step_choices[last_step].get_or_init(|| self.weigh_steps(last_step));
         loop {
-            let weight = generator.random::<f64>() * total_weight;
-            let step = &steps[count_prefix(steps, |step| step.cumulative_weight < weight)];
-            let rank = generator.random_range(step.first..=step.last);
-            let (ratio, draw) =
-                (f64::from(step.first) / f64::from(rank), generator.random::<f64>());
+            let ranks = get_step_ranks(generator.sample(steps));
+            let (first, rank) = (*ranks.start(), generator.random_range(ranks));
+            let (ratio, draw) = (f64::from(first) / f64::from(rank), generator.random::<f64>());
             // The line is below the power, so a draw under it needs no exact comparison.
             let is_accepted = draw <= 1.0 - self.exponent.max(1.0) * (1.0 - ratio)
                 || draw <= ratio.powf(self.exponent);
@@ -56,15 +43,26 @@ impl ZipfRanks {
             }
         }
     }
+
+    fn weigh_steps(&self, last_step: usize) -> WeightedAliasIndex<f64> {
+        let weights = (0..=last_step).map(get_step_ranks).map(|ranks| {
+            let (first, last) = ranks.into_inner();
+            f64::from(last - first + 1) * f64::from(first).powf(-self.exponent)
+        });
+        WeightedAliasIndex::new(weights.collect()).expect("the first weight is 1")
+    }
 }
 
-/// Like `partition_point`, in two rounds of independent comparisons instead of eight dependent ones.
-fn count_prefix(steps: &[Step], is_in_prefix: impl Fn(&Step) -> bool) -> usize {
-    const CHUNK_LENGTH: usize = 16;
-    let chunks = steps.as_chunks::<CHUNK_LENGTH>().0.iter();
-    let start = CHUNK_LENGTH * chunks.filter(|[.., last]| is_in_prefix(last)).count();
-    let rest = &steps[start..steps.len().min(start + CHUNK_LENGTH)];
-    start + rest.iter().filter(|step| is_in_prefix(step)).count()
+/// Returns the index of the step that has `rank`, which is at least 1.
+fn find_step(rank: u32) -> usize {
+    let shift = rank.ilog2().saturating_sub(STEP_BITS);
+    ((shift << STEP_BITS) + (rank >> shift) - 1) as usize
+}
+
+fn get_step_ranks(step: usize) -> RangeInclusive<u32> {
+    let shift = ((step as u32 + 1) >> STEP_BITS).saturating_sub(1);
+    let first = (step as u32 + 1 - (shift << STEP_BITS)) << shift;
+    first..=first + ((1 << shift) - 1)
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use super::{Context, Error, Result, Stored};
 use crate::codec;
+use crate::columns::{Column, Word};
 use crate::ids::{Currency, ItemId, MAX_SHARD_COUNT};
 use crate::rows::{Cargo, Holding, ItemRow, PocketNumber, RowKey, Typed, tag};
 use crate::rows::{pack_balance_key, unpack_balance_key};
@@ -82,11 +83,11 @@ fn decode_item_row(row: &[u8]) -> ItemRow<'_> {
 }
 
 #[inline]
-pub(crate) fn decode_balance_row(row: &[u8]) -> u64 {
+fn decode_balance_row(row: &[u8]) -> u64 {
     codec::decode(row).expect("only the engine writes balance rows")
 }
 
-pub(crate) fn get_balance_key(pocket: PocketNumber, currency: Currency) -> RowKey {
+fn get_balance_key(pocket: PocketNumber, currency: Currency) -> RowKey {
     RowKey::new(tag::BALANCE, pack_balance_key(pocket, currency))
 }
 
@@ -193,12 +194,7 @@ impl Context<'_> {
         match asset {
             Asset::Amount(_, 0) => {}
             Asset::Amount(currency, amount) => {
-                let balance = self.read_balance(pocket, currency);
-                let rest = balance.checked_sub(amount).ok_or_else(|| {
-                    let message = format!("object {} has {balance}, not {amount}", self.id);
-                    Error::new(Error::INSUFFICIENT_FUNDS, message)
-                })?;
-                self.write_balance(pocket, currency, rest);
+                self.withdraw_amount(pocket, currency, amount)?;
                 withdrawal.amounts.push((currency, amount));
             }
             Asset::Item(item) => {
@@ -218,6 +214,22 @@ impl Context<'_> {
         Ok(())
     }
 
+    #[inline]
+    pub(super) fn withdraw_amount(
+        &mut self,
+        pocket: PocketNumber,
+        currency: Currency,
+        amount: u64,
+    ) -> Result<()> {
+        let balance = self.read_balance(pocket, currency);
+        let rest = balance.checked_sub(amount).ok_or_else(|| {
+            let message = format!("object {} has {balance}, not {amount}", self.id);
+            Error::new(Error::INSUFFICIENT_FUNDS, message)
+        })?;
+        self.write_balance(pocket, currency, rest);
+        Ok(())
+    }
+
     pub(crate) fn deposit_cargo(&mut self, pocket: PocketNumber, cargo: &Cargo) {
         self.executor.staging.has_used_attached |= pocket == ATTACHED_POCKET && !cargo.is_empty();
         for (currency, amount) in &cargo.amounts {
@@ -232,7 +244,8 @@ impl Context<'_> {
     pub(crate) fn holds_assets(&self) -> bool {
         // The attached pocket has the highest number, so its balances come last.
         let first_balance = self.read_next_row(tag::BALANCE, None);
-        first_balance.is_some_and(|(key, _)| unpack_balance_key(key).0 < ATTACHED_POCKET)
+        self.read_word(Column::Gold) != Word::ABSENT
+            || first_balance.is_some_and(|(key, _)| unpack_balance_key(key).0 < ATTACHED_POCKET)
             || self.executor.staging.rows.has_item_below(self.object, ATTACHED_POCKET)
     }
 
@@ -255,21 +268,30 @@ impl Context<'_> {
         let balances = self.list_rows_after(tag::BALANCE, first_key.key.checked_sub(1));
         let find_next = |item: &u64| self.find_next_item(pocket, Some(*item));
         let items = std::iter::successors(self.find_next_item(pocket, None), find_next);
-        balances.map_while(to_amount).chain(items.map(to_item)).collect()
+        // The balance in the gold column has the lowest key, and is not among the listed rows.
+        let gold = Some(Asset::Amount(Currency::GOLD, self.read_word(Column::Gold).0));
+        let gold = gold.filter(|_| pocket == MAIN_POCKET).into_iter();
+        gold.chain(balances.map_while(to_amount)).chain(items.map(to_item)).collect()
     }
 
     fn find_next_item(&self, pocket: PocketNumber, after: Option<u64>) -> Option<u64> {
         self.executor.staging.rows.find_next_item(self.object, pocket, after)
     }
 
+    #[inline]
     fn read_balance(&self, pocket: PocketNumber, currency: Currency) -> u64 {
-        self.read_row(get_balance_key(pocket, currency)).map_or(0, decode_balance_row)
+        match get_balance_key(pocket, currency) {
+            RowKey::GOLD => self.read_word(Column::Gold).0,
+            key => self.read_row(key).map_or(0, decode_balance_row),
+        }
     }
 
+    #[inline]
     fn write_balance(&mut self, pocket: PocketNumber, currency: Currency, amount: u64) {
-        match amount {
-            0 => self.remove_row(get_balance_key(pocket, currency)),
-            _ => self.write_row(get_balance_key(pocket, currency), &amount),
+        match get_balance_key(pocket, currency) {
+            RowKey::GOLD => self.write_word(Column::Gold, Word(amount)),
+            key if amount == 0 => self.remove_row(key),
+            key => self.write_row(key, &amount),
         }
     }
 

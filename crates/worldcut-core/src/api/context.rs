@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Blob, Component, Error, Game, Key, MAX_TAG, Message, Origin, Result, ZONE_KIND};
 use crate::codec;
+use crate::columns::{Column, Word};
 use crate::ids::{MAX_IDS_PER_EPOCH, ObjectId, Tick, UniqueId, get_serial_offset, pack_unique_id};
 use crate::protocol::session::Principal;
 use crate::quarantine::HandlerId;
@@ -60,7 +61,7 @@ impl<'a> Context<'a> {
     }
 
     pub fn get_kind(&self) -> &'a str {
-        self.object.get_meta().map_or("", |meta| meta.kind)
+        self.shard.table.get_kind(self.object).unwrap_or_default()
     }
 
     /// In a continuation, this is the sender of the handler that made the call.
@@ -270,7 +271,18 @@ impl<'a> Context<'a> {
         self.executor.staging.counters.generate_internal_id(self.shard.id)
     }
 
-    /// Reads a row as this handler sees it: its own writes come first.
+    /// Reads a column as this handler sees it: its own writes come first.
+    #[inline]
+    pub(crate) fn read_word(&self, column: Column) -> Word {
+        self.executor.staging.rows.read_word(self.object, column)
+    }
+
+    #[inline]
+    pub(crate) fn write_word(&mut self, column: Column, word: Word) {
+        self.executor.staging.rows.write_word(column, word);
+    }
+
+    /// Like [`Self::read_word`], for a row that is in no column.
     pub(crate) fn read_row(&self, key: RowKey) -> Option<&[u8]> {
         self.executor.staging.rows.read_row(self.object, key)
     }

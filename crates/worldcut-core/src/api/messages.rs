@@ -120,6 +120,11 @@ impl Context<'_> {
         if self.executor.staging.is_new_work {
             self.check_flow_capacity(shard, &[Flow::Object(to)])?;
         }
+        if let [Asset::Amount(currency, amount @ 1..)] = *assets {
+            self.withdraw_amount(from.to_number()?, currency, amount)?;
+            self.executor.staging.stage_credit(shard, to, (currency, amount));
+            return Ok(());
+        }
         let withdrawal = self.withdraw_assets(from.to_number()?, assets)?;
         self.stage_credit(to, withdrawal.to_cargo());
         Ok(())
@@ -183,6 +188,7 @@ impl Context<'_> {
         result
     }
 
+    #[inline]
     fn guess_destination(&self, to: ObjectId) -> Result<ShardId> {
         if to.get_home().to_index() >= self.executor.owners.len() {
             return Err(Error::new(Error::NOT_FOUND, format!("object {to} does not exist")));

@@ -34,7 +34,7 @@ pub use zone::Zone;
 pub use crate::ids::{Currency, ItemId, ObjectId, ShardId, Tick, UniqueId};
 pub use crate::topology::{Position, WorldMap, ZONE_SIZE};
 
-pub(crate) use assets::{ATTACHED_POCKET, MAIN_POCKET, decode_balance_row, get_balance_key};
+pub(crate) use assets::{ATTACHED_POCKET, MAIN_POCKET};
 pub(crate) use error::check_size;
 pub(crate) use messages::{CallRow, Origin, TimerRow};
 pub(crate) use stored::shorten_type_name;

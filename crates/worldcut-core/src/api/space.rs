@@ -1,6 +1,7 @@
 //! Positions, the migration that follows from them, and reads of nearby objects.
 
 use super::{Component, Context, Error, Key, Result, ZONE_KIND};
+use crate::columns::{Column, Word};
 use crate::ids::{ObjectId, ShardId};
 use crate::rows::RowKey;
 use crate::topology::{Position, WorldMap, ZONE_SIZE};
@@ -27,7 +28,20 @@ impl Context<'_> {
     /// [`BORDER_HYSTERESIS`] outside its zone, the object migrates when the handler returns.
     ///
     /// Fails with `limit_exceeded` if a coordinate is infinite or NaN.
+    #[inline]
     pub fn set_position(&mut self, position: Position) -> Result<()> {
+        // An earlier call may have staged a migration, which the general case then has to cancel.
+        if self.executor.staging.migration_target.is_none()
+            && self.shard.is_whole_zone()
+            && self.shard.is_in_own_zone(self.get_map(), position)
+        {
+            self.write_word(Column::Position, Word::from_position(position));
+            return Ok(());
+        }
+        self.set_any_position(position)
+    }
+
+    fn set_any_position(&mut self, position: Position) -> Result<()> {
         let Position { x, y } = position;
         if !(x.is_finite() && y.is_finite()) {
             let message = format!("the position ({x}, {y}) is not finite");
@@ -35,22 +49,15 @@ impl Context<'_> {
         }
         let (map, zone) = (self.get_map(), self.get_shard());
         let position = map.wrap_position(position);
-        // An earlier call may have staged a migration, which the general case then has to cancel.
-        if self.executor.staging.migration_target.is_none()
-            && self.shard.is_whole_zone()
-            && self.shard.is_in_own_zone(map, position)
-        {
-            self.write_row(RowKey::POSITION, &position);
-            return Ok(());
-        }
         let stays = map.is_near_zone(position, zone, BORDER_HYSTERESIS);
         self.stage_position(if stays { zone } else { map.find_shard(position) }, position)
     }
 
     /// Returns the position of this object, or that of a nearby one.
+    #[inline]
     pub fn get_position(&self, object: ObjectId) -> Option<Position> {
         match object == self.id {
-            true => self.decode_row(RowKey::POSITION).ok()?,
+            true => self.read_word(Column::Position).to_position(),
             false => self.shard.get_visible_position(object),
         }
     }
@@ -97,7 +104,7 @@ impl Context<'_> {
 
     fn stage_position(&mut self, zone: ShardId, position: Position) -> Result<()> {
         self.stage_migration(zone, self.choose_holder(zone, position))?;
-        self.write_row(RowKey::POSITION, &position);
+        self.write_word(Column::Position, Word::from_position(position));
         Ok(())
     }
 
@@ -111,8 +118,7 @@ impl Context<'_> {
         let is_near = |position| split.is_near_cell(map, &split.layout, shard, position);
         // The objects in an area that changes shards leave at the engine's pace, not all at once.
         let awaits_migration = || {
-            let is_outside =
-                indexes.positions.get_position(self.id).is_some_and(|old| !is_near(old));
+            let is_outside = self.object.get_position().is_some_and(|old| !is_near(old));
             (tick < split.start_tick || is_outside) && split.covers_position(map, shard, position)
         };
         match is_near(position) || awaits_migration() {

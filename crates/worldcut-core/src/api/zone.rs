@@ -3,11 +3,11 @@
 use rand::Rng;
 
 use super::{Context, Error, Game, MAX_VIEW_RADIUS, Origin, Result, Sender};
+use crate::columns::{Column, Word};
 use crate::ids::{NodeId, ObjectId, ShardId, Tick};
 use crate::protocol::traffic::Pressure;
-use crate::rows::RowKey;
 use crate::topology::{Position, WorldMap};
-use crate::world::{Circle, Executor, Invocation, Shard, Value};
+use crate::world::{Circle, Executor, Invocation, PREFETCH_COUNT, Shard};
 
 /// Access to the objects of one zone, for systems and for world creation.
 ///
@@ -59,15 +59,15 @@ impl Zone<'_> {
 
     /// Returns the kind of `object`, if it is in this zone.
     pub fn get_kind(&self, object: ObjectId) -> Option<&str> {
-        Some(self.shard.table.get_object(object)?.get_meta()?.kind)
+        self.shard.table.get_kind(self.shard.table.get_object(object)?)
     }
 
     /// Returns the position of `object`, if it is in this zone and has one.
     pub fn get_position(&self, object: ObjectId) -> Option<Position> {
-        self.shard.table.indexes.positions.get_position(object)
+        self.shard.table.get_position(object)
     }
 
-    /// Lists the objects of this zone that have a position, from a dense array.
+    /// Lists the objects of this zone that have a position, in no particular order.
     pub fn list_positions(&self) -> impl Iterator<Item = (ObjectId, Position)> {
         self.shard.table.indexes.positions.list_positions()
     }
@@ -87,13 +87,15 @@ impl Zone<'_> {
     pub fn set_positions(&mut self, moves: &[(ObjectId, Position)]) -> Result<()> {
         let (map, is_whole_zone, mut result) = (self.get_map(), self.shard.is_whole_zone(), Ok(()));
         for (index, &(id, position)) in moves.iter().enumerate() {
-            self.shard.table.prefetch_movers(|distance| Some(moves.get(index + distance)?.0));
+            if index.is_multiple_of(PREFETCH_COUNT) {
+                let (table, ids) = (&self.shard.table, moves[index..].iter().map(|(id, _)| *id));
+                table.indexes.positions.prefetch_moves(table.get_objects().prefetch_entries(ids));
+            }
             if is_whole_zone
                 && self.shard.is_in_own_zone(map, position)
-                && self.shard.table.find_object(id).is_some()
+                && let Some(slot) = self.shard.table.find_object(id)
             {
-                let row = Value::encode(&position, &mut self.executor.scratch);
-                self.shard.table.set_row(id, RowKey::POSITION, &row);
+                self.shard.table.write_word(slot, Column::Position, Word::from_position(position));
             } else {
                 result = result.and(self.run_handler(id, |context| context.set_position(position)));
             }
@@ -102,11 +104,12 @@ impl Zone<'_> {
     }
 
     /// Returns the id and kind of a uniformly chosen object, which may be the zone's own.
+    #[inline]
     pub fn pick_random_object(&mut self) -> (ObjectId, &str) {
         let (table, executor) = (&self.shard.table, &mut *self.executor);
         let slot = executor.random_slots.take_slot(self.shard.id, table, &mut executor.random);
         let (id, object) = table.get_slot(slot);
-        (id, object.get_meta().expect("the objects that are here have the lowest slots").kind)
+        (id, table.get_kind(object).expect("the objects that are here have the lowest slots"))
     }
 
     /// Returns whether every send of a system would now fail with `overloaded`, whatever its

@@ -1,21 +1,27 @@
 //! Layers, and the checksummed blocks in which they are sent and stored.
 //!
-//! The bytes of a block are a little-endian CRC32C, the format version, a compression flag, and
-//! a body. The checksum also covers the block's identity, so a misplaced block fails it. The body
-//! is an optional [`Tail`] followed by [`Change`]s.
+//! The bytes of a block are a little-endian CRC32C, the format version, a compression flag, the
+//! changes to each column, and a body. The checksum also covers the block's identity, so a misplaced
+//! block fails it. The body is an optional [`Tail`] followed by the other [`Change`]s.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lz4_flex::block::{CompressTable, compress_into_with_table, get_maximum_output_size};
 use serde::{Deserialize, Serialize};
 
 use super::Change;
+use super::change::push_column_change;
 use crate::audit::{Audit, Flow, Ledger, LedgerKey, Tally, Totals};
 use crate::codec::{self, DecodeError, Skipped, Slice};
-use crate::ids::{Currency, Epoch, Generation, ShardId, Tick};
-use crate::rows::Envelope;
+use crate::columns::{Column, Columns, Word};
+use crate::ids::{Currency, Epoch, Generation, ObjectId, ShardId, Tick};
+use crate::rows::{Envelope, Holding};
+use crate::varint::{push_slice, take_slice};
+use crate::world::peek_credit;
 
-pub const FORMAT_VERSION: u8 = 1;
+/// Version 1 has no columns, and is still read.
+pub const FORMAT_VERSION: u8 = 2;
 
 /// A block ends with the change that takes its body past this size.
 const TARGET_BODY_BYTES: usize = 1 << 20;
@@ -75,6 +81,10 @@ impl Tail {
         audit.outstanding += self.summary.outstanding;
         for message in &self.in_flight {
             audit.in_flight += Tally::from_bytes(message);
+            if let Some((currency, amount)) = peek_credit(message) {
+                audit.actual.add_holding(Holding::Amount(currency, amount));
+                continue;
+            }
             let envelope: Envelope = codec::decode(message)?;
             envelope.visit_holdings(&mut |holding| audit.actual.add_holding(holding))?;
         }
@@ -102,7 +112,7 @@ pub struct Block {
 pub enum BlockError {
     #[error("block {index} of {layer:?} fails its checksum")]
     Corrupt { layer: LayerId, index: u32 },
-    #[error("archive format version {0} is not supported; this build reads {FORMAT_VERSION}")]
+    #[error("archive format version {0} is not supported; this build reads 1 to {FORMAT_VERSION}")]
     UnsupportedVersion(u8),
     #[error(transparent)]
     Malformed(#[from] DecodeError),
@@ -124,7 +134,7 @@ impl Block {
             return Err(BlockError::Corrupt { layer, index });
         }
         match bytes[4] {
-            FORMAT_VERSION => Ok(()),
+            1..=FORMAT_VERSION => Ok(()),
             version => Err(BlockError::UnsupportedVersion(version)),
         }
     }
@@ -143,23 +153,35 @@ impl Block {
     /// Verifies and decompresses the block.
     pub fn open(&self) -> Result<BlockContents, BlockError> {
         self.verify()?;
-        let body = self.decompress()?;
-        let mut rest = &body[..];
-        let tail = codec::decode_next(&mut rest)?;
-        Ok(BlockContents { tail, changes: body.slice_ref(rest) })
+        let mut contents = self.decompress()?;
+        let mut rest = &contents.changes[..];
+        contents.tail = codec::decode_next(&mut rest)?;
+        Ok(BlockContents { changes: contents.changes.slice_ref(rest), ..contents })
     }
 
     /// Decompresses a verified block, and leaves out its tail, which is slow to build.
     pub(crate) fn open_changes(&self) -> Result<BlockContents, BlockError> {
-        let body = self.decompress()?;
-        let mut rest = &body[..];
+        let contents = self.decompress()?;
+        let mut rest = &contents.changes[..];
         codec::decode_next::<Option<SkippedTail>>(&mut rest)?;
-        Ok(BlockContents { tail: None, changes: body.slice_ref(rest) })
+        Ok(BlockContents { changes: contents.changes.slice_ref(rest), ..contents })
     }
 
-    fn decompress(&self) -> Result<Bytes, DecodeError> {
-        let body = self.bytes.slice(HEADER_BYTES..);
-        Ok(if self.bytes[5] == 0 { body } else { decompress_body(&body)?.into() })
+    /// Returns contents whose `changes` are the whole body.
+    fn decompress(&self) -> Result<BlockContents, DecodeError> {
+        let (mut rest, mut columns) = (&self.bytes[HEADER_BYTES..], Columns::<Bytes>::default());
+        if self.bytes[4] > 1 {
+            for column in &mut columns {
+                let bytes = take_slice(&mut rest)
+                    .ok_or_else(|| DecodeError::new::<Self>("a column is truncated"))?;
+                *column = self.bytes.slice_ref(bytes);
+            }
+        }
+        let changes = match self.bytes[5] {
+            0 => self.bytes.slice_ref(rest),
+            _ => decompress_body(rest)?.into(),
+        };
+        Ok(BlockContents { tail: None, shard: self.layer.shard, columns, changes })
     }
 }
 
@@ -176,15 +198,30 @@ fn decompress_body(body: &[u8]) -> Result<Vec<u8>, DecodeError> {
 /// The decompressed body of a block.
 pub struct BlockContents {
     pub tail: Option<Tail>,
+    shard: ShardId,
+    columns: Columns<Bytes>,
     changes: Bytes,
 }
 
 impl BlockContents {
     /// Iterates over the block's changes, and stops after the first error.
     pub fn list_changes(&self) -> impl Iterator<Item = Result<Change<'_>, DecodeError>> {
-        let mut rest = &self.changes[..];
+        let mut columns = Column::ALL.into_iter().zip(&self.columns);
+        let (mut column, mut rest) = (None, &self.changes[..]);
         std::iter::from_fn(move || {
-            (!rest.is_empty()).then(|| Change::decode_next(&mut rest).inspect_err(|_| rest = &[]))
+            while rest.is_empty() {
+                (column, rest) =
+                    columns.next().map(|(column, bytes)| (Some(column), &bytes[..]))?;
+            }
+            let change = match column {
+                None => Change::decode_next(&mut rest),
+                Some(column) => Change::decode_next_in_column(column, self.shard, &mut rest),
+            };
+            if change.is_err() {
+                rest = &[];
+                columns.by_ref().for_each(drop);
+            }
+            Some(change)
         })
     }
 }
@@ -193,12 +230,23 @@ impl BlockContents {
 pub struct LayerWriter {
     layer: LayerId,
     next_index: u32,
+    columns: Columns<Vec<u8>>,
     changes: Vec<u8>,
+    /// Scratch space for [`Self::build_block`].
+    body: Vec<u8>,
+    output: Vec<u8>,
+    compress_table: Option<Box<CompressTable>>,
 }
 
 impl LayerWriter {
     pub fn new(layer: LayerId) -> Self {
-        Self { layer, next_index: 0, changes: Vec::new() }
+        let (columns, changes, body, output) = Default::default();
+        Self { layer, next_index: 0, columns, changes, body, output, compress_table: None }
+    }
+
+    /// Starts another layer after [`Self::finish`], in the same buffers.
+    pub(crate) fn start_layer(&mut self, layer: LayerId) {
+        (self.layer, self.next_index) = (layer, 0);
     }
 
     /// Adds a change, and returns a block if that filled one.
@@ -209,28 +257,57 @@ impl LayerWriter {
         (self.changes.len() >= TARGET_BODY_BYTES).then(|| self.build_block(None))
     }
 
+    /// Like [`Self::push_change`], in less time and space. A layer must not use both for one row.
+    #[inline]
+    #[must_use]
+    pub(crate) fn push_word(
+        &mut self,
+        column: Column,
+        object: ObjectId,
+        word: Word,
+    ) -> Option<Block> {
+        let buffer = &mut self.columns[column as usize];
+        push_column_change(buffer, column, self.layer.shard, object, word);
+        (buffer.len() >= TARGET_BODY_BYTES).then(|| self.build_block(None))
+    }
+
     /// Returns the last block.
-    pub fn finish(mut self, tail: &Tail) -> Block {
+    pub fn finish(&mut self, tail: &Tail) -> Block {
         self.build_block(Some(tail))
     }
 
     fn build_block(&mut self, tail: Option<&Tail>) -> Block {
-        let mut bytes = Vec::with_capacity(self.changes.len() + 256);
-        bytes.extend([0, 0, 0, 0, FORMAT_VERSION, 0]);
-        codec::encode_into(&tail, &mut bytes);
-        bytes.append(&mut self.changes);
-        let body = &bytes[HEADER_BYTES..];
-        if body.len() >= MIN_COMPRESSED_BODY_BYTES {
-            let compressed = lz4_flex::block::compress_prepend_size(body);
-            if compressed.len() < body.len() {
-                bytes = [&[0, 0, 0, 0, FORMAT_VERSION, 1], &compressed[..]].concat();
-            }
+        self.body.clear();
+        codec::encode_into(&tail, &mut self.body);
+        self.body.append(&mut self.changes);
+        self.output.clear();
+        self.output.extend([0, 0, 0, 0, FORMAT_VERSION, 0]);
+        for column in &mut self.columns {
+            push_slice(&mut self.output, column);
+            column.clear();
+        }
+        match self.body.len() >= MIN_COMPRESSED_BODY_BYTES && self.push_compressed_body() {
+            true => self.output[5] = 1,
+            false => self.output.extend_from_slice(&self.body),
         }
         let (layer, index, is_last) = (self.layer, self.next_index, tail.is_some());
-        let checksum = Block::compute_checksum(layer, index, is_last, &bytes[4..]);
-        bytes[..4].copy_from_slice(&checksum);
+        let checksum = Block::compute_checksum(layer, index, is_last, &self.output[4..]);
+        self.output[..4].copy_from_slice(&checksum);
         self.next_index += 1;
-        Block { layer, index, is_last, bytes: bytes.into() }
+        Block { layer, index, is_last, bytes: Bytes::copy_from_slice(&self.output) }
+    }
+
+    /// Appends the compressed body to `output` if that is shorter, and returns whether it is.
+    fn push_compressed_body(&mut self) -> bool {
+        let (body, start) = (&self.body, self.output.len());
+        let table = self.compress_table.get_or_insert_default();
+        self.output.extend((body.len() as u32).to_le_bytes());
+        self.output.resize(start + 4 + get_maximum_output_size(body.len()), 0);
+        let length = 4 + compress_into_with_table(body, &mut self.output[start + 4..], table)
+            .expect("`output` has the maximum size");
+        let is_shorter = length < body.len();
+        self.output.truncate(start + if is_shorter { length } else { 0 });
+        is_shorter
     }
 }
 
@@ -238,8 +315,9 @@ impl LayerWriter {
 mod tests {
     use super::*;
     use crate::archive::Operation;
-    use crate::ids::{ItemId, ObjectId};
-    use crate::rows::{Holding, RowKey};
+    use crate::ids::ItemId;
+    use crate::rows::RowKey;
+    use crate::topology::Position;
 
     const LAYER: LayerId = LayerId { shard: ShardId(3), from: 4, to: 9 };
 
@@ -261,6 +339,49 @@ mod tests {
         assert_eq!(actual.unwrap(), expected);
         let tails: Vec<_> = contents.iter().map(|contents| contents.tail.is_some()).collect();
         assert_eq!(tails, [false, false, true]);
+    }
+
+    #[test]
+    fn columns_keep_their_stored_form_and_are_read_as_rows() {
+        let (native, immigrant) = (ObjectId(200 << 14 | 3), ObjectId(u64::MAX));
+        let position = Position { x: 1.0, y: -2.0 };
+        let mut writer = LayerWriter::new(LAYER);
+        for (column, object, word) in [
+            (Column::Gold, native, Word(300)),
+            (Column::Gold, immigrant, Word::ABSENT),
+            (Column::Position, native, Word::from_position(position)),
+            (Column::Position, native, Word::ABSENT),
+        ] {
+            assert_eq!(writer.push_word(column, object, word), None);
+        }
+        let block = writer.finish(&Tail::default());
+        let gold = b"\x0f\x90\x03\xac\x02\xff\xff\xff\xff\xff\xff\xff\x03\xff\x7f\x00";
+        let positions =
+            b"\x14\x90\x03\0\0\x80\x3f\0\0\0\xc0\x90\x03\xff\xff\xff\xff\xff\xff\xff\xff";
+        let expected_bytes = [&[2, 0][..], gold, positions].concat();
+        assert_eq!(block.bytes[4..][..expected_bytes.len()], expected_bytes);
+
+        let (balance, position) = (codec::encode(&300u64), codec::encode(&position));
+        let expected = [
+            (native, RowKey::GOLD, Operation::Put(Slice(&balance))),
+            (immigrant, RowKey::GOLD, Operation::Remove),
+            (native, RowKey::POSITION, Operation::Put(Slice(&position))),
+            (native, RowKey::POSITION, Operation::Remove),
+        ];
+        let expected =
+            expected.map(|(object, key, operation)| Ok(Change { object, key, operation }));
+        assert_eq!(Vec::from_iter(block.open().unwrap().list_changes()), expected);
+    }
+
+    #[test]
+    fn a_long_column_is_divided_into_blocks() {
+        let mut writer = LayerWriter::new(LAYER);
+        let push_word =
+            |serial: u64| writer.push_word(Column::Gold, ObjectId(serial << 14), Word(!0));
+        let mut blocks = Vec::from_iter((0..100_000).filter_map(push_word));
+        blocks.push(writer.finish(&Tail::default()));
+        let count_changes = |block: &Block| block.open().unwrap().list_changes().flatten().count();
+        assert_eq!((blocks.len(), blocks.iter().map(count_changes).sum()), (2, 100_000));
     }
 
     #[test]

@@ -4,8 +4,12 @@
 //! every change of the world three times, and Serde's was a fifth slower to merge (`journal/archive.md`).
 
 use crate::codec::{DecodeError, Slice};
-use crate::ids::ObjectId;
+use crate::columns::{Column, Word};
+use crate::ids::{MAX_SHARD_COUNT, ObjectId, ShardId, pack_unique_id};
 use crate::rows::RowKey;
+use crate::varint::{
+    push_long_varint, push_slice, push_varint, take_long_varint, take_slice, take_varint,
+};
 
 const PUT: u64 = 0;
 const REMOVE: u64 = 1;
@@ -36,19 +40,19 @@ pub enum Operation<'a> {
 impl<'a> Change<'a> {
     #[inline]
     pub(super) fn encode_into(&self, buffer: &mut Vec<u8>) {
-        push_varint(buffer, self.object.0);
+        push_long_varint(buffer, self.object.0);
         push_varint(buffer, self.key.tag.into());
         push_varint(buffer, self.key.key);
         match self.operation {
             Operation::Put(value) => {
                 push_varint(buffer, PUT);
-                push_slice(buffer, value);
+                push_slice(buffer, value.0);
             }
             Operation::Remove => push_varint(buffer, REMOVE),
             Operation::Patch { offset, bytes } => {
                 push_varint(buffer, PATCH);
                 push_varint(buffer, offset as u64);
-                push_slice(buffer, bytes);
+                push_slice(buffer, bytes.0);
             }
         }
     }
@@ -56,23 +60,58 @@ impl<'a> Change<'a> {
     /// Decodes a change from the start of `bytes`, and advances `bytes` past it.
     #[inline(always)]
     pub(super) fn decode_next(bytes: &mut &'a [u8]) -> Result<Self, DecodeError> {
-        take_change(bytes).ok_or_else(|| DecodeError::new::<Self>("it is truncated or invalid"))
+        take_change(bytes).ok_or_else(build_decode_error)
+    }
+
+    /// Like [`Self::decode_next`], for the output of [`push_column_change`].
+    #[inline(always)]
+    pub(super) fn decode_next_in_column(
+        column: Column,
+        shard: ShardId,
+        bytes: &mut &'a [u8],
+    ) -> Result<Self, DecodeError> {
+        take_column_change(column, shard, bytes).ok_or_else(build_decode_error)
     }
 }
 
-#[inline]
-fn push_varint(buffer: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        buffer.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    buffer.push(value as u8);
+fn build_decode_error() -> DecodeError {
+    DecodeError::new::<Change>("it is truncated or invalid")
 }
 
+/// Appends a change to `column` in `shard`. An object's home is left out if it is `shard`.
 #[inline]
-fn push_slice(buffer: &mut Vec<u8>, Slice(bytes): Slice) {
-    push_varint(buffer, bytes.len() as u64);
-    buffer.extend_from_slice(bytes);
+pub(super) fn push_column_change(
+    buffer: &mut Vec<u8>,
+    column: Column,
+    shard: ShardId,
+    object: ObjectId,
+    word: Word,
+) {
+    let (serial, home) = (object.0 / MAX_SHARD_COUNT as u64, object.get_home());
+    push_long_varint(buffer, serial << 1 | u64::from(home != shard));
+    if home != shard {
+        push_varint(buffer, home.0.into());
+    }
+    column.push_word(buffer, word);
+}
+
+#[inline(always)]
+fn take_column_change<'a>(
+    column: Column,
+    shard: ShardId,
+    bytes: &mut &'a [u8],
+) -> Option<Change<'a>> {
+    let packed_serial = take_long_varint(bytes)?;
+    let home = match packed_serial & 1 {
+        0 => shard,
+        _ => ShardId(take_varint(bytes).filter(|home| *home < MAX_SHARD_COUNT as u64)? as u16),
+    };
+    let (object, row) = (ObjectId(pack_unique_id(home, packed_serial >> 1)?), *bytes);
+    let operation = match column.take_word(bytes)? {
+        Word::ABSENT => Operation::Remove,
+        _ => Operation::Put(Slice(&row[..row.len() - bytes.len()])),
+    };
+    Some(Change { object, key: column.get_key(), operation })
 }
 
 #[inline(always)]
@@ -80,50 +119,15 @@ fn take_change<'a>(bytes: &mut &'a [u8]) -> Option<Change<'a>> {
     let object = ObjectId(take_long_varint(bytes)?);
     let key = RowKey::new(take_varint(bytes)?.try_into().ok()?, take_long_varint(bytes)?);
     let operation = match take_varint(bytes)? {
-        PUT => Operation::Put(take_slice(bytes)?),
+        PUT => Operation::Put(Slice(take_slice(bytes)?)),
         REMOVE => Operation::Remove,
         PATCH => {
             let offset = take_varint(bytes)?.try_into().ok()?;
-            Operation::Patch { offset, bytes: take_slice(bytes)? }
+            Operation::Patch { offset, bytes: Slice(take_slice(bytes)?) }
         }
         _ => return None,
     };
     Some(Change { object, key, operation })
-}
-
-#[inline(always)]
-fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
-    let mut value = 0;
-    for shift in (0..u64::BITS).step_by(7) {
-        let byte = *bytes.split_off_first()?;
-        value |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return (shift < u64::BITS - 1 || byte <= 1).then_some(value);
-        }
-    }
-    None
-}
-
-/// Like [`take_varint`], but up to eight bytes take no branch that depends on their number.
-#[inline(always)]
-fn take_long_varint(bytes: &mut &[u8]) -> Option<u64> {
-    let word = bytes.first_chunk().map_or(u64::MAX, |chunk| u64::from_le_bytes(*chunk));
-    let end_marks = !word & 0x8080_8080_8080_8080;
-    if end_marks == 0 {
-        return take_varint(bytes);
-    }
-    *bytes = &bytes[end_marks.trailing_zeros() as usize / 8 + 1..];
-    // Each step joins adjacent groups of bits: 7 to 14, 28 and 56.
-    let groups = word & (end_marks ^ (end_marks - 1));
-    let groups = groups & 0x007f_007f_007f_007f | (groups & 0x7f00_7f00_7f00_7f00) >> 1;
-    let groups = groups & 0x0000_3fff_0000_3fff | (groups & 0x3fff_0000_3fff_0000) >> 2;
-    Some(groups & 0x0fff_ffff | groups >> 32 << 28)
-}
-
-#[inline(always)]
-fn take_slice<'a>(bytes: &mut &'a [u8]) -> Option<Slice<'a>> {
-    let length: usize = take_varint(bytes)?.try_into().ok()?;
-    bytes.split_off(..length).map(Slice)
 }
 
 #[cfg(test)]

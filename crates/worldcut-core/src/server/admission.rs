@@ -43,7 +43,9 @@ impl Admission {
     }
 
     pub fn record_sends(&mut self, shard: ShardId, count: u32) {
-        *self.sent_counts.entry(shard).or_default() += count;
+        if count > 0 {
+            *self.sent_counts.entry(shard).or_default() += count;
+        }
     }
 
     fn start_tick(&mut self, delay: Duration) {

@@ -16,18 +16,23 @@ use crate::protocol::control::BatchTotal;
 use crate::protocol::marker::{Marker, ServerSet};
 use crate::world::{Journal, Mirrors, Shard};
 
+/// A shard keeps this many released journals of up to this size, whose memory later epochs reuse.
+const MAX_SPARE_JOURNAL_COUNT: usize = 4;
+const MAX_SPARE_JOURNAL_BYTES: usize = 256 << 10;
+
 /// A shard in memory, and the snapshots to which it can return without reading the archive.
 pub(super) struct OwnedShard {
     pub shard: Shard,
     /// Oldest first, from the newest complete snapshot on. Never empty.
     checkpoints: VecDeque<Checkpoint>,
+    spare_journals: Vec<Arc<Journal>>,
     pub usage: Usage,
 }
 
 struct Checkpoint {
     epoch: Epoch,
-    /// The changes that led here from the previous checkpoint.
-    journal: Arc<Journal>,
+    /// The changes that led here from the previous checkpoint, if there is one.
+    journal: Option<Arc<Journal>>,
     /// Known once the part has been encoded, which precedes completion.
     tail: Option<Arc<Tail>>,
 }
@@ -36,9 +41,10 @@ impl OwnedShard {
     /// Takes a shard whose rows are those of snapshot `epoch`.
     pub fn new(mut shard: Shard, epoch: Epoch, tail: Tail) -> Self {
         shard.summary = tail.summary.clone();
-        let journal = Arc::new(shard.table.rotate_journal());
-        let checkpoint = Checkpoint { epoch, journal, tail: Some(Arc::new(tail)) };
-        Self { shard, checkpoints: VecDeque::from([checkpoint]), usage: Usage::default() }
+        shard.table.rotate_journal();
+        let checkpoint = Checkpoint { epoch, journal: None, tail: Some(Arc::new(tail)) };
+        let checkpoints = VecDeque::from([checkpoint]);
+        Self { shard, checkpoints, spare_journals: Vec::new(), usage: Usage::default() }
     }
 
     pub fn get_tail(&self, epoch: Epoch) -> Option<Arc<Tail>> {
@@ -47,8 +53,8 @@ impl OwnedShard {
 
     /// Returns the memory that the current journal and the checkpoints' journals hold.
     pub fn get_journal_bytes(&self) -> usize {
-        let journals = self.checkpoints.iter().map(|checkpoint| checkpoint.journal.byte_count);
-        self.shard.table.get_journal_bytes() + journals.sum::<usize>()
+        let journals = self.checkpoints.iter().flat_map(|checkpoint| &checkpoint.journal);
+        self.shard.table.get_journal_bytes() + journals.map(|it| it.byte_count).sum::<usize>()
     }
 
     /// Undoes everything after snapshot `base`, and returns its tail. It takes time in proportion
@@ -58,7 +64,7 @@ impl OwnedShard {
         let kept_count = self.checkpoints.partition_point(|checkpoint| checkpoint.epoch <= base);
         let undone = self.checkpoints.split_off(kept_count);
         let skipped_count = usize::from(defects.contains(Defect::CoalesceUndo));
-        let journals = undone.iter().skip(skipped_count).map(|checkpoint| &*checkpoint.journal);
+        let journals = undone.iter().skip(skipped_count).filter_map(|it| it.journal.as_deref());
         self.shard.table.undo_journals(journals.rev());
         if !defects.contains(Defect::KeepMirrors) {
             self.shard.mirrors = Mirrors::default();
@@ -72,9 +78,14 @@ impl OwnedShard {
 
     /// Ends `epoch` for this shard, in constant time.
     fn cut(&mut self, epoch: Epoch) -> ShardCut {
-        let journal = Arc::new(self.shard.table.rotate_journal());
+        let mut journal = self.spare_journals.pop().unwrap_or_default();
+        self.shard.table.swap_journal(Arc::get_mut(&mut journal).expect("a spare one is unshared"));
         let parent = self.checkpoints.back().map_or(0, |checkpoint| checkpoint.epoch);
-        self.checkpoints.push_back(Checkpoint { epoch, journal: journal.clone(), tail: None });
+        self.checkpoints.push_back(Checkpoint {
+            epoch,
+            journal: Some(journal.clone()),
+            tail: None,
+        });
         ShardCut { shard: self.shard.id, parent, journal, summary: self.shard.summary.clone() }
     }
 }
@@ -252,10 +263,19 @@ impl Server {
         self.run.cuts.counter.forget_epochs(complete);
         self.run.uploader.forget_parts(complete);
         let (mut journals, mut tails) = (Vec::new(), Vec::new());
-        for OwnedShard { checkpoints, .. } in self.shards.values_mut() {
+        for OwnedShard { checkpoints, spare_journals, .. } in self.shards.values_mut() {
             while checkpoints.get(1).is_some_and(|next| next.epoch <= complete) {
                 tails.extend(checkpoints.pop_front().and_then(|checkpoint| checkpoint.tail));
-                journals.push(std::mem::take(&mut checkpoints[0].journal));
+                let Some(mut journal) = checkpoints[0].journal.take() else { continue };
+                if spare_journals.len() < MAX_SPARE_JOURNAL_COUNT
+                    && journal.byte_count <= MAX_SPARE_JOURNAL_BYTES
+                    && let Some(unshared) = Arc::get_mut(&mut journal)
+                {
+                    unshared.clear();
+                    spare_journals.push(journal);
+                } else {
+                    journals.push(journal);
+                }
             }
         }
         let byte_count = journals.iter().map(|journal| journal.byte_count).sum::<usize>();

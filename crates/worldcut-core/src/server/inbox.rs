@@ -12,20 +12,30 @@ use super::fair_queue::{FairQueue, MIN_TRACKED_COST};
 use super::step::Step;
 use crate::api::Zone;
 use crate::codec;
-use crate::ids::{ObjectId, ShardId};
+use crate::ids::{Currency, ObjectId, ShardId};
 use crate::node::Time;
 use crate::protocol::traffic::Flow;
 use crate::rows::{Body, Envelope};
 use crate::settings::TICK_PERIOD;
-use crate::world::{Depth, peek_credit};
+use crate::world::{PREFETCH_COUNT, peek_credit};
 use crate::world::{list_messages, peek_destination, peek_shard, push_message, split_message};
 
 /// What a message counts for in the limit, beside its bytes. It keeps a backlog of small messages
 /// to about a tick of work, and with it the in-flight log that every snapshot must write.
 const MESSAGE_COST: usize = 512;
 
-/// The arrivals whose objects are prefetched together.
-const PREFETCH_COUNT: usize = 32;
+/// An arrival whose object is being prefetched.
+struct Arrival<'a> {
+    message: &'a [u8],
+    /// The offset at which the next arrival starts.
+    end: usize,
+    shard: ShardId,
+    object: ObjectId,
+    /// See [`peek_credit`].
+    credit: Option<(Currency, u64)>,
+    /// The index of `shard` in [`Server::shards`], if it is loaded, and the object's likely slot.
+    location: Option<(usize, usize)>,
+}
 
 pub(super) struct DeferredMessage {
     bytes: Box<[u8]>,
@@ -150,24 +160,23 @@ impl Server {
     pub(super) fn apply_arrivals(&mut self, step: &mut Step) {
         // Handlers send to the executor's outbox, so nothing arrives while the buffer is taken.
         let arrivals = std::mem::take(&mut self.run.inbox.arrivals);
-        let queued = &arrivals[self.run.inbox.start..];
-        let (mut rest, mut upcoming) = (queued, SmallVec::<[_; PREFETCH_COUNT]>::new());
-        while upcoming.len() < PREFETCH_COUNT
-            && let Some(message) = split_message(&mut rest)
-        {
-            upcoming.push((peek_destination(message), message, queued.len() - rest.len()));
-        }
-        self.prefetch_destinations(upcoming.iter().map(|(destination, ..)| *destination));
+        let mut upcoming = SmallVec::new();
+        self.prefetch_arrivals(&arrivals[self.run.inbox.start..], &mut upcoming);
         let (mut count, mut byte_count) = (0, 0);
         let mut credited_shards = SmallVec::<[_; PREFETCH_COUNT]>::new();
         while step.has_time()
-            && let Some(&((shard, object), message, end)) = upcoming.get(count)
+            && let Some(&Arrival { message, end, shard, object, credit, location }) =
+                upcoming.get(count)
         {
             (count, byte_count) = (count + 1, end);
             let expensive_flow = self.run.inbox.find_expensive_flow(object, message);
+            let owned = location.map(|(shard_index, slot)| {
+                self.shards[shard_index].shard.table.suggest_slot(slot);
+                &mut self.shards[shard_index]
+            });
             if expensive_flow.is_none()
-                && let Some(cargo) = peek_credit(message)
-                && let Some(owned) = self.shards.get_mut(&shard)
+                && let Some(cargo) = credit
+                && let Some(owned) = owned
             {
                 let (game, executor) = (&*self.game, &mut self.executor);
                 Zone { game, shard: &mut owned.shard, executor }
@@ -229,13 +238,33 @@ impl Server {
         step.measure_cost()
     }
 
-    fn prefetch_destinations(&self, destinations: impl Iterator<Item = (ShardId, ObjectId)>) {
-        let objects: SmallVec<[_; PREFETCH_COUNT]> = destinations
-            .filter_map(|(shard, id)| Some((&self.shards.get(&shard)?.shard.table, id)))
-            .inspect(|(table, id)| _ = table.prefetch_object(*id, Depth::Link))
-            .collect();
-        for depth in [Depth::Entry, Depth::Contents] {
-            objects.iter().for_each(|(table, id)| _ = table.prefetch_object(*id, depth));
+    /// Fills `upcoming` with the first messages of `batch`, and prefetches their objects.
+    fn prefetch_arrivals<'a>(
+        &self,
+        batch: &'a [u8],
+        upcoming: &mut SmallVec<[Arrival<'a>; PREFETCH_COUNT]>,
+    ) {
+        let get_objects = |shard_index: usize| self.shards[shard_index].shard.table.get_objects();
+        let mut rest = batch;
+        while upcoming.len() < PREFETCH_COUNT
+            && let Some(message) = split_message(&mut rest)
+        {
+            let ((shard, object), credit) = (peek_destination(message), peek_credit(message));
+            let location = self.shards.get_index_of(&shard).map(|shard_index| (shard_index, 0));
+            location.inspect(|(shard_index, _)| get_objects(*shard_index).prefetch_link(object));
+            let end = batch.len() - rest.len();
+            upcoming.push(Arrival { message, end, shard, object, credit, location });
+        }
+        for Arrival { object, location, .. } in upcoming.iter_mut() {
+            if let Some((shard_index, slot)) = location {
+                *slot = get_objects(*shard_index).prefetch_entry(*object);
+            }
+        }
+        for arrival in upcoming.iter().filter(|it| !matches!(it.credit, Some((Currency::GOLD, _))))
+        {
+            let object =
+                arrival.location.and_then(|(index, slot)| get_objects(index).get_value(slot));
+            object.inspect(|object| object.prefetch_outer_rows());
         }
     }
 }

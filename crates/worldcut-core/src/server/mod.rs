@@ -28,6 +28,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+
 use self::admission::Admission;
 use self::channel::Channels;
 use self::cut::{Cuts, OwnedShard};
@@ -79,7 +82,8 @@ pub struct Server {
     /// The newest directive, and the leader that sent it.
     directive: Option<(NodeId, Directive)>,
     placement: Option<Arc<Placement>>,
-    shards: BTreeMap<ShardId, OwnedShard>,
+    /// Sorted by id. Every message looks one up.
+    shards: IndexMap<ShardId, OwnedShard, FixedState>,
     loaders: BTreeMap<ShardId, Loader>,
     executor: Executor,
     run: Run,
@@ -128,7 +132,7 @@ impl Server {
             game,
             directive: None,
             placement: None,
-            shards: BTreeMap::new(),
+            shards: IndexMap::default(),
             loaders: BTreeMap::new(),
             run: Run::default(),
             meter: Meter::default(),

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use crate::archive::{Block, Change, LayerId, LayerWriter, Operation, Summary, Tail};
 use crate::audit::Totals;
 use crate::codec::Slice;
-use crate::ids::{Epoch, ShardId};
+use crate::columns::Column;
+use crate::ids::{Currency, Epoch, ShardId};
 use crate::node::JobClass;
 use crate::protocol::control::PartReport;
 use crate::rows::{tag, visit_row_holdings};
@@ -16,6 +17,8 @@ use crate::world::{Journal, JournalEntry, list_messages, peek_shard};
 /// Up to this size a part takes less time to encode than a thread takes to wake and answer.
 const MAX_INLINE_BYTES: usize = 2 << 20;
 const MAX_INLINE_CHANGES: usize = 4096;
+/// This many changes to a column take as long as one to another row.
+const WORDS_PER_CHANGE: usize = 8;
 /// A shorter row is written whole.
 const MIN_PATCHED_ROW_BYTES: usize = 64;
 
@@ -51,7 +54,7 @@ impl OpenPart {
         let journals = self.shards.iter().map(|cut| &cut.journal);
         let byte_count = journals.clone().map(|journal| journal.byte_count).sum::<usize>()
             + self.in_flight.len();
-        let change_count = journals.map(|journal| journal.entries.len()).sum::<usize>()
+        let change_count = journals.map(|journal| weigh_changes(journal)).sum::<usize>()
             + list_messages(&self.in_flight).take(MAX_INLINE_CHANGES + 1).count();
         match byte_count <= MAX_INLINE_BYTES && change_count <= MAX_INLINE_CHANGES {
             true => JobClass::Inline,
@@ -73,8 +76,9 @@ impl OpenPart {
         let report = PartReport { epoch: self.epoch, ..PartReport::default() };
         let mut part =
             EncodedPart { report, tails: Vec::new(), blocks: Vec::new(), changed_bytes: 0 };
+        let mut writer = LayerWriter::new(LayerId { shard: ShardId(0), from: 0, to: self.epoch });
         for ((cut, parent), in_flight) in self.shards.into_iter().zip(parents).zip(logs) {
-            part.add_shard(cut, parent.held.clone(), in_flight);
+            part.add_shard(&mut writer, cut, parent.held.clone(), in_flight);
         }
         part.report.byte_count = part.blocks.iter().map(|block| block.bytes.len() as u64).sum();
         part
@@ -82,10 +86,29 @@ impl OpenPart {
 }
 
 impl EncodedPart {
-    fn add_shard(&mut self, cut: ShardCut, mut held: Totals, in_flight: Vec<Bytes>) {
+    fn add_shard(
+        &mut self,
+        writer: &mut LayerWriter,
+        cut: ShardCut,
+        mut held: Totals,
+        in_flight: Vec<Bytes>,
+    ) {
         let layer = LayerId { shard: cut.shard, from: cut.parent, to: self.report.epoch };
-        let mut writer = LayerWriter::new(layer);
-        for entry in &cut.journal.entries {
+        writer.start_layer(layer);
+        let balances = cut.journal.get_column_entries(Column::Gold).iter();
+        let differences = balances.map(|it| i128::from(it.after.0) - i128::from(it.before.0));
+        held.add_amount(Currency::GOLD, differences.sum());
+        for column in Column::ALL {
+            let entries = cut.journal.get_column_entries(column).iter();
+            for entry in entries.filter(|entry| entry.before != entry.after) {
+                self.changed_bytes += column.measure_row(entry.after).unwrap_or(0) as u64;
+                self.report.change_count += 1;
+                if let Some(block) = writer.push_word(column, entry.object, entry.after) {
+                    self.blocks.push(block);
+                }
+            }
+        }
+        for entry in cut.journal.get_row_entries() {
             let Some(operation) = describe_change(entry) else { continue };
             let JournalEntry { object, key, before, after } = entry;
             let before = before.as_ref().map_or(Ok(()), |row| {
@@ -109,11 +132,15 @@ impl EncodedPart {
         }
         let tail = Tail { summary: cut.summary, held, in_flight };
         tail.add_to_audit(&mut self.report.audit).expect("only the engine writes envelopes");
-        if layer.from != 0 {
-            self.blocks.push(writer.finish(&tail));
-        }
+        self.blocks.extend(Some(writer.finish(&tail)).filter(|_| layer.from != 0));
         self.tails.push((cut.shard, Arc::new(tail)));
     }
+}
+
+/// Returns the number of changes to ordinary rows that take as long to encode as `journal`.
+fn weigh_changes(journal: &Journal) -> usize {
+    let word_counts = Column::ALL.map(|column| journal.get_column_entries(column).len());
+    journal.get_row_entries().len() + word_counts.iter().sum::<usize>() / WORDS_PER_CHANGE
 }
 
 /// Returns the shortest operation that turns the entry's before-image into its after-image.

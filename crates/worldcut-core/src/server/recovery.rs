@@ -155,7 +155,7 @@ impl Server {
             self.executor.push_message(peek_shard(message), message);
         }
         self.executor.tick = self.executor.tick.max(tail.summary.tick);
-        self.shards.insert(owned.shard.id, owned);
+        self.shards.insert_sorted(owned.shard.id, owned);
         self.run.inbox.release_held();
         self.reporter.request_status();
     }

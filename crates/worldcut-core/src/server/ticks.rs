@@ -108,9 +108,14 @@ impl Server {
         while step.has_time()
             && let Some(&shard) = self.run.ticker.pending_shards.last()
         {
-            if self.continue_shard_tick(shard, step).is_none() {
-                self.run.ticker.pending_shards.pop();
+            let mut progress = std::mem::take(self.run.ticker.progress.entry(shard).or_default());
+            while step.has_time() {
+                if self.continue_shard_tick(shard, &mut progress, step).is_none() {
+                    self.run.ticker.pending_shards.pop();
+                    break;
+                }
             }
+            self.run.ticker.progress.insert(shard, progress);
         }
         let ticker = &mut self.run.ticker;
         ticker.work_time += step.now - start;
@@ -143,11 +148,16 @@ impl Server {
     }
 
     /// Runs or defers the next task of `shard`. Returns `None` if its tick has ended.
-    fn continue_shard_tick(&mut self, shard: ShardId, step: &mut Step) -> Option<()> {
+    fn continue_shard_tick(
+        &mut self,
+        shard: ShardId,
+        progress: &mut TickProgress,
+        step: &mut Step,
+    ) -> Option<()> {
         let owned = self.shards.get_mut(&shard).filter(|_| self.executor.owns_shard(shard))?;
         let (game, executor, run) = (&*self.game, &mut self.executor, &mut self.run);
         let mut zone = Zone { game, shard: &mut owned.shard, executor };
-        let task = zone.take_tick_task(run.ticker.progress.entry(shard).or_default())?;
+        let task = zone.take_tick_task(progress)?;
         if run.tick_queue.defer_task(&zone, task, run.ticker.handler_time > HANDLER_BUDGET) {
             owned.usage.busy_time += step.measure_cost();
             return Some(());

@@ -153,7 +153,7 @@ pub(super) struct Frame {
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum FrameError {
-    #[error("archive format version {0} is not supported; this build reads {FORMAT_VERSION}")]
+    #[error("archive format version {0} is not supported; this build reads 1 to {FORMAT_VERSION}")]
     UnsupportedVersion(u8),
     #[error("the frame is torn or corrupt")]
     Corrupt,
@@ -190,7 +190,7 @@ impl Frame {
         if checksum != crc32c::crc32c_append(crc32c::crc32c(&header[4..]), &directory) {
             return Err(FrameError::Corrupt);
         }
-        if header[7] != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&header[7]) {
             return Err(FrameError::UnsupportedVersion(header[7]));
         }
         let directory = codec::decode(&directory).map_err(|_| FrameError::Corrupt)?;

@@ -184,7 +184,7 @@ fn pipelined_crossings_journal_few_rows_and_keep_every_result() {
     let submit_crossing = |index| {
         let action = world.submit_action(player, json!({"kind": "cross", "index": index}));
         world.deliver_all_messages();
-        let entry_count = world.shards[0].table.rotate_journal().entries.len();
+        let entry_count = world.shards[0].table.rotate_journal().get_row_entries().len();
         assert!(entry_count < 250, "crossing {index} journals {entry_count} rows");
         action
     };

@@ -42,6 +42,7 @@ impl Shard {
     }
 
     /// Returns whether this shard holds all of its own zone, and no part of another.
+    #[inline]
     pub fn is_whole_zone(&self) -> bool {
         self.list_own_splits().next().is_none() && self.table.indexes.offloaded_objects.is_empty()
     }
@@ -93,7 +94,7 @@ impl Shard {
     fn find_new_holder(&self, map: WorldMap, tick: Tick, object: ObjectId) -> Option<ShardId> {
         let (indexes, zone) = (&self.table.indexes, self.get_zone(object));
         let (Some(split), Some(position)) =
-            (indexes.splits.get(&zone), indexes.positions.get_position(object))
+            (indexes.splits.get(&zone), self.table.get_position(object))
         else {
             return (zone != self.id).then_some(zone);
         };

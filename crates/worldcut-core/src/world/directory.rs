@@ -187,8 +187,8 @@ impl Zone<'_> {
     /// Removes and returns the rows of an object that is here, and so has no directory entry.
     fn take_object_rows(&mut self, id: ObjectId) -> Vec<(RowKey, Value)> {
         let object = self.shard.table.get_object(id).expect("a handler just ran on the object");
-        let rows: Vec<_> =
-            object.list_rows(RowKey::META).map(|(key, row)| (key, row.clone())).collect();
+        let mut rows = Vec::from_iter(object.copy_rows());
+        rows.sort_by_key(|(key, _)| *key);
         self.shard.table.write_rows(id, rows.iter().rev().map(|(key, _)| (*key, None)));
         rows
     }

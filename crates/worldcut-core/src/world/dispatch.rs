@@ -3,12 +3,11 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use super::Value;
 use crate::api::{ATTACHED_POCKET, CallRow, Context, Error, MAIN_POCKET, MAX_OBJECT_BYTES};
 use crate::api::{MAX_SENT_BYTES, Origin, Result, Sender, Zone, check_size};
-use crate::api::{decode_balance_row, get_balance_key};
 use crate::audit::Tally;
 use crate::codec;
+use crate::columns::{Column, Word};
 use crate::ids::{Currency, ObjectId, ShardId};
 use crate::rows::{Body, Cargo, Envelope, RowKey, Typed, tag};
 
@@ -57,15 +56,16 @@ impl Zone<'_> {
     }
 
     /// Like [`Self::apply_message`], for a credit to `to` whose cargo [`super::peek_credit`] has
-    /// returned. It is one write that cannot fail, so it needs no staging.
+    /// returned. Gold is one write that cannot fail, so it needs no staging.
     #[inline]
     pub(crate) fn apply_credit(&mut self, message: &[u8], to: ObjectId, cargo: (Currency, u64)) {
         let (table, (currency, amount)) = (&mut self.shard.table, cargo);
-        let Some(slot) = table.find_object(to) else { return self.apply_message(message) };
+        let Some(slot) = table.find_object(to).filter(|_| currency == Currency::GOLD) else {
+            return self.apply_message(message);
+        };
         self.shard.summary.outstanding += -Tally::from_bytes(message);
-        let key = get_balance_key(MAIN_POCKET, currency);
-        let balance = table.get_slot(slot).1.get_row(key).map_or(0, |row| decode_balance_row(row));
-        table.set_row(to, key, &Value::encode(&(balance + amount), &mut self.executor.scratch));
+        let Word(balance) = table.get_slot(slot).1.get_word(Column::Gold);
+        table.write_word(slot, Column::Gold, Word(balance + amount));
     }
 
     fn deliver_message(&mut self, slot: usize, envelope: &Envelope) {
@@ -181,16 +181,24 @@ impl Zone<'_> {
             self.executor.leave_handler(game, Some(&error));
             error
         })??;
-        self.commit_staging(id);
+        self.commit_staging(id, slot);
         Ok(value)
     }
 
-    fn commit_staging(&mut self, id: ObjectId) {
+    fn commit_staging(&mut self, id: ObjectId, slot: usize) {
         let (staging, shard) = (&mut self.executor.staging, &mut *self.shard);
         shard.summary.counters = staging.counters;
-        match staging.rows.get_only_write() {
-            Some((key, value)) => shard.table.set_row(id, *key, value),
-            None => shard.table.write_rows(id, staging.rows.drain()),
+        if let Some(word) = staging.rows.get_written_word(Column::Gold) {
+            shard.table.write_word(slot, Column::Gold, word);
+        }
+        if let Some(word) = staging.rows.get_written_word(Column::Position) {
+            shard.table.write_word(slot, Column::Position, word);
+        }
+        if staging.rows.has_row_changes() {
+            match staging.rows.get_only_write() {
+                Some((key, value)) => shard.table.set_row(id, *key, value),
+                None => shard.table.write_rows(id, staging.rows.drain()),
+            }
         }
         if staging.has_rare_effects() {
             self.commit_rare_effects();
@@ -241,12 +249,14 @@ impl Zone<'_> {
     }
 
     /// Counts an encoded envelope as sent by this shard, and queues it.
+    #[inline]
     pub(super) fn send_message(&mut self, destination: ShardId, message: &[u8]) {
         self.shard.summary.outstanding += Tally::from_bytes(message);
         self.executor.push_message(destination, message);
     }
 }
 
+#[inline]
 fn check_object_limits(context: &Context) -> Result<()> {
     let staging = &context.executor.staging;
     check_size("a handler's messages", staging.message_bytes.len(), MAX_SENT_BYTES)?;

@@ -4,7 +4,7 @@
 //! search checks each distance. Bit masks let it skip the empty buckets.
 
 use super::id_map::IdMap;
-use super::prefetch::{Depth, prefetch_slice};
+use super::prefetch::prefetch_value;
 use crate::ids::ObjectId;
 use crate::topology::{Position, WorldMap};
 
@@ -25,7 +25,12 @@ impl BucketSet {
         std::iter::from_fn(|| pop_lowest_bit(&mut rows)).any(|row| self.0[row] & columns != 0)
     }
 
-    pub fn unite_with(self, other: Self) -> Self {
+    pub fn contains_point(&self, position: Position) -> bool {
+        let bucket = find_bucket(position);
+        self.0[bucket / SIDE_COUNT] & 1 << (bucket % SIDE_COUNT) != 0
+    }
+
+    fn unite_with(self, other: Self) -> Self {
         Self(std::array::from_fn(|row| self.0[row] | other.0[row]))
     }
 
@@ -34,101 +39,126 @@ impl BucketSet {
     }
 }
 
-struct Entry<T> {
-    position: Position,
-    index_in_bucket: u32,
-    value: T,
+/// The buckets in which something has happened.
+#[derive(Default)]
+pub(crate) struct BucketChanges {
+    /// An object has entered, moved in or left the bucket, or has new visible rows.
+    pub changed: BucketSet,
+    /// The same without moves inside the bucket.
+    pub edited: BucketSet,
 }
 
-/// Objects, each with a position inside the map and a `T`.
-pub(crate) struct Grid<T> {
-    entries: IdMap<Entry<T>>,
-    /// Row by row. It is allocated with the first entry.
+impl BucketChanges {
+    pub fn unite_with(self, other: Self) -> Self {
+        let changed = self.changed.unite_with(other.changed);
+        Self { changed, edited: self.edited.unite_with(other.edited) }
+    }
+
+    fn record_edit(&mut self, bucket: usize) {
+        self.changed.insert_bucket(bucket);
+        self.edited.insert_bucket(bucket);
+    }
+}
+
+/// An object whose position a [`Grid`] indexes.
+pub(super) trait Located {
+    fn get_position(&self) -> Option<Position>;
+
+    fn get_index_in_bucket(&self) -> usize;
+
+    fn set_index_in_bucket(&mut self, index: usize);
+}
+
+/// Indexes the positions, all inside the map, of the objects of one [`IdMap`].
+#[derive(Default)]
+pub(super) struct Grid {
+    /// Row by row. It is allocated with the first object.
     buckets: Vec<Vec<(ObjectId, Position)>>,
     /// The buckets of each row that are not empty.
     occupied: [Mask; SIDE_COUNT],
-    changed: BucketSet,
+    object_count: usize,
+    changes: BucketChanges,
 }
 
-impl<T> Default for Grid<T> {
-    fn default() -> Self {
-        Self {
-            entries: IdMap::default(),
-            buckets: Vec::new(),
-            occupied: [0; SIDE_COUNT],
-            changed: BucketSet::default(),
-        }
-    }
-}
-
-impl<T> Grid<T> {
+impl Grid {
     pub fn get_count(&self) -> usize {
-        self.entries.len()
+        self.object_count
     }
 
-    pub fn get_entry(&self, id: ObjectId) -> Option<(Position, &T)> {
-        self.entries.get(id).map(|entry| (entry.position, &entry.value))
+    pub fn list_positions(&self) -> impl Iterator<Item = (ObjectId, Position)> {
+        self.list_buckets(Mask::MAX, Mask::MAX).flatten().copied()
     }
 
-    pub fn list_entries(&self) -> impl Iterator<Item = (ObjectId, Position, &T)> {
-        self.entries.iter().map(|(id, entry)| (id, entry.position, &entry.value))
-    }
-
-    /// Adds an object that the grid does not have.
-    pub fn insert_entry(&mut self, id: ObjectId, position: Position, value: T) {
-        self.buckets.resize_with(SIDE_COUNT * SIDE_COUNT, Vec::new);
-        let index_in_bucket = self.push_to_bucket(id, position);
-        self.entries.push_entry(id, Entry { position, index_in_bucket, value });
-    }
-
-    /// Prefetches one link of the chain that [`Self::move_entry`] follows.
+    /// Accounts for the object at `index`, whose position was `before`.
     #[inline(always)]
-    pub fn prefetch_entry(&self, id: ObjectId, depth: Depth) {
-        let Some(entry) = self.entries.prefetch_entry(id, depth) else { return };
-        let bucket = &self.buckets[find_bucket(entry.position)];
-        match depth {
-            Depth::Contents => prefetch_slice(std::slice::from_ref(bucket)),
-            _ => prefetch_slice(std::slice::from_ref(&bucket[entry.index_in_bucket as usize])),
+    pub fn update_object<T: Located>(
+        &mut self,
+        objects: &mut IdMap<T>,
+        index: usize,
+        before: Option<Position>,
+    ) {
+        if let (Some(before), Some(after)) = (before, objects[index].get_position())
+            && find_bucket(before) == find_bucket(after)
+        {
+            self.buckets[find_bucket(after)][objects[index].get_index_in_bucket()].1 = after;
+            return self.changes.changed.insert_bucket(find_bucket(after));
+        }
+        self.change_bucket(objects, index, before);
+    }
+
+    #[inline(never)]
+    fn change_bucket<T: Located>(
+        &mut self,
+        objects: &mut IdMap<T>,
+        index: usize,
+        before: Option<Position>,
+    ) {
+        let old_index = objects[index].get_index_in_bucket();
+        if let Some(moved) = before.and_then(|before| self.remove_from_bucket(before, old_index)) {
+            let moved = objects.find_index(moved).expect("each object in a bucket is in `objects`");
+            objects[moved].set_index_in_bucket(old_index);
+        }
+        let (id, object) = objects.get_entry_mut(index);
+        if let Some(after) = object.get_position() {
+            object.set_index_in_bucket(self.push_to_bucket(id, after));
         }
     }
 
-    /// Returns the old position and the value, or `None` if the grid does not have `id`.
+    /// Accounts for new visible rows of an object at `position`.
+    pub fn record_edit(&mut self, position: Position) {
+        self.changes.record_edit(find_bucket(position));
+    }
+
+    /// Prefetches what [`Self::update_object`] touches for each of `objects`.
     #[inline]
-    pub fn move_entry(&mut self, id: ObjectId, position: Position) -> Option<(Position, &mut T)> {
-        let index = self.entries.find_index(id)?;
-        let entry = &mut self.entries[index];
-        let old_position = std::mem::replace(&mut entry.position, position);
-        let (old_bucket, old_index) = (find_bucket(old_position), entry.index_in_bucket);
-        if old_bucket == find_bucket(position) {
-            self.buckets[old_bucket][old_index as usize].1 = position;
-            self.changed.insert_bucket(old_bucket);
-        } else {
-            self.remove_from_bucket(old_bucket, old_index);
-            self.entries[index].index_in_bucket = self.push_to_bucket(id, position);
-        }
-        Some((old_position, &mut self.entries[index].value))
+    pub fn prefetch_objects<'a, T: Located + 'a>(
+        &self,
+        objects: impl Iterator<Item = &'a T> + Clone,
+    ) {
+        let entries = objects.filter_map(|object| {
+            Some((&self.buckets[find_bucket(object.get_position()?)], object.get_index_in_bucket()))
+        });
+        entries.clone().for_each(|(bucket, _)| prefetch_value(bucket));
+        entries.for_each(|(bucket, index)| prefetch_value(&bucket[index]));
     }
 
-    pub fn remove_entry(&mut self, id: ObjectId) -> Option<(Position, T)> {
-        let Entry { position, index_in_bucket, value } =
-            self.entries.swap_remove(self.entries.find_index(id)?);
-        self.remove_from_bucket(find_bucket(position), index_in_bucket);
-        Some((position, value))
+    /// Prefetches both ends of each bucket that a search of `circle` reads.
+    pub fn prefetch_circle(&self, circle: Circle) {
+        self.list_buckets(circle.rows, circle.columns).for_each(prefetch_value);
+        for bucket in self.list_buckets(circle.rows, circle.columns) {
+            [0, bucket.len() - 1].into_iter().for_each(|index| prefetch_value(&bucket[index]));
+        }
     }
 
     /// Lists the objects in `circle`.
     #[inline]
     pub fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
-        let (mut rows, mut columns, mut row) = (circle.rows, 0, 0);
+        let mut buckets = self.list_buckets(circle.rows, circle.columns);
         let (mut bucket, mut chunk, mut matches): (&[_], &[_], Mask) = (&[], &[], 0);
         std::iter::from_fn(move || {
             while matches == 0 {
                 if bucket.is_empty() {
-                    while columns == 0 {
-                        row = pop_lowest_bit(&mut rows)?;
-                        columns = self.occupied[row] & circle.columns;
-                    }
-                    bucket = &self.buckets[row * SIDE_COUNT + pop_lowest_bit(&mut columns)?];
+                    bucket = buckets.next()?;
                 }
                 // A branch on each distance would be mispredicted half of the time.
                 (chunk, bucket) = bucket.split_at(bucket.len().min(Mask::BITS as usize));
@@ -139,34 +169,53 @@ impl<T> Grid<T> {
         })
     }
 
-    /// Returns the buckets in which an entry was added, moved or removed since the previous call.
-    /// A move to the same position counts.
-    pub fn take_changed_buckets(&mut self) -> BucketSet {
-        std::mem::take(&mut self.changed)
+    /// Returns the changes since the previous call. A move to the same position counts.
+    pub fn take_changes(&mut self) -> BucketChanges {
+        std::mem::take(&mut self.changes)
     }
 
-    fn push_to_bucket(&mut self, id: ObjectId, position: Position) -> u32 {
+    /// Lists the buckets in `rows` and `columns` that are not empty.
+    #[inline]
+    fn list_buckets(
+        &self,
+        mut rows: Mask,
+        columns: Mask,
+    ) -> impl Iterator<Item = &Vec<(ObjectId, Position)>> {
+        let (mut row, mut remaining_columns) = (0, 0);
+        std::iter::from_fn(move || {
+            while remaining_columns == 0 {
+                row = pop_lowest_bit(&mut rows)?;
+                remaining_columns = self.occupied[row] & columns;
+            }
+            Some(&self.buckets[row * SIDE_COUNT + pop_lowest_bit(&mut remaining_columns)?])
+        })
+    }
+
+    fn push_to_bucket(&mut self, id: ObjectId, position: Position) -> usize {
         let bucket = find_bucket(position);
+        self.buckets.resize_with(SIDE_COUNT * SIDE_COUNT, Vec::new);
         self.occupied[bucket / SIDE_COUNT] |= 1 << (bucket % SIDE_COUNT);
-        self.changed.insert_bucket(bucket);
+        self.changes.record_edit(bucket);
+        self.object_count += 1;
         self.buckets[bucket].push((id, position));
-        self.buckets[bucket].len() as u32 - 1
+        self.buckets[bucket].len() - 1
     }
 
-    fn remove_from_bucket(&mut self, bucket: usize, index: u32) {
-        self.changed.insert_bucket(bucket);
+    /// Returns the object that takes over `index` in the bucket of `position`.
+    fn remove_from_bucket(&mut self, position: Position, index: usize) -> Option<ObjectId> {
+        let bucket = find_bucket(position);
+        self.changes.record_edit(bucket);
+        self.object_count -= 1;
         let objects = &mut self.buckets[bucket];
-        objects.swap_remove(index as usize);
-        if let Some((moved, _)) = objects.get(index as usize) {
-            let moved = self.entries.find_index(*moved).expect("it is in a bucket");
-            self.entries[moved].index_in_bucket = index;
-        } else if objects.is_empty() {
+        objects.swap_remove(index);
+        if objects.is_empty() {
             self.occupied[bucket / SIDE_COUNT] &= !(1 << (bucket % SIDE_COUNT));
         }
         // A crowd would otherwise leave its capacity in each bucket that it passes.
         if objects.capacity() > 4 * (objects.len() + 4) {
             objects.shrink_to(2 * objects.len());
         }
+        Some(objects.get(index)?.0)
     }
 }
 
@@ -209,6 +258,7 @@ pub(super) fn measure_separation(first: f32, second: f32, size: f32) -> f32 {
     if direct < size - direct { direct } else { size - direct }
 }
 
+#[inline]
 fn find_bucket(Position { x, y }: Position) -> usize {
     let [column, row] = [x, y].map(|coordinate| (coordinate / BUCKET_SIZE) as u32 % Mask::BITS);
     (row * Mask::BITS + column) as usize
@@ -245,23 +295,37 @@ mod tests {
 
     use super::*;
 
+    impl Located for (Option<Position>, usize) {
+        fn get_position(&self) -> Option<Position> {
+            self.0
+        }
+
+        fn get_index_in_bucket(&self) -> usize {
+            self.1
+        }
+
+        fn set_index_in_bucket(&mut self, index: usize) {
+            self.1 = index;
+        }
+    }
+
     #[test]
     fn a_search_equals_a_scan_after_any_insertions_moves_and_removals() {
         for (seed, zone_count) in (0..).zip([1, 2, 16, 16_384]) {
             let (map, mut random) = (WorldMap::new(zone_count, 1), Pcg64Mcg::seed_from_u64(seed));
             let (mut grid, mut model) = (Grid::default(), BTreeMap::new());
+            let mut objects = IdMap::default();
+            (0..200).for_each(|id| _ = objects.push_entry(ObjectId(id), (None, 0)));
             for _ in 0..3_000 {
                 let id = ObjectId(random.random_range(0..200));
                 let spread = [3.0, 150.0][random.random_range(0..2)];
                 let [x, y] = [(); 2].map(|()| random.random_range(-spread..spread));
                 let position = map.wrap_position(Position { x, y });
-                if random.random_bool(0.2) {
-                    assert_eq!(grid.remove_entry(id).map(|(old, ())| old), model.remove(&id));
-                } else if let Some(expected) = model.insert(id, position) {
-                    assert_eq!(grid.move_entry(id, position).unwrap().0, expected);
-                } else {
-                    grid.insert_entry(id, position, ());
-                }
+                let after = random.random_bool(0.8).then_some(position);
+                let before = model.remove(&id);
+                model.extend(after.map(|position| (id, position)));
+                objects[id.0 as usize].0 = after;
+                grid.update_object(&mut objects, id.0 as usize, before);
                 let radius = [0.0, 2.5, 30.0, 92.0][random.random_range(0..4)];
                 let mut found =
                     Vec::from_iter(grid.find_nearby(Circle::new(map, position, radius)));

@@ -8,7 +8,7 @@ use std::ops::{Index, IndexMut};
 
 use foldhash::quality::FixedState;
 
-use super::prefetch::{Depth, prefetch_slice};
+use super::prefetch::{PREFETCH_COUNT, prefetch_value};
 use crate::ids::ObjectId;
 
 /// An element of the hash table. Collisions are resolved by linear probing.
@@ -64,6 +64,17 @@ impl<T> IdMap<T> {
         Some(self.entries.get(index)?.0)
     }
 
+    #[inline]
+    pub fn get_entry_mut(&mut self, index: usize) -> (ObjectId, &mut T) {
+        let (id, value) = &mut self.entries[index];
+        (*id, value)
+    }
+
+    #[inline]
+    pub fn get_value(&self, index: usize) -> Option<&T> {
+        Some(&self.entries.get(index)?.1)
+    }
+
     /// Appends an entry for an `id` that the map does not have, and returns its index.
     pub fn push_entry(&mut self, id: ObjectId, value: T) -> usize {
         debug_assert!(self.find_index(id).is_none(), "object {id} is in the map already");
@@ -104,27 +115,40 @@ impl<T> IdMap<T> {
         self.entries.pop().expect("`index` is in use").1
     }
 
-    /// Prefetches one step of the lookup of `id`. Beyond [`Depth::Entry`] it returns the value.
+    /// Prefetches the first step of the lookup of `id`.
     #[inline]
-    pub fn prefetch_entry(&self, id: ObjectId, depth: Depth) -> Option<&T> {
+    pub fn prefetch_link(&self, id: ObjectId) {
+        prefetch_value(&self.links[hash_id(id) as usize & (self.links.len() - 1)]);
+    }
+
+    /// Prefetches the second step, and returns the index that `id` most likely has. If the map
+    /// lacks `id`, that is another entry's or is out of range.
+    #[inline]
+    pub fn prefetch_entry(&self, id: ObjectId) -> usize {
         let hash = hash_id(id);
-        match depth {
-            Depth::Link => {
-                prefetch_slice(&self.links[hash as usize & (self.links.len() - 1)..][..1])
-            }
-            Depth::Entry => {
-                let link = self.links[self.probe_links(hash, |link| link.hash == hash)];
-                self.prefetch_index(link.index as usize);
-            }
-            Depth::Contents | Depth::NestedContents => return self.get(id),
+        let index = self.links[self.probe_links(hash, |link| link.hash == hash)].index as usize;
+        self.prefetch_index(index);
+        index
+    }
+
+    /// Takes both steps for the first [`PREFETCH_COUNT`] of `ids`, and lists their likely values.
+    #[inline]
+    pub fn prefetch_entries(
+        &self,
+        ids: impl Iterator<Item = ObjectId> + Clone,
+    ) -> impl Iterator<Item = &T> + Clone {
+        let mut values = [None; PREFETCH_COUNT];
+        ids.clone().take(PREFETCH_COUNT).for_each(|id| self.prefetch_link(id));
+        for (value, id) in values.iter_mut().zip(ids) {
+            *value = self.get_value(self.prefetch_entry(id));
         }
-        None
+        values.into_iter().flatten()
     }
 
     #[inline]
     pub fn prefetch_index(&self, index: usize) {
         if let Some(entry) = self.entries.get(index) {
-            prefetch_slice(std::slice::from_ref(entry));
+            prefetch_value(entry);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::fast::FixedState;
-use indexmap::{IndexMap, IndexSet};
+use indexmap::IndexMap;
 
 use super::Value;
 use super::object::get_row_bytes;
@@ -21,9 +21,6 @@ pub(crate) struct Indexes {
     pub event_bytes: usize,
     /// The due tick, object and id of each timer.
     pub timers: BTreeSet<(Tick, ObjectId, u64)>,
-    pub ticking: IndexSet<ObjectId, FixedState>,
-    /// The index in `ticking` after the one that was last found, since a tick goes through in order.
-    next_ticking_index: usize,
     pub positions: Positions,
     /// The zone of each object that is in another zone than this shard's own.
     pub offloaded_objects: IndexMap<ObjectId, ShardId, FixedState>,
@@ -34,13 +31,6 @@ pub(crate) struct Indexes {
 }
 
 impl Indexes {
-    pub(super) fn is_ticking(&mut self, id: ObjectId) -> bool {
-        let next =
-            Some(self.next_ticking_index).filter(|next| self.ticking.get_index(*next) == Some(&id));
-        let index = next.or_else(|| self.ticking.get_index_of(&id));
-        index.inspect(|index| self.next_ticking_index = index + 1).is_some()
-    }
-
     /// Accounts for a row that changes from `before` to `after`.
     #[inline]
     pub(super) fn update(
@@ -66,8 +56,6 @@ impl Indexes {
                 }
                 self.timers.extend(after.and_then(get_due).map(|due| (due, id, key.key)));
             }
-            tag::TICKING if after.is_some() => drop(self.ticking.insert(id)),
-            tag::TICKING => drop(self.ticking.swap_remove(&id)),
             tag::SPLIT => {
                 let split = after.and_then(|row| codec::decode::<Split>(row).ok());
                 self.splits.remove(&ShardId(key.key as u16));
@@ -81,14 +69,10 @@ impl Indexes {
                     after.and_then(|row| codec::decode(row).ok()),
                 );
             }
-            tag::POSITION => {
-                self.positions.set_position(id, after.and_then(|row| codec::decode(row).ok()));
-            }
             tag::SESSIONS if key == CONNECTION_KEY => {
                 let row = after.and_then(|row| codec::decode::<ConnectionRow>(row).ok());
                 set_entry(&mut self.connections, id, row.filter(|row| row.is_open));
             }
-            tag::FIRST_COMPONENT.. => self.positions.record_component_write(id, key.tag),
             _ => {}
         }
     }

@@ -16,7 +16,7 @@ use super::Shard;
 use super::grid::measure_separation;
 use super::mirrors::{Mirror, MirrorStore};
 use super::positions::PositionChange;
-use super::prefetch::prefetch_ahead;
+use super::prefetch::PREFETCH_COUNT;
 use super::table::Table;
 use crate::api::{BORDER_HYSTERESIS, Zone};
 use crate::ids::{Epoch, ObjectId, ShardId, Tick};
@@ -164,12 +164,11 @@ impl Delta {
         let puts =
             self.operations.iter().filter(|(_, operation)| matches!(operation, Operation::Put(_)));
         let ids = Vec::from_iter(puts.map(|(id, _)| *id));
-        self.mirrors.extend(ids.iter().enumerate().map(|(index, id)| {
-            prefetch_ahead(|distance, depth| {
-                ids.get(index + distance).and_then(|id| table.prefetch_object(*id, depth));
-            });
-            copy_object(*id)
-        }));
+        for ids in ids.chunks(PREFETCH_COUNT) {
+            let objects = table.get_objects().prefetch_entries(ids.iter().copied());
+            objects.for_each(|object| object.prefetch_outer_rows());
+            self.mirrors.extend(ids.iter().map(|id| copy_object(*id)));
+        }
     }
 }
 
@@ -215,14 +214,9 @@ impl Mirrors {
     fn apply_delta(&mut self, source: ShardId, Delta { operations, mirrors }: Delta) {
         let mut mirrors = mirrors.into_iter();
         for (index, &(id, operation)) in operations.iter().enumerate() {
-            prefetch_ahead(
-                #[inline(always)]
-                |distance, depth| {
-                    if let Some((id, _)) = operations.get(index + distance) {
-                        self.store.prefetch_mirror(*id, depth);
-                    }
-                },
-            );
+            if index.is_multiple_of(PREFETCH_COUNT) {
+                self.store.prefetch_copies(operations[index..].iter().map(|(id, _)| *id));
+            }
             match operation {
                 Operation::Put(position) => {
                     let mirror = mirrors.next().expect("each `Put` has a mirror");
@@ -383,7 +377,7 @@ impl Zone<'_> {
             shard.drop_outdated_departures(tick);
         }
         if shard.mirrors.round_count > 0
-            && let Some(position) = shard.table.indexes.positions.get_position(id)
+            && let Some(position) = shard.table.get_position(id)
             && let Some(object) = shard.table.get_object(id)
         {
             let mirror = Mirror::new(self.game, object);

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::grid::{BucketSet, Circle, Grid};
-use super::prefetch::Depth;
+use super::grid::{Grid, Located};
+use super::id_map::IdMap;
 use super::{Object, Value};
 use crate::api::Game;
 use crate::codec;
@@ -60,79 +60,122 @@ pub(super) fn list_component_rows<'a>(
     })
 }
 
+/// The copy of an object that can be read.
+struct NewestCopy {
+    /// `None` only while the copy is being removed.
+    position: Option<Position>,
+    index_in_bucket: u32,
+    source: ShardId,
+    /// A move does not read it, so it is kept out of the dense array.
+    mirror: Box<Mirror>,
+}
+
+impl Located for NewestCopy {
+    #[inline]
+    fn get_position(&self) -> Option<Position> {
+        self.position
+    }
+
+    #[inline]
+    fn get_index_in_bucket(&self) -> usize {
+        self.index_in_bucket as usize
+    }
+
+    fn set_index_in_bucket(&mut self, index: usize) {
+        self.index_in_bucket = index as u32;
+    }
+}
+
 /// The mirrors that a shard has, by their source. While an object migrates it has several
 /// sources, and only the copy with the highest migration count can be read.
 #[derive(Default)]
 pub(crate) struct MirrorStore {
-    newest: Grid<(ShardId, Mirror)>,
+    newest: IdMap<NewestCopy>,
+    pub(super) grid: Grid,
     superseded: BTreeMap<(ObjectId, ShardId), (Position, Mirror)>,
 }
 
 impl MirrorStore {
     pub fn get_mirror(&self, id: ObjectId) -> Option<(Position, &Mirror)> {
-        self.newest.get_entry(id).map(|(position, (_, mirror))| (position, mirror))
+        let newest = self.newest.get(id)?;
+        Some((newest.position?, &newest.mirror))
     }
 
+    /// Prefetches what [`Self::move_copy`] touches for a chunk of `ids`.
     #[inline]
-    pub fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
-        self.newest.find_nearby(circle)
-    }
-
-    pub fn take_changed_buckets(&mut self) -> BucketSet {
-        self.newest.take_changed_buckets()
-    }
-
-    #[inline(always)]
-    pub fn prefetch_mirror(&self, id: ObjectId, depth: Depth) {
-        self.newest.prefetch_entry(id, depth);
+    pub fn prefetch_copies(&self, ids: impl Iterator<Item = ObjectId> + Clone) {
+        self.grid.prefetch_objects(self.newest.prefetch_entries(ids));
     }
 
     /// Adds or replaces the copy from `source`.
     pub fn put_copy(&mut self, source: ShardId, id: ObjectId, position: Position, copy: Mirror) {
-        if let Some((_, (known_source, known))) = self.newest.get_entry(id) {
-            if *known_source != source && known.is_newer_than(&copy) {
+        if let Some(index) = self.newest.find_index(id) {
+            let known_source = self.newest[index].source;
+            if known_source != source && self.newest[index].mirror.is_newer_than(&copy) {
                 return drop(self.superseded.insert((id, source), (position, copy)));
             }
-            let (old_position, (old_source, old)) =
-                self.newest.remove_entry(id).expect("it exists");
-            if old_source != source {
+            let old = self.remove_newest(index);
+            if known_source != source {
                 self.superseded.remove(&(id, source));
-                self.superseded.insert((id, old_source), (old_position, old));
+                self.superseded.insert((id, known_source), old);
             }
         }
-        self.newest.insert_entry(id, position, (source, copy));
+        self.insert_newest(source, id, position, copy);
     }
 
     /// Moves the copy from `source`, which must exist.
+    #[inline]
     pub fn move_copy(&mut self, source: ShardId, id: ObjectId, position: Position) {
-        // Nearly every copy is the newest, so that case takes a single lookup.
-        if let Some((old_position, (newest_source, _))) = self.newest.move_entry(id, position)
-            && *newest_source != source
-        {
-            self.newest.move_entry(id, old_position);
+        if let Some(index) = self.find_newest(source, id) {
+            let before = self.newest[index].position.replace(position);
+            self.grid.update_object(&mut self.newest, index, before);
+        } else {
             self.superseded.entry((id, source)).and_modify(|copy| copy.0 = position);
         }
     }
 
     pub fn remove_copy(&mut self, source: ShardId, id: ObjectId) {
-        if self.newest.get_entry(id).is_none_or(|(_, (known_source, _))| *known_source != source) {
+        let Some(index) = self.find_newest(source, id) else {
             return drop(self.superseded.remove(&(id, source)));
-        }
-        self.newest.remove_entry(id);
+        };
+        self.remove_newest(index);
         let others = self.superseded.range((id, ShardId(0))..=(id, ShardId(u16::MAX)));
         let next = others.max_by_key(|(_, (_, copy))| copy.get_meta().migration_count);
         if let Some((&key, _)) = next {
             let (position, copy) = self.superseded.remove(&key).expect("it was just found");
-            self.newest.insert_entry(id, position, (key.1, copy));
+            self.insert_newest(key.1, id, position, copy);
         }
     }
 
     /// Removes every copy from `source`, in time proportional to the number of all copies.
     pub fn remove_source(&mut self, source: ShardId) {
         self.superseded.retain(|(_, other), _| *other != source);
-        let entries = self.newest.list_entries().filter(|(.., (other, _))| *other == source);
-        for id in Vec::from_iter(entries.map(|(id, ..)| id)) {
+        let copies = self.newest.iter().filter(|(_, newest)| newest.source == source);
+        for id in Vec::from_iter(copies.map(|(id, _)| id)) {
             self.remove_copy(source, id);
         }
+    }
+
+    /// Returns the index of the newest copy of `id`, if that is from `source`.
+    #[inline]
+    fn find_newest(&self, source: ShardId, id: ObjectId) -> Option<usize> {
+        self.newest.find_index(id).filter(|index| self.newest[*index].source == source)
+    }
+
+    fn insert_newest(&mut self, source: ShardId, id: ObjectId, position: Position, copy: Mirror) {
+        let newest = NewestCopy {
+            position: Some(position),
+            index_in_bucket: 0,
+            source,
+            mirror: copy.into(),
+        };
+        let index = self.newest.push_entry(id, newest);
+        self.grid.update_object(&mut self.newest, index, None);
+    }
+
+    fn remove_newest(&mut self, index: usize) -> (Position, Mirror) {
+        let before = self.newest[index].position.take();
+        self.grid.update_object(&mut self.newest, index, before);
+        (before.expect("each copy has a position"), *self.newest.swap_remove(index).mirror)
     }
 }

@@ -11,6 +11,7 @@ mod grid;
 mod handler_meter;
 mod id_map;
 mod indexes;
+mod journal;
 mod mirroring;
 mod mirrors;
 mod nearby;
@@ -32,17 +33,17 @@ pub(crate) use directory::Location;
 pub(crate) use dispatch::Invocation;
 pub(crate) use executor::Executor;
 pub(crate) use grid::Circle;
+pub(crate) use journal::{ColumnEntry, Journal, JournalEntry};
 pub(crate) use mirroring::{BorderSet, Mirrors};
 pub(crate) use object::Object;
 pub(crate) use outbox::{
     list_messages, peek_credit, peek_destination, peek_shard, push_message, split_message,
 };
-pub(crate) use prefetch::Depth;
+pub(crate) use prefetch::PREFETCH_COUNT;
 pub(crate) use scan::RowImage;
 pub(crate) use shard::Shard;
 #[cfg(test)]
 pub(crate) use sorted_list::{MAX_LEAF_LENGTH, STEP_COUNT};
-pub(crate) use table::{Journal, JournalEntry};
 pub(crate) use ticking::{TickProgress, TickTask};
 pub(crate) use view::Views;
 

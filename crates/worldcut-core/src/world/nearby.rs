@@ -1,7 +1,7 @@
 //! Reads of the objects around a position: the shard's own as last committed, and others from their
 //! mirrors.
 
-use super::grid::{BucketSet, Circle};
+use super::grid::{BucketChanges, Circle};
 use super::mirrors::{Mirror, list_component_rows};
 use super::{Object, Shard};
 use crate::api::Game;
@@ -51,28 +51,33 @@ impl Shard {
     /// Lists each object in `circle` once.
     #[inline]
     pub fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
-        let own = &self.table.indexes.positions;
         // The zone from which an object came still reports it for a while.
-        let copied = self.mirrors.store.find_nearby(circle);
-        own.find_nearby(circle).chain(copied.filter(|(id, _)| own.get_position(*id).is_none()))
+        let copied = self.mirrors.store.grid.find_nearby(circle);
+        let copied = copied.filter(|(id, _)| self.table.get_position(*id).is_none());
+        self.table.indexes.positions.grid.find_nearby(circle).chain(copied)
+    }
+
+    /// Prefetches what [`Self::find_nearby`] reads, for a `circle` with many buckets.
+    pub fn prefetch_circle(&self, circle: Circle) {
+        self.table.indexes.positions.grid.prefetch_circle(circle);
+        self.mirrors.store.grid.prefetch_circle(circle);
     }
 
     /// Returns where a position or a visible component has changed since the previous call.
-    pub fn take_changed_buckets(&mut self) -> BucketSet {
-        let own = self.table.indexes.positions.take_changed_buckets();
-        own.unite_with(self.mirrors.store.take_changed_buckets())
+    pub fn take_bucket_changes(&mut self) -> BucketChanges {
+        let own = self.table.indexes.positions.grid.take_changes();
+        own.unite_with(self.mirrors.store.grid.take_changes())
     }
 
     /// Returns the position of an object of this shard, or else that of its mirror.
     pub fn get_visible_position(&self, id: ObjectId) -> Option<Position> {
-        let own = self.table.indexes.positions.get_position(id);
-        own.or_else(|| Some(self.mirrors.store.get_mirror(id)?.0))
+        self.table.get_position(id).or_else(|| Some(self.mirrors.store.get_mirror(id)?.0))
     }
 
     /// Returns `None` exactly if [`Self::get_visible_position`] does.
     pub fn get_visible(&self, id: ObjectId) -> Option<Visible<'_>> {
-        match self.table.indexes.positions.get_position(id) {
-            Some(_) => self.table.get_object(id).map(Visible::Own),
+        match self.table.get_object(id).filter(|object| object.get_position().is_some()) {
+            Some(object) => Some(Visible::Own(object)),
             None => Some(Visible::Mirror(self.mirrors.store.get_mirror(id)?.1)),
         }
     }

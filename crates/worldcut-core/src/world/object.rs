@@ -4,11 +4,9 @@ use super::Value;
 use super::prefetch::prefetch_slice;
 use super::sorted_list::{Keyed, NEAR_COUNT, SortedList};
 use crate::codec;
+use crate::columns::{Column, Columns, Word};
 use crate::rows::{Meta, PocketNumber, RowKey, tag};
-
-/// The rows at the end of an object that are prefetched for its tick handler: the position, the
-/// components, and the items that a search for those passes.
-const LAST_ROW_COUNT: usize = 12;
+use crate::topology::Position;
 
 /// The size of a row's object id, tag and key.
 const ROW_KEY_BYTES: usize = 20;
@@ -19,6 +17,20 @@ const RESULT_ROW_COST: usize = 1 << 10;
 /// Returns the size of a row for limits and statistics.
 pub(super) fn get_row_bytes(value: Option<&[u8]>) -> usize {
     value.map_or(0, |value| ROW_KEY_BYTES + value.len())
+}
+
+/// Like [`get_row_bytes`], for the row of `column`.
+#[inline]
+pub(super) fn get_word_bytes(column: Column, word: Word) -> usize {
+    column.measure_row(word).map_or(0, |length| ROW_KEY_BYTES + length)
+}
+
+/// Returns the row that `word` stands for.
+pub(super) fn encode_word(column: Column, word: Word) -> Option<Value> {
+    match column {
+        Column::Gold => (word != Word::ABSENT).then(|| Value::encode(&word.0, &mut Vec::new())),
+        Column::Position => Some(Value::encode(&word.to_position()?, &mut Vec::new())),
+    }
 }
 
 pub(super) struct Row {
@@ -35,6 +47,12 @@ impl Keyed for Row {
 
     fn get_key(&self) -> RowKey {
         RowKey::new(self.tag, self.key)
+    }
+
+    /// Items are most of an object's rows. Balances precede them, and components come last.
+    #[inline]
+    fn is_near_end(key: RowKey) -> bool {
+        key.tag > tag::ITEM
     }
 }
 
@@ -82,7 +100,13 @@ fn peek_pocket(row: &Value) -> PocketNumber {
 }
 
 /// The rows that a shard has for one object id: the object, its directory entry, or both.
+///
+/// A payment or a step reads and writes only this struct, which is an element of a dense array.
 pub(crate) struct Object {
+    words: Columns<Word>,
+    /// See [`Row::entry_number`].
+    pub(super) entry_numbers: Columns<u32>,
+    /// The rows that are in no [`Column`].
     rows: SortedList<Row>,
     /// Present while the object [is large](Self::is_large). A small one searches its rows.
     pockets: Option<Box<PocketIndex>>,
@@ -91,24 +115,88 @@ pub(crate) struct Object {
     result_cost: u32,
     /// The last scan that has reached this object, or that started before it existed.
     pub(super) scan_id: u32,
+    /// The index of the kind in the table's list, or [`Self::NO_KIND`] without a meta row.
+    pub(super) kind_index: u32,
+    /// The object's index in its bucket of the spatial index, if it has a position.
+    pub(super) index_in_bucket: u32,
+    /// An index in the log of position changes, which counts only if that entry is the object's.
+    pub(super) change_index: u32,
+    pub(super) is_ticking: bool,
 }
 
 // A world has tens of millions of objects, and several rows in each.
-const _: () = assert!(size_of::<Object>() <= 48 && size_of::<Row>() <= 40);
+const _: () = assert!(size_of::<Object>() <= 88 && size_of::<Row>() <= 40);
 
 impl Object {
-    pub(super) fn new(row_capacity: usize, scan_id: u32) -> Self {
-        let rows = SortedList::with_capacity(row_capacity);
-        Self { rows, pockets: None, byte_count: 0, result_cost: 0, scan_id }
+    pub(super) const NO_KIND: u32 = u32::MAX;
+
+    pub(super) fn new(scan_id: u32) -> Self {
+        Self {
+            words: Columns::default(),
+            entry_numbers: Columns::default(),
+            rows: SortedList::default(),
+            pockets: None,
+            byte_count: 0,
+            result_cost: 0,
+            scan_id,
+            kind_index: Self::NO_KIND,
+            index_in_bucket: 0,
+            change_index: 0,
+            is_ticking: false,
+        }
     }
 
+    /// Makes room for `row_count` rows, unless the object has some already.
+    #[inline]
+    pub(super) fn allocate_rows(&mut self, row_count: usize) {
+        if self.rows.is_empty() {
+            self.rows = SortedList::with_capacity(row_count);
+        }
+    }
+
+    #[inline]
+    pub fn get_word(&self, column: Column) -> Word {
+        self.words[column as usize]
+    }
+
+    #[inline]
+    pub fn get_position(&self) -> Option<Position> {
+        self.get_word(Column::Position).to_position()
+    }
+
+    /// Returns the old word, and the change of the object's size.
+    #[inline(always)]
+    pub(super) fn replace_word(&mut self, column: Column, after: Word) -> (Word, isize) {
+        let before = std::mem::replace(&mut self.words[column as usize], after);
+        let added_bytes =
+            get_word_bytes(column, after) as isize - get_word_bytes(column, before) as isize;
+        self.byte_count = self.byte_count.wrapping_add_signed(added_bytes);
+        (before, added_bytes)
+    }
+
+    /// `key` must not be that of a [`Column`].
+    #[inline]
     pub fn get_row(&self, key: RowKey) -> Option<&Value> {
+        debug_assert_eq!(Column::from_key(key), None, "use `get_word` for {key:?}");
         self.rows.get(key).map(|row| &row.value)
     }
 
-    /// Lists the rows from `first` on, in key order.
+    /// Lists the rows from `first` on that are in no [`Column`], in key order.
     pub fn list_rows(&self, first: RowKey) -> impl Iterator<Item = (RowKey, &Value)> {
         self.rows.list_from(first).map(|row| (row.get_key(), &row.value))
+    }
+
+    /// Returns every row: those of [`Self::list_rows`], and then those of the columns.
+    pub fn copy_rows(&self) -> impl Iterator<Item = (RowKey, Value)> {
+        let rows = self.list_rows(RowKey::META).map(|(key, value)| (key, value.clone()));
+        rows.chain(self.encode_words())
+    }
+
+    /// Returns the rows of the columns.
+    pub fn encode_words(&self) -> impl Iterator<Item = (RowKey, Value)> {
+        let encode_row =
+            |column: Column| Some((column.get_key(), encode_word(column, self.get_word(column))?));
+        Column::ALL.into_iter().filter_map(encode_row)
     }
 
     /// Returns the row with `tag` that has the lowest key from `first` on.
@@ -141,25 +229,27 @@ impl Object {
         self.result_cost as usize
     }
 
-    /// Prefetches the kind and the balances.
+    /// Prefetches the meta row, the balances that follow it, and the components.
     #[inline]
-    pub(super) fn prefetch_first_rows(&self) {
+    pub fn prefetch_outer_rows(&self) {
         let leaf = self.rows.get_first_leaf();
         prefetch_slice(&leaf[..leaf.len().min(NEAR_COUNT)]);
+        self.prefetch_components();
     }
 
+    /// Prefetches the last rows, which are those of the components.
     #[inline]
-    pub(super) fn prefetch_last_rows(&self) {
+    pub fn prefetch_components(&self) {
         let leaf = self.rows.get_first_leaf();
-        prefetch_slice(&leaf[leaf.len().saturating_sub(LAST_ROW_COUNT)..]);
+        prefetch_slice(&leaf[leaf.len().saturating_sub(NEAR_COUNT)..]);
     }
 
     pub(super) fn is_present(&self) -> bool {
-        self.rows.get_first_leaf().first().is_some_and(|row| row.get_key() == RowKey::META)
+        self.kind_index != Self::NO_KIND
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.rows.get_first_leaf().is_empty()
+        self.rows.is_empty() && self.words == [Word::ABSENT; _]
     }
 
     /// Returns whether the object may have too many rows to visit them all in one operation.
@@ -208,10 +298,10 @@ impl Object {
         }
     }
 
-    /// Returns the row with `key` if writing `value` to it changes no size and no pocket.
+    /// Returns the row with `key` if writing `value` to it changes no size, kind or pocket.
     #[inline]
     pub(super) fn find_overwritable_row(&mut self, key: RowKey, value: &Value) -> Option<&mut Row> {
-        if key.tag == tag::ITEM || matches!(value, Value::Shared(_)) {
+        if matches!(key.tag, tag::META | tag::ITEM) || matches!(value, Value::Shared(_)) {
             return None;
         }
         self.rows.search_mut(key).1.filter(|row| row.value.len() == value.len())

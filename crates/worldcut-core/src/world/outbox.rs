@@ -1,21 +1,29 @@
 //! Batches of encoded envelopes, each with a length prefix.
 
-use std::ops::Range;
+use smallvec::SmallVec;
 
-use crate::codec::{self, Slice};
 use crate::ids::{Currency, NodeId, ObjectId, Role, ShardId};
+use crate::varint::{push_long_varint, push_slice, push_varint};
+use crate::varint::{take_long_varint, take_slice, take_varint};
 
 /// A batch ends with the message that takes it past this size.
 const TARGET_BATCH_BYTES: usize = 256 << 10;
 
+/// A server's buffer keeps its allocation if the capacity is in this range. A smaller batch is
+/// likely to fit inline the next time, which saves a cache miss.
+const KEPT_CAPACITIES: std::ops::RangeInclusive<usize> = 512..=64 << 10;
+
+/// An empty list of items, and [`crate::rows::Body::Credit`].
+const CREDIT_SUFFIX: [u8; 2] = [0, 2];
+
 pub(crate) fn push_message(batch: &mut Vec<u8>, message: &[u8]) {
-    codec::encode_into(&Slice(message), batch);
+    push_slice(batch, message);
 }
 
 /// Removes the first message from `batch`.
+#[inline]
 pub(crate) fn split_message<'a>(batch: &mut &'a [u8]) -> Option<&'a [u8]> {
-    (!batch.is_empty())
-        .then(|| codec::decode_next::<Slice>(batch).expect("only the engine writes batches").0)
+    (!batch.is_empty()).then(|| take_slice(batch).expect("only the engine writes batches"))
 }
 
 pub(crate) fn list_messages(mut batch: &[u8]) -> impl Iterator<Item = &[u8]> {
@@ -23,80 +31,101 @@ pub(crate) fn list_messages(mut batch: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 /// Returns the first field of an encoded envelope.
-pub(crate) fn peek_shard(mut message: &[u8]) -> ShardId {
-    codec::decode_next(&mut message).expect("only the engine writes envelopes")
+#[inline]
+pub(crate) fn peek_shard(message: &[u8]) -> ShardId {
+    peek_destination(message).0
 }
 
 /// Returns the first two fields of an encoded envelope.
+#[inline]
 pub(crate) fn peek_destination(mut message: &[u8]) -> (ShardId, ObjectId) {
-    codec::decode_next(&mut message).expect("only the engine writes envelopes")
+    take_destination(&mut message).expect("only the engine writes envelopes")
 }
 
-/// Returns the cargo of an encoded envelope if that is a credit of one amount. It is the most
-/// frequent message, and this takes a fraction of the time of decoding an envelope.
+#[inline(always)]
+fn take_destination(message: &mut &[u8]) -> Option<(ShardId, ObjectId)> {
+    Some((ShardId(take_varint(message)?.try_into().ok()?), ObjectId(take_long_varint(message)?)))
+}
+
+/// Appends the envelope of a credit of one amount. It is the most frequent message, and this takes
+/// a fraction of the time of encoding an [`crate::rows::Envelope`].
+#[inline]
+pub(super) fn push_credit(
+    buffer: &mut Vec<u8>,
+    shard: ShardId,
+    to: ObjectId,
+    cargo: (Currency, u64),
+) {
+    push_long_varint(buffer, shard.0.into());
+    push_long_varint(buffer, to.0);
+    // No stamp, and one amount.
+    buffer.extend_from_slice(&[0, 1]);
+    push_varint(buffer, cargo.0.0.into());
+    push_varint(buffer, cargo.1);
+    buffer.extend_from_slice(&CREDIT_SUFFIX);
+}
+
+/// Returns the cargo of an encoded envelope if that is a credit of one amount.
 #[inline]
 pub(crate) fn peek_credit(mut message: &[u8]) -> Option<(Currency, u64)> {
-    /// An empty list of items, and [`crate::rows::Body::Credit`].
-    const CREDIT_SUFFIX: [u8; 2] = [0, 2];
-    message = message.strip_suffix(&CREDIT_SUFFIX)?;
-    let fields: (ShardId, ObjectId, Option<u64>, usize, _) =
-        postcard::from_bytes_exact(message).ok()?;
-    let (.., amount_count, amount) = fields;
-    (amount_count == 1).then_some(amount)
+    take_destination(&mut message)?;
+    let has_stamp = *message.split_off_first()? != 0;
+    if has_stamp {
+        take_varint(&mut message)?;
+    }
+    message = message.strip_prefix(&[1])?;
+    let cargo = (Currency(take_varint(&mut message)?.try_into().ok()?), take_varint(&mut message)?);
+    (message == CREDIT_SUFFIX).then_some(cargo)
 }
 
-/// The messages that handlers have sent since the last flush, chained by destination.
+/// In a large cluster a batch has one or two messages, and this takes one cache line.
+type BatchBuffer = SmallVec<[u8; 56]>;
+
+/// The messages that handlers have sent since the last flush.
 #[derive(Default)]
 pub(crate) struct Outbox {
-    bytes: Vec<u8>,
-    entries: Vec<Entry>,
-    /// Each destination server, and the index of its first entry.
-    chains: Vec<(u32, usize)>,
-    /// The index of each server's last entry, or of an entry for another server if it has none.
-    last_entries: Vec<u32>,
-    batch: Vec<u8>,
-}
-
-struct Entry {
-    server: u32,
-    range: Range<usize>,
-    /// The index of the next entry for the same server.
-    next: Option<u32>,
+    /// The open batch of each server.
+    batches: Vec<BatchBuffer>,
+    /// The servers whose open batch is not empty.
+    destinations: Vec<u32>,
+    /// Oldest first.
+    full_batches: Vec<(NodeId, BatchBuffer)>,
 }
 
 impl Outbox {
+    #[inline]
     pub fn push_message(&mut self, server: NodeId, message: &[u8]) {
-        let (server, start, index) = (server.index, self.bytes.len(), self.entries.len());
-        push_message(&mut self.bytes, message);
-        if self.last_entries.len() <= server as usize {
-            self.last_entries.resize(server as usize + 1, 0);
+        if self.batches.len() <= server.index as usize {
+            self.batches.resize_with(server.index as usize + 1, BatchBuffer::new);
         }
-        let last_index = std::mem::replace(&mut self.last_entries[server as usize], index as u32);
-        match self.entries.get_mut(last_index as usize).filter(|last| last.server == server) {
-            Some(last) => last.next = Some(index as u32),
-            None => self.chains.push((server, index)),
+        let batch = &mut self.batches[server.index as usize];
+        if batch.is_empty() {
+            self.destinations.push(server.index);
+        } else if batch.len() > TARGET_BATCH_BYTES {
+            self.full_batches.push((server, std::mem::take(batch)));
         }
-        self.entries.push(Entry { server, range: start..self.bytes.len(), next: None });
+        match message.len() {
+            length @ ..0x80 => batch.push(length as u8),
+            length => batch.extend_from_slice(&crate::codec::encode(&length)),
+        }
+        batch.extend_from_slice(message);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.destinations.is_empty()
     }
 
     /// Removes the messages as batches, in the order of sending for each server.
     pub fn drain_batches(&mut self, mut visit: impl FnMut(NodeId, &[u8])) {
-        for (server, first_index) in self.chains.drain(..) {
-            let get_next = |entry: &&Entry| Some(&self.entries[entry.next? as usize]);
-            for entry in std::iter::successors(Some(&self.entries[first_index]), get_next) {
-                self.batch.extend_from_slice(&self.bytes[entry.range.clone()]);
-                if entry.next.is_none() || self.batch.len() > TARGET_BATCH_BYTES {
-                    visit(NodeId::new(Role::Server, server), &self.batch);
-                    self.batch.clear();
-                }
+        self.full_batches.drain(..).for_each(|(server, batch)| visit(server, &batch));
+        for server in self.destinations.drain(..) {
+            let batch = &mut self.batches[server as usize];
+            visit(NodeId::new(Role::Server, server), batch);
+            match KEPT_CAPACITIES.contains(&batch.capacity()) {
+                true => batch.clear(),
+                false => *batch = BatchBuffer::new(),
             }
         }
-        self.entries.clear();
-        self.bytes.clear();
     }
 }
 
@@ -108,6 +137,7 @@ mod tests {
     use rand_pcg::Pcg64Mcg;
 
     use super::*;
+    use crate::codec;
     use crate::rows::{Body, Cargo, Envelope};
 
     #[test]
@@ -123,6 +153,18 @@ mod tests {
             let message = codec::encode(&Envelope { shard, to, stamp, cargo, body: body.clone() });
             let expected = (*body == Body::Credit && amount_count == 1).then_some(amount);
             assert_eq!(peek_credit(&message), expected);
+        }
+    }
+
+    #[test]
+    fn a_pushed_credit_has_the_encoding_of_its_envelope() {
+        for number in (0..u64::BITS).map(|shift| u64::MAX >> shift) {
+            let (shard, to) = (ShardId(number as u16), ObjectId(number));
+            let (amount, mut message) = ((Currency(number as u16), number), Vec::new());
+            push_credit(&mut message, shard, to, amount);
+            let cargo = Cargo { amounts: [amount].into(), items: Vec::new() };
+            let expected = Envelope { shard, to, stamp: None, cargo, body: Body::Credit };
+            assert_eq!((peek_credit(&message), message), (Some(amount), codec::encode(&expected)));
         }
     }
 

@@ -2,8 +2,10 @@
 //!
 //! Only committed writes reach it, those of loading and undo included, so it always equals the rows.
 
-use super::grid::{BucketSet, Circle, Grid};
-use super::prefetch::Depth;
+use super::Object;
+use super::grid::{Grid, Located};
+use super::table::Objects;
+use crate::columns::Word;
 use crate::ids::ObjectId;
 use crate::topology::Position;
 
@@ -22,8 +24,7 @@ pub(super) struct PositionChange {
 
 #[derive(Default)]
 pub(crate) struct Positions {
-    /// Each value is an index in `changes`, which counts only if that entry is the object's.
-    grid: Grid<u32>,
+    pub(super) grid: Grid,
     /// `None` while nothing reads the log.
     changes: Option<Vec<PositionChange>>,
     /// The row tags of the visible components.
@@ -36,41 +37,33 @@ impl Positions {
         self.grid.get_count()
     }
 
-    pub fn get_position(&self, id: ObjectId) -> Option<Position> {
-        Some(self.grid.get_entry(id)?.0)
-    }
-
     pub fn list_positions(&self) -> impl Iterator<Item = (ObjectId, Position)> {
-        self.grid.list_entries().map(|(id, position, _)| (id, position))
+        self.grid.list_positions()
     }
 
+    /// Prefetches what [`Self::record_move`] touches for each of `objects`.
     #[inline]
-    pub fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
-        self.grid.find_nearby(circle)
+    pub fn prefetch_moves<'a>(&self, objects: impl Iterator<Item = &'a Object> + Clone) {
+        self.grid.prefetch_objects(objects);
     }
 
-    #[inline(always)]
-    pub(super) fn prefetch_position(&self, id: ObjectId, depth: Depth) {
-        self.grid.prefetch_entry(id, depth);
-    }
-
-    /// Accounts for a write to the position row of `id`.
-    pub(super) fn set_position(&mut self, id: ObjectId, position: Option<Position>) {
-        self.apply_change(id, position, false);
-    }
-
-    /// Accounts for a write to a component's row.
+    /// Accounts for a write to the position, which was `before`, of the object at `slot`.
     #[inline]
-    pub(super) fn record_component_write(&mut self, id: ObjectId, row_tag: u32) {
+    pub(super) fn record_move(&mut self, objects: &mut Objects, slot: usize, before: Word) {
+        self.grid.update_object(objects, slot, before.to_position());
+        let (id, object) = objects.get_entry_mut(slot);
+        self.log_change(id, object, before.to_position(), false);
+    }
+
+    /// Accounts for a write to another row of `object`.
+    #[inline]
+    pub(super) fn record_row_write(&mut self, id: ObjectId, object: &mut Object, row_tag: u32) {
         if self.visible_tags.contains(&row_tag)
-            && let Some(position) = self.get_position(id)
+            && let Some(position) = object.get_position()
         {
-            self.apply_change(id, Some(position), true);
+            self.grid.record_edit(position);
+            self.log_change(id, object, Some(position), true);
         }
-    }
-
-    pub(super) fn take_changed_buckets(&mut self) -> BucketSet {
-        self.grid.take_changed_buckets()
     }
 
     /// Starts a new log. Returns the changes since the previous call, unless they were dropped.
@@ -84,29 +77,42 @@ impl Positions {
         self.changes.replace(Vec::with_capacity(capacity + capacity / 8))
     }
 
-    fn apply_change(&mut self, id: ObjectId, after: Option<Position>, has_new_rows: bool) {
-        let changes = &mut self.changes;
-        let mut log_change = |before: Option<Position>, index: u32| {
-            let Some(changes) = changes.as_mut() else { return u32::MAX };
-            let is_open = |change: &&mut PositionChange| change.id == id && change.after.is_some();
-            if let Some(change) = changes.get_mut(index as usize).filter(is_open) {
-                change.after = after;
-                change.has_new_rows |= has_new_rows;
-                return index;
-            }
-            changes.push(PositionChange { id, before, after, has_new_rows });
-            changes.len() as u32 - 1
-        };
-        if let Some(position) = after {
-            if let Some((before, index)) = self.grid.move_entry(id, position) {
-                return *index = log_change(Some(before), *index);
-            }
-            self.grid.insert_entry(id, position, log_change(None, u32::MAX));
-        } else if let Some((before, index)) = self.grid.remove_entry(id) {
-            log_change(Some(before), index);
+    #[inline]
+    fn log_change(
+        &mut self,
+        id: ObjectId,
+        object: &mut Object,
+        before: Option<Position>,
+        has_new_rows: bool,
+    ) {
+        let (Some(changes), after) = (&mut self.changes, object.get_position()) else { return };
+        let is_open = |change: &&mut PositionChange| change.id == id && change.after.is_some();
+        if let Some(change) = changes.get_mut(object.change_index as usize).filter(is_open) {
+            change.after = after;
+            change.has_new_rows |= has_new_rows;
+            return;
         }
+        object.change_index = changes.len() as u32;
+        changes.push(PositionChange { id, before, after, has_new_rows });
         // Rounds may have stopped, so they cannot be what bounds the log.
-        let max_count = 2 * self.grid.get_count() + SPARE_CHANGE_COUNT;
-        self.changes.take_if(|changes| changes.len() > max_count);
+        if changes.len() > 2 * self.grid.get_count() + SPARE_CHANGE_COUNT {
+            self.changes = None;
+        }
+    }
+}
+
+impl Located for Object {
+    #[inline]
+    fn get_position(&self) -> Option<Position> {
+        Object::get_position(self)
+    }
+
+    #[inline]
+    fn get_index_in_bucket(&self) -> usize {
+        self.index_in_bucket as usize
+    }
+
+    fn set_index_in_bucket(&mut self, index: usize) {
+        self.index_in_bucket = index as u32;
     }
 }

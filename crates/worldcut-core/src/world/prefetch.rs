@@ -1,8 +1,9 @@
 //! Hides cache misses. Reaching an object's rows is a chain of dependent loads, so a loop over
-//! objects requests each link of that chain for a later object while it works on the current one.
+//! objects takes them in chunks, and requests each link of the chain for a whole chunk at once.
 
 use std::collections::VecDeque;
 
+use prefetch_index::prefetch_index;
 use rand::{Rng, RngExt};
 
 use super::table::Table;
@@ -10,27 +11,16 @@ use crate::ids::ShardId;
 
 const CACHE_LINE_BYTES: usize = 64;
 
-/// The iterations between two links of one chain. They take about as long as a cache miss.
-const LINK_DISTANCE: usize = 4;
+/// The length of a chunk. A core can wait for about this many cache lines at once.
+pub(crate) const PREFETCH_COUNT: usize = 32;
 
-/// A link of the chain. Prefetching one reads those before it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Depth {
-    /// The id's element of a hash table.
-    Link,
-    Entry,
-    /// What the entry points to.
-    Contents,
-    NestedContents,
-}
+/// The number of random slots that are drawn ahead.
+const RANDOM_SLOT_COUNT: usize = 8;
 
-/// Calls `prefetch` for each depth, with the number of iterations by which it should look ahead.
+/// Requests the cache lines of a value that spans at most two.
 #[inline(always)]
-pub(crate) fn prefetch_ahead(mut prefetch: impl FnMut(usize, Depth)) {
-    prefetch(4 * LINK_DISTANCE, Depth::Link);
-    prefetch(3 * LINK_DISTANCE, Depth::Entry);
-    prefetch(2 * LINK_DISTANCE, Depth::Contents);
-    prefetch(LINK_DISTANCE, Depth::NestedContents);
+pub(super) fn prefetch_value<T>(value: &T) {
+    prefetch_slice(std::slice::from_ref(value));
 }
 
 /// Requests the cache lines of a slice whose elements are at most about a line long.
@@ -38,14 +28,14 @@ pub(crate) fn prefetch_ahead(mut prefetch: impl FnMut(usize, Depth)) {
 pub(super) fn prefetch_slice<T>(elements: &[T]) {
     // The start of the next element stands for the end of the last one.
     let end = elements.len() + usize::from(size_of::<T>() > CACHE_LINE_BYTES / 4);
-    (0..end).for_each(|index| prefetch_index::prefetch_index(elements, index));
+    (0..end).for_each(|index| prefetch_index(elements, index));
 }
 
 /// Random slots of one shard that are drawn ahead, so that their objects can be prefetched.
 #[derive(Default)]
 pub(crate) struct RandomSlots {
     shard: ShardId,
-    slots: VecDeque<usize>,
+    slots: VecDeque<u32>,
 }
 
 impl RandomSlots {
@@ -55,20 +45,16 @@ impl RandomSlots {
         if std::mem::replace(&mut self.shard, shard) != shard {
             self.slots.clear();
         }
-        let object_count = table.indexes.object_count;
+        let object_count = table.indexes.object_count as u32;
         loop {
-            let is_starting = self.slots.is_empty();
-            while self.slots.len() <= 2 * LINK_DISTANCE {
+            while self.slots.len() <= RANDOM_SLOT_COUNT {
                 let slot = random.random_range(0..object_count);
-                table.prefetch_slot(slot);
+                table.get_objects().prefetch_index(slot as usize);
                 self.slots.push_back(slot);
-            }
-            for index in if is_starting { 0 } else { LINK_DISTANCE }..LINK_DISTANCE + 1 {
-                table.get_slot(self.slots[index]).1.prefetch_first_rows();
             }
             // Objects may have left since the draw.
             if let Some(slot) = self.slots.pop_front().filter(|slot| *slot < object_count) {
-                return slot;
+                return slot as usize;
             }
         }
     }

@@ -72,6 +72,7 @@ impl Scan {
         if std::mem::replace(&mut object.scan_id, self.id) == self.id {
             return;
         }
+        self.images.push_images(object.encode_words().map(|(key, value)| (id, key, value)));
         if object.is_large() {
             let cursor = RowCursor { next_key: RowKey::META, written_keys: BTreeSet::new() };
             self.cursors.insert(id, cursor);

@@ -11,8 +11,9 @@ use crate::api::{Game, ZONE_KIND, Zone};
 use crate::archive::{Block, BlockError, Change, Operation, Summary, Tail};
 use crate::audit::Totals;
 use crate::codec::DecodeError;
+use crate::columns::Column;
 use crate::compatibility::{BUILD_KEY, record_layouts};
-use crate::ids::{Epoch, Generation, ObjectId, ShardId};
+use crate::ids::{Currency, Epoch, Generation, ObjectId, ShardId};
 use crate::rows::{Holding, Meta, RowKey, visit_row_holdings};
 use crate::topology::{Area, Position, WorldMap};
 
@@ -74,12 +75,18 @@ impl Shard {
             if next_object != object || matches!(operation, Operation::Patch { .. }) {
                 self.load_rows(std::mem::replace(&mut object, next_object), &mut rows);
             }
-            match operation {
-                Operation::Put(bytes) => rows.push((key, Some(Value::from(bytes.0)))),
-                Operation::Remove => rows.push((key, None)),
+            let value = match operation {
+                Operation::Put(bytes) => Some(Value::from(bytes.0)),
+                Operation::Remove => None,
                 Operation::Patch { offset, bytes } => {
                     self.table.patch_row(object, key, offset, bytes.0);
+                    continue;
                 }
+            };
+            match Column::from_key(key) {
+                // It must not count towards the size of the object's list of rows.
+                Some(_) => self.table.write_row(object, key, value),
+                None => rows.push((key, value)),
             }
         }
         self.load_rows(object, &mut rows);
@@ -131,6 +138,8 @@ impl Shard {
         for (object, key, value) in self.table.list_rows() {
             visit_row_holdings(object, key, value, &mut |holding| totals.add_holding(holding))?;
         }
+        let balances = self.table.get_objects().iter().map(|(_, it)| it.get_word(Column::Gold).0);
+        totals.add_amount(Currency::GOLD, balances.map(i128::from).sum());
         Ok(totals)
     }
 }
@@ -140,6 +149,17 @@ mod tests {
     use super::*;
     use crate::archive::{LayerId, LayerWriter};
     use crate::codec::Slice;
+
+    #[test]
+    fn gold_that_leaves_and_returns_within_one_layer_is_loaded() {
+        let mut writer = LayerWriter::new(LayerId { shard: ShardId(0), from: 1, to: 2 });
+        for balance in [5, 0, 7].map(crate::columns::Word) {
+            assert_eq!(writer.push_word(Column::Gold, ObjectId(1), balance), None);
+        }
+        let mut shard = Shard::new(ShardId(0));
+        shard.apply_block(&writer.finish(&Tail::default())).unwrap();
+        assert_eq!(shard.count_holdings().unwrap().get_amount(Currency::GOLD), 7);
+    }
 
     #[test]
     fn changes_to_one_object_load_in_their_order() {

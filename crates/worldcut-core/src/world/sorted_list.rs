@@ -9,14 +9,20 @@ use std::ops::Bound::{Excluded, Unbounded};
 /// A leaf with more elements is split. It bounds how many elements one edit moves.
 pub(crate) const MAX_LEAF_LENGTH: usize = 256;
 
-/// A search tries this many elements in order first. An object's balances come right after its
-/// first row, and this spares them the cache misses of a binary search through the items.
+/// A search first tries this many elements at one end of a leaf. That spares an object's balances
+/// and components the cache misses of a binary search through its items.
 pub(super) const NEAR_COUNT: usize = 3;
 
 pub(super) trait Keyed {
     type Key: Copy + Ord;
 
     fn get_key(&self) -> Self::Key;
+
+    /// Returns whether `key` is more likely among the last elements than among the first.
+    #[inline]
+    fn is_near_end(_key: Self::Key) -> bool {
+        false
+    }
 }
 
 impl<K: Copy + Ord, V> Keyed for (K, V) {
@@ -56,6 +62,11 @@ impl<T: Keyed> SortedList<T> {
 
     pub fn is_flat(&self) -> bool {
         matches!(self, Self::Flat(_))
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::Flat(leaf) if leaf.is_empty())
     }
 
     /// Returns some of the lowest elements: at least one, unless the list is empty.
@@ -242,8 +253,12 @@ impl<T: Keyed> Tree<T> {
 #[inline]
 fn search_leaf<T: Keyed>(leaf: &[T], key: T::Key) -> usize {
     count_steps(1);
-    let is_match = |index: &usize| leaf.get(*index).is_none_or(|near| near.get_key() >= key);
-    let near_index = (0..NEAR_COUNT).find(is_match);
+    let near_index = if T::is_near_end(key) {
+        let mut near = leaf.iter().map(T::get_key).enumerate().rev().take(NEAR_COUNT);
+        near.find(|(_, near)| *near <= key).map(|(index, near)| index + usize::from(near < key))
+    } else {
+        (0..NEAR_COUNT).find(|index| leaf.get(*index).is_none_or(|near| near.get_key() >= key))
+    };
     near_index.unwrap_or_else(|| leaf.partition_point(|element| element.get_key() < key))
 }
 

@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use super::object::{PocketIndex, get_row_bytes};
+use super::object::{PocketIndex, get_row_bytes, get_word_bytes};
 use super::sorted_list::SortedList;
 use super::{Object, Value};
 use crate::api::ATTACHED_POCKET;
+use crate::columns::{Column, Columns, Word};
 use crate::rows::{PocketNumber, RowKey, tag, unpack_balance_key};
 
 /// A search that passes fewer staged keys records no range, and so allocates nothing.
@@ -21,6 +22,8 @@ enum Sequence {
 
 #[derive(Default)]
 pub(crate) struct StagedRows {
+    words: Columns<Option<Word>>,
+    /// The rows that are in no [`Column`].
     writes: SortedList<(RowKey, Value)>,
     /// Separate from `writes`, so that a search there never has to pass them. No key is in both.
     removals: SortedList<(RowKey, ())>,
@@ -32,7 +35,9 @@ pub(crate) struct StagedRows {
 }
 
 impl StagedRows {
+    #[inline]
     pub(super) fn clear(&mut self) {
+        self.words = Columns::default();
         self.writes.clear();
         self.removals.clear();
         self.pockets.clear();
@@ -41,7 +46,29 @@ impl StagedRows {
         }
     }
 
-    /// Removes and returns the changes. `None` removes a row.
+    #[inline]
+    pub fn write_word(&mut self, column: Column, word: Word) {
+        self.words[column as usize] = Some(word);
+    }
+
+    #[inline]
+    pub(super) fn get_written_word(&self, column: Column) -> Option<Word> {
+        self.words[column as usize]
+    }
+
+    /// Reads a column of `object` as it would be after a commit.
+    #[inline]
+    pub fn read_word(&self, object: &Object, column: Column) -> Word {
+        self.get_written_word(column).unwrap_or(object.get_word(column))
+    }
+
+    /// Returns whether the handler has changed a row that is in no [`Column`].
+    #[inline]
+    pub(super) fn has_row_changes(&self) -> bool {
+        !(self.writes.is_empty() && self.removals.is_empty())
+    }
+
+    /// Removes and returns those changes. `None` removes a row.
     pub(super) fn drain(&mut self) -> impl Iterator<Item = (RowKey, Option<Value>)> {
         let removals = self.removals.drain().map(|(key, ())| (key, None));
         removals.chain(self.writes.drain().map(|(key, value)| (key, Some(value))))
@@ -58,6 +85,7 @@ impl StagedRows {
 
     #[inline(always)]
     pub fn write_row(&mut self, key: RowKey, value: Value) {
+        debug_assert_eq!(Column::from_key(key), None, "use `write_word` for {key:?}");
         let (index, old) = self.writes.search_mut(key);
         self.pockets.update_row(key, old.as_ref().map(|(_, old)| old), Some(&value));
         if let Some((_, old)) = old {
@@ -88,6 +116,7 @@ impl StagedRows {
     }
 
     /// Reads a row of `object` as it would be after a commit.
+    #[inline]
     pub fn read_row<'a>(&'a self, object: &'a Object, key: RowKey) -> Option<&'a [u8]> {
         match self.writes.get(key) {
             Some((_, value)) => Some(value),
@@ -144,22 +173,34 @@ impl StagedRows {
     }
 
     /// Returns the size that `object` would have after a commit, if that is above `limit`.
+    #[inline]
     pub fn find_excess_size(&self, object: &Object, limit: usize) -> Option<usize> {
+        let max_word_bytes = Column::ALL.map(|column| get_word_bytes(column, Word(u64::MAX)));
+        let writes = self.writes.get_first_leaf().iter().map(|(_, row)| get_row_bytes(Some(row)));
+        let max_added_bytes: usize = writes.sum::<usize>() + max_word_bytes.iter().sum::<usize>();
+        if self.writes.is_flat() && object.get_byte_count() + max_added_bytes <= limit {
+            return None;
+        }
+        Some(self.measure_object(object)).filter(|size| *size > limit)
+    }
+
+    #[cold]
+    fn measure_object(&self, object: &Object) -> usize {
         let measure_row = |key: RowKey, value: Option<&Value>| match key.tag {
             tag::ACTION => 0,
             _ => get_row_bytes(value.map(|value| &**value)),
         };
-        let list_writes = || self.writes.list_from(RowKey::META);
-        let measure_write = |(key, value): &(RowKey, Value)| measure_row(*key, Some(value));
-        let added: usize = match &self.writes {
-            SortedList::Flat(writes) => writes.iter().map(measure_write).sum(),
-            SortedList::Tree(_) => list_writes().map(measure_write).sum(),
-        };
-        let upper_bound = Some(object.get_byte_count() + added).filter(|bound| *bound > limit)?;
-        let removed_keys = self.removals.list_from(RowKey::META).map(|(key, ())| *key);
-        let keys = list_writes().map(|(key, _)| *key).chain(removed_keys);
-        let removed: usize = keys.map(|key| measure_row(key, object.get_row(key))).sum();
-        Some(upper_bound - removed).filter(|size| *size > limit)
+        let writes = self.writes.list_from(RowKey::META).map(|(key, value)| (*key, Some(value)));
+        let removals = self.removals.list_from(RowKey::META).map(|(key, ())| (*key, None));
+        let mut size = object.get_byte_count();
+        for (key, value) in writes.chain(removals) {
+            size = size + measure_row(key, value) - measure_row(key, object.get_row(key));
+        }
+        for column in Column::ALL {
+            size += get_word_bytes(column, self.read_word(object, column));
+            size -= get_word_bytes(column, object.get_word(column));
+        }
+        size
     }
 
     fn is_staged(&self, key: RowKey) -> bool {

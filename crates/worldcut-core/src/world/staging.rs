@@ -1,6 +1,7 @@
 //! The effects of a running handler. One buffer is reused, so a message allocates nothing here.
 
 use super::Value;
+use super::outbox::push_credit;
 use super::sorted_list::SortedList;
 use super::staged_rows::StagedRows;
 use crate::archive::IdCounters;
@@ -43,6 +44,7 @@ pub(crate) struct Staging {
 
 impl Staging {
     /// Discards everything, for a handler that starts from `counters`.
+    #[inline]
     pub fn reset(&mut self, counters: IdCounters, is_new_work: bool) {
         self.is_new_work = is_new_work;
         self.rows.clear();
@@ -75,6 +77,13 @@ impl Staging {
     pub fn stage_message(&mut self, envelope: &Envelope) {
         codec::encode_into(envelope, &mut self.message_bytes);
         self.message_ends.push((envelope.shard, self.message_bytes.len()));
+    }
+
+    /// Like [`Self::stage_message`] for a credit of one amount, and faster.
+    #[inline]
+    pub fn stage_credit(&mut self, shard: ShardId, to: ObjectId, cargo: (Currency, u64)) {
+        push_credit(&mut self.message_bytes, shard, to, cargo);
+        self.message_ends.push((shard, self.message_bytes.len()));
     }
 
     pub fn get_minted_amount(&self, currency: Currency) -> i128 {

@@ -1,38 +1,26 @@
 //! The rows of a shard, with the two mechanisms that let a snapshot read them while they change.
 //!
-//! The *journal* keeps the before- and after-image of each row that the current epoch changed. A
-//! cut hands it over whole, to be written as a delta and kept as the undo log. A *scan* yields
-//! every row as of one cut, a few at a time.
+//! The [`Journal`] has the rows that the current epoch changed. A [`Scan`] yields every row as of
+//! one cut, a few at a time.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use foldhash::fast::FixedState;
+use indexmap::IndexSet;
 
 use super::id_map::IdMap;
 use super::indexes::Indexes;
-use super::object::{Row, get_row_bytes};
-use super::prefetch::{Depth, prefetch_ahead};
+use super::object::{encode_word, get_row_bytes};
 use super::scan::Scan;
-use super::{Object, RowImage, Value};
+use super::{ColumnEntry, Journal, Object, RowImage, Value};
+use crate::codec;
+use crate::columns::{Column, Word};
 use crate::ids::ObjectId;
-use crate::rows::RowKey;
+use crate::rows::{Meta, RowKey, tag};
+use crate::topology::Position;
 
 pub(super) type Objects = IdMap<Object>;
-
-/// What one epoch did to one row.
-pub(crate) struct JournalEntry {
-    pub object: ObjectId,
-    pub key: RowKey,
-    pub before: Option<Value>,
-    pub after: Option<Value>,
-}
-
-/// The changes of one epoch. A row that is removed and added again has two entries.
-#[derive(Default)]
-pub(crate) struct Journal {
-    pub entries: Vec<JournalEntry>,
-    /// An estimate of the memory that the entries keep alive.
-    pub byte_count: usize,
-    first_number: u32,
-}
 
 #[derive(Default)]
 pub(crate) struct Table {
@@ -41,6 +29,10 @@ pub(crate) struct Table {
     /// The slot of the object that was last found or picked, which is nearly always the next one
     /// to be looked up. That spares a handler the cache misses of the hash index.
     recent_slot: Cell<usize>,
+    /// See [`Object::kind_index`].
+    kinds: IndexSet<Box<str>, FixedState>,
+    /// The slots for which [`Object::is_ticking`] is set. A tick visits memory in this order.
+    ticking_slots: BTreeSet<u32>,
     /// `None` while the table is being loaded.
     journal: Option<Journal>,
     scan: Option<Scan>,
@@ -50,18 +42,25 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    /// Returns the slot of `id` if the object itself is here. A slot is valid until the next write.
+    /// Returns the slot of `id` if the object itself is here. A slot is valid until the next call
+    /// of [`Self::write_rows`].
     #[inline]
     pub fn find_object(&self, id: ObjectId) -> Option<usize> {
-        self.find_slot(id).filter(|slot| self.objects[*slot].is_present())
+        self.find_slot(id).filter(|slot| *slot < self.indexes.object_count)
     }
 
-    #[inline]
+    #[inline(always)]
     fn find_slot(&self, id: ObjectId) -> Option<usize> {
         if self.objects.get_id(self.recent_slot.get()) != Some(id) {
             self.recent_slot.set(self.objects.find_index(id)?);
         }
         Some(self.recent_slot.get())
+    }
+
+    /// Makes the next lookup try `slot` first. Any value is safe.
+    #[inline]
+    pub fn suggest_slot(&self, slot: usize) {
+        self.recent_slot.set(slot);
     }
 
     pub fn get_object(&self, id: ObjectId) -> Option<&Object> {
@@ -73,39 +72,31 @@ impl Table {
     }
 
     #[inline]
+    pub fn get_position(&self, id: ObjectId) -> Option<Position> {
+        self.objects.get(id)?.get_position()
+    }
+
+    /// Returns the kind of one of this table's objects, or `None` if the object itself is not here.
+    #[inline]
+    pub fn get_kind(&self, object: &Object) -> Option<&str> {
+        self.kinds.get_index(object.kind_index as usize).map(|kind| &**kind)
+    }
+
+    #[inline]
     pub fn get_slot(&self, slot: usize) -> (ObjectId, &Object) {
         self.recent_slot.set(slot);
         (self.objects.get_id(slot).expect("the slot is in use"), &self.objects[slot])
     }
 
+    /// Returns the objects, for a loop that prefetches them.
     #[inline]
-    pub(super) fn prefetch_slot(&self, slot: usize) {
-        self.objects.prefetch_index(slot);
+    pub fn get_objects(&self) -> &Objects {
+        &self.objects
     }
 
-    /// Prefetches one link of the chain to the first rows of `id`. At [`Depth::Contents`] it
-    /// returns the object.
-    #[inline(always)]
-    pub fn prefetch_object(&self, id: ObjectId, depth: Depth) -> Option<&Object> {
-        if depth == Depth::NestedContents {
-            return None;
-        }
-        self.objects.prefetch_entry(id, depth).inspect(|object| object.prefetch_first_rows())
-    }
-
-    /// Prefetches the rows and the index entries of the objects that a loop is about to move.
-    /// `get_upcoming` returns the object that is that many iterations ahead.
-    #[inline(always)]
-    pub fn prefetch_movers(&self, get_upcoming: impl Fn(usize) -> Option<ObjectId>) {
-        prefetch_ahead(
-            #[inline(always)]
-            |distance, depth| {
-                if let Some(id) = get_upcoming(distance) {
-                    self.prefetch_object(id, depth).inspect(|object| object.prefetch_last_rows());
-                    self.indexes.positions.prefetch_position(id, depth);
-                }
-            },
-        );
+    /// Lists the id and the slot of each object whose tick handler runs.
+    pub(super) fn list_ticking(&self) -> impl DoubleEndedIterator<Item = (ObjectId, usize)> {
+        self.ticking_slots.iter().map(|slot| (self.get_slot(*slot as usize).0, *slot as usize))
     }
 
     #[cfg(test)]
@@ -117,6 +108,7 @@ impl Table {
         self.byte_count
     }
 
+    /// Lists the rows that are in no [`Column`].
     pub fn list_rows(&self) -> impl Iterator<Item = (ObjectId, RowKey, &Value)> {
         self.objects.iter().flat_map(|(id, object)| {
             object.list_rows(RowKey::META).map(move |(key, value)| (id, key, value))
@@ -128,18 +120,36 @@ impl Table {
         self.write_rows(id, [(key, value)]);
     }
 
-    /// Like [`Self::write_row`], and faster for the most frequent write: a short row, such as a
-    /// balance or a position, that keeps its length.
+    /// Like [`Self::write_row`], and faster for a short row that keeps its length.
     pub fn set_row(&mut self, id: ObjectId, key: RowKey, value: &Value) {
         if let (None, Some(slot), Some(journal)) =
             (&self.scan, self.find_slot(id), &mut self.journal)
             && let Some(row) = self.objects[slot].find_overwritable_row(key, value)
         {
             self.indexes.update(id, key, Some(&row.value), Some(value));
-            row.entry_number = journal.record(id, key, Some(row), Some(value));
-            return row.value.copy_from(value);
+            row.entry_number = journal.record_row(id, key, Some(row), Some(value));
+            row.value.copy_from(value);
+            return self.indexes.positions.record_row_write(id, &mut self.objects[slot], key.tag);
         }
         self.write_row(id, key, Some(value.clone()));
+    }
+
+    /// Sets or removes the row of `column` in the object at `slot`.
+    #[inline(always)]
+    pub fn write_word(&mut self, slot: usize, column: Column, after: Word) {
+        let (id, object) = self.objects.get_entry_mut(slot);
+        if let Some(scan) = &mut self.scan {
+            scan.capture_object(id, object);
+        }
+        let (before, added_bytes) = object.replace_word(column, after);
+        self.byte_count = self.byte_count.wrapping_add_signed(added_bytes);
+        if let Some(journal) = &mut self.journal {
+            let entry_number = &mut object.entry_numbers[column as usize];
+            journal.record_word(column, ColumnEntry { object: id, before, after }, entry_number);
+        }
+        if column == Column::Position {
+            self.indexes.positions.record_move(&mut self.objects, slot, before);
+        }
     }
 
     /// Sets or removes rows of one object.
@@ -148,49 +158,82 @@ impl Table {
         id: ObjectId,
         rows: impl IntoIterator<Item = (RowKey, Option<Value>)>,
     ) {
-        let (rows, scan_id) = (rows.into_iter(), self.scan_id);
-        let slot = self.find_slot(id).unwrap_or_else(|| {
-            // An object that is created, loaded or received gets all its rows in one write.
-            self.objects.push_entry(id, Object::new(rows.size_hint().0, scan_id))
-        });
-        let object = &mut self.objects[slot];
+        let slot = self.find_slot(id);
+        let slot = slot.unwrap_or_else(|| self.objects.push_entry(id, Object::new(self.scan_id)));
         if let Some(scan) = &mut self.scan {
-            scan.capture_object(id, object);
+            scan.capture_object(id, &mut self.objects[slot]);
         }
-        let old_count = self.indexes.object_count;
-        for (key, after) in rows {
-            object.write_row(key, after, |old_row, after| {
-                let before = old_row.map(|row| &row.value);
-                if let Some(scan) = &mut self.scan {
-                    scan.capture_row(id, key, before);
-                }
-                self.indexes.update(id, key, before, after.as_ref());
-                self.byte_count += get_row_bytes(after.as_deref());
-                self.byte_count -= get_row_bytes(before.map(|value| &**value));
-                self.journal
-                    .as_mut()
-                    .map_or(0, |journal| journal.record(id, key, old_row, after.as_ref()))
-            });
+        let (mut rows, old_count) = (rows.into_iter(), self.indexes.object_count);
+        while let Some((key, after)) = rows.next() {
+            if let Some(column) = Column::from_key(key) {
+                let word = after.and_then(|row| column.take_word(&mut &row[..]));
+                self.write_word(slot, column, word.unwrap_or(Word::ABSENT));
+            } else {
+                // An object that is created, loaded or received gets all its rows in one write.
+                self.objects[slot].allocate_rows(1 + rows.size_hint().0);
+                self.write_listed_row(slot, key, after);
+            }
         }
-        let (is_empty, new_count) = (object.is_empty(), self.indexes.object_count);
+        let (is_empty, new_count) = (self.objects[slot].is_empty(), self.indexes.object_count);
         let slot = match new_count == old_count {
             true => slot,
             false => self.move_slot(slot, old_count.min(new_count)),
         };
         if is_empty {
-            self.objects.swap_remove(slot);
+            self.swap_slots(slot, self.objects.len() - 1);
+            self.objects.swap_remove(self.objects.len() - 1);
         }
+    }
+
+    /// Sets or removes a row that is in no [`Column`].
+    #[inline]
+    fn write_listed_row(&mut self, slot: usize, key: RowKey, after: Option<Value>) {
+        let (id, object) = self.objects.get_entry_mut(slot);
+        match (key.tag, &after) {
+            (tag::META, None) => object.kind_index = Object::NO_KIND,
+            (tag::META, Some(row)) => {
+                let kind = codec::decode(row).map_or("", |meta: Meta| meta.kind);
+                let index = self.kinds.get_index_of(kind);
+                object.kind_index =
+                    index.unwrap_or_else(|| self.kinds.insert_full(kind.into()).0) as u32;
+            }
+            (tag::TICKING, _) => {
+                object.is_ticking = after.is_some();
+                set_membership(&mut self.ticking_slots, slot, object.is_ticking);
+            }
+            _ => self.indexes.positions.record_row_write(id, object, key.tag),
+        }
+        object.write_row(key, after, |old_row, after| {
+            let before = old_row.map(|row| &row.value);
+            if let Some(scan) = &mut self.scan {
+                scan.capture_row(id, key, before);
+            }
+            self.indexes.update(id, key, before, after.as_ref());
+            self.byte_count += get_row_bytes(after.as_deref());
+            self.byte_count -= get_row_bytes(before.map(|value| &**value));
+            let journal = self.journal.as_mut();
+            journal.map_or(0, |journal| journal.record_row(id, key, old_row, after.as_ref()))
+        });
     }
 
     /// Exchanges the object that was just written at `slot` with that at `target`, and returns
     /// `target`. The other one is yielded first, since it may move past the cursor of a scan.
     fn move_slot(&mut self, slot: usize, target: usize) -> usize {
         if let Some(scan) = &mut self.scan {
-            let id = self.objects.get_id(target).expect("the slot is in use");
-            scan.capture_object(id, &mut self.objects[target]);
+            let (id, object) = self.objects.get_entry_mut(target);
+            scan.capture_object(id, object);
         }
-        self.objects.swap_entries(slot, target);
+        self.swap_slots(slot, target);
         target
+    }
+
+    fn swap_slots(&mut self, first: usize, second: usize) {
+        self.objects.swap_entries(first, second);
+        if self.objects[first].is_ticking != self.objects[second].is_ticking {
+            for slot in [first, second] {
+                set_membership(&mut self.ticking_slots, slot, self.objects[slot].is_ticking);
+            }
+        }
     }
 
     /// Overwrites part of a component's row while the table is being loaded. A merged layer can
@@ -208,14 +251,16 @@ impl Table {
 
     /// Starts a new journal, and returns the one that ends here.
     pub fn rotate_journal(&mut self) -> Journal {
-        let ended = self.journal.take().unwrap_or_default();
-        let entry_count = ended.entries.len();
-        self.journal = Some(Journal {
-            entries: Vec::with_capacity((entry_count + entry_count / 4).min(4096)),
-            byte_count: 0,
-            first_number: ended.first_number.wrapping_add(entry_count as u32),
-        });
+        let mut ended = Journal::default();
+        self.swap_journal(&mut ended);
         ended
+    }
+
+    /// Like [`Self::rotate_journal`], but reuses the allocations of an empty `journal`.
+    pub fn swap_journal(&mut self, journal: &mut Journal) {
+        let current = self.journal.get_or_insert_default();
+        journal.continue_numbers(current);
+        std::mem::swap(current, journal);
     }
 
     pub fn get_journal_bytes(&self) -> usize {
@@ -232,9 +277,15 @@ impl Table {
     }
 
     fn undo_journal(&mut self, journal: &Journal) {
-        for entries in journal.entries.chunk_by(|left, right| left.object == right.object).rev() {
+        let runs = journal.get_row_entries().chunk_by(|left, right| left.object == right.object);
+        for entries in runs.rev() {
             let rows = entries.iter().rev().map(|entry| (entry.key, entry.before.clone()));
             self.write_rows(entries[0].object, rows);
+        }
+        for column in Column::ALL {
+            for entry in journal.get_column_entries(column).iter().rev() {
+                self.write_row(entry.object, column.get_key(), encode_word(column, entry.before));
+            }
         }
     }
 
@@ -254,43 +305,11 @@ impl Table {
     }
 }
 
-impl Journal {
-    /// Records a write, and returns the number of the row's entry. Numbers wrap and restart, so
-    /// a row's old one counts only if that entry names the row.
-    fn record(
-        &mut self,
-        object: ObjectId,
-        key: RowKey,
-        old_row: Option<&Row>,
-        after: Option<&Value>,
-    ) -> u32 {
-        if let Some(row) = old_row
-            && let Some(entry) =
-                self.entries.get_mut(row.entry_number.wrapping_sub(self.first_number) as usize)
-            && (entry.object, entry.key) == (object, key)
-        {
-            copy_image(&mut entry.after, after);
-            return row.entry_number;
-        }
-        let before = old_row.map(|row| &row.value);
-        let [before_bytes, after_bytes] =
-            [before, after].map(|image| get_row_bytes(image.map(|value| &**value)));
-        self.byte_count += size_of::<JournalEntry>() + before_bytes.max(after_bytes);
-        let blank =
-            JournalEntry { object, key, before: Some(Value::EMPTY), after: Some(Value::EMPTY) };
-        let entry = self.entries.push_mut(blank);
-        copy_image(&mut entry.before, before);
-        copy_image(&mut entry.after, after);
-        self.first_number.wrapping_add(self.entries.len() as u32 - 1)
-    }
-}
-
-#[inline(always)]
-fn copy_image(image: &mut Option<Value>, source: Option<&Value>) {
-    match (image, source) {
-        (Some(image), Some(source)) => image.copy_from(source),
-        (image, _) => *image = source.cloned(),
-    }
+fn set_membership(slots: &mut BTreeSet<u32>, slot: usize, is_member: bool) {
+    match is_member {
+        true => slots.insert(slot as u32),
+        false => slots.remove(&(slot as u32)),
+    };
 }
 
 #[cfg(test)]
@@ -301,28 +320,62 @@ mod tests {
     use rand_pcg::Pcg64Mcg;
 
     use super::*;
-    use crate::rows::tag;
+    use crate::world::JournalEntry;
     use crate::world::sorted_list::{MAX_LEAF_LENGTH, STEP_COUNT};
 
     type Model = BTreeMap<(ObjectId, RowKey), Vec<u8>>;
 
     fn read_table(table: &Table) -> Model {
-        table.list_rows().map(|(id, key, value)| ((id, key), value.to_vec())).collect()
+        let objects = table.objects.iter();
+        Model::from_iter(objects.flat_map(|(id, object)| {
+            object.copy_rows().map(move |(key, value)| ((id, key), value.to_vec()))
+        }))
+    }
+
+    /// Compares everything that the table derives from its rows with the rows.
+    fn check_indexes(table: &Table) {
+        let rows = read_table(table);
+        let list_rows = |key| rows.iter().filter(move |((_, other), _)| *other == key);
+        assert!(table.objects.iter().is_sorted_by_key(|(_, object)| !object.is_present()));
+        for ((id, _), row) in list_rows(RowKey::META) {
+            let kind = table.get_kind(table.get_slot(table.find_object(*id).unwrap()).1);
+            assert_eq!(kind, Some(codec::decode::<Meta>(row).unwrap().kind));
+        }
+        let ticking = BTreeSet::from_iter(table.list_ticking().map(|(id, _)| id));
+        assert!(ticking.iter().eq(list_rows(RowKey::new(tag::TICKING, 0)).map(|((id, _), _)| id)));
+        let mut positions = Vec::from_iter(table.indexes.positions.list_positions());
+        positions.sort_by_key(|(id, _)| *id);
+        let decode_row =
+            |((id, _), row): (&(ObjectId, _), &Vec<u8>)| (*id, codec::decode(row).unwrap());
+        assert_eq!(positions, Vec::from_iter(list_rows(RowKey::POSITION).map(decode_row)));
+        let byte_count: usize = rows.values().map(|row| get_row_bytes(Some(row))).sum();
+        let object_bytes = table.objects.iter().map(|(_, object)| object.get_byte_count()).sum();
+        assert_eq!([table.get_byte_count(), object_bytes], [byte_count; 2]);
     }
 
     fn write_random_rows(table: &mut Table, random: &mut Pcg64Mcg, count: usize) {
         for _ in 0..count {
-            let key = RowKey::new(20, random.random_range(0..5));
-            let key = if key.key == 0 { RowKey::META } else { key };
-            let bytes = vec![random.random(); 13 * random.random_range(0..4)];
-            let value = random.random_bool(0.4).then(|| Value::from(&bytes[..]));
+            let kind = ["shop", "mule", "chest"][random.random_range(0..3)];
+            let (key, bytes) = match random.random_range(0..7) {
+                0 => (RowKey::META, codec::encode(&Meta { kind, migration_count: 0 })),
+                1 => (RowKey::GOLD, codec::encode(&(u64::MAX >> random.random_range(0..64)))),
+                2 => (RowKey::POSITION, codec::encode(&[random.random_range(0.0..9.0f32); 2])),
+                3 => (RowKey::new(tag::TICKING, 0), Vec::new()),
+                key => {
+                    (RowKey::new(20, key), vec![random.random(); 13 * random.random_range(0..4)])
+                }
+            };
+            let value = random.random_bool(0.3).then(|| Value::from(&bytes[..]));
             let id = ObjectId(random.random_range(0..30));
-            match value {
-                Some(value) if random.random() => table.set_row(id, key, &value),
-                value => table.write_row(id, key, value),
+            match &value {
+                Some(value) if random.random() => table.set_row(id, key, value),
+                value => table.write_row(id, key, value.clone()),
             }
-            assert!(table.objects.iter().is_sorted_by_key(|(_, object)| !object.is_present()));
+            let mut rows = table.get_object(id).into_iter().flat_map(Object::copy_rows);
+            let actual = rows.find(|(other, _)| *other == key).map(|(_, value)| value);
+            assert_eq!(actual.as_deref(), value.as_deref());
         }
+        check_indexes(table);
     }
 
     #[test]
@@ -335,8 +388,16 @@ mod tests {
             let (mut replayed, mut journals) = (base.clone(), Vec::new());
             for _ in 0..3 {
                 write_random_rows(&mut table, &mut random, 150);
-                journals.push(table.rotate_journal());
-                for entry in &journals.last().unwrap().entries {
+                let journal = &*journals.push_mut(table.rotate_journal());
+                let column_entries = Vec::from_iter(Column::ALL.into_iter().flat_map(|column| {
+                    journal.get_column_entries(column).iter().map(move |entry| JournalEntry {
+                        object: entry.object,
+                        key: column.get_key(),
+                        before: encode_word(column, entry.before),
+                        after: encode_word(column, entry.after),
+                    })
+                }));
+                for entry in journal.get_row_entries().iter().chain(&column_entries) {
                     let before = match &entry.after {
                         Some(value) => replayed.insert((entry.object, entry.key), value.to_vec()),
                         None => replayed.remove(&(entry.object, entry.key)),
@@ -348,6 +409,7 @@ mod tests {
             write_random_rows(&mut table, &mut random, 50);
             table.undo_journals(journals.iter().rev());
             assert_eq!(read_table(&table), base, "seed {seed}");
+            check_indexes(&table);
         }
     }
 
@@ -389,7 +451,7 @@ mod tests {
         assert_eq!(write_row(&mut table, 2), first_address);
         let journal = table.rotate_journal();
         assert_ne!(write_row(&mut table, 3), first_address);
-        let JournalEntry { before, after, .. } = &journal.entries[0];
+        let JournalEntry { before, after, .. } = &journal.get_row_entries()[0];
         let images = [before.as_deref(), after.as_deref(), table.get_row(id, key).map(|it| &**it)];
         assert_eq!(images, [&[1; 1_000][..], &[2; 1_000], &[3; 1_000]].map(Some));
     }

@@ -5,7 +5,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Invocation;
+use super::table::Table;
+use super::{Invocation, PREFETCH_COUNT};
 use crate::api::{Error, Origin, Sender, TimerRow, Zone};
 use crate::codec;
 use crate::ids::{ObjectId, Tick};
@@ -42,6 +43,8 @@ pub(crate) struct TickProgress {
     phase: Phase,
     /// The remaining tasks of the phase, last first.
     tasks: Vec<TickTask>,
+    /// The same for tick handlers: each object, and the slot that it had at the start of the phase.
+    ticking_objects: Vec<(ObjectId, usize)>,
     /// The last timer that a tick listed, if more were due.
     timer_cursor: Option<(Tick, ObjectId, u64)>,
 }
@@ -62,8 +65,9 @@ impl Zone<'_> {
     }
 
     /// Returns the next task of the current tick. The call after `None` starts another tick.
+    #[inline]
     pub(crate) fn take_tick_task(&mut self, progress: &mut TickProgress) -> Option<TickTask> {
-        let TickProgress { phase, tasks, timer_cursor } = progress;
+        let TickProgress { phase, tasks, ticking_objects, timer_cursor } = progress;
         while tasks.is_empty() {
             match phase {
                 Phase::Finished => {
@@ -82,10 +86,17 @@ impl Zone<'_> {
                 }
                 Phase::Timers => {
                     *phase = Phase::TickHandlers;
-                    let objects = self.shard.table.indexes.ticking.iter().copied();
-                    tasks.extend(objects.map(TickTask::TickHandler));
+                    ticking_objects.extend(self.shard.table.list_ticking().rev());
+                    prefetch_last_chunk(&self.shard.table, ticking_objects);
                 }
                 Phase::TickHandlers => {
+                    if let Some((id, slot)) = ticking_objects.pop() {
+                        if ticking_objects.len().is_multiple_of(PREFETCH_COUNT) {
+                            prefetch_last_chunk(&self.shard.table, ticking_objects);
+                        }
+                        self.shard.table.suggest_slot(slot);
+                        return Some(TickTask::TickHandler(id));
+                    }
                     *phase = Phase::Systems;
                     tasks.extend((0..self.game.systems.len()).map(TickTask::System));
                 }
@@ -96,9 +107,6 @@ impl Zone<'_> {
             }
             tasks.reverse();
         }
-        self.shard.table.prefetch_movers(|distance| {
-            tasks.get(tasks.len().wrapping_sub(distance))?.get_object()
-        });
         tasks.pop()
     }
 
@@ -112,7 +120,8 @@ impl Zone<'_> {
                 Some(codec::decode::<TimerRow>(row).ok()?.message.tag)
             }
             TickTask::TickHandler(object) => {
-                Some(xxh3_64(table.get_object(object)?.get_meta()?.kind.as_bytes()) as u32)
+                let (_, object) = table.get_slot(table.find_object(object)?);
+                Some(xxh3_64(table.get_kind(object)?.as_bytes()) as u32)
             }
             TickTask::System(index) => Some(HandlerId::FIRST_SYSTEM_TAG + index as u32),
         }
@@ -123,7 +132,8 @@ impl Zone<'_> {
         match task {
             TickTask::Timer(object, id) => self.fire_timer(object, id),
             TickTask::TickHandler(object) => {
-                if self.shard.table.indexes.is_ticking(object) {
+                let table = &self.shard.table;
+                if table.find_object(object).is_some_and(|slot| table.get_slot(slot).1.is_ticking) {
                     // A tick handler has no caller to report an error to.
                     _ = self.run_handler(object, |context| game.run_tick_handler(context));
                 }
@@ -176,4 +186,14 @@ impl Zone<'_> {
             self.shard.table.write_row(object, key, None);
         }
     }
+}
+
+/// Prefetches the components and the spatial index for the last chunk of `ticking_objects`.
+fn prefetch_last_chunk(table: &Table, ticking_objects: &[(ObjectId, usize)]) {
+    let mut chunks = ticking_objects.chunks(PREFETCH_COUNT).rev();
+    let [chunk, next_chunk] = [(); 2].map(|()| chunks.next().unwrap_or_default());
+    next_chunk.iter().for_each(|(_, slot)| table.get_objects().prefetch_index(*slot));
+    let objects = chunk.iter().rev().filter_map(|(_, slot)| table.get_objects().get_value(*slot));
+    table.indexes.positions.prefetch_moves(objects.clone());
+    objects.for_each(|object| object.prefetch_components());
 }

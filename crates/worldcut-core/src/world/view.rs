@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::records::Records;
 use self::search::{Limits, Search};
 use self::stream::Stream;
-use super::grid::BucketSet;
+use super::grid::BucketChanges;
 use crate::api::{MAX_VIEW_RADIUS, Zone};
 use crate::codec;
 use crate::ids::ObjectId;
@@ -54,22 +54,22 @@ impl Zone<'_> {
         // If game code panics, the half-updated state is dropped, and every stream restarts.
         let mut views = std::mem::take(&mut self.shard.views);
         if self.shard.mirrors.is_complete && !self.shard.table.indexes.connections.is_empty() {
-            let changed_buckets = self.shard.take_changed_buckets();
-            self.update_streams(&mut views, limits, &changed_buckets);
+            let changes = self.shard.take_bucket_changes();
+            self.update_streams(&mut views, limits, &changes);
             self.send_frames(&mut views);
             self.shard.views = views;
         }
     }
 
     /// Chooses and refreshes the objects of each observer near whom something has changed.
-    fn update_streams(&self, views: &mut Views, limits: Limits, changed_buckets: &BucketSet) {
+    fn update_streams(&self, views: &mut Views, limits: Limits, changes: &BucketChanges) {
         let (game, shard, executor) = (self.game, &*self.shard, &*self.executor);
         let has_new_limits = std::mem::replace(&mut views.limits, limits) != limits;
         views.round_count += 1;
         let round_id = (shard.id, executor.epoch, executor.tick, views.round_count);
         let mut search = Search::new(game, shard, executor.map, limits);
         for (&player, connection) in &shard.table.indexes.connections {
-            let Some(center) = shard.table.indexes.positions.get_position(player) else { continue };
+            let Some(center) = shard.table.get_position(player) else { continue };
             // An outdated split can send a player to a shard whose frames would have a gap.
             if connection.generation != executor.generation
                 || !shard.covers_object(executor.map, player, center)
@@ -82,7 +82,7 @@ impl Zone<'_> {
                 *stream = Stream::new(attachment, xxh3_64(&codec::encode(&round_id)) as u32);
             }
             *last_round = views.round_count;
-            let is_current = stream.area.is_some_and(|area| !changed_buckets.overlaps(area));
+            let is_current = stream.area.is_some_and(|area| !changes.changed.overlaps(area));
             let is_current = is_current && !has_new_limits;
             // A write to an owner-only component changes no bucket.
             if !is_current || !game.owner_only_tags.is_empty() {
@@ -93,7 +93,7 @@ impl Zone<'_> {
                 stream.handles.clear();
                 stream.handles.extend((limits.max_object_count > 0).then_some(stream.own_handle));
                 stream.handles.extend(search.list_chosen().map(|(id, position)| {
-                    views.records.refresh_visible_object(game, shard, id, position)
+                    views.records.refresh_visible_object(game, shard, id, position, &changes.edited)
                 }));
                 stream.handles.sort_unstable();
             }

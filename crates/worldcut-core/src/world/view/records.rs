@@ -13,6 +13,7 @@ use crate::codec::encode_into;
 use crate::ids::ObjectId;
 use crate::rows::Typed;
 use crate::topology::Position;
+use crate::world::grid::BucketSet;
 use crate::world::mirrors::list_component_rows;
 use crate::world::{Shard, Value};
 
@@ -83,15 +84,19 @@ impl Row {
 }
 
 impl Records {
-    /// Refreshes an object that a search of `shard` has found.
+    /// Refreshes an object that a search of `shard` has found. Its rows are read again only if it
+    /// was or is in one of the `edited_buckets`.
     pub fn refresh_visible_object(
         &mut self,
         game: &Game,
         shard: &Shard,
         id: ObjectId,
         position: Position,
+        edited_buckets: &BucketSet,
     ) -> Handle {
-        self.refresh_object(game, RecordKey { id, has_owner_rows: false }, shard, position, || {
+        let key = RecordKey { id, has_owner_rows: false };
+        let is_edited = |position| edited_buckets.contains_point(position);
+        self.refresh_object(game, key, shard, position, is_edited, || {
             shard.get_visible(id).into_iter().flat_map(|visible| visible.list_components(game))
         })
     }
@@ -105,7 +110,8 @@ impl Records {
         position: Position,
     ) -> Handle {
         let key = RecordKey { id, has_owner_rows: !game.owner_only_tags.is_empty() };
-        self.refresh_object(game, key, shard, position, || {
+        let is_edited = |_| true;
+        self.refresh_object(game, key, shard, position, is_edited, || {
             let object = shard.table.get_object(id).expect("a player has a connection row");
             let rows = list_component_rows(game.visible_tags.union(&game.owner_only_tags), object);
             rows.filter_map(|(tag, key, row)| Some((key, Typed::from_row(tag, row).ok()?)))
@@ -120,9 +126,12 @@ impl Records {
         key: RecordKey,
         shard: &Shard,
         Position { x, y }: Position,
+        is_edited: impl Fn(Position) -> bool,
         list_rows: impl FnOnce() -> R,
     ) -> Handle {
+        let mut is_new = false;
         let handle = *self.handles.entry(key).or_insert_with(|| {
+            is_new = true;
             self.objects.insert(WatchedObject {
                 key,
                 kind: shard.get_visible(key.id).map_or("", |visible| visible.get_kind()).into(),
@@ -136,11 +145,14 @@ impl Records {
         let (object, buffer) = (&mut self.objects[handle as usize], &mut self.buffer);
         if object.difference.is_none() {
             let (start, bits, mut flags) = (buffer.len(), [x, y].map(f32::to_bits), 0);
+            let points = [object.position_bits.map(f32::from_bits), [x, y]];
+            let may_have_new_rows =
+                is_new || points.iter().any(|&[x, y]| is_edited(Position { x, y }));
             if bits != object.position_bits {
                 encode_move(std::mem::replace(&mut object.position_bits, bits), bits, buffer);
                 flags |= FLAG_MOVED;
             }
-            if update_rows(game, &mut object.rows, list_rows(), buffer) {
+            if may_have_new_rows && update_rows(game, &mut object.rows, list_rows(), buffer) {
                 flags |= FLAG_EDITED;
             }
             object.difference = Some(Record { flags, body: start..buffer.len() });

@@ -76,6 +76,7 @@ impl<'a> Search<'a> {
 
     fn rank_by_distance(&mut self, player: ObjectId, center: Position, radius: f32) {
         let circle = Circle::new(self.map, center, radius);
+        self.shard.prefetch_circle(circle);
         self.found.clear();
         self.found.extend(self.shard.find_nearby(circle).filter(|(id, _)| *id != player));
         self.ranks.clear();

@@ -1,0 +1,139 @@
+//! The before- and after-image of each row that one epoch has changed in one shard.
+//!
+//! A cut hands the journal over whole, to be written as a delta and kept as the undo log.
+
+use super::Value;
+use super::object::{Row, get_row_bytes};
+use crate::columns::{Column, Columns, Word};
+use crate::ids::ObjectId;
+use crate::rows::RowKey;
+
+/// What one epoch did to one row.
+pub(crate) struct JournalEntry {
+    pub object: ObjectId,
+    pub key: RowKey,
+    pub before: Option<Value>,
+    pub after: Option<Value>,
+}
+
+/// The same for the row of a [`Column`].
+#[derive(Clone, Copy)]
+pub(crate) struct ColumnEntry {
+    pub object: ObjectId,
+    pub before: Word,
+    pub after: Word,
+}
+
+/// Entries with running numbers, so that a cut does not have to reset the number in each row.
+/// Numbers wrap and restart, so a row's number counts only if that entry names the row.
+struct Log<T> {
+    entries: Vec<T>,
+    first_number: u32,
+}
+
+impl<T> Default for Log<T> {
+    fn default() -> Self {
+        Self { entries: Vec::new(), first_number: 0 }
+    }
+}
+
+impl<T> Log<T> {
+    #[inline]
+    fn get_entry_mut(&mut self, number: u32) -> Option<&mut T> {
+        self.entries.get_mut(number.wrapping_sub(self.first_number) as usize)
+    }
+
+    #[inline]
+    fn get_next_number(&self) -> u32 {
+        self.first_number.wrapping_add(self.entries.len() as u32)
+    }
+}
+
+/// The changes of one epoch. A row that is removed and added again may have two entries.
+#[derive(Default)]
+pub(crate) struct Journal {
+    rows: Log<JournalEntry>,
+    columns: Columns<Log<ColumnEntry>>,
+    /// An estimate of the memory that the entries keep alive.
+    pub byte_count: usize,
+}
+
+impl Journal {
+    /// Returns the entries of the rows that are in no column.
+    pub fn get_row_entries(&self) -> &[JournalEntry] {
+        &self.rows.entries
+    }
+
+    pub fn get_column_entries(&self, column: Column) -> &[ColumnEntry] {
+        &self.columns[column as usize].entries
+    }
+
+    /// Removes every entry, and keeps the allocations.
+    pub fn clear(&mut self) {
+        self.rows.entries.clear();
+        self.columns.iter_mut().for_each(|log| log.entries.clear());
+        self.byte_count = 0;
+    }
+
+    /// Makes the numbers of this empty journal follow those of `previous`.
+    pub(super) fn continue_numbers(&mut self, previous: &Self) {
+        self.rows.first_number = previous.rows.get_next_number();
+        for (log, previous) in self.columns.iter_mut().zip(&previous.columns) {
+            log.first_number = previous.get_next_number();
+        }
+    }
+
+    /// Records a write, and returns the number of the row's entry.
+    pub(super) fn record_row(
+        &mut self,
+        object: ObjectId,
+        key: RowKey,
+        old_row: Option<&Row>,
+        after: Option<&Value>,
+    ) -> u32 {
+        if let Some(row) = old_row
+            && let Some(entry) = self.rows.get_entry_mut(row.entry_number)
+            && (entry.object, entry.key) == (object, key)
+        {
+            copy_image(&mut entry.after, after);
+            return row.entry_number;
+        }
+        let (before, number) = (old_row.map(|row| &row.value), self.rows.get_next_number());
+        let [before_bytes, after_bytes] =
+            [before, after].map(|image| get_row_bytes(image.map(|value| &**value)));
+        self.byte_count += size_of::<JournalEntry>() + before_bytes.max(after_bytes);
+        let blank =
+            JournalEntry { object, key, before: Some(Value::EMPTY), after: Some(Value::EMPTY) };
+        let entry = self.rows.entries.push_mut(blank);
+        copy_image(&mut entry.before, before);
+        copy_image(&mut entry.after, after);
+        number
+    }
+
+    /// Records a write to `column`, and updates the row's `entry_number`.
+    #[inline(always)]
+    pub(super) fn record_word(
+        &mut self,
+        column: Column,
+        write: ColumnEntry,
+        entry_number: &mut u32,
+    ) {
+        let log = &mut self.columns[column as usize];
+        match log.get_entry_mut(*entry_number).filter(|entry| entry.object == write.object) {
+            Some(entry) => entry.after = write.after,
+            None => {
+                *entry_number = log.get_next_number();
+                log.entries.push(write);
+                self.byte_count += size_of::<ColumnEntry>();
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn copy_image(image: &mut Option<Value>, source: Option<&Value>) {
+    match (image, source) {
+        (Some(image), Some(source)) => image.copy_from(source),
+        (image, _) => *image = source.cloned(),
+    }
+}
