@@ -137,6 +137,9 @@ pub(super) struct UpArguments {
     /// Return once the world takes actions, and leave the nodes running
     #[arg(long)]
     pub detach: bool,
+    /// Return once the nodes have started, without asking the managers
+    #[arg(long, requires = "detach", conflicts_with = "restore")]
+    pub no_wait: bool,
     /// Leave crashed nodes down
     #[arg(long)]
     pub no_restart: bool,

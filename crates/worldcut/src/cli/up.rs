@@ -68,6 +68,7 @@ pub(super) fn run_up(cli: &Cli, options: &Options, arguments: UpArguments) -> Re
     cluster.directory.disable_demo_controls()?;
     let up = UpOptions { machine, restarts_nodes: !arguments.no_restart };
     match arguments.detach {
+        true if arguments.no_wait => block_on(start_detached_nodes(&cluster, up)),
         true => block_on(run_detached(&cluster, options, up, arguments.restore)),
         false => block_on(run_foreground(&cluster, options, up, std::future::pending())),
     }
@@ -134,12 +135,7 @@ fn find_machine(cluster: &Cluster, name: &str) -> Result<MachineIndex> {
     }
 }
 
-async fn run_detached(
-    cluster: &Cluster,
-    options: &Options,
-    up: UpOptions,
-    restore: Option<Epoch>,
-) -> Result<()> {
+async fn start_detached_nodes(cluster: &Cluster, up: UpOptions) -> Result<()> {
     if up.restarts_nodes && cluster.has_service(up.machine)? {
         cluster.start_supervised_nodes(&cluster.list_nodes(up.machine)?).await?;
     } else {
@@ -148,6 +144,16 @@ async fn run_detached(
             cluster.start_supervisor(up.machine)?;
         }
     }
+    Ok(())
+}
+
+async fn run_detached(
+    cluster: &Cluster,
+    options: &Options,
+    up: UpOptions,
+    restore: Option<Epoch>,
+) -> Result<()> {
+    start_detached_nodes(cluster, up).await?;
     let admin = cluster.connect_admin().await?;
     if let Some(id) = restore {
         restore_once(cluster, &admin, id).await?;
@@ -170,7 +176,7 @@ async fn run_detached(
 /// actions that have become durable since the first.
 async fn restore_once(cluster: &Cluster, admin: &AdminClient, id: Epoch) -> Result<()> {
     // The leader refuses a restore until it has heard from the servers and stores.
-    cluster.wait_for_readiness(admin).await?;
+    cluster.wait_for_readiness(admin, cluster.compute_poll_period()).await?;
     let result = admin.with_progress(start_progress("restoring")).restore_snapshot_once(id).await;
     match result.with_context(|| format!("--restore {id} failed, and the nodes stay up"))? {
         Some(snapshot) => eprintln!("note: restored snapshot {id} as snapshot {}", snapshot.id),
@@ -235,7 +241,7 @@ async fn wait_for_world(
     up: UpOptions,
 ) -> Result<Readiness> {
     let admin = admin.with_progress(start_progress("loading shards"));
-    let readiness = cluster.wait_for_readiness(&admin).await?;
+    let readiness = cluster.wait_for_readiness(&admin, cluster.compute_poll_period()).await?;
     if let Readiness::Blocked { reason } = &readiness
         && reason.starts_with(INCOMPATIBLE_BUILD)
     {
@@ -245,11 +251,12 @@ async fn wait_for_world(
         bail!("{reason}; the nodes were stopped, and the world is unchanged");
     }
     let known_topology = cluster.get_topology();
-    if readiness == Readiness::Running
-        && cluster.refresh_topology(&admin).await?.topology != known_topology
-    {
-        // Nodes were added from another machine's copy of the directory.
-        cluster.start_nodes(&cluster.list_nodes(up.machine)?)?;
+    if let Readiness::Running(topology) = &readiness {
+        cluster.save_topology(topology.clone())?;
+        if *topology != known_topology {
+            // Nodes were added from another machine's copy of the directory.
+            cluster.start_nodes(&cluster.list_nodes(up.machine)?)?;
+        }
     }
     Ok(readiness)
 }

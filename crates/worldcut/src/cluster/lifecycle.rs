@@ -1,5 +1,6 @@
 //! Waits for a world to take actions, and shuts it down without losing any.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,7 +12,7 @@ use worldcut_core::protocol::admin::{
     ClusterState, ClusterStatus, INCOMPATIBLE_BUILD, SnapshotInfo,
 };
 use worldcut_core::settings::HEARTBEAT_PERIOD;
-use worldcut_core::topology::MachineIndex;
+use worldcut_core::topology::{MachineIndex, Topology};
 
 use super::Cluster;
 use crate::admin::AdminClient;
@@ -20,6 +21,8 @@ const MIN_POLL_PERIOD: Duration = Duration::from_millis(50);
 /// Every host may be waiting in `up`, and a status has about 130 bytes for each node. This period,
 /// for each pair of a host and a node, keeps the leader's replies below about 5 MB/s in all.
 const POLL_PERIOD_PER_HOST_AND_NODE: Duration = Duration::from_micros(25);
+/// Other commands, such as load generators, run on one of this many hosts at most.
+const HOSTS_PER_TOOL: u32 = 16;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A cluster looks blocked while its nodes are still starting, so only a lasting block counts.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(15);
@@ -32,26 +35,40 @@ const SHUTDOWN_BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
 /// The outcome of waiting for a cluster to start.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Readiness {
-    Running,
-    Blocked { reason: String },
+    /// With the managers' topology.
+    Running(Arc<Topology>),
+    Blocked {
+        reason: String,
+    },
 }
 
 impl Cluster {
     /// Returns once the world takes actions. Fails if it stays blocked, or a node cannot start.
     pub async fn wait_until_running(&self, admin: &AdminClient) -> Result<()> {
-        match self.wait_for_readiness(admin).await? {
-            Readiness::Running => Ok(()),
+        match self
+            .wait_for_readiness(
+                admin,
+                MIN_POLL_PERIOD.max(self.compute_poll_period() / HOSTS_PER_TOOL),
+            )
+            .await?
+        {
+            Readiness::Running(_) => Ok(()),
             Readiness::Blocked { reason } => bail!("the cluster is blocked: {reason}"),
         }
     }
 
     /// Waits until the world takes actions or has been blocked for a while.
-    pub async fn wait_for_readiness(&self, admin: &AdminClient) -> Result<Readiness> {
+    pub(crate) async fn wait_for_readiness(
+        &self,
+        admin: &AdminClient,
+        poll_period: Duration,
+    ) -> Result<Readiness> {
         let node_count = self.get_topology().nodes.len() as u32;
         let blocked_timeout = BLOCKED_TIMEOUT + BLOCKED_TIMEOUT_PER_NODE * node_count;
         // A request that is abandoned in the leader's queue has still used its turn.
         let status_timeout = STATUS_TIMEOUT + compute_max_query_delay(node_count as usize);
-        let poll_period = self.choose_poll_period();
+        // Hosts that were started together must not poll in step.
+        sleep(draw_delay(poll_period - MIN_POLL_PERIOD)).await;
         let (mut unblocked_at, mut running_since) = (Instant::now(), None);
         loop {
             self.processes.check_children()?;
@@ -73,18 +90,19 @@ impl Cluster {
             }
             if let Ok(status) = status.as_ref()
                 && status.state == ClusterState::Running
+                && let Some(placement) = &status.placement
             {
                 let running_for = running_since.get_or_insert_with(Instant::now).elapsed();
                 if running_for > OPTIONAL_NODE_TIMEOUT || self.has_every_node_joined(status)? {
-                    return Ok(Readiness::Running);
+                    return Ok(Readiness::Running(placement.topology.clone()));
                 }
             }
-            // Hosts that were started together must not stay in step.
             sleep(poll_period.mul_f64(rand::random_range(0.5..1.5))).await;
         }
     }
 
-    fn choose_poll_period(&self) -> Duration {
+    /// Returns how often every host may ask the leader for its status.
+    pub(crate) fn compute_poll_period(&self) -> Duration {
         let topology = self.get_topology();
         let pair_count = (topology.count_hosts() * topology.nodes.len()) as u32;
         MIN_POLL_PERIOD.max(POLL_PERIOD_PER_HOST_AND_NODE * pair_count)
@@ -207,6 +225,10 @@ impl Cluster {
         self.stop_nodes(&local)?;
         Ok(admin.stop_nodes(remote).await)
     }
+}
+
+pub(super) fn draw_delay(limit: Duration) -> Duration {
+    limit.mul_f64(rand::random())
 }
 
 fn count_reported_shards(status: &ClusterStatus) -> usize {

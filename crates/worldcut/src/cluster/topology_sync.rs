@@ -14,7 +14,7 @@ use super::{Cluster, TOPOLOGY_FILE, check_host, read_file, write_durably};
 
 impl Cluster {
     /// Records the `topology` that the leader has just reported.
-    pub(super) fn save_topology(&self, topology: Arc<Topology>) -> Result<()> {
+    pub(crate) fn save_topology(&self, topology: Arc<Topology>) -> Result<()> {
         self.edit_topology(|stored| Ok(merge_topology(&stored, &topology)))
     }
 

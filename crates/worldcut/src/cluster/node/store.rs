@@ -13,6 +13,7 @@ use worldcut_core::topology::Topology;
 use super::NodeProcess;
 use crate::admin::AdminClient;
 use crate::cluster::TOPOLOGY_FILE;
+use crate::cluster::lifecycle::draw_delay;
 use crate::cluster::supervisor::CHECK_PERIOD;
 use crate::cluster::topology_sync::{load_topology, merge_topology};
 use crate::runtime::{Driver, block_on};
@@ -83,6 +84,11 @@ impl NodeProcess {
             let old = spawn_blocking(move || load_topology(&directory)).await??;
             if merge_topology(&old, &announced) == old {
                 return Ok(());
+            }
+            // Every store has the same announcement. Only a machine whose nodes change cannot wait.
+            let id = self.config.id;
+            if old.topology.list_host_nodes(id).eq(announced.list_host_nodes(id)) {
+                tokio::time::sleep(draw_delay(self.cluster.compute_poll_period())).await;
             }
             let status =
                 AdminClient::new(announced, &self.cluster.credentials).get_status().await?;
