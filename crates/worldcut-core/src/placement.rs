@@ -78,6 +78,7 @@ impl ReplicaGroup {
 /// Moves whole shards between servers through the archive, without a rollback.
 ///
 /// 1. Each target loads snapshot `preload` in the background, while the source runs the shard.
+///    If that took long, the manager commits a newer `preload`, and the targets catch up on it.
 /// 2. The manager commits `last_epoch`, an epoch that no server has cut, and announces that cut
 ///    only when every member has this placement.
 /// 3. The source stops at that cut. When the snapshot is complete, the target loads the remaining

@@ -20,6 +20,10 @@ const PRELOAD_TIMEOUTS: u32 = 150;
 const MAX_BATCH_BYTES: u64 = 512 << 20;
 const BATCH_PAUSE: Duration = Duration::from_secs(5);
 
+/// Every snapshot waits while the targets load the layers after their preload. Above this many, they
+/// first preload a newer snapshot, for as long as each such pass halves the backlog.
+const MAX_BACKLOG_EPOCHS: u64 = 16;
+
 #[derive(Default)]
 pub struct Handoffs {
     balancer: Balancer,
@@ -29,6 +33,8 @@ pub struct Handoffs {
     /// When a handoff was last in progress.
     active_time: Duration,
     start_time: Duration,
+    /// The epochs that the last pass of the preload had to catch up on, unless it was the first.
+    backlog: Option<u64>,
 }
 
 impl Handoffs {
@@ -87,7 +93,7 @@ impl Handoffs {
             "preloading snapshot {preload} to move {} shards to {servers}",
             targets.len()
         );
-        self.start_time = context.health.clock;
+        (self.start_time, self.backlog) = (context.health.clock, None);
         let handoff = Handoff { targets, preload, last_epoch: None };
         Some(edit_placement(context.placement, |next| next.handoff = Some(handoff)))
     }
@@ -110,7 +116,7 @@ impl Handoffs {
         batch.collect()
     }
 
-    fn finish_preload(&self, context: LeaderContext, handoff: &Handoff) -> Option<Change> {
+    fn finish_preload(&mut self, context: LeaderContext, handoff: &Handoff) -> Option<Change> {
         let LeaderContext { placement, health, rounds, .. } = context;
         if health.clock > self.start_time + health.timeout * PRELOAD_TIMEOUTS
             || context.catalog.newest.id > handoff.preload
@@ -130,8 +136,17 @@ impl Handoffs {
             && placement.members.keys().all(|server| {
                 health.is_responsive(*server) || context.catalog.is_on_probation(*server)
             });
-        let handoff = Handoff { last_epoch: Some(rounds.cut + 1), ..handoff.clone() };
-        is_ready.then(|| edit_placement(placement, |next| next.handoff = Some(handoff)))
+        if !is_ready {
+            return None;
+        }
+        let mut handoff = handoff.clone();
+        let backlog = context.catalog.newest.id - handoff.preload;
+        if backlog > MAX_BACKLOG_EPOCHS && self.backlog.is_none_or(|last| 2 * backlog <= last) {
+            (handoff.preload, self.backlog) = (context.catalog.newest.id, Some(backlog));
+        } else {
+            handoff.last_epoch = Some(rounds.cut + 1);
+        }
+        Some(edit_placement(placement, |next| next.handoff = Some(handoff)))
     }
 }
 

@@ -117,9 +117,9 @@ impl Loader {
         }
     }
 
-    /// Returns whether the loader holds the whole of some snapshot, and is fetching no other.
+    /// Returns whether the loader holds the whole of `origin` or a later snapshot, and is fetching no other.
     pub fn is_ready(&self) -> bool {
-        self.fetch.is_none() && self.get_epoch().is_some()
+        self.fetch.is_none() && self.get_epoch() >= Some(self.origin)
     }
 
     pub fn is_missing(&self) -> bool {

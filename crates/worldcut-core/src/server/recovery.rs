@@ -138,6 +138,10 @@ impl Server {
         for (_, owned) in self.shards.extract_if(.., has_left) {
             free_shard(owned, effects);
         }
+        // A finished preload continues to a newer snapshot.
+        for (shard, loader) in self.loaders.iter_mut().filter(|(_, loader)| loader.is_ready()) {
+            loader.origin = loader.origin.max(get_origin(*shard).unwrap_or(0));
+        }
         self.retain_loaders(effects, |shard, loader| get_origin(shard) == Some(loader.origin));
         for shard in self.executor.map.list_shards() {
             if let Some(origin) = get_origin(shard).filter(|_| !self.shards.contains_key(&shard)) {
