@@ -21,9 +21,11 @@ pub const TOLERANCE: Duration = TICK_PERIOD;
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(20);
 
-/// A server is late in this time after the loss of a status, as if it had to repeat a message.
-/// Before it, the status may only have been overtaken.
-const LOSS_PENALTY: Range<Duration> = Duration::from_millis(30)..Duration::from_millis(180);
+/// A status that is missing for this long was lost, and not just overtaken.
+const REORDERING_TIME: Duration = Duration::from_millis(30);
+
+/// Lateness counts for this much longer than it shows, since it can take as long to show.
+const HEARTBEAT_GAP: Duration = HEARTBEAT_PERIOD.saturating_add(HEARTBEAT_SLACK);
 
 /// A machine is late while its retransmissions exceed twice the median by this percentage.
 const RETRANSMISSION_TOLERANCE_PERCENT: u32 = 3;
@@ -31,28 +33,20 @@ const RETRANSMISSION_TOLERANCE_PERCENT: u32 = 3;
 /// One silence counts for this long at most, so that only repeated ones reach a limit.
 const MAX_STALL: Duration = Duration::from_millis(550);
 
-/// The time constant of each moving average, and the late share at which a machine is slow. The
-/// first finds a constant delay in about a second, and the second finds rare stalls.
-const WINDOWS: [(Duration, f64); 2] =
-    [(Duration::from_secs(5), 0.2), (Duration::from_secs(30), 0.06)];
+/// The time constant of the moving averages.
+const WINDOW: Duration = Duration::from_secs(20);
 
-/// A slow machine's share is also this many times that of the median machine.
-const MEDIAN_FACTOR: f64 = 4.0;
+/// A machine is slow once its late share exceeds twice the median by this much. That takes 1.2 s of
+/// a constant delay, or a few stalls.
+const SHARE_TOLERANCE: f64 = 0.06;
 
-/// The share of the time in which something was late, for each of [`WINDOWS`].
+/// The share of the time in which something was late.
 #[derive(Clone, Copy, Default)]
-struct LateShare([f64; WINDOWS.len()]);
+struct LateShare(f64);
 
 impl LateShare {
     fn add_sample(&mut self, is_late: bool, duration: Duration) {
-        for (share, (window, _)) in self.0.iter_mut().zip(WINDOWS) {
-            *share += (f64::from(is_late) - *share) * duration.div_duration_f64(window);
-        }
-    }
-
-    /// Returns whether the recent share is far below its limit.
-    fn is_low(self) -> bool {
-        self.0[0] < WINDOWS[0].1 / 2.0
+        self.0 += (f64::from(is_late) - self.0) * duration.div_duration_f64(WINDOW);
     }
 }
 
@@ -63,8 +57,8 @@ struct ServerLag {
     round_trip: Duration,
     /// The last gap in those numbers that no late status has filled, and when it showed.
     gap: Option<(Range<u64>, Time)>,
-    /// When it was last late, on [`Health::clock`].
-    late_time: Duration,
+    /// On [`Health::clock`].
+    late_until: Duration,
     share: LateShare,
 }
 
@@ -96,13 +90,13 @@ impl Lateness {
         lag.round_trip = now.saturating_sub(status.echo_time.unwrap_or(now));
     }
 
-    /// Updates the late shares, if a sample is due. `late_machine` is late whatever its lag.
+    /// Updates the late shares, if a sample is due.
     pub fn take_sample(
         &mut self,
         now: Time,
+        leader: NodeId,
         placement: &Placement,
         health: &Health,
-        late_machine: Option<u32>,
     ) {
         if health.clock < self.sample_time + SAMPLE_PERIOD {
             return;
@@ -111,26 +105,25 @@ impl Lateness {
         let duration = duration.min(HEARTBEAT_PERIOD);
         self.servers.retain(|server, _| placement.topology.nodes.contains_key(server));
         let lags = Vec::from_iter(self.servers.iter_mut().filter_map(|(server, lag)| {
-            let stall =
-                health.get_silence(*server).saturating_sub(HEARTBEAT_PERIOD + HEARTBEAT_SLACK);
-            let has_loss =
-                lag.gap.as_ref().is_some_and(|(_, time)| LOSS_PENALTY.contains(&(now - *time)));
+            let stall = health.get_silence(*server).saturating_sub(HEARTBEAT_GAP);
+            let has_loss = lag.gap.take_if(|(_, time)| now >= *time + REORDERING_TIME).is_some();
             let machine = placement.topology.get_machine(*server)?;
             let sample = (lag.round_trip.max(stall), has_loss, machine, lag);
             (stall < MAX_STALL && !health.has_exited(*server)).then_some(sample)
         }));
         self.median_lag = find_median(lags.iter().map(|(lag, ..)| *lag), Ord::cmp);
-        let mut late_machines = list_lossy_machines(&placement.topology, health);
-        late_machines.extend(late_machine);
+        let lossy_machines = list_lossy_machines(&placement.topology, health);
+        // Every lag includes the retransmissions of the leader's machine.
+        let leader_machine = placement.topology.get_machine(leader);
+        let is_lag_valid = leader_machine.is_none_or(|it| !lossy_machines.contains(&it));
         let mut machines = BTreeMap::<u32, bool>::new();
         for (lag, has_loss, machine, server) in lags {
-            let is_late = lag > 2 * self.median_lag + TOLERANCE
-                || has_loss
-                || late_machines.contains(&machine);
-            server.share.add_sample(is_late, duration);
-            if is_late {
-                server.late_time = health.clock;
+            let has_lag = is_lag_valid && lag > 2 * self.median_lag + TOLERANCE;
+            if has_lag || has_loss || lossy_machines.contains(&machine) {
+                server.late_until = health.clock + HEARTBEAT_GAP;
             }
+            let is_late = health.clock < server.late_until;
+            server.share.add_sample(is_late, duration);
             *machines.entry(machine).or_default() |= is_late;
         }
         for (machine, is_late) in machines {
@@ -138,17 +131,11 @@ impl Lateness {
         }
     }
 
-    /// Lists the machines whose late share is above a limit, the latest first. There are none if
-    /// most machines are about as late.
+    /// Lists the slow machines, the latest first. There are none if most are about as late.
     pub fn list_slow_machines(&self) -> Vec<u32> {
-        let limits = std::array::from_fn::<_, { WINDOWS.len() }, _>(|index| {
-            let shares = self.machines.values().map(|share| share.0[index]);
-            WINDOWS[index].1.max(MEDIAN_FACTOR * find_median(shares, f64::total_cmp))
-        });
-        let mut slow = Vec::from_iter(self.machines.iter().filter(|(_, share)| {
-            !share.is_low() && share.0.iter().zip(limits).any(|(share, limit)| *share > limit)
-        }));
-        slow.sort_by(|(_, a), (_, b)| b.0[0].total_cmp(&a.0[0]));
+        let limit = self.compute_limit();
+        let mut slow = Vec::from_iter(self.machines.iter().filter(|(_, share)| share.0 > limit));
+        slow.sort_by(|(_, a), (_, b)| b.0.total_cmp(&a.0));
         slow.into_iter().map(|(machine, _)| *machine).collect()
     }
 
@@ -156,21 +143,31 @@ impl Lateness {
     pub fn list_slow_servers(&self, machine: u32, placement: &Placement) -> Vec<NodeId> {
         let mut servers = Vec::from_iter(self.servers.keys().copied());
         servers.retain(|server| placement.topology.get_machine(*server) == Some(machine));
-        let get_share = |server: &NodeId| self.servers[server].share.0[0];
+        let get_share = |server: &NodeId| self.servers[server].share.0;
         let highest = servers.iter().map(get_share).fold(0.0, f64::max);
         let late =
             Vec::from_iter(servers.iter().copied().filter(|it| get_share(it) >= highest / 8.0));
         if 2 * late.len() > servers.len() { servers } else { late }
     }
 
+    /// Lowers the share of `machine` to the limit, so that only further lateness makes it slow.
+    pub fn clamp_share(&mut self, machine: u32) {
+        self.machines.insert(machine, LateShare(self.compute_limit()));
+    }
+
+    fn compute_limit(&self) -> f64 {
+        let median = find_median(self.machines.values().map(|share| share.0), f64::total_cmp);
+        2.0 * median + SHARE_TOLERANCE
+    }
+
     /// `time` is on [`Health::clock`].
     pub fn was_late_after(&self, server: NodeId, time: Duration) -> bool {
-        self.servers.get(&server).is_some_and(|lag| lag.late_time > time)
+        self.servers.get(&server).is_some_and(|lag| lag.late_until > time)
     }
 
     /// Returns whether `server` has rarely been late in the last seconds.
     pub fn is_on_time(&self, server: NodeId) -> bool {
-        self.servers.get(&server).is_none_or(|lag| lag.share.is_low())
+        self.servers.get(&server).is_none_or(|lag| lag.share.0 < SHARE_TOLERANCE)
     }
 }
 
@@ -222,7 +219,7 @@ mod tests {
                 lateness.record_status(now, NodeId::new(Role::Server, index), &status);
                 health.record_server(NodeId::new(Role::Server, index), status);
             }
-            lateness.take_sample(now, &placement, &health, None);
+            lateness.take_sample(now, NodeId::new(Role::Manager, 0), &placement, &health);
         }
         lateness.list_slow_machines()
     }

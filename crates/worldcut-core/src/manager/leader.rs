@@ -6,7 +6,6 @@ mod statuses;
 
 use std::time::Duration;
 
-use self::proposals::RESIGNATION_RETRY_DELAY;
 use super::admin::Admin;
 use super::broadcast::Broadcaster;
 use super::catalog::Catalog;
@@ -108,7 +107,7 @@ impl Leader {
             is_placement_pending: false,
             next_review_time: now,
             has_resigned: false,
-            next_resignation_time: now + RESIGNATION_RETRY_DELAY,
+            next_resignation_time: now,
             recovery: Recovery::default(),
             groups: GroupMaintenance::default(),
             handoffs: Handoffs::default(),

@@ -44,7 +44,7 @@ struct Suspect {
 pub struct Probations {
     pub lateness: Lateness,
     pub self_test: SelfTest,
-    /// Since when each server on probation has been up and on time. A new leader starts again.
+    /// Since when each server on probation has been up and not slow. A new leader starts again.
     recovery_times: BTreeMap<NodeId, Duration>,
     suspects: BTreeMap<ShardId, Suspect>,
 }
@@ -61,9 +61,7 @@ impl Probations {
         if !context.rounds.is_running {
             return;
         }
-        let machine = context.placement.topology.get_machine(leader);
-        let late_machine = machine.filter(|_| self.self_test.is_leader_late());
-        self.lateness.take_sample(now, context.placement, context.health, late_machine);
+        self.lateness.take_sample(now, leader, context.placement, context.health);
         self.self_test.send_probes(now, (leader, context), self.lateness.median_lag, effects);
     }
 
@@ -84,14 +82,21 @@ impl Probations {
         let previous_times = std::mem::take(&mut self.recovery_times);
         let mut changes = Vec::new();
         let active = catalog.probations.iter().filter(|(_, it)| it.is_active());
-        // The servers of a machine return together, so that one handoff refills them all.
-        let get_machine = |server: &NodeId| context.placement.topology.get_machine(*server);
-        let late = active.clone().filter(|(server, _)| !self.lateness.is_on_time(**server));
-        let late_machines = BTreeSet::from_iter(late.map(|(server, _)| get_machine(server)));
+        let slow_machines = self.lateness.list_slow_machines();
+        // Only new lateness extends a probation.
+        for machine in &slow_machines {
+            let servers = self.lateness.list_slow_servers(*machine, context.placement);
+            if !servers.into_iter().any(|server| catalog.is_assignable(server)) {
+                self.lateness.clamp_share(*machine);
+            }
+        }
         let has_capacity = active.clone().next().is_none()
             || has_capacity_without(context, &[], SATURATED_BUSY_FRACTION);
         for (&server, probation) in active {
-            let is_healthy = health.is_up(server) && !late_machines.contains(&get_machine(&server));
+            // The servers of a machine return together, so that one handoff refills them all.
+            let machine = context.placement.topology.get_machine(server);
+            let is_healthy =
+                health.is_up(server) && machine.is_none_or(|it| !slow_machines.contains(&it));
             let recovery_time = previous_times.get(&server).filter(|_| is_healthy);
             let recovery_time = recovery_time.copied().unwrap_or(health.clock);
             self.recovery_times.insert(server, recovery_time);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::AdminRequest;
 use worldcut_sim::game::{Operation, Work};
 use worldcut_sim::{Congestion, Fault, Plan, Simulation, StopMode};
@@ -278,5 +279,43 @@ fn a_delay_that_follows_a_shard_empties_only_one_machine() -> Result {
     }
     assert_eq!(owners.len(), 2);
     assert_warning(&mut simulation, "the delay has followed shards from another server")?;
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_target_catches_up_after_a_slow_preload_before_snapshots_wait_for_it() -> Result {
+    let mut simulation = start_cluster(Plan { credits_per_tick: 2, ..build_plan(3, 3) })?;
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Fetched(_)));
+    simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[1] });
+    simulation.run_for(seconds(2))?;
+    let epoch = simulation.get_newest_snapshot().epoch;
+    simulation.release_messages();
+    let find_last_preload = |simulation: &Simulation| {
+        let handoff = simulation.get_placement().handoff.as_ref()?;
+        handoff.last_epoch.and(Some(handoff.preload))
+    };
+    simulation.run_until("the last epoch is chosen", |it| find_last_preload(it).is_some())?;
+    assert!(find_last_preload(&simulation) >= Some(epoch));
+    wait_for_empty_servers(&mut simulation, &[SERVERS[1]])?;
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
+#[test]
+fn a_delay_that_follows_the_leadership_moves_it_rarely() -> Result {
+    let mut simulation = start_cluster(build_plan(5, 5))?;
+    let mut leaders = Vec::new();
+    while simulation.get_time() < seconds(9) {
+        let leader = simulation.get_status()?.leader;
+        if leaders.last() != Some(&leader) {
+            leaders.push(leader);
+            let (senders, receivers) = (vec![leader], list_servers(&simulation, &[0, 1, 2, 3, 4]));
+            let congestion =
+                Congestion { senders, receivers, delay: DELAY, ..Congestion::default() };
+            simulation.inject_fault(Fault::Congestion(congestion), seconds(9));
+        }
+        simulation.run_for(milliseconds(100))?;
+    }
+    assert_eq!(leaders.len(), 3, "{leaders:?}");
     simulation.finish().map(drop)
 }

@@ -212,6 +212,10 @@ impl RaftNode {
         self.confirmed >= (self.get_term(), number)
     }
 
+    pub fn are_elections_frequent(&self, now: Time) -> bool {
+        self.backoff.get_factor(now) > 1
+    }
+
     /// Hands leadership to another voter, if one is in contact. Those on slow machines come last, and
     /// the rest take turns, so that two slow ones do not pass it back and forth.
     pub fn resign(&mut self, now: Time) {

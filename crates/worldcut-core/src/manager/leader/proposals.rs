@@ -19,7 +19,7 @@ use crate::node::{Effects, Time};
 const REVIEW_PERIOD: Duration = Duration::from_millis(50);
 
 /// How long a leader on a slow machine waits after a transfer of its role has failed.
-pub(super) const RESIGNATION_RETRY_DELAY: Duration = Duration::from_secs(2);
+const RESIGNATION_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 impl Leader {
     /// Completions come last, because at a short interval one is nearly always ready.
@@ -74,8 +74,11 @@ impl Leader {
         }
         let is_slow = |manager| is_on_slow_machine(&raft_node.catalog, manager);
         let is_better = |voter| !is_slow(voter) && raft_node.is_in_contact(now, voter);
+        // If the leader's own load makes it late, every successor is late too.
+        let is_late =
+            self.probations.self_test.is_leader_late() && !raft_node.are_elections_frequent(now);
         if now >= self.next_resignation_time
-            && is_slow(self.observed.config.id)
+            && (is_slow(self.observed.config.id) || is_late)
             && raft_node.list_voters().into_iter().any(is_better)
         {
             self.next_resignation_time = now + RESIGNATION_RETRY_DELAY;
