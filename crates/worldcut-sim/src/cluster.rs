@@ -313,7 +313,9 @@ impl Cluster {
                 if let Some(port) = &mut process.transport.port {
                     port.observe_direct_message(clock, from, &message);
                 }
-                process.receive_packet(now, [(from, message)], self.plan.costs, outputs);
+                let delivery =
+                    (!matches!(message, Message::KeyShare(_))).then_some((from, message));
+                process.receive_packet(now, delivery, self.plan.costs, outputs);
                 true
             }
             HostEvent::Packet(packet @ Packet { to: Endpoint::Router(_), .. }) => {
@@ -497,7 +499,7 @@ impl Cluster {
             work_clock,
             busy_until: Time::ZERO,
             is_busy: false,
-            transport: Transport::new(node, Arc::clone(&self.topology), &self.plan),
+            transport: Transport::new(node, incarnation, Arc::clone(&self.topology), &self.plan),
             transport_time: Duration::ZERO,
             router_time: Duration::ZERO,
         })

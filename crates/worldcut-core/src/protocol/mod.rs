@@ -82,6 +82,8 @@ pub enum Message {
     /// Tool or manager to any node's driver. With a `request_id`, a repeat that finds `trust` applied
     /// and saved is answered by `AdminReply::Done`.
     Trust { request_id: Option<u64>, trust: Box<trust::Trust> },
+    /// Between the ports of a manager and another node, and never through a router.
+    KeyShare(trust::KeyShare),
 }
 
 /// A class of messages with its own connections, so that one class never queues behind another.

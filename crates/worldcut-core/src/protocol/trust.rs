@@ -1,6 +1,7 @@
 //! What a certificate says about its holder, and which certificates a cluster accepts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,21 @@ pub struct CertificateInfo {
     /// The Unix time of issue, in microseconds.
     pub serial: u64,
     pub expiry_unix_time_s: u64,
+}
+
+/// One process's contribution to the keys of a [`crate::router::Authenticator`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KeyShare {
+    /// A secret for the receiver alone.
+    pub bytes: [u8; 32],
+    /// The sender asks for the receiver's share.
+    pub needs_reply: bool,
+}
+
+impl fmt::Debug for KeyShare {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("KeyShare").finish_non_exhaustive()
+    }
 }
 
 /// The authorities and revocations of a cluster. It only grows, so copies merge in any order, and

@@ -14,9 +14,10 @@ use crate::node::Time;
 const HEADER_BYTES: usize = 9;
 const INDEX_BITS: u32 = 29;
 const ROLES: [Role; 4] = [Role::Manager, Role::Server, Role::Store, Role::Gateway];
-const KINDS: [Kind; 7] = [
+const KINDS: [Kind; 8] = [
     Kind::Message,
     Kind::Urgent,
+    Kind::Control,
     Kind::Multicast,
     Kind::Counts,
     Kind::Marker,
@@ -31,7 +32,9 @@ pub(super) enum Kind {
     Message,
     /// A message that waits for no linger.
     Urgent,
-    /// A list of nodes, and then an urgent message for each of them.
+    /// An authentication tag, and then an urgent message to or from a manager.
+    Control,
+    /// A list of nodes with their tags, and then a manager's urgent message for each of them.
     Multicast,
     /// A server's generation and batch counts, for its router.
     Counts,
@@ -46,7 +49,7 @@ pub(super) enum Kind {
 impl Kind {
     /// Returns whether a snapshot waits for the last frame of this kind.
     pub fn is_urgent(self) -> bool {
-        matches!(self, Self::Urgent | Self::Multicast | Self::Counts | Self::Marker)
+        !matches!(self, Self::Message | Self::Ping | Self::Pong)
     }
 }
 
@@ -114,7 +117,7 @@ impl Header {
 /// Returns the node whose message a frame holds, or `None` for a frame that a router has made.
 pub fn find_sending_node(body: &[u8]) -> Option<NodeId> {
     let (Header { kind, from, .. }, _) = Header::parse(body)?;
-    matches!(kind, Kind::Message | Kind::Urgent | Kind::Multicast).then_some(from)
+    matches!(kind, Kind::Message | Kind::Urgent | Kind::Control | Kind::Multicast).then_some(from)
 }
 
 /// Lists the frames of `packet`, each without its length.

@@ -5,6 +5,7 @@
 //! They hold only soft state. Where no route to a node's router works, the last router that the
 //! message reaches connects to the node itself.
 
+mod authenticator;
 mod cost;
 mod frame;
 mod grid;
@@ -22,6 +23,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::authenticator::Authenticator;
+use self::authenticator::Tag;
 pub use self::cost::{Periods, compute_cut_interval};
 use self::frame::{Header, Kind, Pong};
 pub use self::frame::{find_sending_node, split_frames};
@@ -135,7 +138,7 @@ impl Router {
     /// Handles whole frames from `peer`.
     pub fn handle_packet(&mut self, now: Time, peer: Endpoint, packet: &[u8]) {
         for (header, payload) in split_frames(packet).filter_map(Header::parse) {
-            if matches!(header.kind, Kind::Message | Kind::Urgent) {
+            if matches!(header.kind, Kind::Message | Kind::Urgent | Kind::Control) {
                 self.forward_frame(header, payload);
             } else if let Err(error) = self.handle_frame(now, peer, header, payload) {
                 tracing::error!("dropping a frame from {peer}: {error}");
@@ -213,15 +216,15 @@ impl Router {
     }
 
     /// Sends one copy of `message` on each link that leads to any of `receivers`.
-    fn forward_multicast(&mut self, header: Header, receivers: Vec<NodeId>, message: &[u8]) {
-        let find_hop = |node| (self.find_next_hop(node, header.hop_count), node);
+    fn forward_multicast(&mut self, header: Header, receivers: Vec<(NodeId, Tag)>, message: &[u8]) {
+        let find_hop = |(node, tag)| (self.find_next_hop(node, header.hop_count), (node, tag));
         let mut hops = Vec::from_iter(receivers.into_iter().map(find_hop));
         hops.sort_unstable();
         for share in hops.chunk_by(|a, b| a.0 == b.0) {
             let (peer, hop_count) = share[0].0;
             let buffer = self.queues.get_buffer(peer, true);
             Header { hop_count, ..header }.append_frame(buffer, |payload| {
-                codec::encode_into(&Vec::from_iter(share.iter().map(|(_, node)| node)), payload);
+                codec::encode_into(&Vec::from_iter(share.iter().map(|it| &it.1)), payload);
                 payload.extend_from_slice(message);
             });
         }

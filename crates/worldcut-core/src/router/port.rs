@@ -1,10 +1,14 @@
 //! A node's end of the routers.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use serde::Serialize;
+use smallvec::SmallVec;
 
+use super::authenticator::{Authenticator, Tag, schedule_exchanges};
 use super::frame::{Header, Kind, Pong, split_frames};
 use super::uplink::Uplink;
 use super::{Grid, Periods, cost};
@@ -18,6 +22,8 @@ use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK, Settings};
 use crate::timeouts::MAX_CONTROL_SILENCE;
 use crate::topology::Topology;
 
+type Receivers = SmallVec<[(NodeId, Tag); 1]>;
+
 /// Decides which of a node's messages go through routers, and frames them.
 ///
 /// Silence between the leader and a node would cause a rollback, so each also sends directly once
@@ -25,6 +31,10 @@ use crate::topology::Topology;
 pub struct Port {
     id: NodeId,
     uplink: Uplink,
+    /// A port for a new topology takes it over.
+    pub authenticator: Authenticator,
+    /// The first entry is for the next heartbeat period.
+    exchange_schedule: VecDeque<Vec<NodeId>>,
     pub periods: Periods,
     pub defects: Defects,
     is_mesh_possible: bool,
@@ -38,6 +48,8 @@ pub struct Port {
     /// Frames for the current router, and the time at which the first was added.
     frames: Vec<u8>,
     first_frame_time: Time,
+    /// Reused for the encoding of each control message.
+    message_buffer: Vec<u8>,
     next_heartbeat: Time,
 }
 
@@ -48,11 +60,14 @@ impl Port {
         core_count: usize,
         topology: &Topology,
         settings: &Settings,
+        authenticator: Authenticator,
     ) -> Option<Self> {
         let grid = Grid::new(topology, &settings.transport).filter(|_| id.role != Role::Tool)?;
         Some(Self {
             id,
             uplink: Uplink::new(&grid, id),
+            authenticator,
+            exchange_schedule: schedule_exchanges(id, topology),
             periods: Periods::new(id, core_count, (topology, &grid), &settings.transport),
             defects: Defects::default(),
             is_mesh_possible: cost::is_mesh_possible(topology),
@@ -63,6 +78,7 @@ impl Port {
             queue_delay: Duration::ZERO,
             frames: Vec::new(),
             first_frame_time: Time::ZERO,
+            message_buffer: Vec::new(),
             next_heartbeat: Time::ZERO,
         })
     }
@@ -82,16 +98,17 @@ impl Port {
 
     /// Queues the `sends` that routers carry, and leaves those that need a direct connection.
     pub fn route_messages(&mut self, now: Time, sends: &mut Vec<(NodeId, Message)>) {
-        if !self.is_routing() {
-            return;
+        if self.is_routing() {
+            self.take_routed_messages(now, sends);
         }
+        sends.splice(..0, self.authenticator.sends.drain(..));
+    }
+
+    fn take_routed_messages(&mut self, now: Time, sends: &mut Vec<(NodeId, Message)>) {
         for copies in sends.chunk_by(|(_, a), (_, b)| is_same_announcement(a, b)) {
             let (to, message) = &copies[0];
             match self.select_kind(*to, message) {
-                Some(_) if copies.len() > 1 => {
-                    let receivers = Vec::from_iter(copies.iter().map(|(to, _)| to));
-                    self.append_value(now, Kind::Multicast, *to, &(receivers, message));
-                }
+                Some(Kind::Control) => self.append_control(now, copies),
                 Some(kind) => self.append_value(now, kind, *to, message),
                 None => {}
             }
@@ -108,7 +125,7 @@ impl Port {
         match message.get_lane() {
             _ if to == self.id || to.role == Role::Tool => None,
             Lane::World => Some(Kind::Message),
-            _ => (self.is_control_routed && message.is_routed_control()).then_some(Kind::Urgent),
+            _ => (self.is_control_routed && message.is_routed_control()).then_some(Kind::Control),
         }
     }
 
@@ -122,17 +139,48 @@ impl Port {
         self.append_value(now, Kind::Counts, self.uplink.get_home(), counts);
     }
 
-    fn append_value(&mut self, now: Time, kind: Kind, to: NodeId, value: &impl serde::Serialize) {
+    /// Queues one frame for the `copies` of a control message. It omits receivers without a key,
+    /// which get direct copies, since nothing has been accepted from them through the routers.
+    fn append_control(&mut self, now: Time, copies: &[(NodeId, Message)]) {
+        let mut message = std::mem::take(&mut self.message_buffer);
+        message.clear();
+        codec::encode_into(&copies[0].1, &mut message);
+        let digest = blake3::hash(&message);
+        let add_tag = |&(to, _): &_| Some((to, self.authenticator.create_tag(to, &digest)?));
+        match &Receivers::from_iter(copies.iter().filter_map(add_tag))[..] {
+            [] => {}
+            [(to, tag)] => self.append_frame(now, Kind::Control, *to, tag, &message),
+            all @ [(to, _), ..] => self.append_frame(now, Kind::Multicast, *to, &all, &message),
+        }
+        self.message_buffer = message;
+    }
+
+    fn append_value(&mut self, now: Time, kind: Kind, to: NodeId, value: &impl Serialize) {
+        self.append_frame(now, kind, to, value, &[]);
+    }
+
+    fn append_frame(
+        &mut self,
+        now: Time,
+        kind: Kind,
+        to: NodeId,
+        value: &impl Serialize,
+        suffix: &[u8],
+    ) {
         if self.frames.is_empty() {
             self.first_frame_time = now;
         }
         if kind.is_urgent() {
             self.first_frame_time = Time::ZERO;
         }
-        Header::new(kind, self.id, to).append_value(&mut self.frames, value);
+        Header::new(kind, self.id, to).append_frame(&mut self.frames, |payload| {
+            codec::encode_into(value, payload);
+            payload.extend_from_slice(suffix);
+        });
     }
 
     /// Passes each message in the whole frames of `packet` to `deliver`, with its sender.
+    /// Only a marker or a message of the world lane is accepted without a valid tag.
     pub fn handle_packet(
         &mut self,
         now: Time,
@@ -143,13 +191,21 @@ impl Port {
             split_frames(packet).filter_map(Header::parse)
         {
             match kind {
-                Kind::Message => deliver(from, codec::decode(payload)?),
-                Kind::Urgent | Kind::Multicast => {
-                    if kind == Kind::Multicast {
-                        codec::decode_next::<codec::Skipped<NodeId>>(&mut payload)?;
+                Kind::Message | Kind::Urgent => {
+                    let message: Message = codec::decode(payload)?;
+                    if message.get_lane() == Lane::World || matches!(message, Message::Marker(_)) {
+                        deliver(from, message);
                     }
-                    self.routed_until.insert(from, now + self.max_control_silence);
-                    deliver(from, codec::decode(payload)?);
+                }
+                Kind::Control | Kind::Multicast => {
+                    let tag = match kind {
+                        Kind::Control => Some(codec::decode_next(&mut payload)?),
+                        _ => codec::decode_next::<Receivers>(&mut payload)?.first().map(|it| it.1),
+                    };
+                    if tag.is_some_and(|tag| self.authenticator.verify_tag(from, tag, payload)) {
+                        self.routed_until.insert(from, now + self.max_control_silence);
+                        deliver(from, codec::decode(payload)?);
+                    }
                 }
                 Kind::Pong => {
                     self.uplink.handle_pong(from);
@@ -165,6 +221,11 @@ impl Port {
 
     /// Records a message that came over a direct connection.
     pub fn observe_direct_message(&mut self, now: Time, from: NodeId, message: &Message) {
+        if let Message::KeyShare(share) = message
+            && self.authenticator.handle_share(from, share)
+        {
+            self.routed_until.remove(&from);
+        }
         // If both ends answered copies with copies, they would never stop.
         if self.id.role == Role::Manager && message.is_routed_control() {
             self.copied_until.insert(from, now + self.max_control_silence / 2);
@@ -188,6 +249,10 @@ impl Port {
     ) -> Time {
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + HEARTBEAT_PERIOD;
+            if self.is_control_routed {
+                self.authenticator.start_period(&self.exchange_schedule[0]);
+                self.exchange_schedule.rotate_left(1);
+            }
             if !self.defects.contains(Defect::KeepLostRouter) {
                 self.uplink.start_period();
             }

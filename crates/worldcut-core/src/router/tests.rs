@@ -1,4 +1,5 @@
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::*;
 use crate::ids::Role;
@@ -26,6 +27,13 @@ fn build_topology(host_count: u32, machine_count: u32, server_count: u32) -> Arc
     Arc::new(Topology::new(machines, WorldMap::new(server_count, 1), |_| 0))
 }
 
+/// Returns the port of a new process.
+fn build_port(id: NodeId, topology: &Topology) -> Port {
+    static PORT_COUNT: AtomicU64 = AtomicU64::new(0);
+    let secret = blake3::hash(&PORT_COUNT.fetch_add(1, Ordering::Relaxed).to_le_bytes());
+    Port::new(id, 4, topology, &Settings::default(), Authenticator::new(secret.into())).unwrap()
+}
+
 /// Routers, and the ports of two servers on each host. Server `k` is on host `k % host_count`.
 struct Network {
     now: Time,
@@ -45,11 +53,13 @@ impl Network {
         let topology = build_topology(host_count, host_count, 2 * host_count);
         let settings = Settings::default();
         let build_router = |id| (id, Router::new(id, 4, &topology, &settings.transport).unwrap());
-        let build_port = |id| (id, Port::new(id, 4, &topology, &settings).unwrap());
         Self {
             now: SECOND,
             routers: topology.list_nodes(Role::Gateway).map(build_router).collect(),
-            ports: topology.list_nodes(Role::Server).map(build_port).collect(),
+            ports: topology
+                .list_nodes(Role::Server)
+                .map(|id| (id, build_port(id, &topology)))
+                .collect(),
             packets: Vec::new(),
             get_delay: Box::new(|_| Some(STEP)),
             deliveries: Vec::new(),
@@ -94,6 +104,30 @@ impl Network {
                 send(Endpoint::Node(*id), Endpoint::Router(to), packet)
             });
         }
+    }
+
+    /// Routes `sends`, and delivers the key shares that this causes. Returns the number of other
+    /// messages that need a direct link.
+    fn route_messages(&mut self, from: NodeId, mut sends: Vec<(NodeId, Message)>) -> usize {
+        self.ports.get_mut(&from).unwrap().route_messages(self.now, &mut sends);
+        for (to, share) in sends.extract_if(.., |(_, it)| matches!(it, Message::KeyShare(_))) {
+            let Some(port) = self.ports.get_mut(&to) else { continue };
+            port.observe_direct_message(self.now, from, &share);
+            self.route_messages(to, Vec::new());
+        }
+        sends.len()
+    }
+
+    /// Returns the number of direct copies.
+    fn send_directive(
+        &mut self,
+        from: NodeId,
+        receivers: impl IntoIterator<Item = NodeId>,
+    ) -> usize {
+        let sends = receivers.into_iter().map(|to| (to, Message::Directive(Directive::default())));
+        let copy_count = self.route_messages(from, sends.collect());
+        self.run_for(10 * STEP);
+        copy_count
     }
 
     /// Sends a message between each pair of `servers`, and checks that all arrive within 30 ms.
@@ -169,38 +203,77 @@ fn a_slow_forwarder_delays_nobody_else() {
 #[test]
 fn a_directive_reaches_each_receiver_once_and_needs_no_copy_once_they_answer() {
     let mut network = Network::new(17);
-    let send_directives = |network: &mut Network, from, receivers: std::ops::Range<u32>| {
-        let directive = Message::Directive(Directive::default());
-        let mut sends = Vec::from_iter(receivers.map(|to| (to_server(to), directive.clone())));
-        network.ports.get_mut(&to_server(from)).unwrap().route_messages(network.now, &mut sends);
-        network.run_for(10 * STEP);
-        sends.len()
-    };
-    assert_eq!(send_directives(&mut network, 0, 1..34), 33);
+    // The first one has only direct copies, and makes the ports exchange their shares.
+    for _ in 0..2 {
+        assert_eq!(network.send_directive(to_server(0), (1..34).map(to_server)), 33);
+    }
     let receivers = Vec::from_iter(network.deliveries.iter().map(|(to, _)| to));
     assert_eq!((receivers.len(), BTreeSet::from_iter(&receivers).len()), (33, 33));
-    assert_eq!(send_directives(&mut network, 7, 0..1), 0);
+    assert_eq!(network.send_directive(to_server(7), [to_server(0)]), 0);
     network.run_for(SECOND / 2);
-    assert_eq!(send_directives(&mut network, 7, 0..1), 1);
+    assert_eq!(network.send_directive(to_server(7), [to_server(0)]), 1);
 }
 
 #[test]
 fn only_a_manager_answers_a_direct_copy_with_one() {
-    let (topology, directive) = (build_topology(3, 3, 3), Message::Directive(Directive::default()));
     let [manager, server] = [Role::Manager, Role::Server].map(|role| NodeId::new(role, 0));
-    for (id, peer, expected) in [(manager, server, [1, 0]), (server, manager, [0, 0])] {
-        let mut port = Port::new(id, 4, &topology, &Settings::default()).unwrap();
-        let mut packet = Vec::new();
-        Header::new(Kind::Urgent, peer, id).append_value(&mut packet, &directive);
-        port.handle_packet(SECOND, &packet, |_, _| {}).unwrap();
-        port.observe_direct_message(SECOND, peer, &directive);
-        let copy_counts = [SECOND, SECOND + 400 * STEP].map(|now| {
-            let mut sends = vec![(peer, directive.clone())];
-            port.route_messages(now, &mut sends);
-            sends.len()
-        });
-        assert_eq!(copy_counts, expected, "{id}");
+    for (id, peer, expected_count) in [(manager, server, 1), (server, manager, 0)] {
+        let mut network = Network::new(3);
+        network.ports.insert(manager, build_port(manager, &network.topology));
+        (0..2).for_each(|_| _ = network.send_directive(peer, [id]));
+        let (port, directive) = (network.ports.get_mut(&id).unwrap(), Directive::default());
+        port.observe_direct_message(network.now, peer, &Message::Directive(directive));
+        assert_eq!(network.send_directive(id, [peer]), expected_count, "{id}");
+        network.run_for(400 * STEP);
+        assert_eq!(network.send_directive(id, [peer]), 0, "{id}");
     }
+}
+
+#[test]
+fn a_manager_that_becomes_the_leader_reaches_every_node_without_a_direct_link() {
+    let (mut network, manager) = (Network::new(17), NodeId::new(Role::Manager, 2));
+    network.ports.insert(manager, build_port(manager, &network.topology));
+    network.run_for(10 * SECOND);
+    network.route_messages(manager, Vec::new());
+    network.send_directive(manager, (0..34).map(to_server));
+    assert_eq!(network.deliveries.len(), 34);
+}
+
+#[test]
+fn a_tag_holds_for_one_message_between_two_processes_in_one_direction() {
+    let (mut network, [sender, receiver, other]) = (Network::new(3), [0, 1, 2].map(to_server));
+    network.send_directive(sender, [receiver, other]);
+    network.send_directive(other, [receiver]);
+    network.route_messages(sender, vec![(receiver, Message::Directive(Directive::default()))]);
+    let mut payload = Vec::new();
+    network.ports.get_mut(&sender).unwrap().poll(network.now, false, |_, packet| {
+        payload = split_frames(packet).find_map(Header::parse).unwrap().1.to_vec();
+    });
+    let is_accepted = |network: &mut Network, from, to, payload: &[u8]| {
+        let (mut packet, mut is_delivered) = (Vec::new(), false);
+        Header::new(Kind::Control, from, to).append_frame(&mut packet, |it| it.extend(payload));
+        let port = network.ports.get_mut(&to).unwrap();
+        port.handle_packet(network.now, &packet, |_, _| is_delivered = true).unwrap();
+        is_delivered
+    };
+    for (from, to) in [(other, receiver), (sender, other), (receiver, sender)] {
+        assert!(!is_accepted(&mut network, from, to, &payload), "from {from} to {to}");
+    }
+    for index in 0..payload.len() {
+        let mut altered = payload.clone();
+        altered[index] ^= 1;
+        assert!(!is_accepted(&mut network, sender, receiver, &altered), "byte {index}");
+    }
+    assert!(is_accepted(&mut network, sender, receiver, &payload));
+
+    // The rejection makes a restarted receiver ask for new keys.
+    network.ports.insert(receiver, build_port(receiver, &network.topology));
+    for _ in 0..2 {
+        assert!(!is_accepted(&mut network, sender, receiver, &payload));
+        network.route_messages(receiver, Vec::new());
+    }
+    network.send_directive(sender, [receiver]);
+    assert_eq!(network.deliveries.len(), 1);
 }
 
 #[test]
@@ -227,11 +300,11 @@ fn a_mesh_replaces_silent_routers_unless_a_host_would_have_too_many_sockets() {
     let direct_counts =
         [(1, 250), (1, 1_000), (4, 1_000), (50, 1_000)].map(|(host_count, server_count)| {
             let topology = build_topology(host_count, host_count, server_count);
-            let mut port = Port::new(to_server(0), 4, &topology, &Settings::default()).unwrap();
+            let mut port = build_port(to_server(0), &topology);
             (0..=100).for_each(|period| _ = port.poll(period * 100 * STEP, false, |_, _| {}));
             let mut sends = vec![(to_server(1), message.clone())];
             port.route_messages(10 * SECOND, &mut sends);
-            sends.len()
+            sends.iter().filter(|(to, _)| *to == to_server(1)).count()
         });
     assert_eq!(direct_counts, [1, 0, 0, 1]);
 }

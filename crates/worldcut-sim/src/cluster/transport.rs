@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use worldcut_core::gateway::Gateway;
-use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::ids::{Incarnation, NodeId, Role};
 use worldcut_core::node::Time;
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::{Lane, Message};
-use worldcut_core::router::{Endpoint, Port, Router, split_frames};
+use worldcut_core::router::{Authenticator, Endpoint, Port, Router, split_frames};
 use worldcut_core::topology::Topology;
 
 use super::{Cluster, HostEvent, Process, ProcessEvent};
@@ -47,6 +47,7 @@ pub(crate) struct Packet {
 /// A process's port, and the router of a gateway.
 pub(super) struct Transport {
     id: NodeId,
+    incarnation: Incarnation,
     topology: Arc<Topology>,
     placement: Option<Arc<Placement>>,
     pub port: Option<Port>,
@@ -56,15 +57,18 @@ pub(super) struct Transport {
 }
 
 impl Transport {
-    pub fn new(id: NodeId, topology: Arc<Topology>, plan: &Plan) -> Self {
+    pub fn new(id: NodeId, incarnation: Incarnation, topology: Arc<Topology>, plan: &Plan) -> Self {
         let Plan { core_count, settings, .. } = plan;
         let build_router = || Router::new(id, *core_count, &topology, &settings.transport);
         let mut router = (id.role == Role::Gateway).then(build_router).flatten();
-        let mut port = Port::new(id, *core_count, &topology, settings);
+        let authenticator =
+            Authenticator::new(std::array::from_fn(|index| incarnation.to_le_bytes()[index % 8]));
+        let mut port = Port::new(id, *core_count, &topology, settings, authenticator);
         router.iter_mut().for_each(|router| router.defects = plan.defects);
         port.iter_mut().for_each(|port| port.defects = plan.defects);
         Self {
             id,
+            incarnation,
             placement: None,
             port,
             router,
@@ -83,7 +87,10 @@ impl Transport {
     }
 
     fn set_topology(&mut self, topology: Arc<Topology>, plan: &Plan) {
-        let old = std::mem::replace(self, Self::new(self.id, topology, plan));
+        let old = std::mem::replace(self, Self::new(self.id, self.incarnation, topology, plan));
+        if let (Some(port), Some(old_port)) = (&mut self.port, old.port) {
+            port.authenticator = old_port.authenticator;
+        }
         old.placement.inspect(|placement| self.observe_placement(placement));
     }
 }

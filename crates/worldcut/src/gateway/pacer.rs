@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use worldcut_core::node::NodeConfig;
-use worldcut_core::router::Port;
+use worldcut_core::router::{Grid, Periods};
 
 use crate::runtime::count_cores;
 
@@ -32,8 +32,9 @@ struct State {
 
 impl Pacer {
     pub fn new(NodeConfig { id, topology, settings, .. }: &NodeConfig) -> Self {
-        let port = Port::new(*id, count_cores(), topology, settings);
-        let min_period = port.map_or(Duration::ZERO, |port| port.periods.step);
+        let min_period = Grid::new(topology, &settings.transport).map_or(Duration::ZERO, |grid| {
+            Periods::new(*id, count_cores(), (topology, &grid), &settings.transport).step
+        });
         let state = Mutex::new(State { period: Duration::ZERO, pass_start: Instant::now() });
         Self {
             min_period,

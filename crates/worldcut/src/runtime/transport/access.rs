@@ -1,12 +1,11 @@
 //! Authorization: which node a certificate may claim to be, and what each sender may send.
 
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::AdminRequest;
 use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole};
-use worldcut_core::protocol::{Lane, Message};
 use worldcut_core::quarantine::HandlerReport;
 use worldcut_core::router::Endpoint;
-use worldcut_core::settings::Settings;
 use worldcut_core::topology::Topology;
 
 use crate::cluster::format_machine;
@@ -42,15 +41,14 @@ pub fn may_send(role: Role, message: &Message) -> bool {
         | Message::BatchTotal(_)
         | Message::Tickets { .. }
         | Message::Consensus(_) => role == Role::Manager,
+        Message::ServerStatus(_) | Message::Write(_) => role == Role::Server,
+        Message::StoreStatus(_)
+        | Message::StoreReport(_)
+        | Message::Written(_)
+        | Message::Fetched(_) => role == Role::Store,
+        Message::GatewayStatus(_) => role == Role::Gateway,
         _ => true,
     }
-}
-
-/// Returns whether to accept `message` from a router, which cannot prove who sent it.
-pub fn may_be_routed(message: &Message, settings: &Settings) -> bool {
-    message.get_lane() == Lane::World
-        || matches!(message, Message::Marker(_))
-        || message.is_routed_control() && settings.transport.relay_control != Some(false)
 }
 
 /// Returns whether a tool with a machine's `certificate` may send `message` to `receiver`. It may

@@ -30,7 +30,7 @@ use worldcut_core::node::{ForeignPeer, NodeConfig, Time};
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::control::BatchCounts;
 use worldcut_core::protocol::{Lane, Message};
-use worldcut_core::router::{Port, split_frames};
+use worldcut_core::router::{Authenticator, Port, split_frames};
 use worldcut_core::settings::Settings;
 use worldcut_core::topology::Topology;
 
@@ -138,7 +138,7 @@ impl Transport {
             inputs: Vec::new(),
             loopback: Vec::new(),
             delayed: VecDeque::new(),
-            port: Port::new(id, count_cores(), &topology, settings),
+            port: Port::new(id, count_cores(), &topology, settings, create_authenticator()),
             start: Instant::now(),
             listener: None,
         }
@@ -161,7 +161,10 @@ impl Transport {
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
         if topology != *self.shared.topology.borrow() {
             self.flush_port(false);
-            self.port = Port::new(self.shared.id, count_cores(), &topology, &self.shared.settings);
+            let authenticator =
+                self.port.take().map_or_else(create_authenticator, |it| it.authenticator);
+            let Shared { id, settings, .. } = &*self.shared;
+            self.port = Port::new(*id, count_cores(), &topology, settings, authenticator);
             self.shared.topology.send_replace(topology);
         }
     }
@@ -239,6 +242,8 @@ impl Transport {
         inputs.extend((0..queued_count).map_while(|_| self.input_receiver.try_recv().ok()));
         let shared = self.shared.clone();
         let mut deliver = |delivery| match &delivery {
+            // The port has handled it.
+            Delivery::Message { message: Message::KeyShare(_), .. } => {}
             Delivery::Message { from, message }
                 if !access::may_send(from.role, message) || !shared.admit_message(message) => {}
             _ => deliver(delivery),
@@ -262,9 +267,7 @@ impl Transport {
             Input::Frames(router @ Endpoint::Router(_), frames) => {
                 let Some(port) = &mut self.port else { return };
                 let result = port.handle_packet(now, &frames, |from, message| {
-                    if access::may_be_routed(&message, &self.shared.settings)
-                        && !self.shared.is_partitioned_from(from)
-                    {
+                    if !self.shared.is_partitioned_from(from) {
                         deliver(Delivery::Message { from, message });
                     }
                 });
@@ -288,6 +291,11 @@ impl Transport {
             Input::Closed(link) => self.links.remove_link(link),
         }
     }
+}
+
+fn create_authenticator() -> Authenticator {
+    // `rand::random` is a cryptographic generator that the operating system seeds.
+    Authenticator::new(rand::random())
 }
 
 fn decode_message(from: NodeId, body: &[u8]) -> Option<Message> {

@@ -1,25 +1,29 @@
 //! What a node accepts from the holder of a machine's certificate.
 
+use std::mem::discriminant;
 use std::time::Duration;
 
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::node::Time;
 use worldcut_core::protocol::admin::AdminRequest;
-use worldcut_core::protocol::trust::{CertificateRole, Trust};
+use worldcut_core::protocol::control::{Directive, StoreReport};
+use worldcut_core::protocol::trust::{CertificateRole, KeyShare, Trust};
 use worldcut_core::protocol::{Lane, Message};
-use worldcut_core::settings::{Settings, TransportMode};
+use worldcut_core::router::Port;
+use worldcut_core::settings::TransportMode;
 
 use super::harness::{TIMEOUT, TestCluster, TestNode, create_batch, get_sequence};
 use crate::runtime::credentials::authority::Authority;
-use crate::runtime::transport::access::may_be_routed;
 use crate::runtime::transport::connection::{ActiveStream, connect_link};
+use crate::runtime::transport::create_authenticator;
 use crate::runtime::transport::frame::append_frame;
 use crate::runtime::transport::link::{Endpoint, LinkId};
 use crate::runtime::{Credentials, block_on};
 
-/// A running `server-0`, and the credentials of `machine-1`, which may not run a manager.
+/// A running node of `machine-0`, and the credentials of `machine-1`, which may not run a manager.
 struct Fixture {
     cluster: TestCluster,
     node: TestNode,
@@ -28,10 +32,10 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn new() -> anyhow::Result<Self> {
+    fn new(role: Role, mode: TransportMode) -> anyhow::Result<Self> {
         let directories = [TempDir::new()?, TempDir::new()?];
         let [source, target] = directories.each_ref().map(TempDir::path);
-        let mut cluster = TestCluster::new(2, TransportMode::Direct);
+        let mut cluster = TestCluster::new(2, mode);
         cluster.credentials = Credentials::generate(source)?;
         std::fs::copy(source.join("ca.pem"), target.join("ca.pem"))?;
         let (holder, lifetime) = (("machine-1", CertificateRole::Machine), Duration::from_hours(1));
@@ -41,7 +45,7 @@ impl Fixture {
             lifetime,
             &Trust::default(),
         )?;
-        let [node] = cluster.start_nodes(Role::Server);
+        let [node] = cluster.start_nodes(role);
         Ok(Self { cluster, node, machine: Credentials::load(target)?, _directories: directories })
     }
 
@@ -67,7 +71,7 @@ fn list_privileged_messages() -> [Message; 4] {
 
 #[test]
 fn a_machine_cannot_connect_as_a_manager_or_as_another_machine() {
-    let fixture = Fixture::new().unwrap();
+    let fixture = Fixture::new(Role::Server, TransportMode::Direct).unwrap();
     for from in [
         Endpoint::Node(NodeId::new(Role::Manager, 1)),
         Endpoint::Node(NodeId::new(Role::Manager, 99)),
@@ -80,9 +84,14 @@ fn a_machine_cannot_connect_as_a_manager_or_as_another_machine() {
 
 #[test]
 fn a_gateway_sends_no_privileged_message_and_a_revocation_closes_its_connection() {
-    let fixture = Fixture::new().unwrap();
+    let fixture = Fixture::new(Role::Server, TransportMode::Direct).unwrap();
     let mut frames = Vec::new();
-    let others = [Message::Directive(Default::default()), create_batch(5, false)];
+    let others = [
+        Message::Directive(Default::default()),
+        Message::ServerStatus(Box::default()),
+        Message::StoreStatus(Box::default()),
+        create_batch(5, false),
+    ];
     for message in list_privileged_messages().iter().chain(&others) {
         append_frame(&mut frames, |body| worldcut_core::codec::encode_into(message, body));
     }
@@ -97,11 +106,57 @@ fn a_gateway_sends_no_privileged_message_and_a_revocation_closes_its_connection(
     });
 }
 
+/// Returns the frames with which a port of `from` routes `sends`, under keys that no receiver has.
+fn build_routed_frames(
+    cluster: &TestCluster,
+    from: NodeId,
+    mut sends: Vec<(NodeId, Message)>,
+) -> Vec<u8> {
+    let (topology, settings) = (&cluster.topology, &cluster.settings);
+    let mut port = Port::new(from, 1, topology, settings, create_authenticator()).unwrap();
+    let share = Message::KeyShare(KeyShare { bytes: [0; 32], needs_reply: false });
+    sends.iter().for_each(|(to, _)| port.observe_direct_message(Time::ZERO, *to, &share));
+    port.route_messages(Time::ZERO, &mut sends);
+    let mut frames = Vec::new();
+    port.poll(Time::ZERO, false, |_, packet| frames.append(packet));
+    frames
+}
+
 #[test]
-fn routers_deliver_no_privileged_message_and_directives_only_if_they_carry_control() {
-    let (mut settings, directive) = (Settings::default(), Message::Directive(Default::default()));
-    assert!(list_privileged_messages().iter().all(|message| !may_be_routed(message, &settings)));
-    assert!(may_be_routed(&directive, &settings));
-    settings.transport.relay_control = Some(false);
-    assert!(!may_be_routed(&directive, &settings));
+fn a_router_cannot_send_in_the_name_of_the_leader_or_of_a_node_that_reports_to_it() {
+    let [manager, server, store, gateway] =
+        [Role::Manager, Role::Server, Role::Store, Role::Gateway].map(|role| NodeId::new(role, 0));
+    let report = StoreReport { placement: Default::default(), synced: vec![(9, 0)] };
+    let directive = Message::Directive(Directive { complete: 9, ..Directive::default() });
+    for (from, to, message) in [
+        (manager, store, directive.clone()),
+        (manager, gateway, directive),
+        (store, manager, Message::StoreReport(report)),
+        (server, manager, Message::ServerStatus(Box::default())),
+    ] {
+        let fixture = Fixture::new(to.role, TransportMode::Relay).unwrap();
+        // This gives the receiver the keys of the real sender.
+        let sender = fixture.cluster.start_node(from);
+        sender.send(to, message.clone());
+        assert_eq!(discriminant(&fixture.node.receive_message().1), discriminant(&message));
+
+        // Two copies make a multicast. The batch shows that the router's frames have been read.
+        let packets = [
+            vec![(to, message.clone())],
+            vec![(to, message); 2],
+            vec![(to, create_batch(5, false))],
+        ];
+        let frames = packets.map(|sends| build_routed_frames(&fixture.cluster, from, sends));
+        block_on(async {
+            let mut stream =
+                fixture.connect_as(Endpoint::Router(NodeId::new(Role::Gateway, 1))).await;
+            stream.write_all(&frames.concat()).await.unwrap();
+            stream.flush().await.unwrap();
+            assert_eq!(
+                get_sequence(&fixture.node.receive_message().1),
+                Some(5),
+                "from {from} to {to}"
+            );
+        });
+    }
 }

@@ -39,7 +39,7 @@ async fn connect_as_tool(
 
 #[test]
 fn nodes_that_dial_each_other_at_once_lose_nothing() {
-    let (_cluster, [a, b]) = start_pair();
+    let [a, b] = TestCluster::new(2, TransportMode::Direct).start_nodes(Role::Store);
     let create_ack = |write_id| Written { generation: 1, write_id, incomplete: Vec::new() };
     for sequence in 0..500 {
         for (from, to) in [(&a, &b), (&b, &a)] {

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use worldcut_core::ids::{NodeId, Role};
@@ -73,17 +74,28 @@ fn assert_control_contact(manager: &TestNode, node: &TestNode) {
 }
 
 #[test]
-fn statuses_and_directives_need_no_direct_route() {
-    let (mut cluster, servers, _gateways) = start_cluster_without_direct_routes();
-    let topology = std::sync::Arc::make_mut(&mut cluster.topology);
-    topology.nodes.retain(|node, _| node.role != Role::Server);
-    let [manager] = cluster.start_nodes(Role::Manager);
-    for server in &servers {
-        // The server forgets the manager's address too.
-        let mut view = (*cluster.topology).clone();
-        view.nodes.remove(&manager.id);
-        server.run_command(|effects| effects.topology = Some(view.into()));
-        assert_control_contact(&manager, server);
+fn directives_go_through_routers_also_after_a_restart() {
+    let (cluster, [server, ..], _gateways) = start_cluster();
+    for _ in 0..2 {
+        let [manager] = cluster.start_nodes(Role::Manager);
+        // The server sends no status, so the manager keeps sending a direct copy of each directive.
+        let (mut terms, deadline) = (BTreeSet::new(), Instant::now() + TIMEOUT);
+        let first_term = u64::from(rand::random::<u32>()) << 32;
+        for term in first_term.. {
+            assert!(Instant::now() < deadline, "no directive arrived both directly and routed");
+            manager.send(server.id, Message::Directive(Directive { term, ..Default::default() }));
+            std::thread::sleep(Duration::from_millis(20));
+            let is_second_copy = |delivery| match delivery {
+                Delivery::Message { message: Message::Directive(it), .. } => {
+                    (first_term..=term).contains(&it.term) && !terms.insert(it.term)
+                }
+                _ => false,
+            };
+            if server.deliveries.try_iter().any(is_second_copy) {
+                break;
+            }
+        }
+        assert_control_contact(&manager, &server);
     }
 }
 
