@@ -90,7 +90,7 @@ impl<'a> Context<'a> {
 
     /// Returns a uniform random number. It is not suitable for cryptography.
     pub fn generate_random(&mut self) -> u64 {
-        self.executor.random.next_u64()
+        self.executor.process.random.next_u64()
     }
 
     /// Returns an id that is never generated again, even if a rollback undoes this handler.

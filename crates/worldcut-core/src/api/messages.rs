@@ -193,7 +193,7 @@ impl Context<'_> {
         if to.get_home().to_index() >= self.executor.owners.len() {
             return Err(Error::new(Error::NOT_FOUND, format!("object {to} does not exist")));
         }
-        Ok(self.executor.hints.guess_shard(to))
+        Ok(self.executor.process.hints.guess_shard(to))
     }
 
     /// Refuses new work while this server or that of `destination` is under pressure: first a
@@ -225,7 +225,12 @@ impl Context<'_> {
 
     fn stage_credit(&mut self, to: ObjectId, cargo: Cargo) {
         if !cargo.is_empty() {
-            self.stage_envelope(self.executor.hints.guess_shard(to), to, cargo, Body::Credit);
+            self.stage_envelope(
+                self.executor.process.hints.guess_shard(to),
+                to,
+                cargo,
+                Body::Credit,
+            );
         }
     }
 

@@ -1,75 +1,73 @@
-//! A system's view of one zone.
+//! A system's access to one zone.
 
 use rand::Rng;
 
-use super::{Context, Error, Game, MAX_VIEW_RADIUS, Origin, Result, Sender};
+use super::{Context, MAX_VIEW_RADIUS, Result};
 use crate::columns::{Column, Word};
 use crate::ids::{NodeId, ObjectId, ShardId, Tick};
 use crate::protocol::traffic::Pressure;
 use crate::topology::{Position, WorldMap};
-use crate::world::{Circle, Executor, Invocation, PREFETCH_COUNT, Shard};
+use crate::world::{Circle, Dispatcher, PREFETCH_COUNT};
 
 /// Access to the objects of one zone, for systems and for world creation.
 ///
 /// In a game that calls [`Game::allow_zone_splits`], "the objects of this zone" are those that its
 /// shard holds: it can lack some of its own, and have some of a crowded zone elsewhere.
 pub struct Zone<'a> {
-    pub(crate) game: &'a Game,
-    pub(crate) shard: &'a mut Shard,
-    pub(crate) executor: &'a mut Executor,
+    pub(crate) dispatcher: Dispatcher<'a>,
 }
 
 impl Zone<'_> {
     pub fn get_shard(&self) -> ShardId {
-        self.shard.id
+        self.dispatcher.shard.id
     }
 
     /// Returns the id of the zone's own object, which can hold the zone's components.
     pub fn get_zone_object(&self) -> ObjectId {
-        ObjectId::from_zone(self.shard.id)
+        ObjectId::from_zone(self.dispatcher.shard.id)
     }
 
     pub fn get_map(&self) -> WorldMap {
-        self.executor.map
+        self.dispatcher.executor.map
     }
 
     pub fn get_tick(&self) -> Tick {
-        self.executor.tick
+        self.dispatcher.executor.tick
     }
 
     /// Returns the server that runs `shard` now. Game rules should not depend on it.
     pub fn get_server(&self, shard: ShardId) -> Option<NodeId> {
-        self.executor.owners.get(shard.to_index()).copied()
+        self.dispatcher.executor.owners.get(shard.to_index()).copied()
     }
 
     /// Returns the shard to which a message for `object` would go first: its home, or a hint.
     pub fn guess_shard(&self, object: ObjectId) -> ShardId {
-        self.executor.hints.guess_shard(object)
+        self.dispatcher.executor.process.hints.guess_shard(object)
     }
 
     /// Returns a uniform random number. It is not suitable for cryptography.
     pub fn generate_random(&mut self) -> u64 {
-        self.executor.random.next_u64()
+        self.dispatcher.executor.process.random.next_u64()
     }
 
     /// Returns the number of objects in the zone, its own object included.
     pub fn get_object_count(&self) -> usize {
-        self.shard.table.indexes.object_count
+        self.dispatcher.shard.table.indexes.object_count
     }
 
     /// Returns the kind of `object`, if it is in this zone.
     pub fn get_kind(&self, object: ObjectId) -> Option<&str> {
-        self.shard.table.get_kind(self.shard.table.get_object(object)?)
+        self.dispatcher.shard.table.get_kind(self.dispatcher.shard.table.get_object(object)?)
     }
 
     /// Returns the position of `object`, if it is in this zone and has one.
     pub fn get_position(&self, object: ObjectId) -> Option<Position> {
-        self.shard.table.get_position(object)
+        self.dispatcher.shard.table.get_position(object)
     }
 
     /// Lists the objects of this zone that have a position, in no particular order.
     pub fn list_positions(&self) -> impl Iterator<Item = (ObjectId, Position)> {
-        self.shard.table.indexes.positions.list_positions()
+        self.dispatcher.shard.table.indexes.positions.list_positions()
     }
 
     /// Like [`Context::find_nearby`], around any `center` in this zone.
@@ -79,23 +77,29 @@ impl Zone<'_> {
         radius: f32,
     ) -> impl Iterator<Item = (ObjectId, Position)> {
         let (map, radius) = (self.get_map(), radius.clamp(0.0, MAX_VIEW_RADIUS));
-        self.shard.find_nearby(Circle::new(map, map.wrap_position(center), radius))
+        self.dispatcher.shard.find_nearby(Circle::new(map, map.wrap_position(center), radius))
     }
 
     /// Has the effect of one handler for each of `moves` that calls [`Context::set_position`], in
     /// less time. A move that fails changes nothing and stops no other. Returns the first error.
     pub fn set_positions(&mut self, moves: &[(ObjectId, Position)]) -> Result<()> {
-        let (map, is_whole_zone, mut result) = (self.get_map(), self.shard.is_whole_zone(), Ok(()));
+        let (map, is_whole_zone, mut result) =
+            (self.get_map(), self.dispatcher.shard.is_whole_zone(), Ok(()));
         for (index, &(id, position)) in moves.iter().enumerate() {
             if index.is_multiple_of(PREFETCH_COUNT) {
-                let (table, ids) = (&self.shard.table, moves[index..].iter().map(|(id, _)| *id));
+                let (table, ids) =
+                    (&self.dispatcher.shard.table, moves[index..].iter().map(|(id, _)| *id));
                 table.indexes.positions.prefetch_moves(table.get_objects().prefetch_entries(ids));
             }
             if is_whole_zone
-                && self.shard.is_in_own_zone(map, position)
-                && let Some(slot) = self.shard.table.find_object(id)
+                && self.dispatcher.shard.is_in_own_zone(map, position)
+                && let Some(slot) = self.dispatcher.shard.table.find_object(id)
             {
-                self.shard.table.write_word(slot, Column::Position, Word::from_position(position));
+                self.dispatcher.shard.table.write_word(
+                    slot,
+                    Column::Position,
+                    Word::from_position(position),
+                );
             } else {
                 result = result.and(self.run_handler(id, |context| context.set_position(position)));
             }
@@ -106,8 +110,12 @@ impl Zone<'_> {
     /// Returns the id and kind of a uniformly chosen object, which may be the zone's own.
     #[inline]
     pub fn pick_random_object(&mut self) -> (ObjectId, &str) {
-        let (table, executor) = (&self.shard.table, &mut *self.executor);
-        let slot = executor.random_slots.take_slot(self.shard.id, table, &mut executor.random);
+        let (table, executor) = (&self.dispatcher.shard.table, &mut *self.dispatcher.executor);
+        let slot = executor.process.random_slots.take_slot(
+            self.dispatcher.shard.id,
+            table,
+            &mut executor.process.random,
+        );
         let (id, object) = table.get_slot(slot);
         (id, table.get_kind(object).expect("the objects that are here have the lowest slots"))
     }
@@ -115,13 +123,14 @@ impl Zone<'_> {
     /// Returns whether every send of a system would now fail with `overloaded`, whatever its
     /// destination. A system can then skip the work that leads to one.
     pub fn is_overloaded(&self) -> bool {
-        self.executor.send_allowance == Some(0) || self.executor.pressure != Pressure::Normal
+        self.dispatcher.executor.send_allowance == Some(0)
+            || self.dispatcher.executor.pressure != Pressure::Normal
     }
 
     /// Lists the objects in this zone that have a client connected.
     pub fn list_players(&self) -> impl Iterator<Item = ObjectId> {
-        let connections = self.shard.table.indexes.connections.iter();
-        let generation = self.executor.generation;
+        let connections = self.dispatcher.shard.table.indexes.connections.iter();
+        let generation = self.dispatcher.executor.generation;
         connections.filter(move |(_, row)| row.generation == generation).map(|(id, _)| *id)
     }
 
@@ -131,15 +140,7 @@ impl Zone<'_> {
         object: ObjectId,
         handler: impl FnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
-        let slot = self.shard.table.find_object(object).ok_or_else(|| {
-            Error::new(Error::NOT_FOUND, "the object of a system's handler is not in its zone")
-        })?;
-        let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
-        self.execute_handler(Invocation { is_new_work: true, ..invocation }, |context| {
-            let value = handler(context)?;
-            context.return_attached()?;
-            Ok(value)
-        })
+        self.dispatcher.run_handler(object, handler)
     }
 
     /// Creates an object and runs `initialize` on it. If that fails, the object is destroyed.
@@ -158,5 +159,16 @@ impl Zone<'_> {
             return Err(error);
         }
         Ok(id)
+    }
+
+    /// Refreshes the mirrors that [`crate::api::Context::find_nearby`] reads in adjacent zones,
+    /// and sends each player that has a position its view: the nearest `max_object_count` objects
+    /// within `radius`, which is at most [`MAX_VIEW_RADIUS`], or those that
+    /// [`crate::api::Game::set_view_policy`] chooses.
+    ///
+    /// Call it from a system at the same rate in every zone, or use
+    /// [`crate::api::Game::enable_views`].
+    pub fn refresh_views(&mut self, radius: f32, max_object_count: usize) {
+        self.dispatcher.refresh_views(radius, max_object_count);
     }
 }

@@ -10,14 +10,13 @@ use smallvec::SmallVec;
 use super::Server;
 use super::fair_queue::{FairQueue, MIN_TRACKED_COST};
 use super::step::Step;
-use crate::api::Zone;
 use crate::codec;
 use crate::ids::{Currency, ObjectId, ShardId};
 use crate::node::Time;
 use crate::protocol::traffic::Flow;
 use crate::rows::{Body, Envelope};
 use crate::settings::TICK_PERIOD;
-use crate::world::{PREFETCH_COUNT, peek_credit};
+use crate::world::{Dispatcher, PREFETCH_COUNT, peek_credit};
 use crate::world::{list_messages, peek_destination, peek_shard, push_message, split_message};
 
 /// What a message counts for in the limit, beside its bytes. It keeps a backlog of small messages
@@ -179,7 +178,7 @@ impl Server {
                 && let Some(owned) = owned
             {
                 let (game, executor) = (&*self.game, &mut self.executor);
-                Zone { game, shard: &mut owned.shard, executor }
+                Dispatcher { game, shard: &mut owned.shard, executor }
                     .apply_credit(message, object, cargo);
                 credited_shards.push(shard);
                 continue;
@@ -232,7 +231,7 @@ impl Server {
     /// Applies `message`, or holds it until `shard` is loaded, and returns the cost.
     fn apply_message(&mut self, shard: ShardId, message: &[u8], step: &mut Step) -> Duration {
         if self.shards.contains_key(&shard) {
-            return self.run_metered(shard, step, |zone| zone.apply_message(message));
+            return self.run_metered(shard, step, |dispatcher| dispatcher.apply_message(message));
         }
         push_message(&mut self.run.inbox.held, message);
         step.measure_cost()

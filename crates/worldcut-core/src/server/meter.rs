@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use super::Server;
 use super::step::Step;
-use crate::api::Zone;
 use crate::ids::ShardId;
 use crate::node::Time;
 use crate::protocol::control::{ServerLoad, ShardLoad};
 use crate::protocol::tick_gap::{LongTickGap, ThreadUsage};
 use crate::settings::TICK_PERIOD;
+use crate::world::Dispatcher;
 
 /// Longer tick gaps are counted as this long, which bounds the histogram.
 const MAX_GAP_MS: u32 = 1_000;
@@ -79,14 +79,18 @@ impl Server {
         &mut self,
         shard: ShardId,
         step: &mut Step,
-        work: impl FnOnce(&mut Zone),
+        work: impl FnOnce(&mut Dispatcher),
     ) -> Duration {
         let owned = self.shards.get_mut(&shard).expect("the caller has found the shard");
-        work(&mut Zone { game: &self.game, shard: &mut owned.shard, executor: &mut self.executor });
+        work(&mut Dispatcher {
+            game: &self.game,
+            shard: &mut owned.shard,
+            executor: &mut self.executor,
+        });
         let cost = step.measure_cost();
         owned.usage.busy_time += cost;
         self.meter.handler_time += cost;
-        self.executor.handler_meter.finish_task(cost);
+        self.executor.process.handler_meter.finish_task(cost);
         cost
     }
 
@@ -97,7 +101,7 @@ impl Server {
 
     /// Returns the measurements since the previous call.
     pub(super) fn measure_load(&mut self, now: Time) -> ServerLoad {
-        let (meter, statistics) = (&mut self.meter, self.executor.statistics);
+        let (meter, statistics) = (&mut self.meter, self.executor.process.statistics);
         let elapsed =
             (now - std::mem::replace(&mut meter.last_report, now)).max(Duration::from_millis(1));
         meter.long_gaps.retain(|(end, _)| now < *end + LONG_GAP_RETENTION);

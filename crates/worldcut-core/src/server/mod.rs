@@ -46,7 +46,7 @@ pub use self::step::Clock;
 use self::tick_queue::TickQueue;
 use self::ticks::{MAX_LATE_TICKS, Ticker};
 use self::upload::Uploader;
-use crate::api::{Game, Zone};
+use crate::api::Game;
 use crate::defect::Defect;
 use crate::ids::{NodeId, ShardId};
 use crate::node::{JobClass, Node, NodeConfig, Time};
@@ -57,7 +57,7 @@ use crate::protocol::control::{Directive, Preload};
 use crate::protocol::telemetry::HandlerUsage;
 use crate::quarantine::{HandlerId, HandlerTracker};
 use crate::split::FencedOrder;
-use crate::world::Executor;
+use crate::world::{Dispatcher, Executor};
 
 type Effects = crate::node::Effects<Event>;
 
@@ -152,7 +152,7 @@ impl Server {
 
     /// Returns the tracker through which a watchdog sees the running handler.
     pub fn get_handler_tracker(&self) -> Arc<HandlerTracker> {
-        self.executor.tracker.clone()
+        self.executor.process.tracker.clone()
     }
 
     /// Asks the managers to quarantine `handler`, which ended this server's previous process.
@@ -202,7 +202,7 @@ impl Server {
             && let Some(owned) = self.shards.get_mut(&order.zone)
         {
             let (game, executor) = (&*self.game, &mut self.executor);
-            Zone { game, shard: &mut owned.shard, executor }.apply_split_order(order);
+            Dispatcher { game, shard: &mut owned.shard, executor }.apply_split_order(order);
         }
     }
 
@@ -272,7 +272,7 @@ impl Node for Server {
     }
 
     fn list_handler_usage(&self) -> Vec<HandlerUsage> {
-        self.executor.handler_meter.list_usage(&self.game)
+        self.executor.process.handler_meter.list_usage(&self.game)
     }
 
     fn poll(&mut self, now: Time, effects: &mut Effects) -> Time {

@@ -10,7 +10,6 @@ use crate::ids::{Epoch, ShardId};
 use crate::node::Time;
 use crate::placement::{Member, Placement};
 use crate::protocol::control::Preload;
-use crate::protocol::traffic::Pressure;
 use crate::world::peek_shard;
 
 /// Undoing this much takes a few milliseconds. Minutes of play take seconds, for which the tick
@@ -26,7 +25,7 @@ impl Server {
         }
         effects.topology = Some(placement.topology.clone());
         self.reporter.set_topology(self.config.id, &placement.topology);
-        self.executor.tracker.set_topology(placement.topology.clone());
+        self.executor.process.tracker.set_topology(placement.topology.clone());
         let previous = self.placement.replace(placement.clone());
         let membership = self.find_membership(&placement);
         let is_same_run = previous.is_some_and(|previous| {
@@ -57,19 +56,7 @@ impl Server {
     fn start_run(&mut self, placement: &Placement, is_member: bool, effects: &mut Effects) {
         let id = self.generate_id();
         self.run = Run { id, is_member, uploader: Uploader::new(id), ..Run::default() };
-        let executor = &mut self.executor;
-        executor.outbox.drain_batches(|_, _| {});
-        executor.events.clear();
-        executor.border_sets.clear();
-        executor.complete = placement.base;
-        executor.generation = placement.generation;
-        executor.epoch = placement.first_epoch;
-        executor.lineage.clone_from(&placement.lineage);
-        executor.owners_version = 0;
-        executor.tick = 0;
-        executor.pressure = Pressure::Normal;
-        executor.congested.clear();
-        executor.congested_flows.clear();
+        self.executor.start_generation(placement);
         self.update_owners();
 
         self.retain_loaders(effects, |_, loader| is_member && loader.origin == placement.base);

@@ -87,7 +87,9 @@ impl Server {
         let Some((gateway, request)) = self.run.requests.pop_request(connection) else { return };
         let shard = request.shard;
         let cost = if self.runs_shard(shard) {
-            self.run_metered(shard, step, |zone| zone.serve_session_request(gateway, &request))
+            self.run_metered(shard, step, |dispatcher| {
+                dispatcher.serve_session_request(gateway, &request)
+            })
         } else {
             let event = SessionEvent { connection, shard, kind: EventKind::Moved };
             self.executor.events.push((gateway, event));

@@ -10,10 +10,9 @@ use foldhash::fast::FixedState;
 use super::Server;
 use super::fair_queue::FairQueue;
 use super::step::{STEP_TIME, Step};
-use crate::api::Zone;
 use crate::ids::{ObjectId, ShardId};
 use crate::protocol::traffic::Flow;
-use crate::world::TickTask;
+use crate::world::{Dispatcher, TickTask};
 
 #[derive(Default)]
 pub(super) struct TickQueue {
@@ -25,14 +24,19 @@ pub(super) struct TickQueue {
 
 impl TickQueue {
     /// Returns false if the tick should run `task` itself.
-    pub fn defer_task(&mut self, zone: &Zone, task: TickTask, is_over_budget: bool) -> bool {
+    pub fn defer_task(
+        &mut self,
+        dispatcher: &Dispatcher,
+        task: TickTask,
+        is_over_budget: bool,
+    ) -> bool {
         let may_defer = is_over_budget || self.deferred.has_flows();
         let Some(object) = task.get_object().filter(|_| may_defer) else { return false };
-        let shard = zone.get_shard();
+        let shard = dispatcher.shard.id;
         if self.tasks.contains(&(shard, task)) {
             return true;
         }
-        let Some(task_type) = zone.find_task_type(task) else { return false };
+        let Some(task_type) = dispatcher.find_task_type(task) else { return false };
         let type_flow = Flow::Type(shard, task_type);
         let is_slow = |flow| self.deferred.estimate_cost(flow) > STEP_TIME;
         let flow = match self.objects.get(&object) {

@@ -6,12 +6,11 @@ use std::time::Duration;
 use super::Server;
 use super::scheduler::MAX_UNPLANNED_COST;
 use super::step::{STEP_TIME, Step};
-use crate::api::Zone;
 use crate::ids::ShardId;
 use crate::node::Time;
 use crate::protocol::traffic::Flow;
 use crate::settings::TICK_PERIOD;
-use crate::world::{TickProgress, TickTask};
+use crate::world::{Dispatcher, TickProgress, TickTask};
 
 /// The number of evenly spaced times within a period at which servers tick.
 const PHASE_COUNT: u32 = 25;
@@ -156,22 +155,26 @@ impl Server {
     ) -> Option<()> {
         let owned = self.shards.get_mut(&shard).filter(|_| self.executor.owns_shard(shard))?;
         let (game, executor, run) = (&*self.game, &mut self.executor, &mut self.run);
-        let mut zone = Zone { game, shard: &mut owned.shard, executor };
-        let task = zone.take_tick_task(progress)?;
-        if run.tick_queue.defer_task(&zone, task, run.ticker.handler_time > HANDLER_BUDGET) {
+        let mut dispatcher = Dispatcher { game, shard: &mut owned.shard, executor };
+        let task = dispatcher.take_tick_task(progress)?;
+        if run.tick_queue.defer_task(&dispatcher, task, run.ticker.handler_time > HANDLER_BUDGET) {
             owned.usage.busy_time += step.measure_cost();
             return Some(());
         }
         // A timer's row is gone once it has run. A tick handler's type is needed only if it was slow.
-        let timer_type = matches!(task, TickTask::Timer(..)).then(|| zone.find_task_type(task));
+        let timer_type =
+            matches!(task, TickTask::Timer(..)).then(|| dispatcher.find_task_type(task));
         let cost = self.run_tick_task(shard, task, step);
         let Some(object) = task.get_object() else { return Some(()) };
         self.run.ticker.handler_time += cost;
         if cost > STEP_TIME {
             let owned = self.shards.get_mut(&shard)?;
-            let zone =
-                Zone { game: &self.game, shard: &mut owned.shard, executor: &mut self.executor };
-            if let Some(task_type) = timer_type.unwrap_or_else(|| zone.find_task_type(task)) {
+            let dispatcher = Dispatcher {
+                game: &self.game,
+                shard: &mut owned.shard,
+                executor: &mut self.executor,
+            };
+            if let Some(task_type) = timer_type.unwrap_or_else(|| dispatcher.find_task_type(task)) {
                 self.run.tick_queue.deferred.charge_flow(Flow::Object(object), cost);
                 self.run.tick_queue.deferred.charge_flow(Flow::Type(shard, task_type), cost);
             }
@@ -188,7 +191,7 @@ impl Server {
     ) -> Duration {
         let allowance = self.run.admission.get_allowance(shard);
         self.executor.send_allowance = Some(allowance);
-        let cost = self.run_metered(shard, step, |zone| zone.run_tick_task(task));
+        let cost = self.run_metered(shard, step, |dispatcher| dispatcher.run_tick_task(task));
         let remaining = self.executor.send_allowance.take().unwrap_or_default();
         self.run.admission.record_sends(shard, allowance - remaining);
         cost

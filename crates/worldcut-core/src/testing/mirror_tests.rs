@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
 use super::TestWorld;
-use crate::api::{Component, Error, ObjectId, Position, Result, ShardId, WorldMap, Zone};
+use crate::api::{Component, Error, ObjectId, Position, Result, ShardId, WorldMap};
+use crate::world::Dispatcher;
 use crate::world::{BorderSet, Mirrors};
 
 const RADIUS: f32 = 30.0;
@@ -32,7 +33,8 @@ fn create_monster(world: &mut TestWorld, position: Position) -> ObjectId {
 fn run_round(world: &mut TestWorld) -> Vec<BorderSet> {
     world.run_ticks(2);
     for shard in &mut world.shards {
-        Zone { game: &world.game, shard, executor: &mut world.executor }.refresh_mirrors(RADIUS);
+        Dispatcher { game: &world.game, shard, executor: &mut world.executor }
+            .refresh_mirrors(RADIUS);
     }
     std::mem::take(&mut world.executor.border_sets)
 }

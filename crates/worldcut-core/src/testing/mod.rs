@@ -34,7 +34,7 @@ use crate::ids::{Currency, ItemId, NodeId, ObjectId, Role, ShardId};
 pub use crate::protocol::session::Principal;
 use crate::rows::Envelope;
 use crate::topology::WorldMap;
-use crate::world::{Executor, Mirrors, Shard, TickProgress, list_messages, peek_shard};
+use crate::world::{Dispatcher, Executor, Mirrors, Shard, TickProgress, list_messages, peek_shard};
 
 /// A game that has not settled after this many messages is taken to loop.
 const MAX_DELIVERY_COUNT: usize = 1_000_000;
@@ -91,7 +91,10 @@ impl TestWorld {
     pub fn run_system<T>(&mut self, shard: ShardId, system: impl FnOnce(&mut Zone) -> T) -> T {
         let (game, executor) = (&self.game, &mut self.executor);
         executor.server = executor.owners[shard.to_index()];
-        let value = system(&mut Zone { game, shard: &mut self.shards[shard.to_index()], executor });
+        let value = system(
+            &mut Dispatcher { game, shard: &mut self.shards[shard.to_index()], executor }
+                .get_zone(),
+        );
         executor.outbox.drain_batches(|_, batch| {
             self.in_flight.extend(list_messages(batch).map(<[u8]>::to_vec));
         });
@@ -160,9 +163,9 @@ impl TestWorld {
         if self.in_flight.is_empty() {
             return false;
         }
-        let index = self.executor.random.random_range(0..self.in_flight.len());
+        let index = self.executor.process.random.random_range(0..self.in_flight.len());
         let message = self.in_flight.swap_remove(index);
-        self.run_system(peek_shard(&message), |zone| zone.apply_message(&message));
+        self.run_system(peek_shard(&message), |zone| zone.dispatcher.apply_message(&message));
         true
     }
 
@@ -177,7 +180,7 @@ impl TestWorld {
         self.executor.tick += 1;
         for shard in self.executor.map.list_shards() {
             let mut progress = TickProgress::default();
-            self.run_system(shard, |zone| while !zone.run_tick_step(&mut progress) {});
+            self.run_system(shard, |zone| while !zone.dispatcher.run_tick_step(&mut progress) {});
         }
         self.settle_splits();
     }

@@ -152,7 +152,7 @@ impl TestWorld {
         let connection = ConnectionId { term: 1, counter: actor.0 };
         let request = SessionRequest { shard, actor, connection, kind };
         let gateway = NodeId::new(Role::Gateway, 0);
-        self.run_system(shard, |zone| zone.serve_session_request(gateway, &request));
+        self.run_system(shard, |zone| zone.dispatcher.serve_session_request(gateway, &request));
         true
     }
 }

@@ -62,7 +62,7 @@ fn create_split_world() -> (TestWorld, Vec<ObjectId>) {
 fn splits_halve_even_a_dense_crowd_and_a_merge_returns_it() {
     let mut world = TestWorld::new(register);
     for _ in 0..400 {
-        let [x, y] = [(); 2].map(|()| world.executor.random.random_range(181.0..187.0));
+        let [x, y] = [(); 2].map(|()| world.executor.process.random.random_range(181.0..187.0));
         create_object(&mut world, x, y);
     }
     SECONDARIES.into_iter().for_each(|secondary| world.split_zone(ZONE, secondary));
@@ -117,9 +117,9 @@ fn an_object_changes_cells_and_zones_only_beyond_the_hysteresis() {
         (150.0 - far, ZONE, ZONE),
     ] {
         move_object(&mut world, objects[0], x, 150.0);
-        let migration_count = world.executor.statistics.migration_count;
+        let migration_count = world.executor.process.statistics.migration_count;
         world.run_ticks(25);
-        assert_eq!(world.executor.statistics.migration_count, migration_count, "x = {x}");
+        assert_eq!(world.executor.process.statistics.migration_count, migration_count, "x = {x}");
         let actual = (get_zone(&mut world, objects[0]), world.find_shard(objects[0]));
         assert_eq!(actual, (zone, Some(holder)), "x = {x}");
     }
@@ -237,13 +237,14 @@ fn walkers_see_each_other_without_a_gap_or_a_duplicate_through_splits_and_merges
         let map = WorldMap::new(zone_count, 1);
         let mut world = TestWorld::with_options(register, Json::Null, map, seed);
         let mut walkers = Vec::from_iter((0..30).map(|_| {
-            let [x, y] = [(); 2].map(|()| world.executor.random.random_range(30.0..130.0));
+            let [x, y] = [(); 2].map(|()| world.executor.process.random.random_range(30.0..130.0));
             let walker = create_object(&mut world, x, y);
             world.connect_client(walker, Principal::Player);
             (walker, Position { x, y })
         }));
         let steps = Vec::from_iter(
-            (0..30).map(|_| [(); 2].map(|()| world.executor.random.random_range(-0.4..0.4))),
+            (0..30)
+                .map(|_| [(); 2].map(|()| world.executor.process.random.random_range(-0.4..0.4))),
         );
         let (mut frame_counts, mut max_offloaded_count) = ([0; 30], 0);
         for tick in 0..420 {

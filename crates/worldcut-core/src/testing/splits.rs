@@ -70,6 +70,6 @@ impl TestWorld {
     }
 
     fn send_order(&mut self, order: &SplitOrder) {
-        self.run_system(order.zone, |zone| zone.apply_split_order(order));
+        self.run_system(order.zone, |zone| zone.dispatcher.apply_split_order(order));
     }
 }

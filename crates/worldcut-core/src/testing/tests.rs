@@ -96,7 +96,8 @@ fn views_and_searches_agree_with_a_scan_of_every_object() {
         let map = WorldMap::new(zone_count, 1);
         let mut world = TestWorld::with_options(register, Json::Null, map, seed);
         let players = Vec::from_iter((0..player_count).map(|_| {
-            let [x, y] = [(); 2].map(|()| world.executor.random.random_range(-120.0..120.0));
+            let [x, y] =
+                [(); 2].map(|()| world.executor.process.random.random_range(-120.0..120.0));
             (create_player(&mut world, x, y), map.wrap_position(Position { x, y }))
         }));
         world.run_ticks(3);
@@ -125,11 +126,11 @@ fn a_slowly_migrating_object_is_in_every_frame_exactly_once() {
         for step in 0..40 {
             let x = if step % 2 == 0 { 110.0 } else { 90.0 };
             move_object(&mut world, walker, x, 90.0);
-            for _ in 0..world.executor.random.random_range(0..5) {
+            for _ in 0..world.executor.process.random.random_range(0..5) {
                 world.run_tick();
             }
             world.find_shard(walker);
-            for _ in 0..world.executor.random.random_range(0..3) {
+            for _ in 0..world.executor.process.random.random_range(0..3) {
                 world.run_tick();
             }
         }

@@ -51,7 +51,7 @@ fn get_position(world: &mut TestWorld, object: ObjectId) -> Position {
 }
 
 fn draw_position(world: &mut TestWorld) -> Position {
-    let [x, y] = [(); 2].map(|()| world.executor.random.random_range(-50.0..50.0));
+    let [x, y] = [(); 2].map(|()| world.executor.process.random.random_range(-50.0..50.0));
     Position { x, y }
 }
 
@@ -88,7 +88,7 @@ fn each_view_equals_a_scan_after_any_changes_keyframes_and_rollbacks() {
     });
     world.take_snapshot();
     for step in 0..300 {
-        let random = &mut world.executor.random;
+        let random = &mut world.executor.process.random;
         let (player, key) = (players[random.random_range(0..20)], random.random_range(0..3));
         match random.random_range(0..12) {
             0 => world.take_snapshot(),
@@ -127,10 +127,11 @@ fn a_frame_of_a_crowd_has_only_what_changed() {
     let measure_largest_frame = |world: &mut TestWorld| {
         world.run_system(ShardId(0), |zone| {
             zone.refresh_views(RADIUS, 64);
-            let sizes = zone.executor.events.iter().map(|(_, event)| match &event.kind {
-                EventKind::View { frame, .. } => frame.len(),
-                other => panic!("expected a view, found {other:?}"),
-            });
+            let sizes =
+                zone.dispatcher.executor.events.iter().map(|(_, event)| match &event.kind {
+                    EventKind::View { frame, .. } => frame.len(),
+                    other => panic!("expected a view, found {other:?}"),
+                });
             sizes.max().unwrap_or(0)
         })
     };

@@ -1,8 +1,9 @@
 //! A shard's part in zone splitting: it stores every split, migrates the objects that are outside
 //! its cells, and measures those cells for the leader. See [`crate::split`].
 
+use super::dispatch::Dispatcher;
 use super::{Invocation, Shard, Value};
-use crate::api::{Origin, Sender, Zone};
+use crate::api::{Origin, Sender};
 use crate::codec::{self, Slice};
 use crate::ids::{ObjectId, ShardId, Tick};
 use crate::rows::{Body, RowKey, tag};
@@ -111,7 +112,7 @@ impl Shard {
     }
 }
 
-impl Zone<'_> {
+impl Dispatcher<'_> {
     /// Changes the split of this shard's own zone if `order` applies, and tells every other shard.
     pub(crate) fn apply_split_order(&mut self, order: &SplitOrder) {
         let (zone, executor) = (self.shard.id, &*self.executor);
@@ -129,7 +130,7 @@ impl Zone<'_> {
     pub(super) fn store_split(&mut self, row: &[u8]) {
         let split: Split = codec::decode(row).expect("only the engine writes split rows");
         if self.shard.read_split(split.zone).is_none_or(|known| known.version < split.version) {
-            let (object, key) = (self.get_zone_object(), get_split_key(split.zone));
+            let (object, key) = (ObjectId::from_zone(self.shard.id), get_split_key(split.zone));
             self.shard.table.write_row(object, key, Some(Value::from(row)));
         }
     }

@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::dispatch::Dispatcher;
 use super::session::pack_results;
 use super::{Invocation, Value};
-use crate::api::{Error, Zone};
+use crate::api::Error;
 use crate::codec::{self, Slice};
 use crate::defect::Defect;
 use crate::ids::{ObjectId, ShardId};
@@ -67,7 +68,7 @@ impl Hints {
     }
 }
 
-impl Zone<'_> {
+impl Dispatcher<'_> {
     /// Removes an object and sends it to `target`, in one step.
     pub(super) fn emigrate_object(&mut self, id: ObjectId, target: ShardId) {
         if let Some(connection) = self.shard.table.indexes.connections.get(&id) {
@@ -88,7 +89,8 @@ impl Zone<'_> {
         if id.get_home() == self.shard.id {
             self.set_location(id, Some(Location { shard: self.shard.id, migration_count }));
         }
-        self.executor.statistics.migration_count += u64::from(!self.executor.owns_shard(target));
+        self.executor.process.statistics.migration_count +=
+            u64::from(!self.executor.owns_shard(target));
     }
 
     pub(super) fn install_object(&mut self, id: ObjectId, rows: &[(RowKey, Slice)]) {
@@ -144,7 +146,8 @@ impl Zone<'_> {
         // A bounce under the current count proves that the object has left that shard, so another
         // report will come. An older stamp proves nothing: the object may have gone back there.
         let has_bounced = envelope.stamp == Some(migration_count)
-            || envelope.stamp.is_some() && self.executor.defects.contains(Defect::ParkStaleBounce);
+            || envelope.stamp.is_some()
+                && self.executor.process.defects.contains(Defect::ParkStaleBounce);
         if shard == home || has_bounced {
             let key = self.shard.summary.counters.generate_internal_id(home);
             let row =
@@ -167,7 +170,7 @@ impl Zone<'_> {
     /// Disposes of a message to an object that does not exist. The zone object answers a request
     /// instead, and keeps the assets of a reply or a credit as unclaimed.
     fn return_message(&mut self, envelope: &Envelope) {
-        let slot = self.shard.table.find_object(self.get_zone_object());
+        let slot = self.shard.table.find_object(ObjectId::from_zone(self.shard.id));
         let slot = slot.expect("a zone object is never destroyed or migrated");
         match Invocation::from_request(slot, envelope) {
             Some((invocation, _)) => {

@@ -3,8 +3,9 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use super::{Executor, Shard};
 use crate::api::{ATTACHED_POCKET, CallRow, Context, Error, MAIN_POCKET, MAX_OBJECT_BYTES};
-use crate::api::{MAX_SENT_BYTES, Origin, Result, Sender, Zone, check_size};
+use crate::api::{Game, MAX_SENT_BYTES, Origin, Result, Sender, Zone, check_size};
 use crate::audit::Tally;
 use crate::codec;
 use crate::columns::{Column, Word};
@@ -36,7 +37,37 @@ impl Invocation {
     }
 }
 
-impl Zone<'_> {
+/// Runs messages, actions and ticks on one shard. Game code gets the narrower [`Zone`].
+pub(crate) struct Dispatcher<'a> {
+    pub game: &'a Game,
+    pub shard: &'a mut Shard,
+    pub executor: &'a mut Executor,
+}
+
+impl Dispatcher<'_> {
+    pub(crate) fn get_zone(&mut self) -> Zone<'_> {
+        Zone {
+            dispatcher: Dispatcher { game: self.game, shard: self.shard, executor: self.executor },
+        }
+    }
+
+    /// Runs `handler` atomically on `object`, as new work without a sender.
+    pub(crate) fn run_handler<T>(
+        &mut self,
+        object: ObjectId,
+        handler: impl FnOnce(&mut Context) -> Result<T>,
+    ) -> Result<T> {
+        let slot = self.shard.table.find_object(object).ok_or_else(|| {
+            Error::new(Error::NOT_FOUND, "the object of a system's handler is not in its zone")
+        })?;
+        let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
+        self.execute_handler(Invocation { is_new_work: true, ..invocation }, |context| {
+            let value = handler(context)?;
+            context.return_attached()?;
+            Ok(value)
+        })
+    }
+
     /// Applies one encoded envelope that is addressed to this shard.
     pub(crate) fn apply_message(&mut self, message: &[u8]) {
         let envelope: Envelope = codec::decode(message).expect("only the engine writes envelopes");
@@ -78,7 +109,7 @@ impl Zone<'_> {
         }
         self.pay_in_cargo(slot, &envelope.cargo);
         if let Body::Reply { call_id, from: (callee, callee_shard), outcome } = envelope.body {
-            self.executor.hints.record_shard(callee, callee_shard);
+            self.executor.process.hints.record_shard(callee, callee_shard);
             let reply =
                 outcome.map_err(|(code, text)| Error::new(code.to_owned(), text.to_owned()));
             self.finish_call(slot, RowKey::new(tag::CALL, call_id), reply);
@@ -153,7 +184,7 @@ impl Zone<'_> {
             Ok(value)
         });
         let is_overloaded = result.as_ref().is_err_and(|error| error.code == Error::OVERLOADED);
-        self.executor.statistics.overloaded_count += u64::from(is_overloaded);
+        self.executor.process.statistics.overloaded_count += u64::from(is_overloaded);
         result
     }
 

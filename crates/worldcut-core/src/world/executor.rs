@@ -16,6 +16,7 @@ use crate::api::{Error, Game, Result};
 use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
 use crate::lineage::Lineage;
+use crate::placement::Placement;
 use crate::protocol::session::SessionEvent;
 use crate::protocol::traffic::{Flow, Pressure};
 use crate::quarantine::{HandlerId, HandlerTracker};
@@ -29,7 +30,21 @@ pub(crate) struct Statistics {
     pub overloaded_count: u64,
 }
 
+/// The part of an [`Executor`] that survives a rollback. None of it is derived from world state in
+/// a way that could make a result wrong: a stale hint only costs a forwarded message.
+pub(crate) struct ProcessState {
+    pub tracker: Arc<HandlerTracker>,
+    pub handler_meter: HandlerMeter,
+    pub defects: Defects,
+    pub random: Pcg64Mcg,
+    pub random_slots: RandomSlots,
+    pub hints: Hints,
+    pub statistics: Statistics,
+}
+
+/// A rollback resets every field but `process`, `server` and `map`.
 pub(crate) struct Executor {
+    pub process: ProcessState,
     pub server: NodeId,
     pub map: WorldMap,
     /// The server of each shard in the current epoch.
@@ -44,8 +59,6 @@ pub(crate) struct Executor {
     pub tick: Tick,
     pub lineage: Lineage,
     pub quarantined: BTreeSet<HandlerId>,
-    pub tracker: Arc<HandlerTracker>,
-    pub handler_meter: HandlerMeter,
     pub pressure: Pressure,
     /// The servers that have lately reported an inbox above its limit.
     pub congested: BTreeMap<NodeId, Pressure>,
@@ -53,10 +66,6 @@ pub(crate) struct Executor {
     pub congested_flows: BTreeMap<Flow, Pressure>,
     /// During a task of a tick, how many more messages it may send.
     pub send_allowance: Option<u32>,
-    pub defects: Defects,
-    pub random: Pcg64Mcg,
-    pub random_slots: RandomSlots,
-    pub hints: Hints,
     pub staging: Staging,
     pub scratch: Vec<u8>,
     pub request_buffer: Vec<u8>,
@@ -66,13 +75,22 @@ pub(crate) struct Executor {
     pub events: Vec<(NodeId, SessionEvent)>,
     /// Mirrors for adjacent zones that the server has yet to send.
     pub border_sets: Vec<BorderSet>,
-    pub statistics: Statistics,
 }
 
 impl Executor {
     /// Creates an executor for a world in which `server` owns every shard.
     pub fn new(server: NodeId, map: WorldMap, seed: u64, defects: Defects) -> Self {
+        let process = ProcessState {
+            tracker: Arc::default(),
+            handler_meter: HandlerMeter::default(),
+            defects,
+            random: Pcg64Mcg::seed_from_u64(seed),
+            random_slots: RandomSlots::default(),
+            hints: Hints::default(),
+            statistics: Statistics::default(),
+        };
         Self {
+            process,
             server,
             map,
             owners: vec![server; map.get_shard_count()],
@@ -83,24 +101,29 @@ impl Executor {
             tick: 0,
             lineage: Lineage::default(),
             quarantined: BTreeSet::new(),
-            tracker: Arc::default(),
-            handler_meter: HandlerMeter::default(),
             pressure: Pressure::Normal,
             congested: BTreeMap::new(),
             congested_flows: BTreeMap::new(),
             send_allowance: None,
-            defects,
-            random: Pcg64Mcg::seed_from_u64(seed),
-            random_slots: RandomSlots::default(),
-            hints: Hints::default(),
             staging: Staging::default(),
             scratch: Vec::new(),
             request_buffer: Vec::new(),
             outbox: Outbox::default(),
             events: Vec::new(),
             border_sets: Vec::new(),
-            statistics: Statistics::default(),
         }
+    }
+
+    /// Returns to the base of `placement`. The caller then sets `owners` and `quarantined`.
+    pub fn start_generation(&mut self, placement: &Placement) {
+        let next = Self {
+            generation: placement.generation,
+            epoch: placement.first_epoch,
+            complete: placement.base,
+            lineage: placement.lineage.clone(),
+            ..Self::new(self.server, self.map, 0, self.process.defects)
+        };
+        self.process = std::mem::replace(self, next).process;
     }
 
     pub fn owns_shard(&self, shard: ShardId) -> bool {
@@ -112,23 +135,23 @@ impl Executor {
         if handler.is_quarantined(&self.quarantined) {
             return Err(Error::new(Error::QUARANTINED, format!("{handler} is quarantined")));
         }
-        self.tracker.enter_handler(handler, self.tick);
-        self.handler_meter.record_run(handler);
+        self.process.tracker.enter_handler(handler, self.tick);
+        self.process.handler_meter.record_run(handler);
         Ok(())
     }
 
     /// Publishes that the game code has ended, with `error` if it failed.
     pub fn leave_handler(&mut self, game: &Game, error: Option<&Error>) {
-        self.tracker.leave_handler();
+        self.process.tracker.leave_handler();
         if let Some(error) = error {
-            self.handler_meter.record_error(game, self.tick, error);
+            self.process.handler_meter.record_error(game, self.tick, error);
         }
     }
 
     /// Queues an encoded envelope for the owner of `shard`. The caller has counted it as sent.
     pub fn push_message(&mut self, shard: ShardId, message: &[u8]) {
         let owner = self.owners[shard.to_index()];
-        self.statistics.cross_server_message_count += u64::from(owner != self.server);
+        self.process.statistics.cross_server_message_count += u64::from(owner != self.server);
         self.outbox.push_message(owner, message);
     }
 }

@@ -13,12 +13,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
+use super::dispatch::Dispatcher;
 use super::grid::measure_separation;
 use super::mirrors::{Mirror, MirrorStore};
 use super::positions::PositionChange;
 use super::prefetch::PREFETCH_COUNT;
 use super::table::Table;
-use crate::api::{BORDER_HYSTERESIS, Zone};
+use crate::api::BORDER_HYSTERESIS;
 use crate::ids::{Epoch, ObjectId, ShardId, Tick};
 use crate::rows::tag;
 use crate::topology::{Area, Position, WorldMap, ZONE_SIZE};
@@ -321,7 +322,7 @@ impl Shard {
     }
 }
 
-impl Zone<'_> {
+impl Dispatcher<'_> {
     /// Runs one round, for observers that see as far as `radius`.
     pub(crate) fn refresh_mirrors(&mut self, radius: f32) {
         let (game, from, sets) = (self.game, self.shard.id, &mut self.executor.border_sets);

@@ -30,7 +30,7 @@ mod ticking;
 mod view;
 
 pub(crate) use directory::Location;
-pub(crate) use dispatch::Invocation;
+pub(crate) use dispatch::{Dispatcher, Invocation};
 pub(crate) use executor::Executor;
 pub(crate) use grid::Circle;
 pub(crate) use journal::{ColumnEntry, Journal, JournalEntry};

@@ -9,8 +9,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::action_rows::ActionRow;
 pub(super) use self::action_rows::pack_results;
+use super::dispatch::Dispatcher;
 use super::{Executor, Invocation};
-use crate::api::{Context, Error, MAX_RESULT_BYTES, Origin, Result, Sender, Zone, check_size};
+use crate::api::{Context, Error, MAX_RESULT_BYTES, Origin, Result, Sender, check_size};
 use crate::codec::{self, Slice};
 use crate::defect::Defect;
 use crate::ids::{Epoch, Generation, NodeId, ShardId};
@@ -85,7 +86,7 @@ struct Caller {
     connection: ConnectionId,
 }
 
-impl Zone<'_> {
+impl Dispatcher<'_> {
     /// Serves a gateway's request for an object that is expected to be in this shard.
     pub(crate) fn serve_session_request(&mut self, gateway: NodeId, request: &SessionRequest) {
         if let RequestKind::Keyframe = request.kind {
@@ -130,7 +131,9 @@ impl Context<'_> {
                 && !self.executor.lineage.has_fork_after(current.generation)
         });
         let is_attach = matches!(request, RequestKind::Attach { .. });
-        if is_replaced && !(is_attach && self.executor.defects.contains(Defect::AcceptStaleHello)) {
+        if is_replaced
+            && !(is_attach && self.executor.process.defects.contains(Defect::AcceptStaleHello))
+        {
             self.answer_caller(caller, EventKind::Refused(Refusal::Replaced));
             return Ok(None);
         }
@@ -172,7 +175,7 @@ impl Context<'_> {
         let history = Some(lineage.get_current().id);
         let restored = match hello.resume.map(|resume| resume.check_continuity(lineage)) {
             None | Some(Continuity::Intact) => None,
-            Some(_) if self.executor.defects.contains(Defect::CompareRestoresByNumber) => {
+            Some(_) if self.executor.process.defects.contains(Defect::CompareRestoresByNumber) => {
                 lineage.find_last_restore().map(|restore| restore.base.epoch)
             }
             Some(Continuity::Restored(snapshot)) => Some(self.limit_restored(snapshot, &hello)?),

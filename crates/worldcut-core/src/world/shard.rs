@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::dispatch::Dispatcher;
 use super::table::Table;
 use super::{Executor, Mirrors, Value, Views, list_messages};
-use crate::api::{Game, ZONE_KIND, Zone};
+use crate::api::{Game, ZONE_KIND};
 use crate::archive::{Block, BlockError, Change, Operation, Summary, Tail};
 use crate::audit::Totals;
 use crate::codec::DecodeError;
@@ -23,7 +24,7 @@ pub(crate) struct Shard {
     pub summary: Summary,
     pub mirrors: Mirrors,
     pub views: Views,
-    /// The generation of the last [`Zone::check_connections`].
+    /// The generation of the last [`Dispatcher::check_connections`].
     pub checked_generation: Generation,
     /// Objects that another shard should hold, as of the last search. Each is checked again.
     pub misplaced: Vec<ObjectId>,
@@ -55,7 +56,9 @@ impl Shard {
         shard.table.write_row(zone_object, RowKey::META, Some(meta));
         Arc::make_mut(&mut shard.summary.ledger).record_mint(Holding::Object(zone_object), 0);
         if let Some(genesis) = &game.genesis {
-            genesis(&mut Zone { game, shard: &mut shard, executor: &mut executor });
+            genesis(
+                &mut Dispatcher { game, shard: &mut shard, executor: &mut executor }.get_zone(),
+            );
         }
         let mut in_flight = Vec::new();
         executor.outbox.drain_batches(|_, batch| {

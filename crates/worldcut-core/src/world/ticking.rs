@@ -5,9 +5,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::dispatch::Dispatcher;
 use super::table::Table;
 use super::{Invocation, PREFETCH_COUNT};
-use crate::api::{Error, Origin, Sender, TimerRow, Zone};
+use crate::api::{Error, Origin, Sender, TimerRow};
 use crate::codec;
 use crate::ids::{ObjectId, Tick};
 use crate::protocol::traffic::Pressure;
@@ -58,7 +59,7 @@ enum Phase {
     Systems,
 }
 
-impl Zone<'_> {
+impl Dispatcher<'_> {
     /// Runs the next task of the current tick, and returns true if there was none.
     pub(crate) fn run_tick_step(&mut self, progress: &mut TickProgress) -> bool {
         self.take_tick_task(progress).map(|task| self.run_tick_task(task)).is_none()
@@ -76,7 +77,7 @@ impl Zone<'_> {
                     self.check_connections();
                     let start = timer_cursor.take().map_or(Unbounded, Excluded);
                     let timers = self.shard.table.indexes.timers.range((start, Unbounded));
-                    for timer in timers.take_while(|timer| timer.0 <= self.get_tick()) {
+                    for timer in timers.take_while(|timer| timer.0 <= self.executor.tick) {
                         tasks.push(TickTask::Timer(timer.1, timer.2));
                         if tasks.len() == MAX_LISTED_TIMER_COUNT {
                             *timer_cursor = Some(*timer);
@@ -141,12 +142,13 @@ impl Zone<'_> {
             TickTask::System(index) => {
                 let (system, tag) =
                     (&game.systems[index], HandlerId::FIRST_SYSTEM_TAG + index as u32);
-                let handler = HandlerId { object: self.get_zone_object(), tag };
+                let handler = HandlerId { object: ObjectId::from_zone(self.shard.id), tag };
                 if (!game.needs_whole_zones(system) || self.shard.is_whole_zone())
                     && self.executor.enter_handler(handler).is_ok()
                 {
                     // The panic hook has logged it, and each handler so far was atomic.
-                    let result = catch_unwind(AssertUnwindSafe(|| (system.run)(self)));
+                    let result =
+                        catch_unwind(AssertUnwindSafe(|| (system.run)(&mut self.get_zone())));
                     let error = result.err().map(|_| Error::new(Error::INTERNAL, "it panicked"));
                     self.executor.leave_handler(game, error.as_ref());
                 }
@@ -179,7 +181,7 @@ impl Zone<'_> {
             let codes = [Error::UNREADABLE, Error::UNSUPPORTED, Error::LIMIT_EXCEEDED];
             let (tag, tick) = (timer.message.tag, self.executor.tick);
             if codes.contains(&&*error.code)
-                && self.executor.handler_meter.admit_log_line(tag, "dropped timer", tick)
+                && self.executor.process.handler_meter.admit_log_line(tag, "dropped timer", tick)
             {
                 tracing::warn!(%object, tag, %error, "dropping a timer");
             }

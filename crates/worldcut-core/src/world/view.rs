@@ -17,8 +17,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::records::Records;
 use self::search::{Limits, Search};
 use self::stream::Stream;
+use super::dispatch::Dispatcher;
 use super::grid::BucketChanges;
-use crate::api::{MAX_VIEW_RADIUS, Zone};
+use crate::api::MAX_VIEW_RADIUS;
 use crate::codec;
 use crate::ids::ObjectId;
 use crate::protocol::session::EventKind;
@@ -40,14 +41,8 @@ impl Views {
     }
 }
 
-impl Zone<'_> {
-    /// Refreshes the mirrors that [`crate::api::Context::find_nearby`] reads in adjacent zones,
-    /// and sends each player that has a position its view: the nearest `max_object_count` objects
-    /// within `radius`, which is at most [`MAX_VIEW_RADIUS`], or those that
-    /// [`crate::api::Game::set_view_policy`] chooses.
-    ///
-    /// Call it from a system at the same rate in every zone, or use
-    /// [`crate::api::Game::enable_views`].
+impl Dispatcher<'_> {
+    /// See [`crate::api::Zone::refresh_views`].
     pub fn refresh_views(&mut self, radius: f32, max_object_count: usize) {
         let limits = Limits { radius: radius.clamp(0.0, MAX_VIEW_RADIUS), max_object_count };
         self.refresh_mirrors(limits.radius);

@@ -1,19 +1,20 @@
 //! Reports connects and disconnects to the game, and finds connections that ended unreported.
 
 use super::{CONNECTION_KEY, ConnectionRow};
-use crate::api::{ClientDisconnected, Context, Message, Origin, Sender, Stored, Zone};
+use crate::api::{ClientDisconnected, Context, Message, Origin, Sender, Stored};
 use crate::ids::Tick;
 use crate::protocol::session::EventKind;
+use crate::world::Dispatcher;
 use crate::world::Invocation;
 
 const CHECK_PERIOD_TICKS: Tick = 100;
 
-impl Zone<'_> {
+impl Dispatcher<'_> {
     /// Periodically asks each connection's gateway whether it still has it, and closes those that
     /// have not attached again since a rollback before the previous check.
     pub(crate) fn check_connections(&mut self) {
         let is_due =
-            (self.get_tick() + u64::from(self.shard.id.0)).is_multiple_of(CHECK_PERIOD_TICKS);
+            (self.executor.tick + u64::from(self.shard.id.0)).is_multiple_of(CHECK_PERIOD_TICKS);
         if !is_due || !self.game.has_handler(ClientDisconnected::TAG, None) {
             return;
         }
