@@ -1,51 +1,31 @@
 /** Uses the dashboard over HTTPS, in Chromium with touch input and in Firefox with a mouse. `scripts/test-browser` runs this file. */
 
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { promisify } from "node:util";
 
-// Playwright cannot drive a distribution's Firefox.
-import puppeteer from "puppeteer-core";
+import { createCertificate, launchBrowser, openPage, pageErrors, pressElement, runCommand, waitForMatch } from "./support.mjs";
 
-const { WORLDCUT_BINARY, CHROMIUM_BINARY, FIREFOX_BINARY, DASHBOARD_SCREENSHOT_PATH } = process.env;
-const TIMEOUT_MS = 60_000;
+const { DASHBOARD_SCREENSHOT_PATH } = process.env;
 const WORKLOAD_PATH = fileURLToPath(new URL("../cli/workload.toml", import.meta.url));
-const LAUNCH_OPTIONS = [
-  // Chromium's sandbox does not start as root.
-  { browser: "chrome", executablePath: CHROMIUM_BINARY, args: ["--disable-gpu", "--disable-quic", ...(process.getuid() ? [] : ["--no-sandbox"])] },
-  { browser: "firefox", executablePath: FIREFOX_BINARY },
-];
 
 let directory, url;
-const [browsers, pages, pageErrors] = [[], [], []];
+const [browsers, pages] = [[], []];
 
-const runProgram = promisify(execFile);
-async function runWorldcut(...args) {
-  const { stdout } = await runProgram(WORLDCUT_BINARY, ["--json", "--dir", directory, ...args]);
-  return JSON.parse(stdout);
-}
+const runWorldcut = (...args) => runCommand(directory, ...args);
 
 before(async () => {
   directory = await mkdtemp(join(tmpdir(), "worldcut-dashboard-"));
-  const [certificate, key] = ["public.pem", "public.key"].map((name) => join(directory, name));
-  const request = "req -x509 -newkey rsa:2048 -nodes -days 10 -subj /CN=localhost".split(" ");
-  await runProgram("openssl", [...request, "-out", certificate, "-keyout", key]);
+  const { certificate, key } = await createCertificate(directory);
   const overrides = [`manager.tls_certificate=${certificate}`, `manager.tls_key=${key}`, "cluster.machines=3", "manager.balance=false"];
   url = (await runWorldcut("up", "--detach", "--workload", WORKLOAD_PATH, ...overrides.flatMap((it) => ["--set", it]))).dashboard;
-  for (const options of LAUNCH_OPTIONS) {
-    const defaultViewport = { width: 1280, height: 1400, hasTouch: options.browser === "chrome" };
-    browsers.push(await puppeteer.launch({ ...options, defaultViewport, acceptInsecureCerts: true }));
-    const page = await browsers.at(-1).newPage();
-    page.setDefaultTimeout(TIMEOUT_MS);
-    page.on("pageerror", (error) => pageErrors.push(error));
-    await page.goto(url);
-    pages.push(page);
+  for (const name of ["chromium", "firefox"]) {
+    browsers.push(await launchBrowser(name, { width: 1280, height: 1400, hasTouch: name === "chromium" }));
+    pages.push(await openPage(browsers.at(-1), url));
   }
 });
 
@@ -57,27 +37,8 @@ after(async () => {
 });
 
 const forEachPage = (action) => Promise.all(pages.map(action));
-const readText = (page, selector) => page.evaluate((selector) => document.querySelector(selector)?.innerText ?? "", selector);
-
-/** Waits until the first element of `selector` matches `pattern` in every browser. */
-function waitForText(selector, pattern) {
-  return forEachPage(async (page) => {
-    const deadline = Date.now() + TIMEOUT_MS;
-    for (let text; !pattern.test((text = await readText(page, selector))); ) {
-      assert.ok(Date.now() < deadline, `${selector} does not match ${pattern}: ${text}`);
-      await sleep(50);
-    }
-  });
-}
-
-/** Taps or clicks an element, at the given fractions of its width and height. */
-function pressElement(selector, [xFraction, yFraction] = [0.5, 0.5]) {
-  return forEachPage(async (page) => {
-    const { x, y, width, height } = await (await page.$(selector)).boundingBox();
-    const point = [x + xFraction * width, y + yFraction * height];
-    await (page === pages[0] ? page.touchscreen.tap(...point) : page.mouse.click(...point));
-  });
-}
+const waitForText = (selector, pattern) => forEachPage((page) => waitForMatch(page, selector, pattern));
+const pressInEachPage = (selector, fractions) => forEachPage((page) => pressElement(page, selector, fractions));
 
 async function runWhilePaused(isTarget, action) {
   const pids = (await runWorldcut("status")).nodes.filter(isTarget).map((node) => node.pid);
@@ -88,7 +49,7 @@ async function runWhilePaused(isTarget, action) {
 test("a non-Latin token is refused, and a link's token signs an open page in", async () => {
   await waitForText("#state", /signed out/);
   await forEachPage((page) => page.type("#login input", "пароль"));
-  await pressElement("#login button");
+  await pressInEachPage("#login button");
   await waitForText("#problems", /token is not valid/);
   const token = await readFile(join(directory, "credentials/admin-token"), "utf8");
   await forEachPage((page) => page.evaluate((token) => void (location.hash = `token=${token}`), token));
@@ -118,7 +79,7 @@ test("a server that is paused now and then heads the machines that snapshots wai
 
 test("a header sorts its table in both directions", async () => {
   for (const expected of [/^server-3/, /^server-0/]) {
-    await pressElement("#servers th button");
+    await pressInEachPage("#servers th button");
     await waitForText("#servers tbody", expected);
   }
 });
@@ -131,7 +92,7 @@ test("each cell of a split zone names its own shard and server", async () => {
   await runWorldcut("snapshot", "create", "--name", "after-split");
   await waitForText("#retained", /after-split/);
   for (const { x, y, shard, server } of cells) {
-    await pressElement("#map", [x, y].map(getFraction));
+    await pressInEachPage("#map", [x, y].map(getFraction));
     await waitForText("#map-details", new RegExp(`zone 0, in shard ${shard} on ${server}:`));
   }
 });
@@ -163,7 +124,7 @@ test("a double click kills one server, and every rollback is listed with its dat
   page.on("request", (request) => request.url().endsWith("/kill") && requests.push(request));
   await (await page.waitForSelector("#kill", { visible: true })).click({ count: 2 });
   await waitForText("#rollbacks", /server-\d (exited|restarted)/);
-  assert.match(await readText(page, "#kill-result"), /^Killed server-\d/);
+  await waitForMatch(page, "#kill-result", /^Killed server-\d/);
   assert.equal(requests.length, 1);
   if (DASHBOARD_SCREENSHOT_PATH) await page.screenshot({ path: DASHBOARD_SCREENSHOT_PATH });
 

@@ -1,24 +1,29 @@
-/** Plays the page of `demo` in Chromium. `scripts/test-browser` runs this file. */
+/**
+ * Plays the page of `demo`. `scripts/test-browser` runs this file once for each variant.
+ * Arguments: `chromium` or `firefox`, then `touch` for taps instead of clicks, and `tls` for HTTPS and wss://.
+ */
 
 import assert from "node:assert/strict";
-import { execFile, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { connect } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { pipeline } from "node:stream";
 import { after, before, test } from "node:test";
-import { promisify } from "node:util";
+import { createServer } from "node:tls";
 
-import { chromium } from "playwright-core";
+import { WORLDCUT_BINARY, createCertificate, launchBrowser, openPage, pageErrors, pressElement, runCommand, waitForMatch } from "./support.mjs";
 
-const { WORLDCUT_BINARY, CHROMIUM_BINARY, SCREENSHOT_PATH } = process.env;
-const TIMEOUT_MS = 60_000;
-/** The scale of the scene in a viewport that is 760 pixels high. */
+const { SCREENSHOT_PATH } = process.env;
+const [BROWSER_NAME, ...FEATURES] = process.argv.slice(2);
+const VIEWPORT = { width: 1280, height: 760, hasTouch: FEATURES.includes("touch") };
+/** The scale of the scene in `VIEWPORT`. */
 const PIXELS_PER_UNIT = 10;
 
-let directory, demo, demoExit, browser, url, page;
-const pageErrors = [];
+let directory, tlsFiles, demo, demoExit, browser, url, pageUrl, page;
 
 async function startDemo() {
   // Snapshots are taken only on request, so the test decides which actions are saved. The bots
@@ -29,6 +34,7 @@ async function startDemo() {
     "load.action_mix={move=1.0}",
     "load.players=600",
     "load.view_updates_per_s=5",
+    ...(tlsFiles ? [`gateway.tls_certificate=${tlsFiles.certificate}`, `gateway.tls_key=${tlsFiles.key}`] : []),
   ];
   const options = ["--json", "--dir", directory, ...overrides.flatMap((it) => ["--set", it])];
   demo = spawn(WORLDCUT_BINARY, ["demo", ...options], { stdio: ["ignore", "pipe", "inherit"] });
@@ -46,12 +52,23 @@ async function stopDemo() {
   return exitCode;
 }
 
+/** `demo` serves plain HTTP on loopback. Returns the page's address behind a proxy that terminates TLS. */
+async function startTlsProxy() {
+  const [cert, key] = await Promise.all([readFile(tlsFiles.certificate), readFile(tlsFiles.key)]);
+  const { hostname, port, pathname } = new URL(url);
+  const forwardSocket = (socket) => pipeline(socket, connect(port, hostname), socket, () => {});
+  const proxy = createServer({ cert, key }, forwardSocket).listen(0, hostname).unref();
+  await once(proxy, "listening");
+  return `https://${hostname}:${proxy.address().port}${pathname}`;
+}
+
 before(async () => {
   directory = await mkdtemp(join(tmpdir(), "worldcut-browser-"));
+  if (FEATURES.includes("tls")) tlsFiles = await createCertificate(directory);
   await startDemo();
-  const args = ["--disable-gpu", "--disable-quic"];
-  browser = await chromium.launch({ executablePath: CHROMIUM_BINARY, args });
-  page = await openPage();
+  pageUrl = tlsFiles ? await startTlsProxy() : url;
+  browser = await launchBrowser(BROWSER_NAME, VIEWPORT);
+  page = await openNewPlayer();
 });
 
 after(async () => {
@@ -64,55 +81,41 @@ after(async () => {
 
 /** Opens the page, and stores its `client` and `scene` in globals for the tests to read. */
 async function openTab(context) {
-  const page = await context.newPage();
-  page.setDefaultTimeout(TIMEOUT_MS);
-  page.on("pageerror", (error) => pageErrors.push(error));
-  await page.goto(url);
+  const page = await openPage(context, pageUrl);
   await page.evaluate(async () => {
+    const importModule = (path) => import(new URL(path, location.href));
     const exposeInstance = (name, { prototype }, method) => {
       prototype[method] = new Proxy(prototype[method], {
         apply: (original, instance, args) => original.apply((window[name] = instance), args),
       });
     };
-    exposeInstance("gameClient", (await import("./sdk/client.js")).Client, "submit");
-    exposeInstance("gameScene", (await import("./scene.js")).Scene, "setView");
+    exposeInstance("gameClient", (await importModule("sdk/client.js")).Client, "submit");
+    exposeInstance("gameScene", (await importModule("scene.js")).Scene, "setView");
   });
   await page.waitForFunction(() => window.gameClient && window.gameScene);
   return page;
 }
 
 /** Returns a page whose character is at its start, with another character in sight. */
-async function openPage() {
-  const page = await openTab(await browser.newContext({ viewport: { width: 1280, height: 760 } }));
+async function openNewPlayer() {
+  const page = await openTab(await browser.createBrowserContext());
   await waitForAction(page, "Enter the world", "provisional");
-  await page.locator("#location", { hasText: "zone 3, on server-0" }).waitFor();
-  await page.locator("#pay:enabled").waitFor();
+  await waitForMatch(page, "#location", "zone 3, on server-0");
+  await page.waitForSelector("#pay:enabled");
   return page;
 }
 
-function runWorldcut(...args) {
-  return promisify(execFile)(WORLDCUT_BINARY, ["--dir", directory, ...args]);
-}
+const runWorldcut = (...args) => runCommand(directory, ...args);
+const createSnapshot = () => runWorldcut("snapshot", "create");
+const waitForAction = (page, summary, state) => waitForMatch(page, `#log li[data-state=${state}]`, summary);
+const readGold = async () => Number((await waitForMatch(page, "#gold", /[\d,]+/))[0].replaceAll(",", ""));
+const waitForGold = (expected) => waitForMatch(page, "#gold", `^${expected.toLocaleString("en-US")}$`);
+const readActor = async (page) => (await waitForMatch(page, "#location", /Character (\d+)/))[1];
 
-function createSnapshot() {
-  return runWorldcut("snapshot", "create");
-}
-
-function waitForAction(page, summary, state) {
-  return page.locator(`#log li[data-state=${state}]`, { hasText: summary }).waitFor();
-}
-
-async function readGold() {
-  const text = await page.locator("#gold", { hasText: /\d/ }).textContent();
-  return Number(text.replaceAll(",", ""));
-}
-
-function waitForGold(expected) {
-  return page.locator(`#gold:text-is("${expected.toLocaleString("en-US")}")`).waitFor();
-}
-
-async function readActor(page) {
-  return (await page.locator("#location", { hasText: "Character" }).textContent()).split(" ")[1];
+/** Presses the map `offset` units east of the player. */
+async function pressScene(offset) {
+  const width = await page.$eval("#scene", (scene) => scene.clientWidth);
+  await pressElement(page, "#scene", [0.5 + (offset * PIXELS_PER_UNIT) / width, 0.5]);
 }
 
 /** Runs an action for which the page has no control, and returns its value. */
@@ -129,7 +132,7 @@ function waitForPosition(id, position) {
     const offset = drawn && gameScene.measureOffset(drawn, { x, y });
     return offset && Math.hypot(offset.x, offset.y) < 0.01;
   };
-  return page.waitForFunction(isThere, { id, ...position });
+  return page.waitForFunction(isThere, {}, { id, ...position });
 }
 
 async function moveCharacter(owner, position) {
@@ -138,8 +141,8 @@ async function moveCharacter(owner, position) {
 }
 
 async function runAction(button, amount) {
-  await page.fill("#amount", String(amount));
-  await page.click(button);
+  await page.$eval("#amount", (input, amount) => void (input.value = amount), amount);
+  await pressElement(page, button);
 }
 
 test("a payment, a theft and a trade with a bot go from provisional to saved", async () => {
@@ -165,20 +168,20 @@ test("a payment beyond the balance is shown as failed", async () => {
 
 test("the character walks to another server", async () => {
   await page.keyboard.down("ArrowRight");
-  await page.locator("#location", { hasText: "zone 6, on server-1" }).waitFor();
+  await waitForMatch(page, "#location", "zone 6, on server-1");
   await page.keyboard.up("ArrowRight");
   await createSnapshot();
-  await page.locator("#steps li[data-state=saved]").first().waitFor();
+  await page.waitForSelector("#steps li[data-state=saved]");
 });
 
 test("a killed server loses the provisional payment and returns its gold", async () => {
   const gold = await readGold();
   await runAction("#pay", 40);
   await waitForGold(gold - 40);
-  await page.click("#kill");
+  await pressElement(page, "#kill");
   await waitForAction(page, "Pay 40 gold", "lost");
   await waitForGold(gold);
-  await page.locator("#notice", { hasText: "rolled back" }).waitFor();
+  await waitForMatch(page, "#notice", "rolled back");
   // The page still plays in the new generation.
   await runAction("#pay", 5);
   await waitForGold(gold - 5);
@@ -187,9 +190,12 @@ test("a killed server loses the provisional payment and returns its gold", async
 
 test("an error message that contains markup is shown as text", async () => {
   const body = "<b>markup</b>";
-  await page.route("**/kill", (route) => route.fulfill({ status: 503, body }));
-  await page.click("#kill");
-  await page.locator("#notice", { hasText: body }).waitFor();
+  await page.evaluate((body) => {
+    const originalFetch = fetch;
+    window.fetch = async (path, options) => (path.endsWith("/kill") ? new Response(body, { status: 503 }) : originalFetch(path, options));
+  }, body);
+  await pressElement(page, "#kill");
+  await waitForMatch(page, "#notice", body);
 });
 
 test("a login needs the key in the printed address", async () => {
@@ -205,9 +211,19 @@ test("every short key tap is a step, and the server changes only where the chara
   await moveCharacter(page, { x: 195, y: 190 });
   for (let count = 0; count < 3; count++) await page.keyboard.press("ArrowRight");
   await waitForPosition(actor, { x: 202.5, y: 190 });
-  assert.match(await page.textContent("#location"), /zone 3,/);
+  assert.match(await page.$eval("#location", (it) => it.textContent), /zone 3,/);
   await page.keyboard.press("ArrowRight");
-  await page.locator("#location", { hasText: "zone 6," }).waitFor();
+  await waitForMatch(page, "#location", "zone 6,");
+});
+
+test("a press on the map walks there", async () => {
+  const start = { x: 170, y: 170 };
+  await moveCharacter(page, start);
+  // A bot that walked to the pressed point would be selected instead.
+  await page.evaluate(() => void (gameScene.findCharacterAt = () => undefined));
+  await pressScene(9);
+  await page.waitForFunction((x) => Math.abs(gameScene.getPlayer().actual.x - x) < 0.2, {}, start.x + 9);
+  await page.evaluate(() => delete gameScene.findCharacterAt);
 });
 
 test("a click selects the nearest character, and a closed tab's character leaves", async () => {
@@ -215,52 +231,55 @@ test("a click selects the nearest character, and a closed tab's character leaves
   await moveCharacter(page, center);
   const neighbors = [];
   for (const offset of [0.5, 1]) {
-    const tab = await openPage();
+    const tab = await openNewPlayer();
     const position = { x: center.x + offset, y: center.y };
     await moveCharacter(tab, position);
-    neighbors.unshift({ tab, offset, position, id: await readActor(tab) });
+    neighbors.unshift({ tab, context: tab.browserContext(), offset, position, id: await readActor(tab) });
   }
-  const { width, height } = await page.locator("#scene").boundingBox();
   for (const { offset, id } of neighbors) {
-    await page.mouse.click(width / 2 + offset * PIXELS_PER_UNIT, height / 2);
-    await page.locator(`#target:text-is("Character ${id}")`).waitFor();
+    await pressScene(offset);
+    await waitForMatch(page, "#target", `^Character ${id}$`);
   }
 
   await Promise.all(neighbors.map(({ tab }) => tab.close()));
   for (const { id } of neighbors) {
-    await page.waitForFunction((id) => !gameScene.characters.has(id), id);
+    await page.waitForFunction((id) => !gameScene.characters.has(id), {}, id);
   }
   // A new tab of the same browser resumes the character where it was.
-  const [{ tab, id, position }] = neighbors;
-  await openTab(tab.context());
+  const [{ context, id, position }] = neighbors;
+  await openTab(context);
   await waitForPosition(id, position);
-  await tab.context().close();
+  await context.close();
 });
 
 test("each open offer has a button, and only an accepted one is shown as saved", async () => {
-  const buyer = await openTab(page.context());
+  const buyer = await openTab(page.browserContext());
   const buyerId = await readActor(buyer);
   await moveCharacter(page, { x: 120.3, y: 120.3 });
   await moveCharacter(buyer, { x: 120.3, y: 120.3 });
-  await page.locator(`#target:text-is("Character ${buyerId}")`).waitFor();
-  const getButton = (price) => buyer.locator("#offers button", { hasText: `for ${price} gold` });
+  await waitForMatch(page, "#target", `^Character ${buyerId}$`);
+  const findOffer = async (price) => {
+    const findValue = (text) => [...document.querySelectorAll("#offers button")].find((it) => it.innerText.includes(text))?.value;
+    return (await buyer.waitForFunction(findValue, {}, `for ${price} gold`)).jsonValue();
+  };
+  const formatSelector = (offer) => `#offers button[value="${offer}"]`;
   for (const price of [11, 12]) {
     await runAction("#trade", price);
     await waitForAction(page, `an item for ${price} gold`, "open");
   }
   await createSnapshot();
   await buyer.reload();
-  await getButton(11).click();
-  await page.locator("#log li", { hasText: /for 11 gold\s*accepted/ }).waitFor();
+  await pressElement(buyer, formatSelector(await findOffer(11)));
+  await waitForMatch(page, "#log li", /for 11 gold\s*accepted/);
   await createSnapshot();
   await waitForAction(page, "an item for 11 gold", "saved");
   await waitForAction(page, "an item for 12 gold", "open");
 
   // A cancellation runs the same handler as the expiry after 30 s.
-  const offer = await getButton(12).getAttribute("value");
+  const offer = await findOffer(12);
   await submitAction(page, { kind: "trade_cancel", offer });
-  await getButton(12).waitFor({ state: "detached" });
-  await page.locator("#log li", { hasText: "the item is back" }).waitFor();
+  await buyer.waitForSelector(formatSelector(offer), { hidden: true });
+  await waitForMatch(page, "#log li", "the item is back");
   await createSnapshot();
   await waitForAction(page, "an item for 12 gold", "expired");
   await buyer.close();
@@ -268,20 +287,20 @@ test("each open offer has a button, and only an accepted one is shown as saved",
 
 test("in a split zone the page names the server of the character's cell", async () => {
   await runWorldcut("zone", "split", "3");
-  const [{ cells }] = JSON.parse((await runWorldcut("status", "--json")).stdout).split_zones;
+  const [{ cells }] = (await runWorldcut("status")).split_zones;
   for (const { x, y, server } of cells) {
     const center = { x: (x[0] + x[1]) / 2, y: (y[0] + y[1]) / 2 };
     await moveCharacter(page, center);
-    await page.locator("#location", { hasText: `zone 3, on ${server}` }).waitFor();
+    await waitForMatch(page, "#location", `zone 3, on ${server}`);
     const isDrawn = ([center, name]) => `server-${gameScene.findCell(center).server}` === name;
-    await page.waitForFunction(isDrawn, [center, server]);
+    await page.waitForFunction(isDrawn, {}, [center, server]);
   }
 });
 
 test("the instructions stay in a narrow window", async () => {
   for (const width of [900, 360]) {
-    await page.setViewportSize({ width, height: 760 });
-    assert.ok(await page.isVisible("#help"));
+    await page.setViewport({ ...VIEWPORT, width });
+    assert.ok(await (await page.$("#help")).isVisible());
   }
 });
 
@@ -289,10 +308,9 @@ test("the page reports a stopped demo, and resumes its character after a restart
   const actor = await readActor(page);
   const { gold } = await submitAction(page, { kind: "inspect" });
   assert.equal(await stopDemo(), 0);
-  const notice = page.locator("#notice", { hasText: "The demo has stopped" });
-  await notice.waitFor();
+  await waitForMatch(page, "#notice", "The demo has stopped");
   await startDemo();
-  await notice.waitFor({ state: "hidden" });
+  await page.waitForFunction(() => !document.querySelector("#notice").textContent.includes("The demo has stopped"));
   const loot = await submitAction(page, { kind: "loot" });
   await waitForGold(gold + loot.gold);
 

@@ -1,0 +1,66 @@
+/** What the tests of both pages share. */
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+
+import puppeteer from "puppeteer-core";
+
+export const { WORLDCUT_BINARY, CHROMIUM_BINARY, FIREFOX_BINARY } = process.env;
+const TIMEOUT_MS = 60_000;
+const LAUNCH_OPTIONS = {
+  // Chromium's sandbox does not start as root.
+  chromium: { executablePath: CHROMIUM_BINARY, args: ["--disable-gpu", "--disable-quic", ...(process.getuid() ? [] : ["--no-sandbox"])] },
+  firefox: { browser: "firefox", executablePath: FIREFOX_BINARY },
+};
+
+/** The uncaught errors of every page from `openPage`. */
+export const pageErrors = [];
+
+const runProgram = promisify(execFile);
+
+export async function runCommand(directory, ...args) {
+  const { stdout } = await runProgram(WORLDCUT_BINARY, ["--json", "--dir", directory, ...args]);
+  return JSON.parse(stdout);
+}
+
+/** Returns the paths of a self-signed certificate that expires in 10 days, and of its key. */
+export async function createCertificate(directory) {
+  const [certificate, key] = ["public.pem", "public.key"].map((name) => join(directory, name));
+  const request = "req -x509 -newkey rsa:2048 -nodes -days 10 -subj /CN=localhost".split(" ");
+  await runProgram("openssl", [...request, "-out", certificate, "-keyout", key]);
+  return { certificate, key };
+}
+
+export function launchBrowser(name, defaultViewport) {
+  return puppeteer.launch({ ...LAUNCH_OPTIONS[name], defaultViewport, acceptInsecureCerts: true, timeout: TIMEOUT_MS });
+}
+
+/** Opens `url` in a window of its own, since a background tab draws no frames. */
+export async function openPage(context, url) {
+  const page = await context.newPage({ type: "window" });
+  page.setDefaultTimeout(TIMEOUT_MS);
+  page.on("pageerror", (error) => pageErrors.push(error));
+  await page.goto(url);
+  return page;
+}
+
+/** Waits until the text of a visible element of `selector` matches `pattern`, and returns the match. */
+export async function waitForMatch(page, selector, pattern) {
+  const listTexts = (selector) => [...document.querySelectorAll(selector)].filter((it) => it.checkVisibility()).map((it) => it.innerText);
+  for (const deadline = Date.now() + TIMEOUT_MS; ; await sleep(50)) {
+    const texts = await page.evaluate(listTexts, selector);
+    const match = texts.map((text) => text.match(pattern)).find(Boolean);
+    if (match) return match;
+    assert.ok(Date.now() < deadline, `${selector} does not match ${pattern}: ${JSON.stringify(texts)}`);
+  }
+}
+
+/** Taps an element on a touch screen, and else clicks it, at the given fractions of its width and height. */
+export async function pressElement(page, selector, [xFraction, yFraction] = [0.5, 0.5]) {
+  const { x, y, width, height } = await (await page.waitForSelector(selector, { visible: true })).boundingBox();
+  const point = [x + xFraction * width, y + yFraction * height];
+  await (page.viewport().hasTouch ? page.touchscreen.tap(...point) : page.mouse.click(...point));
+}
