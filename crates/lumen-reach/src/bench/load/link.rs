@@ -10,6 +10,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinHandle;
+use tokio_tungstenite::Connector;
 use tokio_tungstenite::tungstenite::Message;
 use worldcut_client::protocol::{AffinityHint, GatewayFrame};
 use worldcut_client::tcp::connect_websocket;
@@ -84,6 +85,7 @@ pub enum GatewayAction {
 /// silent one takes a ping for each gateway and not one for each player.
 pub struct Gateways {
     gateways: Vec<Gateway>,
+    connector: Option<Connector>,
     inbox: mpsc::Sender<Delivery>,
     link_count: u64,
 }
@@ -91,6 +93,7 @@ pub struct Gateways {
 impl Gateways {
     pub fn new(
         urls: impl Iterator<Item = (NodeId, String)>,
+        connector: Option<Connector>,
         inbox: mpsc::Sender<Delivery>,
     ) -> Self {
         let now = Instant::now();
@@ -98,7 +101,7 @@ impl Gateways {
             let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
             Gateway { node, url, handshakes, last_frame_time: now, avoided_until: now }
         };
-        Self { gateways: urls.map(create_gateway).collect(), inbox, link_count: 0 }
+        Self { gateways: urls.map(create_gateway).collect(), connector, inbox, link_count: 0 }
     }
 
     /// Connects to a random gateway that has not failed recently, or else to any.
@@ -121,12 +124,12 @@ impl Gateways {
         let Gateway { url, handshakes, .. } = &self.gateways[gateway_index];
         let (url, handshakes, inbox) = (url.clone(), handshakes.clone(), self.inbox.clone());
         self.link_count += 1;
-        let link_id = self.link_count;
+        let (link_id, connector) = (self.link_count, self.connector.clone());
         let (outbox, frames) = mpsc::channel(MAX_QUEUED_FRAMES);
         let task = tokio::spawn(async move {
             let deliver = |event| inbox.send(Delivery { player_index, link_id, event });
             // Every failure is handled by reconnecting.
-            _ = exchange_frames(&url, &handshakes, frames, deliver).await;
+            _ = exchange_frames(&url, connector, &handshakes, frames, deliver).await;
             _ = deliver(LinkEvent::Closed).await;
         });
         Link { id: link_id, gateway_index, opened_at: Instant::now(), outbox, task }
@@ -183,12 +186,13 @@ impl Gateways {
 
 async fn exchange_frames<F: Future>(
     url: &str,
+    connector: Option<Connector>,
     handshakes: &Semaphore,
     mut frames: mpsc::Receiver<String>,
     deliver: impl Fn(LinkEvent) -> F,
 ) -> Result<()> {
     let permit = handshakes.acquire().await?;
-    let mut socket = connect_websocket(url, READ_BUFFER_BYTES, None).await?;
+    let mut socket = connect_websocket(url, READ_BUFFER_BYTES, connector).await?;
     drop(permit);
     deliver(LinkEvent::Opened).await;
     loop {

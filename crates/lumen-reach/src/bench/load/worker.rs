@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
+use tokio_tungstenite::Connector;
 use worldcut::cluster::Cluster;
 use worldcut_client::{Session, SessionOptions};
 use worldcut_core::ids::{NodeId, ObjectId, Role};
@@ -142,7 +143,8 @@ impl Worker {
         let players = actors.map(create_player).collect::<Result<_>>()?;
         let (sender, inbox) = mpsc::channel(INBOX_CAPACITY);
         let urls = topology.list_nodes(Role::Gateway).zip(cluster.list_gateway_urls());
-        let gateways = Gateways::new(urls, sender);
+        let tls_config = cluster.build_client_options(String::new())?.tls_config;
+        let gateways = Gateways::new(urls, tls_config.map(Connector::Rustls), sender);
         let recorder = Recorder::new(RecordingWriter::create(output_path)?, workload.duration_s);
         let group = PlayerGroup::new(players, *share, layout, &workload.load, gateways, recorder);
         Ok((Self { schedule: Schedule::new(&workload), workload, group, clock: None }, inbox))
