@@ -1,9 +1,9 @@
 //! Edits of `worldcut.toml` while the cluster runs.
 
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TestCluster, expect_success, wait_until};
 
 #[test]
-fn a_typo_is_refused_by_up_and_disables_nothing_else() {
+fn a_typo_disables_no_command_or_restart_of_a_running_cluster() {
     let cluster = TestCluster::start("");
     let path = cluster.get_directory().join("worldcut.toml");
     let valid_text = std::fs::read_to_string(&path).unwrap();
@@ -13,7 +13,7 @@ fn a_typo_is_refused_by_up_and_disables_nothing_else() {
         (valid_text.replace("payload_sigma", "payload_simga"), "payload_simga"),
     ] {
         std::fs::write(&path, text).unwrap();
-        cluster.expect_error("up --detach", expected);
+        cluster.expect_error("up --detach --set snapshot.interval_ms=40", expected);
         let output = cluster.build_command("status").output().unwrap();
         assert!(String::from_utf8(output.stderr).unwrap().contains(expected));
         let old_pid = cluster.get_node("server-1")["pid"].take();
@@ -22,4 +22,20 @@ fn a_typo_is_refused_by_up_and_disables_nothing_else() {
         cluster.run_command("snapshot create");
     }
     assert!(cluster.run_json("down")["final_snapshot"].is_u64());
+    cluster.expect_error("up --detach", "payload_simga");
+}
+
+#[test]
+fn a_machine_restarts_with_the_last_valid_configuration() {
+    let cluster = TestCluster::start("--no-restart --set cluster.machines=1");
+    std::fs::write(cluster.get_directory().join("worldcut.toml"), "[snapshot").unwrap();
+    for (stop, start) in
+        [("node stop gateway-0", "up --detach"), ("down", "up --detach --machine machine-0")]
+    {
+        cluster.run_command(stop);
+        let output = cluster.build_command(start).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("[snapshot"));
+        expect_success(output);
+        assert_eq!(cluster.get_node("gateway-0")["up"], true);
+    }
 }

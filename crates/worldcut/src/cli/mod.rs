@@ -126,11 +126,14 @@ impl Cli {
     }
 
     fn open_cluster(&self, options: &Options) -> Result<Cluster> {
-        let cluster = Cluster::open(&options.directory)?;
+        Ok(self.select_valid_config(Cluster::open(&options.directory)?))
+    }
+
+    fn select_valid_config(&self, cluster: Cluster) -> Cluster {
         let config = cluster.get_config();
         let validation =
             config.check_misplaced_settings().and((self.validator)(&config.get_parameters()));
-        Ok(cluster.with_valid_config(validation))
+        cluster.with_valid_config(validation)
     }
 
     fn build_game(&self, config: &Config) -> Result<Game> {

@@ -52,7 +52,7 @@ pub(super) fn run_init(cli: &Cli, options: &Options, arguments: InitArguments) -
 
 pub(super) fn run_up(cli: &Cli, options: &Options, arguments: UpArguments) -> Result<()> {
     let cluster = if Cluster::exists(&options.directory) || arguments.machine.is_some() {
-        open_existing(cli, options, &arguments.workload)?
+        open_existing(cli, options, &arguments)?
     } else {
         let workload = load_workload(cli, options, &arguments.workload)?;
         let mut config = workload.clone();
@@ -102,9 +102,17 @@ fn prepare_creation(
     Ok(())
 }
 
-fn open_existing(cli: &Cli, options: &Options, arguments: &WorkloadArguments) -> Result<Cluster> {
+/// A restart uses the last valid configuration, since a service manager cannot correct a typo.
+/// `--set` and the start of a whole cluster refuse an invalid one.
+fn open_existing(cli: &Cli, options: &Options, arguments: &UpArguments) -> Result<Cluster> {
+    let UpArguments { machine, workload: arguments, .. } = arguments;
     let mut cluster = Cluster::open(&options.directory)?;
-    cluster.check_shape()?;
+    if arguments.overrides.is_empty() && (machine.is_some() || !cluster.is_stopped()?) {
+        cluster = cli.select_valid_config(cluster);
+    } else {
+        cluster.check_config_file()?;
+    }
+    cluster.record_shape();
     let mut config = cluster.get_config().clone();
     config.apply_overrides(&arguments.overrides)?;
     cli.build_game(&config)?;

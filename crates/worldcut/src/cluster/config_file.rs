@@ -1,10 +1,11 @@
 //! The configuration in a cluster directory, which operators edit by hand.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use toml::{Table, Value};
 use toml_edit::{DocumentMut, TableLike};
+use worldcut_core::settings::Settings;
 use worldcut_core::topology::WorldMap;
 
 use super::{Cluster, Config, Shape, read_file, write_durably};
@@ -34,7 +35,7 @@ pub(super) fn create_config(directory: &Path, config: &Config) -> Result<()> {
 }
 
 /// Ignores an edit of `[cluster]`, so that it neither keeps a crashed node from restarting nor
-/// reaches the game or a backup. [`Cluster::check_shape`] refuses it.
+/// reaches the game or a backup. [`Cluster::check_config_file`] refuses it.
 pub(super) fn load_config(directory: &Path, map: WorldMap) -> Result<Config> {
     let config = Config::load(directory.join(CONFIG_FILE))
         .or_else(|error| load_valid_config(directory, &error).ok_or(error))?;
@@ -54,7 +55,7 @@ pub(super) fn load_config(directory: &Path, map: WorldMap) -> Result<Config> {
 }
 
 /// Returns the configuration to use instead of one with `error`, so that a typo disables neither
-/// commands nor the restart of a crashed node. `up` still refuses it.
+/// commands nor restarts.
 fn load_valid_config(directory: &Path, error: &anyhow::Error) -> Option<Config> {
     let config = Config::load(directory.join(VALID_CONFIG_FILE)).ok()?;
     eprintln!("warning: using the last valid version of {CONFIG_FILE}: {error:#}");
@@ -117,8 +118,9 @@ impl Cluster {
     /// Records the configuration if it has passed `validation`, and else uses the last that has.
     pub(crate) fn with_valid_config(mut self, validation: Result<()>) -> Self {
         let (path, text) = (self.directory.join(VALID_CONFIG_FILE), self.config.to_toml());
-        match validation {
-            Ok(()) if read_file(&path).is_ok_and(|recorded| recorded == text) => {}
+        let recorded_text = read_file(&path).unwrap_or_default();
+        match validation.and_then(|()| self.check_tls_paths(&recorded_text)) {
+            Ok(()) if recorded_text == text => {}
             // A full disk must not keep nodes from starting.
             Ok(()) => _ = write_durably(&path, &text),
             Err(error) => {
@@ -130,16 +132,42 @@ impl Cluster {
         self
     }
 
-    /// Fails if `[cluster]` was edited.
-    pub(crate) fn check_shape(&self) -> Result<()> {
-        let shape = self.config.get_shape();
-        compare_shapes(Config::load(self.directory.join(CONFIG_FILE))?.get_shape(), shape)?;
-        if !self.directory.join(SHAPE_FILE).exists() {
-            // A full disk must not keep nodes from starting.
-            write_shape(&self.directory, shape).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    /// Fails if a TLS setting has changed from a file that this host has to one that it lacks.
+    fn check_tls_paths(&self, recorded_text: &str) -> Result<()> {
+        let Ok(recorded) = Config::parse(recorded_text) else { return Ok(()) };
+        for ((key, new), (_, old)) in list_tls_paths(&self.config).zip(list_tls_paths(&recorded)) {
+            if let (Some(new), Some(old)) = (new, old) {
+                ensure!(new.exists() || !old.exists(), "{key} {} does not exist", new.display());
+            }
         }
         Ok(())
     }
+
+    /// Fails if the engine refuses the file, or `[cluster]` was edited.
+    pub(crate) fn check_config_file(&self) -> Result<()> {
+        let config = Config::load(self.directory.join(CONFIG_FILE))?;
+        compare_shapes(config.get_shape(), self.config.get_shape())
+    }
+
+    /// Writes [`SHAPE_FILE`] in a directory of an earlier release.
+    pub(crate) fn record_shape(&self) {
+        if !self.directory.join(SHAPE_FILE).exists() && self.check_config_file().is_ok() {
+            // A full disk must not keep nodes from starting.
+            let written = write_shape(&self.directory, self.config.get_shape());
+            written.unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        }
+    }
+}
+
+fn list_tls_paths(config: &Config) -> impl Iterator<Item = (&str, &Option<PathBuf>)> {
+    let Settings { gateway, manager, .. } = config.get_settings();
+    [
+        ("gateway.tls_certificate", &gateway.tls_certificate),
+        ("gateway.tls_key", &gateway.tls_key),
+        ("manager.tls_certificate", &manager.tls_certificate),
+        ("manager.tls_key", &manager.tls_key),
+    ]
+    .into_iter()
 }
 
 #[cfg(test)]
@@ -166,6 +194,25 @@ mod tests {
     }
 
     #[test]
+    fn a_mistyped_certificate_path_is_not_used() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        Cluster::create(&directory, &Config::parse(TEXT)?)?;
+        let [expected, mistyped] = ["public.pem", "pubilc.pem"].map(|it| directory.path().join(it));
+        fs::write(&expected, "")?;
+        for path in [&expected, &mistyped] {
+            let text =
+                format!("{TEXT}[gateway]\ntls_certificate = {path:?}\ntls_key = {expected:?}");
+            fs::write(directory.path().join(CONFIG_FILE), text)?;
+            let cluster = Cluster::open(&directory)?.with_valid_config(Ok(()));
+            assert_eq!(
+                cluster.config.get_settings().gateway.tls_certificate.as_ref(),
+                Some(&expected)
+            );
+        }
+        Ok(())
+    }
+
+    #[test]
     fn an_edit_of_the_cluster_section_is_refused_and_has_no_effect() -> Result<()> {
         let directory = tempfile::tempdir()?;
         let config = Config::parse(TEXT)?;
@@ -177,7 +224,7 @@ mod tests {
                 cluster.config.get_shape().with_defaults(),
                 config.get_shape().with_defaults()
             );
-            cluster.check_shape()
+            cluster.check_config_file()
         };
         let error = check_edit("machines = 1", "machines = 3").unwrap_err();
         assert!(error.to_string().contains("cluster.machines in worldcut.toml is 3"), "{error}");

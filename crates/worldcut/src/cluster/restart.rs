@@ -46,7 +46,6 @@ impl Cluster {
         machine: MachineIndex,
         timeout: Duration,
     ) -> Result<()> {
-        self.check_shape()?;
         self.config.check_misplaced_settings()?;
         self.refresh_topology(admin).await?;
         let (name, nodes) = (format_machine(machine), self.list_nodes(Some(machine))?);
