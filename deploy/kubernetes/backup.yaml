@@ -1,4 +1,5 @@
-# The secret `worldcut-s3` has the key s3.toml: see docs/backup.md.
+# The secret `worldcut-s3` has the key s3.toml: see docs/backup.md. The secret `worldcut-backup` has
+# the directory of a machine with a manager: see docs/runbook.md.
 apiVersion: batch/v1
 kind: CronJob
 metadata:
@@ -11,6 +12,7 @@ spec:
       template:
         spec:
           restartPolicy: Never
+          automountServiceAccountToken: false
           securityContext: { runAsUser: 10000, runAsNonRoot: true, fsGroup: 10000 }
           containers:
             - name: push
@@ -22,8 +24,8 @@ spec:
                 - sh
                 - -ec
                 - |
-                  tar -xzf /secret/world.tgz
-                  worldcut --dir world backup push "$LOCATION" --s3-credentials /s3/s3.toml
+                  install-directory . </secret/directory.tar
+                  worldcut --dir . backup push "$LOCATION" --s3-credentials /s3/s3.toml
                   worldcut backup prune "$LOCATION" --s3-credentials /s3/s3.toml
               volumeMounts:
                 - { name: scratch, mountPath: /var/lib/worldcut }
@@ -31,7 +33,7 @@ spec:
                 - { name: s3, mountPath: /s3, readOnly: true }
           volumes:
             - { name: scratch, emptyDir: {} }
-            - { name: directory, secret: { secretName: worldcut-directory } }
+            - { name: directory, secret: { secretName: worldcut-backup } }
             - { name: s3, secret: { secretName: worldcut-s3 } }
 ---
 # Downloads the whole newest copy and recounts it. It needs no cluster.
@@ -48,6 +50,7 @@ spec:
       template:
         spec:
           restartPolicy: Never
+          automountServiceAccountToken: false
           securityContext: { runAsUser: 10000, runAsNonRoot: true, fsGroup: 10000 }
           containers:
             - name: verify

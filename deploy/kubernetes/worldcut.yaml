@@ -1,4 +1,5 @@
-# One pod for each machine. docs/runbook.md says how to create the secret `worldcut-directory`.
+# One pod for each machine. A secret would be mounted in all of them, so each new pod waits until
+# `install-directory` has put its own credentials on its volume: see docs/runbook.md.
 apiVersion: v1
 kind: Service
 metadata:
@@ -25,6 +26,7 @@ spec:
     metadata:
       labels: { app: worldcut }
     spec:
+      automountServiceAccountToken: false
       securityContext: { runAsUser: 10000, runAsNonRoot: true, fsGroup: 10000 }
       affinity:
         podAntiAffinity:
@@ -32,19 +34,17 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: { app: worldcut }
-      initContainers:
-        - name: unpack-directory
-          image: worldcut:0.1.0
-          command: [sh, -c, "test -e topology.json || tar -xzf /secret/world.tgz --strip-components=1"]
-          workingDir: /var/lib/worldcut
-          volumeMounts:
-            - { name: data, mountPath: /var/lib/worldcut }
-            - { name: directory, mountPath: /secret, readOnly: true }
       containers:
         - name: worldcut
           image: worldcut:0.1.0
-          command: [run-machine, worldcut, --dir, /var/lib/worldcut]
-          args: [up, --machine, machine-$(POD_INDEX)]
+          workingDir: /var/lib/worldcut
+          command:
+            - run-machine
+            - sh
+            - -c
+            - |
+              until test -e topology.json; do echo "Waiting for install-directory."; sleep 2; done
+              exec worldcut --dir . up --machine "machine-$POD_INDEX"
           env:
             - name: POD_INDEX
               valueFrom:
@@ -54,9 +54,6 @@ spec:
             requests: { cpu: "4", memory: 8Gi }
           volumeMounts:
             - { name: data, mountPath: /var/lib/worldcut }
-      volumes:
-        - name: directory
-          secret: { secretName: worldcut-directory }
   volumeClaimTemplates:
     - metadata: { name: data }
       spec:

@@ -1,9 +1,12 @@
 //! Machines that a service manager or a container runs.
 
 use std::io::{BufRead, BufReader};
+use std::path::Path;
 use std::process::{Command, Stdio};
 
-use crate::support::{TestCluster, expect_failure, expect_success, wait_until};
+use worldcut::cluster::Cluster;
+
+use crate::support::{TestCluster, WORKLOAD, expect_failure, expect_success, wait_until};
 
 /// Returns `command`, run by the program and arguments of `wrapper`.
 fn wrap_command(wrapper: &[&str], command: &Command) -> Command {
@@ -28,6 +31,30 @@ fn a_container_outlasts_down_until_it_is_terminated() {
     let terminate = format!("kill {}", container.id());
     expect_success(Command::new("sh").args(["-c", &terminate]).output().unwrap());
     assert!(container.wait().unwrap().success());
+}
+
+#[test]
+fn a_host_installs_and_renews_a_machines_directory_and_refuses_an_operators() {
+    let [operator, host] = [TestCluster::new(), TestCluster::new()];
+    operator.run_command(&format!("init --workload {WORKLOAD} --hosts 127.0.0.1"));
+    std::fs::create_dir(host.get_directory()).unwrap();
+    let install_directory = |source: &Path| {
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/install-directory");
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"tar -c -C "$1" . | sh "$0" "$2""#, script]);
+        command.arg(source).arg(host.get_directory()).output().unwrap()
+    };
+    expect_failure(install_directory(&operator.get_directory()), "not a machine's directory");
+    for name in ["first", "renewed"] {
+        let output_directory = operator.get_directory().with_file_name(name);
+        operator.run_command(&format!("credentials issue --output {}", output_directory.display()));
+        let source = output_directory.join("machine-0");
+        expect_success(install_directory(&source));
+        host.run_command("up --detach --machine machine-0");
+        let expected = Cluster::open(source).unwrap().get_certificate().serial;
+        wait_until(|| operator.run_json("credentials list")[0]["serial"] == expected);
+    }
+    host.expect_error("down", "needs an operator's certificate");
 }
 
 #[test]
