@@ -17,8 +17,27 @@ Only the chosen option of each row was built; the others were rejected by reason
 | How does the admin API restore? | With the manager's certificate. In a cluster of six machines or fewer, every host would be an administrator again. | Hosts store a double hash of the token. A manager shows the leader the single hash of the token that it was sent. |
 | Whole copies of the directory | Deleting the operator's files in `up --machine`. It breaks `down`, `snapshot` and `bench --attach` from copies. | They stay operators. `init` and `machine remove` say so. |
 
+## Routed control messages
+
+A router could name any sender. So a machine with the lowest role could send placements that release a store's data,
+directives that make gateways announce unsaved actions as durable, and reports that complete a snapshot in the name of other stores.
+Only the last option was built; the costs of the others are estimates.
+
+| Option | Verdict |
+|---|---|
+| Direct links for stores and gateways | A packet from the leader to each of them in each round, which routers were built to avoid. |
+| A signature on each directive | About 40 µs × 1,000 nodes × 66 cuts/s is 2.6 cores, and as much again on the leader's one thread for the statuses. |
+| A hash chain for completions, and signatures for the rest | Two mechanisms, and nothing for reports. |
+| One key for the whole cluster | Every machine could forge. |
+| A key for each pair of a manager and a node, and a tag for each receiver, as in PBFT's authenticators | Two short hashes for each message and end, and 16 bytes. It covers both directions. |
+
+Both processes contribute to a key. With the sender's alone, a restarted receiver would accept old messages; with the receiver's alone,
+the leader would accept the old status of a store that has since lost its disk. The first version exchanged keys on first use, so a new
+leader would have waited for a handshake with every node. They are now also exchanged ahead, spread over 10 s.
+
+The price: a node needs its direct link to a manager once for each start of either. The test that they never need one was replaced.
+
 ## Left open
 
-A router cannot prove who sent a frame, so with routed control a hostile machine can forge directives. Signing each
-directive would close that, at the cost of a verification on every node in every round. It was not built or measured.
-Client tokens use a shared secret, so every gateway can sign them.
+Game messages and markers have no tags: a hostile server can send false ones under its own name anyway. Stores accept layers of any shard
+from any server, since a store's placement may lag behind the writer's. Client tokens use a shared secret, so every gateway can sign them.
