@@ -224,6 +224,7 @@ mod tests {
                 cluster.config.get_shape().with_defaults(),
                 config.get_shape().with_defaults()
             );
+            cluster.record_shape();
             cluster.check_config_file()
         };
         let error = check_edit("machines = 1", "machines = 3").unwrap_err();
