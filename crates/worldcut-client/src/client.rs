@@ -13,11 +13,13 @@ use crate::{ActionResult, Event, GatewayError, Json, Outcome, ProtocolError};
 const SUBMISSION_QUEUE_CAPACITY: usize = 1_024;
 const EVENT_QUEUE_CAPACITY: usize = 256;
 
+/// Where and how a [`Client`] connects.
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     /// `ws://` or `wss://` URLs. The client starts at a random one and tries them in turn. It moves
     /// to the one on its actor's machine, if that is among them.
     pub gateways: Vec<String>,
+    /// The signed token that names the actor and its rights.
     pub token: String,
     /// Whether a lost action is sent again instead of finishing as [`Outcome::Lost`].
     pub resubmit_lost: bool,
@@ -30,6 +32,7 @@ pub struct ClientOptions {
 }
 
 impl ClientOptions {
+    /// Returns the default options for the URLs in `gateways`.
     pub fn new(gateways: Vec<String>, token: String) -> Self {
         Self {
             gateways,
@@ -42,18 +45,25 @@ impl ClientOptions {
     }
 }
 
+/// Why a [`Client`] cannot connect, continue or submit an action.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum ClientError {
+    /// [`ClientOptions::gateways`] is empty.
     #[error("`gateways` is empty")]
     NoGateways,
+    /// No gateway accepted the session in time. The text describes a failed attempt.
     #[error("no gateway accepted the session within `connect_timeout`: {0}")]
     Unreachable(String),
+    /// A gateway sent an error that reconnecting cannot fix.
     #[error("the gateway refused the session: {0}")]
     Refused(GatewayError),
+    /// A gateway contradicted its earlier frames.
     #[error("the gateway broke the protocol: {0}")]
     Protocol(ProtocolError),
+    /// The action cannot be encoded as JSON.
     #[error("the action cannot be encoded as JSON: {0}")]
     InvalidAction(String),
+    /// The client's background task has ended.
     #[error("the client's runtime has shut down")]
     Stopped,
 }
@@ -147,6 +157,7 @@ impl ActionHandle {
         }
     }
 
+    /// Waits until the action's outcome is final.
     pub async fn wait_for_outcome(&mut self) -> Outcome {
         let progress = self.progress.wait_for(|progress| matches!(progress, Progress::Finished(_)));
         match progress.await.as_deref() {

@@ -18,18 +18,22 @@ pub const MAX_NESTING_DEPTH: usize = 32;
 pub struct Json(Box<RawValue>);
 
 impl Json {
+    /// Serializes `value`.
     pub fn from_value<T: Serialize + ?Sized>(value: &T) -> serde_json::Result<Self> {
         serde_json::value::to_raw_value(value).map(Self)
     }
 
+    /// Deserializes the text as a `T`.
     pub fn parse<'a, T: Deserialize<'a>>(&'a self) -> serde_json::Result<T> {
         serde_json::from_str(self.as_str())
     }
 
+    /// Returns the JSON text.
     pub fn as_str(&self) -> &str {
         self.0.get()
     }
 
+    /// Returns the JSON text as UTF-8.
     pub fn into_bytes(self) -> Bytes {
         Box::<str>::from(self.0).into_boxed_bytes().into()
     }
@@ -57,7 +61,9 @@ impl fmt::Debug for Json {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum ClientFrame {
+    /// Opens or resumes a session. It is the first frame of a connection.
     Hello(Hello),
+    /// Submits an action.
     Action(Action),
     /// Asks for [`GatewayFrame::Pong`]. Browsers cannot send WebSocket pings.
     Ping,
@@ -66,6 +72,7 @@ pub enum ClientFrame {
 /// The first frame of every connection.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
+    /// The signed token that names the actor and its rights.
     pub token: String,
     /// The client's own id for this run of actions, the same across reconnects.
     pub session: String,
@@ -86,13 +93,17 @@ pub struct Hello {
     pub binary_views: bool,
 }
 
+/// A request to run one of the game's action handlers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Action {
     /// The generation of the last [`SyncFrame`]. An action of an older one is dropped.
     pub generation: u32,
+    /// The action's sequence number in its session.
     pub seq: u64,
+    /// The client has seen `durable` for every action up to this one.
     #[serde(default)]
     pub ack_seq: u64,
+    /// An object with the action's `kind` and fields.
     pub action: Json,
 }
 
@@ -100,10 +111,15 @@ pub struct Action {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum GatewayFrame {
+    /// Says where the session continues.
     Sync(SyncFrame),
+    /// Reports an action's provisional result.
     Result(ResultFrame),
+    /// Makes results final.
     Durable(Durable),
+    /// Says why the gateway stops serving the connection.
     Error(GatewayError),
+    /// Suggests another gateway.
     Affinity(AffinityHint),
     /// The gateway is running and in contact with the cluster.
     Pong,
@@ -118,6 +134,7 @@ pub enum GatewayFrame {
 /// Names the gateway on the actor's machine, whose results arrive sooner. A client may ignore it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AffinityHint {
+    /// That gateway's URL.
     pub url: String,
     /// An opaque value for [`Hello::location`], with which that gateway finds the actor at once.
     pub location: u16,
@@ -134,20 +151,26 @@ impl AffinityHint {
 /// Sent after `hello` and after each rollback.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SyncFrame {
+    /// The generation that later actions must name.
     pub generation: u32,
     /// Actions from this one on are lost. Earlier ones get `result` and `durable` again.
     pub next_seq: u64,
+    /// The id of the object on which the session's actions run.
     pub actor: String,
+    /// An opaque value for [`Hello::resume`], with which a new connection continues the session.
     pub resume: String,
     /// An operator restored this snapshot, so the session starts afresh.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored: Option<u64>,
 }
 
+/// An action's result, which is provisional until a [`Durable`] names it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(into = "FlatResult", try_from = "FlatResult")]
 pub struct ResultFrame {
+    /// The action's sequence number.
     pub seq: u64,
+    /// What the action returned, and in which epoch.
     pub result: ActionResult,
 }
 
@@ -156,6 +179,7 @@ pub struct ResultFrame {
 pub struct ActionResult {
     /// The epoch in which the action finished.
     pub epoch: u64,
+    /// The handler's reply or error.
     pub value: Result<Json, ActionError>,
 }
 
@@ -163,7 +187,9 @@ pub struct ActionResult {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{code}: {message}")]
 pub struct ActionError {
+    /// The kind of error, for programs.
     pub code: String,
+    /// The cause, for logs.
     pub message: String,
 }
 
@@ -172,6 +198,7 @@ pub struct ActionError {
 pub struct Durable {
     /// The results are in every snapshot from this id on, and in no earlier one.
     pub snapshot: u64,
+    /// The sequence numbers of the actions.
     pub seqs: Vec<u64>,
 }
 
@@ -179,16 +206,20 @@ pub struct Durable {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{code:?}: {message}")]
 pub struct GatewayError {
+    /// The kind of error, for programs.
     pub code: ErrorCode,
+    /// The cause, for logs.
     pub message: String,
 }
 
 impl GatewayError {
+    /// Creates an error of kind `code`.
     pub fn new(code: ErrorCode, message: impl fmt::Display) -> Self {
         Self { code, message: message.to_string() }
     }
 }
 
+/// Why a gateway stops serving a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
@@ -217,6 +248,7 @@ impl ErrorCode {
 }
 
 impl ClientFrame {
+    /// Returns the frame as JSON text.
     pub fn encode(&self) -> String {
         serde_json::to_string(self).expect("a frame is valid JSON")
     }
@@ -237,6 +269,7 @@ impl ClientFrame {
 }
 
 impl GatewayFrame {
+    /// Returns the payload of the frame's WebSocket message.
     pub fn encode(&self) -> Bytes {
         match self {
             Self::Update(frame) | Self::View(frame) => frame.clone(),

@@ -17,8 +17,10 @@ const MAX_SENT_ACTIONS: usize = 8_192;
 /// is never reused and survives a resubmission.
 pub type ActionId = u64;
 
+/// How a [`Session`] identifies itself and treats lost actions.
 #[derive(Clone, Debug)]
 pub struct SessionOptions {
+    /// The signed token that names the actor and its rights.
     pub token: String,
     /// An id that no earlier session of the actor has used, of at most 100 bytes.
     pub session_id: String,
@@ -39,31 +41,42 @@ pub enum Outcome {
     Unknown,
 }
 
+/// What a [`Session`] reports to the game.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
     /// The session takes actions again, after a connect or a rollback. With `restored`, durable
     /// results whose epoch is above that snapshot are revoked.
     Synced {
+        /// The generation in which the world now runs.
         generation: u32,
+        /// The snapshot that an operator has restored, if that caused the event.
         restored: Option<u64>,
     },
     /// A result that a rollback can still undo.
     Provisional {
+        /// The action.
         id: ActionId,
+        /// What the action returned, and in which epoch.
         result: ActionResult,
     },
     /// The action's provisional result, of `epoch`, no longer counts. It may be confirmed again,
     /// or be replaced by another result.
     Voided {
+        /// The action.
         id: ActionId,
+        /// The epoch of the voided result.
         epoch: u64,
     },
     /// The action was lost, and [`SessionOptions::resubmit_lost`] queued it again.
     Resubmitted {
+        /// The action.
         id: ActionId,
     },
+    /// The action's last event.
     Finished {
+        /// The action.
         id: ActionId,
+        /// How it ended.
         outcome: Outcome,
     },
     /// A whole `update` frame: JSON text.
@@ -75,12 +88,27 @@ pub enum Event {
 /// A frame that contradicts earlier ones, which means that the cluster broke a promise.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProtocolError {
+    /// A `sync` frame reports a durable action as lost.
     #[error("sync has next_seq {next_seq}, but action {durable_seq} was durable")]
-    DurableActionLost { next_seq: u64, durable_seq: u64 },
+    DurableActionLost {
+        /// The first action that the frame reports as lost.
+        next_seq: u64,
+        /// The action that was durable.
+        durable_seq: u64,
+    },
+    /// A frame names an action that was never sent.
     #[error("the gateway reported on action {seq}, which was never sent")]
-    UnsentAction { seq: u64 },
+    UnsentAction {
+        /// The action's sequence number.
+        seq: u64,
+    },
+    /// A `durable` frame names an action that has no result.
     #[error("action {seq} became durable without a result")]
-    MissingResult { seq: u64 },
+    MissingResult {
+        /// The action's sequence number.
+        seq: u64,
+    },
+    /// A view frame cannot be applied.
     #[error(transparent)]
     InvalidView(#[from] ViewError),
 }
@@ -127,6 +155,7 @@ pub struct Session {
 }
 
 impl Session {
+    /// Creates a session that has no connection yet.
     pub fn new(options: SessionOptions) -> Self {
         Self {
             options,
@@ -173,6 +202,7 @@ impl Session {
         self.sent.len() + self.unsent.len()
     }
 
+    /// Returns whether the current connection has had its `sync` frame.
     pub fn is_synced(&self) -> bool {
         self.generation.is_some()
     }
@@ -233,6 +263,7 @@ impl Session {
         Some(ClientFrame::Action(frame))
     }
 
+    /// Removes and returns the oldest event.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }

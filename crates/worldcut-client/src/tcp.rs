@@ -14,6 +14,7 @@ const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(30);
 /// Linux's number of the option, which `libc` and `socket2` do not have.
 const TCP_RTO_MIN_US: i32 = 45;
 
+/// A connection to a gateway, with or without TLS.
 pub type WebSocket = WebSocketStream<MaybeTlsStream<TcpStream>>;
 
 /// Opens a WebSocket to the gateway at `url`, with a short retransmission timeout.

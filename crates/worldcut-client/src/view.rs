@@ -19,15 +19,27 @@ pub const FLAG_MOVED: u32 = 2;
 /// A list of [`RowEdit`] follows.
 pub const FLAG_EDITED: u32 = 4;
 
+/// The start of a view frame.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Header {
-    Keyframe { tick: u64, scope: Scope },
-    Difference { tick: u64 },
+    /// The frame replaces the whole view.
+    Keyframe {
+        /// The tick at which the frame was built.
+        tick: u64,
+        /// What holds for this frame and the differences that follow it.
+        scope: Scope,
+    },
+    /// The frame changes the previous view.
+    Difference {
+        /// The tick at which the frame was built.
+        tick: u64,
+    },
 }
 
 /// The values that are constant from one keyframe to the next.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Scope {
+    /// The generation in which the view was built.
     pub generation: u32,
     /// The handle of the observer's own object.
     pub own_handle: u32,
@@ -38,9 +50,29 @@ pub struct Scope {
 /// A change to an object's list of component rows. `index` counts after the earlier edits.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum RowEdit<'a> {
-    Remove { index: usize },
-    Replace { index: usize, json: &'a str },
-    Insert { index: usize, name: &'a str, key: u64, json: &'a str },
+    /// Removes a row.
+    Remove {
+        /// The row's index in the list.
+        index: usize,
+    },
+    /// Replaces a row's value.
+    Replace {
+        /// The row's index in the list.
+        index: usize,
+        /// The row's new value.
+        json: &'a str,
+    },
+    /// Inserts a row.
+    Insert {
+        /// The row's index in the list.
+        index: usize,
+        /// The name of the row's component.
+        name: &'a str,
+        /// The row's key within its component.
+        key: u64,
+        /// The row's new value.
+        json: &'a str,
+    },
 }
 
 /// Returns whether `frame` starts with a [`Header`], as no JSON text does.
@@ -48,20 +80,37 @@ pub fn is_view_frame(frame: &[u8]) -> bool {
     matches!(frame.first(), Some(0 | 1))
 }
 
+/// Returns whether `frame` is a view frame that needs no earlier one.
 pub fn is_keyframe(frame: &[u8]) -> bool {
     frame.first() == Some(&0)
 }
 
+/// Why a view frame cannot be applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ViewError {
+    /// The frame cannot be decoded.
     #[error("a view frame has an invalid value {remaining_bytes} bytes before its end")]
-    InvalidValue { remaining_bytes: usize },
+    InvalidValue {
+        /// The distance of the invalid value from the frame's end.
+        remaining_bytes: usize,
+    },
+    /// A difference arrived before any keyframe.
     #[error("a view difference has no preceding keyframe")]
     MissingKeyframe,
+    /// The frame changes an object that is not in the view.
     #[error("a view frame changes handle {handle}, which is not in the view")]
-    UnknownHandle { handle: u32 },
+    UnknownHandle {
+        /// The object's handle.
+        handle: u32,
+    },
+    /// The frame edits a row that the object does not have.
     #[error("a view frame edits row {index} of an object with {row_count} rows")]
-    UnknownRow { index: usize, row_count: usize },
+    UnknownRow {
+        /// The index of the edit.
+        index: usize,
+        /// The number of rows that the object has.
+        row_count: usize,
+    },
 }
 
 /// What one player sees.

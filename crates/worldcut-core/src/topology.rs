@@ -161,7 +161,9 @@ pub fn order_by_rack(machines: &BTreeMap<MachineIndex, Machine>) -> Vec<MachineI
 /// A point on the map.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Position {
+    /// The coordinate on the map's x axis.
     pub x: f32,
+    /// The coordinate on the map's y axis.
     pub y: f32,
 }
 
@@ -221,18 +223,22 @@ impl WorldMap {
         (2048 / server_count.max(1)).clamp(4, 16)
     }
 
+    /// Returns the number of servers with which the world was created.
     pub fn get_initial_server_count(&self) -> u32 {
         self.blocks.get_cell_count()
     }
 
+    /// Returns the number of shards that each of the first servers had.
     pub fn get_shards_per_server(&self) -> u32 {
         self.zones_per_block.get_cell_count()
     }
 
+    /// Returns the number of shards, which is also that of zones.
     pub fn get_shard_count(&self) -> usize {
         (self.get_initial_server_count() * self.get_shards_per_server()) as usize
     }
 
+    /// Lists all shards in index order.
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
         (0..self.get_shard_count() as u16).map(ShardId)
     }
@@ -313,11 +319,13 @@ impl WorldMap {
         }
     }
 
+    /// Returns the square that the zone of `shard` covers.
     pub fn get_zone_area(&self, shard: ShardId) -> Area {
         let min = self.get_zone_origin(shard);
         Area { min, max: Position { x: min.x + ZONE_SIZE, y: min.y + ZONE_SIZE } }
     }
 
+    /// Returns the center of the zone of `shard`.
     pub fn get_zone_center(&self, shard: ShardId) -> Position {
         self.get_zone_area(shard).get_center()
     }

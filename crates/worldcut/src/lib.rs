@@ -28,10 +28,10 @@
 //! ```
 
 pub mod admin;
-pub mod backup;
+mod backup;
 pub mod cli;
 pub mod cluster;
-pub mod gateway;
+mod gateway;
 pub mod runtime;
 pub mod token;
 

@@ -74,6 +74,7 @@ impl TokenKey {
             .expect("the key is an HS256 key")
     }
 
+    /// Returns the identity in `token`, if it has this key's signature and is valid at `now`.
     pub fn verify_token(&self, token: &str, now: SystemTime) -> Result<Identity> {
         let token = jsonwebtoken::decode::<Claims>(token, &self.decoding, &self.validation);
         let Claims { sub, principal, exp, nbf } = token.context("the token is invalid")?.claims;

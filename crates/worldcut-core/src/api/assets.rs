@@ -25,7 +25,9 @@ const MAX_SUPPLY_PER_SHARD: i128 = i64::MAX as i128 / MAX_SHARD_COUNT as i128;
 /// Selects assets in a pocket. It owns nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Asset {
+    /// An amount of one currency.
     Amount(Currency, u64),
+    /// One unique item.
     Item(ItemId),
     /// Everything in the pocket.
     All,
@@ -34,6 +36,7 @@ pub enum Asset {
 /// Where an object keeps assets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pocket {
+    /// What the object owns and can spend.
     Main,
     /// Assets set aside under a key of the game's choice, up to [`MAX_ESCROW_KEY`].
     Escrow(u64),
@@ -92,6 +95,7 @@ fn get_balance_key(pocket: PocketNumber, currency: Currency) -> RowKey {
 }
 
 impl Context<'_> {
+    /// Returns how much of `currency` this object has in `pocket`.
     pub fn get_balance(&self, pocket: Pocket, currency: Currency) -> u64 {
         pocket.to_number().map_or(0, |pocket| self.read_balance(pocket, currency))
     }

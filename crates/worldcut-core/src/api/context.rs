@@ -22,8 +22,11 @@ pub const MAX_OBJECT_BYTES: usize = 16 << 20;
 pub enum Sender {
     /// A client with a player's token for this object.
     Player,
+    /// A handler of this object sent the message.
     Object(ObjectId),
+    /// A client with the token of the service that has this id.
     Service(u32),
+    /// A client with an operator's token.
     Operator,
     /// A timer, a tick handler, a system, or world creation.
     Timer,
@@ -51,6 +54,7 @@ pub struct Context<'a> {
 }
 
 impl<'a> Context<'a> {
+    /// Returns the id of the object on which the handler runs.
     pub fn get_id(&self) -> ObjectId {
         self.id
     }
@@ -60,6 +64,7 @@ impl<'a> Context<'a> {
         self.shard.id
     }
 
+    /// Returns the kind with which the object was created.
     pub fn get_kind(&self) -> &'a str {
         self.shard.table.get_kind(self.object).unwrap_or_default()
     }
@@ -143,10 +148,12 @@ impl<'a> Context<'a> {
         Ok(value)
     }
 
+    /// Returns this object's blob of type `B` at `key`, if it has one.
     pub fn get_blob<B: Blob>(&self, key: u64) -> Option<&[u8]> {
         self.read_row(self.get_blob_key::<B>(key))?.get(1..)
     }
 
+    /// Creates or replaces this object's blob of type `B` at `key`.
     pub fn set_blob<B: Blob>(&mut self, key: u64, bytes: &[u8]) {
         // The leading 0 is the version that starts every component's row.
         let value = Value::from_parts(&[&[0], bytes], &mut self.executor.scratch);
@@ -167,6 +174,7 @@ impl<'a> Context<'a> {
         Ok(())
     }
 
+    /// Removes this object's blob of type `B` at `key`, if it has one.
     pub fn remove_blob<B: Blob>(&mut self, key: u64) {
         self.remove_row(self.get_blob_key::<B>(key));
     }

@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use crate::codec::DecodeError;
 
+/// The result of a handler, or of a call of the game API.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// The most bytes of an error's code, and of its message, that reach the caller.
@@ -45,6 +46,7 @@ impl Error {
     /// The handler panicked or misused the API.
     pub const INTERNAL: &'static str = "internal";
 
+    /// Creates an error with a `code` for programs and a `message` that names the cause.
     pub fn new(code: impl Into<Cow<'static, str>>, message: impl Into<Cow<'static, str>>) -> Self {
         Self { code: code.into(), message: message.into() }
     }

@@ -124,6 +124,7 @@ impl Game {
         );
     }
 
+    /// Registers a component type, so that objects can store it.
     pub fn add_component<C: Component>(&mut self) {
         const { assert!(C::TAG <= MAX_TAG, "the tag of a component is above MAX_TAG") };
         self.add_type::<C>();
@@ -132,6 +133,7 @@ impl Game {
         self.owner_only_tags.extend(C::OWNER_ONLY.then_some(C::TAG));
     }
 
+    /// Registers a blob type, so that objects can store it.
     pub fn add_blob<B: Blob>(&mut self) {
         const { assert!(B::TAG <= MAX_TAG, "the tag of a blob is above MAX_TAG") };
         let convert_to_json = |value: Typed| Ok(Json::from(value.bytes.0).to_string().into());

@@ -14,7 +14,9 @@ pub const REPAIR_REASON: u16 = u16::MAX;
 #[derive(Clone, Debug, Serialize, Deserialize, Message)]
 #[worldcut(tag = MAX_TAG + 101, crate = super)]
 pub struct RepairObject {
+    /// The object to change.
     pub object: ObjectId,
+    /// The change.
     pub repair: Repair,
 }
 
@@ -22,33 +24,51 @@ pub struct RepairObject {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Repair {
+    /// Mints an amount of a currency.
     Mint {
+        /// The currency of `amount`.
         currency: Currency,
+        /// The amount of `currency`.
         amount: u64,
     },
+    /// Destroys an amount of a currency, and items.
     Destroy {
+        /// The currency of `amount`.
         currency: Currency,
+        /// The amount of `currency`.
         amount: u64,
+        /// The unique items.
         items: Vec<ItemId>,
     },
     /// The ledger records the assets as destroyed and minted. Items keep their ids.
     Move {
+        /// The currency of `amount`.
         currency: Currency,
+        /// The amount of `currency`.
         amount: u64,
+        /// The unique items.
         items: Vec<ItemId>,
+        /// The object that receives the assets.
         to: ObjectId,
     },
     /// Replaces every row of one component by keys and stored bytes.
     SetComponent {
+        /// The tag of the component's type.
         tag: u32,
+        /// The key and the stored bytes of each new row.
         rows: Vec<(u64, Vec<u8>)>,
     },
     /// Destroys assets of [`Pocket::Escrow`] `key`, or moves them to the main pocket of `to`.
     TakeEscrow {
+        /// The key of the escrow pocket.
         key: u64,
+        /// The currency of `amount`.
         currency: Currency,
+        /// The amount of `currency`.
         amount: u64,
+        /// The unique items.
         items: Vec<ItemId>,
+        /// The object that receives the assets.
         to: Option<ObjectId>,
     },
 }
@@ -56,9 +76,13 @@ pub enum Repair {
 /// The ledger's entry for a [`Repair::SetComponent`]. It is part of the archive format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ComponentRepair {
+    /// The object that has the component.
     pub object: ObjectId,
+    /// The tag of the component's type.
     pub tag: u32,
+    /// The number of rows that were replaced.
     pub old_row_count: u64,
+    /// The number of rows that were written.
     pub new_row_count: u64,
 }
 

@@ -15,6 +15,7 @@ pub const BORDER_HYSTERESIS: f32 = 4.0;
 pub const MAX_VIEW_RADIUS: f32 = ZONE_SIZE - 2.0 * BORDER_HYSTERESIS;
 
 impl Context<'_> {
+    /// Returns the world's map, which never changes.
     pub fn get_map(&self) -> WorldMap {
         self.executor.map
     }

@@ -21,6 +21,7 @@ pub const MAX_TAG: u32 = (1 << 20) - 1;
 pub trait Stored: Serialize + DeserializeOwned + 'static {
     /// Identifies the type in the archive for all time. It is at most [`MAX_TAG`].
     const TAG: u32;
+    /// The version of the type's layout, which is stored with each value.
     const VERSION: u16 = 0;
 
     /// Converts a value that an earlier `version` of the type wrote. It runs on each read; use
@@ -43,6 +44,7 @@ pub(crate) fn shorten_type_name(path: &'static str) -> &'static str {
 
 /// Data on an object, with one row for each key.
 pub trait Component: Stored {
+    /// What tells apart the rows of one object: `()` for a component with one row.
     type Key: Key;
     /// Whether nearby objects and players can read it.
     const VISIBLE: bool = false;
@@ -75,12 +77,15 @@ pub trait Blob: 'static {
 
 /// An action, a request, a timer's message or a continuation.
 pub trait Message: Stored {
+    /// What the message's handler replies with.
     type Reply: Stored;
 }
 
 /// The key of a component's row. Rows are ordered by the `u64` form.
 pub trait Key: Copy + 'static {
+    /// Returns the key as it is stored.
     fn to_u64(self) -> u64;
+    /// Reverses [`Self::to_u64`].
     fn from_u64(key: u64) -> Self;
 }
 

@@ -10,15 +10,20 @@ pub(crate) type ViewPolicy = Box<dyn Fn(&Observer, &Candidate) -> Option<u8> + S
 
 /// The player whose view is being chosen.
 pub struct Observer<'a> {
+    /// The object's id.
     pub id: ObjectId,
+    /// The object's position.
     pub position: Position,
     pub(crate) object: &'a Object,
 }
 
 /// Another object within the view radius of an [`Observer`].
 pub struct Candidate<'a> {
+    /// The object's id.
     pub id: ObjectId,
+    /// The object's position.
     pub position: Position,
+    /// Its distance from the observer.
     pub distance: f32,
     pub(crate) game: &'a Game,
     pub(crate) shard: &'a Shard,
@@ -33,6 +38,7 @@ impl Observer<'_> {
 }
 
 impl Candidate<'_> {
+    /// Returns the kind with which the object was created.
     pub fn get_kind(&self) -> &str {
         self.shard.get_visible(self.id).map_or("", |visible| visible.get_kind())
     }

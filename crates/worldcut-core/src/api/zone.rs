@@ -18,6 +18,7 @@ pub struct Zone<'a> {
 }
 
 impl Zone<'_> {
+    /// Returns the zone's shard.
     pub fn get_shard(&self) -> ShardId {
         self.dispatcher.shard.id
     }
@@ -27,10 +28,12 @@ impl Zone<'_> {
         ObjectId::from_zone(self.dispatcher.shard.id)
     }
 
+    /// Returns the world's map, which never changes.
     pub fn get_map(&self) -> WorldMap {
         self.dispatcher.executor.map
     }
 
+    /// Returns the current tick.
     pub fn get_tick(&self) -> Tick {
         self.dispatcher.executor.tick
     }

@@ -140,6 +140,7 @@ impl TestWorld {
             .expect("the object exists")
     }
 
+    /// Returns the component `C` of `object` at `key`.
     pub fn get_component<C: Component>(&mut self, object: ObjectId, key: C::Key) -> Result<C> {
         self.run_handler(object, |context| context.get(key))
     }

@@ -92,6 +92,7 @@ impl TestWorld {
         }
     }
 
+    /// Returns what the client of action `id` knows of it.
     pub fn get_action_state(&self, id: ActionId) -> ActionState {
         let Some(action) = &self.clients[&id.actor].actions[id.index] else {
             return ActionState::Lost;

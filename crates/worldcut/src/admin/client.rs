@@ -64,6 +64,7 @@ impl AdminClient {
         Self { progress, ..self.clone() }
     }
 
+    /// Returns the leader's status of the cluster and of each node.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
         let status = match self.send_request(AdminRequest::GetStatus).await? {
             AdminReply::Status(status) => *status,
@@ -94,6 +95,7 @@ impl AdminClient {
         }
     }
 
+    /// Stops retaining snapshot `id`. Fails if it is not retained.
     pub async fn delete_snapshot(&self, id: Epoch) -> Result<()> {
         self.wait_until_done(AdminRequest::DeleteSnapshot { id }).await
     }

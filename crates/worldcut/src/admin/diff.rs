@@ -34,24 +34,34 @@ impl From<&ObjectRecord> for ObjectState {
     }
 }
 
+/// What happened to an object between two snapshots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ChangeKind {
+    /// Only the second snapshot has it.
     Created,
+    /// Only the first snapshot has it.
     Destroyed,
+    /// Both have it, in different states.
     Modified,
 }
 
 /// How one object differs. Its position, timers and sessions are not compared.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ObjectChange {
+    /// The object's id.
     pub id: ObjectId,
+    /// The kind with which the object was created.
     pub kind: String,
+    /// Whether it was created, destroyed or modified.
     pub change: ChangeKind,
+    /// Its gold in the second snapshot, minus that in the first.
     pub gold_change: i128,
     /// Currencies other than gold.
     pub currency_changes: BTreeMap<Currency, i128>,
+    /// The items that it holds only in the second snapshot.
     pub items_gained: Vec<ItemId>,
+    /// The items that it holds only in the first snapshot.
     pub items_lost: Vec<ItemId>,
     /// The tags of the components whose rows differ.
     pub changed_tags: Vec<u32>,

@@ -28,14 +28,20 @@ pub struct LedgerLine {
     /// Present for one `repair component`. The line then counts the rows written and replaced.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub component: Option<RepairedComponent>,
+    /// The reason code that was given with the mint or the destruction.
     pub reason: u16,
+    /// The amount, or the number of items, that was minted.
     pub minted: i128,
+    /// The amount, or the number of items, that was destroyed.
     pub destroyed: i128,
 }
 
+/// A component that an operator has replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct RepairedComponent {
+    /// The object that has the component.
     pub object: ObjectId,
+    /// The tag of the component's type.
     pub tag: u32,
 }
 
@@ -73,6 +79,7 @@ impl WorldLedger {
 }
 
 impl SnapshotReader {
+    /// Sums the ledgers of all shards.
     pub async fn read_ledger(&self) -> Result<WorldLedger> {
         let read_shard = |reader: Self, shard| async move {
             let image = reader.read_shard(shard).await?;

@@ -96,6 +96,7 @@ async fn renew_pin(admin: AdminClient, id: Epoch) {
 }
 
 impl SnapshotReader {
+    /// Returns the snapshot that this reader reads.
     pub fn get_snapshot(&self) -> &SnapshotInfo {
         &self.snapshot
     }

@@ -22,16 +22,23 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The result of `snapshot verify`.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Verification {
+    /// The snapshot's id.
     pub id: Epoch,
     /// There are no `violations`.
     pub valid: bool,
+    /// The number of objects in the world.
     pub object_count: usize,
+    /// The number of unique items in the world.
     pub item_count: usize,
+    /// The gold in all objects and in-flight messages.
     pub gold_supply: i128,
+    /// The number of messages that were in flight at the cut.
     pub in_flight_count: i64,
+    /// The number of shards in the world.
     pub shard_count: usize,
     /// The replicas that were read whole and are equal to the others of their shard.
     pub intact_replica_count: usize,
+    /// Descriptions of the checks that failed.
     pub violations: Vec<String>,
     /// Replicas that could not be checked, because their store is down or still copying.
     pub warnings: Vec<String>,

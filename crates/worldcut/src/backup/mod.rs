@@ -27,8 +27,6 @@ pub use location::{Location, S3Credentials};
 pub use manifest::Manifest;
 use object_store::ObjectStore;
 use objects::{catch_damage, get_json_path};
-pub use prune::PruneReport;
-pub use push::PushReport;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use worldcut_core::ids::Epoch;

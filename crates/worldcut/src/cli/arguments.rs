@@ -31,7 +31,9 @@ pub(super) struct Arguments<C: Subcommand> {
 pub const DEFAULT_DIRECTORY: &str = "./worldcut-data";
 
 // The options of every command. A doc comment here would replace the program's description.
+/// The options that every command takes.
 #[derive(Args, Clone, Debug)]
+#[command(about = None, long_about = None)]
 pub struct Options {
     /// The cluster directory: configuration, credentials, logs and local nodes' data
     #[arg(long = "dir", value_name = "DIR", global = true, default_value = DEFAULT_DIRECTORY)]

@@ -18,10 +18,13 @@ const MAX_MACHINE_COUNT: u32 = 4096;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Shape {
+    /// The number of machines.
     pub machines: u32,
+    /// The number of servers on all machines together.
     pub servers: u32,
     /// Without it, every machine is a rack of its own.
     pub machines_per_rack: Option<u32>,
+    /// The number of shards that each server starts with; `None` means the default.
     pub shards_per_server: Option<u32>,
     /// This many of the first machines get no server, which leaves them to managers.
     #[serde(default)]
@@ -29,10 +32,12 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// Returns the map of a world of this size.
     pub fn get_map(&self) -> WorldMap {
         WorldMap::new(self.servers, self.get_shards_per_server())
     }
 
+    /// Returns the index of the rack of `machine`.
     pub fn get_rack(&self, machine: u32) -> u32 {
         machine / self.machines_per_rack.unwrap_or(1)
     }
@@ -42,6 +47,7 @@ impl Shape {
         self.serverless_machines + server_index % (self.machines - self.serverless_machines)
     }
 
+    /// Returns `shards_per_server`, or its default.
     pub fn get_shards_per_server(&self) -> u32 {
         self.shards_per_server.unwrap_or(WorldMap::get_default_shards_per_server(self.servers))
     }
@@ -91,6 +97,7 @@ pub struct Config {
 }
 
 impl Config {
+    /// Reads and validates the TOML file at `path`.
     pub fn load(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
         let text = std::fs::read_to_string(path);
@@ -98,6 +105,7 @@ impl Config {
         Self::parse(&text).with_context(|| format!("invalid workload {}", path.display()))
     }
 
+    /// Parses and validates the TOML in `text`.
     pub fn parse(text: &str) -> Result<Self> {
         Self::from_table(text.parse()?)
     }
@@ -152,10 +160,12 @@ impl Config {
         Self::from_table(self.table)
     }
 
+    /// Returns the `[cluster]` section.
     pub fn get_shape(&self) -> Shape {
         self.shape
     }
 
+    /// Returns the engine's settings, with defaults for those that are not set.
     pub fn get_settings(&self) -> &Settings {
         &self.settings
     }
@@ -169,6 +179,7 @@ impl Config {
         split_settings(&self.table).1
     }
 
+    /// Returns TOML text that [`Self::parse`] accepts.
     pub fn to_toml(&self) -> String {
         self.table.to_string()
     }

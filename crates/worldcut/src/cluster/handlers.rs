@@ -11,15 +11,21 @@ use worldcut_core::quarantine::HandlerId;
 /// One handler, with the totals of all servers.
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]
 pub struct HandlerSummary {
+    /// The tag that identifies the handler.
     pub tag: u32,
     /// The tag, until a server has reported the name.
     pub name: String,
+    /// How often it has run.
     pub run_count: u64,
+    /// How many of those runs failed.
     pub error_count: u64,
+    /// The total duration of those runs.
     pub busy_seconds: f64,
     /// The objects on which it hung or ended a server.
     pub quarantined_objects: Vec<String>,
+    /// Whether it may run on no object.
     pub quarantined_everywhere: bool,
+    /// Whether an operator ordered that.
     pub quarantined_by_operator: bool,
 }
 
@@ -48,6 +54,7 @@ impl HandlerSummary {
         summaries.into_values().collect()
     }
 
+    /// Returns whether it is quarantined on any object.
     pub fn is_quarantined(&self) -> bool {
         self.quarantined_everywhere || !self.quarantined_objects.is_empty()
     }

@@ -37,7 +37,9 @@ const SHUTDOWN_BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum Readiness {
     /// With the managers' topology.
     Running(Arc<Topology>),
+    /// The world cannot run until a node returns or an operator acts.
     Blocked {
+        /// What the cluster waits for.
         reason: String,
     },
 }

@@ -29,6 +29,7 @@ impl Cluster {
         self.start_nodes(&self.list_nodes(None)?)
     }
 
+    /// Starts `node` unless it is running, and returns when it has a pid.
     pub fn start_node(&self, node: NodeId) -> Result<()> {
         self.start_nodes(&[node])
     }

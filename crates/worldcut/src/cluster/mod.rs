@@ -82,6 +82,7 @@ impl Cluster {
         directory.join(TOPOLOGY_FILE).exists()
     }
 
+    /// Reads the configuration, topology and credentials in `directory`. It starts nothing.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
         let directory = directory.as_ref();
         ensure!(
@@ -116,10 +117,12 @@ impl Cluster {
         self
     }
 
+    /// Returns the canonical path of the cluster directory.
     pub fn get_directory(&self) -> &Path {
         &self.directory
     }
 
+    /// Returns the configuration, as it was last read or saved.
     pub fn get_config(&self) -> &Config {
         &self.config
     }
@@ -136,6 +139,7 @@ impl Cluster {
         Ok(())
     }
 
+    /// Returns the last known topology. [`Self::refresh_topology`] asks the leader for it.
     pub fn get_topology(&self) -> Arc<Topology> {
         self.topology.lock().unwrap().clone()
     }
@@ -162,10 +166,12 @@ impl Cluster {
         self.get_topology().machines.values().all(|machine| ports::is_loopback(&machine.host))
     }
 
+    /// Returns the directory in which `node` keeps its data.
     pub fn get_data_directory(&self, node: NodeId) -> PathBuf {
         self.directory.join(format!("data/{node}"))
     }
 
+    /// Returns the file that has the standard output and standard error of `node`.
     pub fn get_log_path(&self, node: impl std::fmt::Display) -> PathBuf {
         self.directory.get_log_path(node)
     }
@@ -207,6 +213,7 @@ impl Cluster {
         self.issue_token_with_lifetime(actor, principal, DEFAULT_TOKEN_LIFETIME)
     }
 
+    /// Returns a client token that is valid for `lifetime`.
     pub fn issue_token_with_lifetime(
         &self,
         actor: ObjectId,
@@ -236,11 +243,13 @@ impl Cluster {
         format_gateway_url(topology, &self.config.get_settings().gateway, gateway)
     }
 
+    /// Returns a client of the managers, with this directory's credentials.
     pub async fn connect_admin(&self) -> Result<AdminClient> {
         Ok(AdminClient::new(self.get_topology(), &self.credentials))
     }
 }
 
+/// Returns the name of `machine`, such as `machine-3`.
 pub fn format_machine(machine: MachineIndex) -> String {
     format!("machine-{machine}")
 }

@@ -26,7 +26,7 @@ struct Source {
 impl Cluster {
     /// Creates a cluster of `server_count` servers, whose first `up` loads the snapshot of
     /// `manifest` from `location` instead of creating a world.
-    pub fn create_from_backup(
+    pub(crate) fn create_from_backup(
         directory: &Path,
         config: &Config,
         hosts: &[String],

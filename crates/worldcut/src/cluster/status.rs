@@ -20,19 +20,26 @@ use crate::runtime::wait_for_manager_addresses;
 /// Longer than an election, so that a change of leader does not look like a lost quorum.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Whether the world runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
+    /// The world is being created or loaded.
     Starting,
+    /// The world takes actions.
     Running,
+    /// The world is returning to a complete snapshot.
     Recovering,
+    /// The world cannot run until a node returns or an operator acts.
     Blocked,
 }
 
 /// The state of a cluster and of each node.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Status {
+    /// Whether the world runs.
     pub state: State,
+    /// Why it does not run, if that is known.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
     /// The world's random id, in hexadecimal; null until the world is created.
@@ -41,21 +48,32 @@ pub struct Status {
     pub generation: u32,
     /// 0 while no manager can answer.
     pub newest_complete_snapshot: u64,
+    /// The age of the newest complete snapshot; null while no manager can answer.
     pub milliseconds_since_snapshot: Option<u64>,
     /// Those that are up come first.
     pub gateways: Vec<String>,
+    /// The URL of a manager's dashboard.
     pub dashboard: String,
+    /// Conditions that need an operator.
     pub warnings: Vec<String>,
+    /// Every node of the topology.
     pub nodes: Vec<NodeReport>,
+    /// The zones that are divided among several shards.
     pub split_zones: Vec<SplitReport>,
+    /// What the recent snapshots waited for.
     pub trace: TraceReport,
+    /// The handlers that may not run on some or all objects.
     pub quarantined_handlers: Vec<HandlerSummary>,
 }
 
+/// The state of one node.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct NodeReport {
+    /// The node's name, such as `server-3`.
     pub name: String,
+    /// `manager`, `server`, `store` or `gateway`.
     pub role: &'static str,
+    /// The machine's name, such as `machine-3`.
     pub machine: String,
     /// Its process runs on this machine, or the leader hears from it on another.
     pub up: bool,
@@ -65,8 +83,10 @@ pub struct NodeReport {
     pub pid: Option<u32>,
     /// A hash of the node's executable, while the leader hears from it.
     pub build: Option<String>,
+    /// The directory in which it keeps its data.
     #[schema(value_type = String)]
     pub data_directory: PathBuf,
+    /// The fields of its role.
     #[serde(flatten)]
     pub details: NodeDetails,
 }
@@ -75,26 +95,42 @@ pub struct NodeReport {
 #[derive(Clone, Debug, Serialize, ToSchema)]
 #[serde(untagged)]
 pub enum NodeDetails {
+    /// The fields of a manager.
     Manager {
+        /// Whether it is the Raft leader.
         leader: bool,
+        /// Whether it votes in Raft.
         voter: bool,
         /// Its dashboard and admin API.
         url: String,
     },
+    /// The fields of a server.
     Server {
+        /// The number of objects in its shards.
         object_count: u64,
+        /// The number of shards that it runs.
         shard_count: usize,
+        /// The share of time for which its tick thread works, from 0 to 1.
         busy_fraction: f32,
+        /// The shard that takes most of that time.
         busiest_shard: Option<u16>,
+        /// The longest recent time between two ticks.
         max_tick_gap_ms: f32,
+        /// Whether an operator has drained it.
         drained: bool,
     },
+    /// The fields of a store.
     Store {
+        /// The size of its archive.
         disk_bytes: u64,
+        /// Why it cannot write, if it cannot.
         disk_error: Option<String>,
     },
+    /// The fields of a gateway.
     Gateway {
+        /// The URL to which clients connect.
         url: String,
+        /// The number of connected clients.
         connection_count: u32,
     },
 }

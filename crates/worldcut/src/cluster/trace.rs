@@ -12,6 +12,7 @@ use super::format_machine;
 /// What the snapshots of the last minute waited for. A step is `cut`, `seal`, `write` or `commit`.
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]
 pub struct TraceReport {
+    /// The number of snapshots that the report covers.
     pub snapshot_count: u32,
     /// The mean duration of each step, for the median server.
     pub step_durations_ms: BTreeMap<&'static str, f32>,
@@ -24,23 +25,32 @@ pub struct TraceReport {
 /// Lateness is the time that a step added to a machine's delay against the median server.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct AwaitedStep {
+    /// The machine's name, such as `machine-3`.
     pub machine: String,
+    /// `cut`, `seal`, `write` or `commit`.
     pub step: &'static str,
     /// The snapshots that this machine and step delayed most.
     pub snapshot_count: u32,
     /// Over all snapshots.
     pub mean_lateness_ms: f32,
+    /// The highest lateness in one snapshot.
     pub max_lateness_ms: f32,
 }
 
+/// One snapshot, and what delayed it most.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct SlowSnapshot {
+    /// The snapshot's id.
     pub id: u64,
     /// From the cut until the commit.
     pub duration_ms: f32,
+    /// The machine of `node`.
     pub machine: String,
+    /// The node for which it waited.
     pub node: String,
+    /// `cut`, `seal`, `write` or `commit`.
     pub step: &'static str,
+    /// The time that the step added, against the median server.
     pub lateness_ms: f32,
 }
 

@@ -23,7 +23,9 @@ const RELOAD_SIGNAL: Signal = Signal::URG;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Faults {
+    /// The peers from which the node is cut off.
     pub partition: Option<Partition>,
+    /// The delay and loss of what the node sends.
     pub slow_net: Option<SlowNet>,
     /// The time added to each `fsync`.
     pub slow_disk_ms: f64,
@@ -37,7 +39,9 @@ pub struct Faults {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Partition {
+    /// Every peer.
     All,
+    /// Only these peers.
     Nodes(BTreeSet<NodeId>),
 }
 
@@ -45,7 +49,9 @@ pub enum Partition {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SlowNet {
+    /// The delay of each message.
     pub delay_ms: f64,
+    /// The share of messages that are dropped, from 0 to 1.
     pub loss_fraction: f64,
     /// Spares every lane but the world lane.
     pub is_world_only: bool,

@@ -44,6 +44,7 @@ impl ToolClient {
         }
     }
 
+    /// Replaces the addresses at which the client looks for nodes.
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
         self.transport.set_topology(topology);
     }

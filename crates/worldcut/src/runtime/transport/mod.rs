@@ -50,8 +50,11 @@ const MAX_DELAYED_MESSAGE_COUNT: usize = 1 << 16;
 /// What the transport reports to its node.
 #[derive(Debug)]
 pub enum Delivery {
+    /// A message has arrived.
     Message {
+        /// The sender.
         from: NodeId,
+        /// The decoded message.
         message: Message,
     },
     /// The node's host refused a connection, so its process is not running.
