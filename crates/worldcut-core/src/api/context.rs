@@ -163,15 +163,11 @@ impl<'a> Context<'a> {
 
     /// Overwrites part of a blob. A snapshot saves only the range that changed.
     pub fn patch_blob<B: Blob>(&mut self, key: u64, offset: usize, bytes: &[u8]) -> Result<()> {
-        let range = offset.saturating_add(1)..offset.saturating_add(1 + bytes.len());
-        let row_key = self.get_blob_key::<B>(key);
-        let row = self.executor.staging.rows.edit_row(self.object, row_key);
-        let target = row.and_then(|row| row.get_mut(range)).ok_or_else(|| {
+        let (row_key, staged) = (self.get_blob_key::<B>(key), &mut self.executor.staging.rows);
+        staged.patch_row(self.object, row_key, offset.saturating_add(1), bytes).ok_or_else(|| {
             let message = format!("blob {key} has no {} bytes at offset {offset}", bytes.len());
             Error::new(Error::NOT_FOUND, message)
-        })?;
-        target.copy_from_slice(bytes);
-        Ok(())
+        })
     }
 
     /// Removes this object's blob of type `B` at `key`, if it has one.

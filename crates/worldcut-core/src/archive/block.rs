@@ -10,8 +10,8 @@ use bytes::Bytes;
 use lz4_flex::block::{CompressTable, compress_into_with_table, get_maximum_output_size};
 use serde::{Deserialize, Serialize};
 
-use super::Change;
 use super::change::push_column_change;
+use super::{Change, MessageLog};
 use crate::audit::{Audit, Flow, Ledger, LedgerKey, Tally, Totals};
 use crate::codec::{self, DecodeError, Skipped, Slice};
 use crate::columns::{Column, Columns, Word};
@@ -67,8 +67,7 @@ pub struct Tail {
     pub summary: Summary,
     /// What the shard's rows hold, computed from the row images that were written.
     pub held: Totals,
-    /// Encoded [`Envelope`]s that were in flight at the cut.
-    pub in_flight: Vec<Bytes>,
+    pub in_flight: MessageLog,
 }
 
 impl Tail {
@@ -204,25 +203,33 @@ pub struct BlockContents {
 }
 
 impl BlockContents {
+    /// Appends the block's changes to `changes`, except those in a column that `is_needed` rejects.
+    pub(crate) fn collect_changes<'a>(
+        &'a self,
+        is_needed: impl Fn(Column, ObjectId) -> bool,
+        changes: &mut Vec<Change<'a>>,
+    ) -> Result<(), DecodeError> {
+        let mut rest = &self.changes[..];
+        while !rest.is_empty() {
+            changes.push(Change::decode_next(&mut rest)?);
+        }
+        for column in Column::ALL {
+            let mut rest = &self.columns[column as usize][..];
+            while !rest.is_empty() {
+                let change = Change::decode_next_in_column(column, self.shard, &mut rest)?;
+                if is_needed(column, change.object) {
+                    changes.push(change);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Iterates over the block's changes, and stops after the first error.
     pub fn list_changes(&self) -> impl Iterator<Item = Result<Change<'_>, DecodeError>> {
-        let mut columns = Column::ALL.into_iter().zip(&self.columns);
-        let (mut column, mut rest) = (None, &self.changes[..]);
-        std::iter::from_fn(move || {
-            while rest.is_empty() {
-                (column, rest) =
-                    columns.next().map(|(column, bytes)| (Some(column), &bytes[..]))?;
-            }
-            let change = match column {
-                None => Change::decode_next(&mut rest),
-                Some(column) => Change::decode_next_in_column(column, self.shard, &mut rest),
-            };
-            if change.is_err() {
-                rest = &[];
-                columns.by_ref().for_each(drop);
-            }
-            Some(change)
-        })
+        let mut changes = Vec::new();
+        let error = self.collect_changes(|_, _| true, &mut changes).err();
+        changes.into_iter().map(Ok).chain(error.map(Err))
     }
 }
 
@@ -395,7 +402,7 @@ mod tests {
             IdCounters { unused_generation: 200, objects: 1, others: 70_000, internal: 3 };
         let outstanding = -Tally::from_id(1);
         let summary = Summary { tick: 1 << 30, counters, ledger: ledger.into(), outstanding };
-        let tail = Tail { summary, held, in_flight: vec![vec![9; 200].into(), Bytes::new()] };
+        let tail = Tail { summary, held, in_flight: MessageLog::from_iter([&[9; 200][..], &[]]) };
         let (mut writer, expected) = (LayerWriter::new(LAYER), build_change(1, b"row"));
         assert!(writer.push_change(&expected).is_none());
         let contents = writer.finish(&tail).open_changes().unwrap();

@@ -9,6 +9,7 @@ mod block;
 mod change;
 mod fetch;
 mod image;
+mod message_log;
 
 pub use block::{
     Block, BlockContents, BlockError, FORMAT_VERSION, IdCounters, LayerId, LayerWriter, Summary,
@@ -17,3 +18,4 @@ pub use block::{
 pub use change::{Change, Operation};
 pub use fetch::{Fetch, FetchEvent};
 pub use image::{ImageError, ShardImage};
+pub use message_log::{MessageLog, Messages};

@@ -10,11 +10,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::layout::{Layout, Layouts};
 use crate::api::{CallRow, Game, Result, TimerRow};
+use crate::archive::MessageLog;
 use crate::codec;
 use crate::ids::ObjectId;
 use crate::rows::{Body, Envelope, ItemRow, Meta, RowKey, Typed, tag};
@@ -105,7 +105,7 @@ impl CompatibilityReport {
     pub fn check_shard<'a>(
         game: &Game,
         rows: impl Iterator<Item = (ObjectId, RowKey, &'a [u8])>,
-        in_flight: &[Bytes],
+        in_flight: &MessageLog,
     ) -> Result<Self> {
         let mut checker = Checker { game, report: Self::default() };
         checker.check_rows(rows)?;
@@ -283,7 +283,8 @@ mod tests {
         let mut game = Game::new(serde_json::Value::Null);
         register(&mut game);
         let rows = rows.iter().map(|(key, row)| (OBJECT, *key, &row[..]));
-        let report = CompatibilityReport::check_shard(&game, rows, &in_flight.map(Bytes::from));
+        let report =
+            CompatibilityReport::check_shard(&game, rows, &MessageLog::from_iter(in_flight));
         report.unwrap().list_incompatibilities().map(|found| (found.usage, found.count)).collect()
     }
 
@@ -312,7 +313,8 @@ mod tests {
             register(&mut game);
             game.set_build(0);
             let rows = shard.table.list_rows().map(|(object, key, row)| (object, key, &row[..]));
-            let report = CompatibilityReport::check_shard(&game, rows, &[]).unwrap();
+            let report =
+                CompatibilityReport::check_shard(&game, rows, &MessageLog::default()).unwrap();
             report
                 .describe_failure()
                 .map_or(Ok(()), Err)

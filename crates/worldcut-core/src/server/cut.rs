@@ -3,8 +3,6 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use super::counter::BatchCounter;
 use super::meter::Usage;
 use super::part::{EncodedPart, OpenPart, ShardCut};
@@ -262,10 +260,10 @@ impl Server {
         self.executor.complete = complete;
         self.run.cuts.counter.forget_epochs(complete);
         self.run.uploader.forget_parts(complete);
-        let (mut journals, mut tails) = (Vec::new(), Vec::new());
+        let mut journals = Vec::new();
         for OwnedShard { checkpoints, spare_journals, .. } in self.shards.values_mut() {
             while checkpoints.get(1).is_some_and(|next| next.epoch <= complete) {
-                tails.extend(checkpoints.pop_front().and_then(|checkpoint| checkpoint.tail));
+                checkpoints.pop_front();
                 let Some(mut journal) = checkpoints[0].journal.take() else { continue };
                 if spare_journals.len() < MAX_SPARE_JOURNAL_COUNT
                     && journal.byte_count <= MAX_SPARE_JOURNAL_BYTES
@@ -279,8 +277,7 @@ impl Server {
             }
         }
         let byte_count = journals.iter().map(|journal| journal.byte_count).sum::<usize>();
-        let message_count = tails.iter().map(|tail| tail.in_flight.len()).sum::<usize>();
         // Most of those bytes are shared rows, which cost little to release.
-        free_value((journals, tails), byte_count / 8 + message_count * size_of::<Bytes>(), effects);
+        free_value(journals, byte_count / 8, effects);
     }
 }

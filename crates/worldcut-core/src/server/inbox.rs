@@ -270,6 +270,9 @@ impl Server {
 
 /// Returns `None` for a message that carries no value of the game's.
 fn find_type_flow(message: &[u8]) -> Option<Flow> {
+    if peek_credit(message).is_some() {
+        return None;
+    }
     let envelope: Envelope = codec::decode(message).expect("only the engine writes envelopes");
     match envelope.body {
         Body::Request { message: value, .. } | Body::Reply { outcome: Ok(value), .. } => {

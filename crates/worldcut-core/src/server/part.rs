@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-
-use crate::archive::{Block, Change, LayerId, LayerWriter, Operation, Summary, Tail};
+use crate::archive::{Block, Change, LayerId, LayerWriter, MessageLog, Operation, Summary, Tail};
 use crate::audit::Totals;
 use crate::codec::Slice;
 use crate::columns::Column;
@@ -64,13 +62,14 @@ impl OpenPart {
 
     /// `parents` has the tail of each shard's previous snapshot.
     pub fn encode(self, parents: &[Arc<Tail>]) -> EncodedPart {
-        let mut logs = vec![Vec::new(); self.shards.len()];
-        let batch = Bytes::from(self.in_flight);
-        for message in list_messages(&batch) {
+        let capacity = 2 * self.in_flight.len() / self.shards.len().max(1);
+        let mut logs =
+            Vec::from_iter(self.shards.iter().map(|_| MessageLog::with_capacity(capacity)));
+        for message in list_messages(&self.in_flight) {
             // A message for a foreign shard is left out, and the audit then reports it.
             let shard = peek_shard(message);
             if let Ok(index) = self.shards.binary_search_by_key(&shard, |cut| cut.shard) {
-                logs[index].push(batch.slice_ref(message));
+                logs[index].push_message(message);
             }
         }
         let report = PartReport { epoch: self.epoch, ..PartReport::default() };
@@ -91,7 +90,7 @@ impl EncodedPart {
         writer: &mut LayerWriter,
         cut: ShardCut,
         mut held: Totals,
-        in_flight: Vec<Bytes>,
+        in_flight: MessageLog,
     ) {
         let layer = LayerId { shard: cut.shard, from: cut.parent, to: self.report.epoch };
         writer.start_layer(layer);
@@ -108,6 +107,12 @@ impl EncodedPart {
                 }
             }
         }
+        for (entry, [before, after]) in cut.journal.list_patches() {
+            if before != after {
+                let operation = Operation::Patch { offset: entry.offset, bytes: Slice(after) };
+                self.add_change(writer, Change { object: entry.object, key: entry.key, operation });
+            }
+        }
         for entry in cut.journal.get_row_entries() {
             let Some(operation) = describe_change(entry) else { continue };
             let JournalEntry { object, key, before, after } = entry;
@@ -120,27 +125,30 @@ impl EncodedPart {
                 visit_row_holdings(*object, *key, row, &mut |holding| held.add_holding(holding))
             });
             before.and(after).expect("only the engine writes asset rows");
-            if let Operation::Put(bytes) | Operation::Patch { bytes, .. } = operation {
-                self.changed_bytes += bytes.0.len() as u64;
-            }
-            self.report.change_count += 1;
-            self.blocks.extend(writer.push_change(&Change {
-                object: *object,
-                key: *key,
-                operation,
-            }));
+            self.add_change(writer, Change { object: *object, key: *key, operation });
         }
         let tail = Tail { summary: cut.summary, held, in_flight };
         tail.add_to_audit(&mut self.report.audit).expect("only the engine writes envelopes");
         self.blocks.extend(Some(writer.finish(&tail)).filter(|_| layer.from != 0));
         self.tails.push((cut.shard, Arc::new(tail)));
     }
+
+    #[inline]
+    fn add_change(&mut self, writer: &mut LayerWriter, change: Change) {
+        if let Operation::Put(bytes) | Operation::Patch { bytes, .. } = change.operation {
+            self.changed_bytes += bytes.0.len() as u64;
+        }
+        self.report.change_count += 1;
+        self.blocks.extend(writer.push_change(&change));
+    }
 }
 
 /// Returns the number of changes to ordinary rows that take as long to encode as `journal`.
 fn weigh_changes(journal: &Journal) -> usize {
     let word_counts = Column::ALL.map(|column| journal.get_column_entries(column).len());
-    journal.get_row_entries().len() + word_counts.iter().sum::<usize>() / WORDS_PER_CHANGE
+    journal.get_row_entries().len()
+        + journal.list_patches().len()
+        + word_counts.iter().sum::<usize>() / WORDS_PER_CHANGE
 }
 
 /// Returns the shortest operation that turns the entry's before-image into its after-image.

@@ -3,8 +3,8 @@
 //! The inputs are read newest first, so the first `Put` or `Remove` of a row is final and is written
 //! at once. Memory holds one block, the keys seen so far, and the patches that await their row.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use foldhash::fast::FixedState;
@@ -13,6 +13,7 @@ use crate::archive::{
     Block, BlockError, Change, ImageError, LayerId, LayerWriter, Operation, Tail,
 };
 use crate::codec::Slice;
+use crate::columns::{Column, Columns};
 use crate::ids::ObjectId;
 use crate::rows::RowKey;
 
@@ -67,6 +68,9 @@ pub(super) struct Merger {
     is_base: bool,
     tail: Option<Tail>,
     rows: HashMap<(ObjectId, RowKey), RowState, FixedState>,
+    /// A cache of `rows` with a quarter of its size: the objects whose row in each column has been
+    /// written. Most changes are to those.
+    written_objects: Columns<HashSet<ObjectId, FixedState>>,
     patched_rows: Vec<PatchedRow>,
     patch_bytes: Vec<u8>,
     row_buffer: Vec<u8>,
@@ -81,6 +85,7 @@ impl Merger {
             is_base: output.from == 0,
             tail: None,
             rows: HashMap::default(),
+            written_objects: Columns::default(),
             patched_rows: Vec::new(),
             patch_bytes: Vec::new(),
             row_buffer: Vec::new(),
@@ -100,9 +105,9 @@ impl Merger {
             self.tail = Some(tail);
         }
         let mut changes = Vec::with_capacity(self.change_capacity);
-        for change in contents.list_changes() {
-            changes.push(change.map_err(BlockError::from)?);
-        }
+        let is_needed =
+            |column: Column, object| !self.written_objects[column as usize].contains(&object);
+        contents.collect_changes(is_needed, &mut changes).map_err(BlockError::from)?;
         self.change_capacity = changes.len() * 2;
         for change in changes.iter().rev() {
             output.extend(self.add_older_change(change)?);
@@ -134,6 +139,9 @@ impl Merger {
             Entry::Occupied(mut entry) => entry.insert(RowState::Written),
             Entry::Vacant(entry) => {
                 entry.insert(RowState::Written);
+                if let Some(column) = Column::from_key(key) {
+                    self.written_objects[column as usize].insert(object);
+                }
                 let is_redundant = self.is_base && operation == Operation::Remove;
                 return Ok(if is_redundant { None } else { self.writer.push_change(change) });
             }

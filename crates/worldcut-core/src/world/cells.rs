@@ -67,10 +67,20 @@ impl Shard {
 
     fn measure_cell(&self, map: WorldMap, tick: Tick, split: &Split) -> CellLoad {
         let positions = || self.list_movable().filter(|(id, _)| self.get_zone(*id) == split.zone);
-        let object_count = positions().count();
+        // A whole zone needs no filter, so its sample skips buckets instead of visiting objects.
+        let (is_whole_zone, index) = (self.is_whole_zone(), &self.table.indexes.positions);
+        let is_unfiltered =
+            is_whole_zone && self.table.get_position(ObjectId::from_zone(self.id)).is_none();
+        let object_count = if is_unfiltered { index.get_count() } else { positions().count() };
         let area = split.layout.find_area(map.get_zone_area(split.zone), self.id);
-        let sample = positions().step_by(object_count.div_ceil(SAMPLE_COUNT).max(1));
-        let sample = sample.filter_map(|(_, position)| Some(map.clamp_position(position, area?)));
+        let step = object_count.div_ceil(SAMPLE_COUNT).max(1);
+        let sample = match is_unfiltered {
+            true => Vec::from_iter(index.list_positions().step_by(step)),
+            false => Vec::from_iter(positions().step_by(step)),
+        };
+        let sample = sample
+            .into_iter()
+            .filter_map(|(_, position)| Some(map.clamp_position(position, area?)));
         // By then no shard still sends objects to where the previous layout would put them.
         let is_drained = split.previous.is_some()
             && tick >= split.start_tick + ANNOUNCEMENT_TICKS

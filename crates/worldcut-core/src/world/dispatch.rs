@@ -225,6 +225,9 @@ impl Dispatcher<'_> {
         if let Some(word) = staging.rows.get_written_word(Column::Position) {
             shard.table.write_word(slot, Column::Position, word);
         }
+        if let Some((key, offset, bytes)) = staging.rows.get_patch() {
+            shard.table.write_patch(slot, key, offset, bytes);
+        }
         if staging.rows.has_row_changes() {
             match staging.rows.get_only_write() {
                 Some((key, value)) => shard.table.set_row(id, *key, value),

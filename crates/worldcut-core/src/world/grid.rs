@@ -142,11 +142,11 @@ impl Grid {
         entries.for_each(|(bucket, index)| prefetch_value(&bucket[index]));
     }
 
-    /// Prefetches both ends of each bucket that a search of `circle` reads.
+    /// Prefetches the buckets that a search of `circle` reads.
     pub fn prefetch_circle(&self, circle: Circle) {
         self.list_buckets(circle.rows, circle.columns).for_each(prefetch_value);
         for bucket in self.list_buckets(circle.rows, circle.columns) {
-            [0, bucket.len() - 1].into_iter().for_each(|index| prefetch_value(&bucket[index]));
+            prefetch_value(&bucket[..bucket.len().min(Mask::BITS as usize)]);
         }
     }
 

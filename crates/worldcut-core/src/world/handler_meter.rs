@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
+use indexmap::IndexMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::{Error, Game};
@@ -17,17 +18,25 @@ const LOG_PERIOD_TICKS: Tick = 1_200;
 #[derive(Default)]
 pub(crate) struct HandlerMeter {
     /// By tag.
-    counters: HashMap<u32, HandlerCounters, FixedState>,
-    /// The first handler of the current task, which is charged its time, and the latest one.
-    task_handlers: Option<(HandlerId, HandlerId)>,
+    counters: IndexMap<u32, HandlerCounters, FixedState>,
+    /// The index in `counters` of the latest handler. The next one usually has the same tag.
+    recent_index: usize,
+    /// The index of the current task's first handler, which is charged its time, and the latest one.
+    task_handlers: Option<(usize, HandlerId)>,
     /// By tag and a hash of the error code. One byte of it bounds the map, whatever codes occur.
     last_log_ticks: HashMap<(u32, u8), Tick, FixedState>,
 }
 
 impl HandlerMeter {
+    #[inline]
     pub fn record_run(&mut self, handler: HandlerId) {
-        self.counters.entry(handler.tag).or_default().run_count += 1;
-        self.task_handlers.get_or_insert((handler, handler)).1 = handler;
+        if self.counters.get_index(self.recent_index).is_none_or(|(tag, _)| *tag != handler.tag) {
+            let entry = self.counters.entry(handler.tag);
+            self.recent_index = entry.index();
+            entry.or_default();
+        }
+        self.counters[self.recent_index].run_count += 1;
+        self.task_handlers.get_or_insert((self.recent_index, handler)).1 = handler;
     }
 
     /// Counts and logs a failure of the latest handler.
@@ -58,9 +67,10 @@ impl HandlerMeter {
     }
 
     /// Takes the time of one action, message, timer, tick handler or system.
+    #[inline]
     pub fn finish_task(&mut self, cost: Duration) {
-        if let Some((handler, _)) = self.task_handlers.take() {
-            self.counters.entry(handler.tag).or_default().busy_time += cost;
+        if let Some((index, _)) = self.task_handlers.take() {
+            self.counters[index].busy_time += cost;
         }
     }
 

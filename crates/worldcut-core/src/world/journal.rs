@@ -2,6 +2,8 @@
 //!
 //! A cut hands the journal over whole, to be written as a delta and kept as the undo log.
 
+use std::ops::Range;
+
 use super::Value;
 use super::object::{Row, get_row_bytes};
 use crate::columns::{Column, Columns, Word};
@@ -22,6 +24,15 @@ pub(crate) struct ColumnEntry {
     pub object: ObjectId,
     pub before: Word,
     pub after: Word,
+}
+
+/// A write to a range of a row. It precedes any [`JournalEntry`] that the row has in the same epoch.
+pub(crate) struct PatchEntry {
+    pub object: ObjectId,
+    pub key: RowKey,
+    pub offset: usize,
+    /// The before-image and then the after-image, in [`Journal::patch_bytes`].
+    images: Range<usize>,
 }
 
 /// Entries with running numbers, so that a cut does not have to reset the number in each row.
@@ -54,6 +65,8 @@ impl<T> Log<T> {
 pub(crate) struct Journal {
     rows: Log<JournalEntry>,
     columns: Columns<Log<ColumnEntry>>,
+    patches: Log<PatchEntry>,
+    patch_bytes: Vec<u8>,
     /// An estimate of the memory that the entries keep alive.
     pub byte_count: usize,
 }
@@ -68,16 +81,29 @@ impl Journal {
         &self.columns[column as usize].entries
     }
 
+    /// Lists the patches, each with its before- and after-image.
+    pub fn list_patches(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = (&PatchEntry, [&[u8]; 2])> + ExactSizeIterator {
+        self.patches.entries.iter().map(|entry| {
+            let images = &self.patch_bytes[entry.images.clone()];
+            (entry, images.split_at(images.len() / 2).into())
+        })
+    }
+
     /// Removes every entry, and keeps the allocations.
     pub fn clear(&mut self) {
         self.rows.entries.clear();
         self.columns.iter_mut().for_each(|log| log.entries.clear());
+        self.patches.entries.clear();
+        self.patch_bytes.clear();
         self.byte_count = 0;
     }
 
     /// Makes the numbers of this empty journal follow those of `previous`.
     pub(super) fn continue_numbers(&mut self, previous: &Self) {
         self.rows.first_number = previous.rows.get_next_number();
+        self.patches.first_number = previous.patches.get_next_number();
         for (log, previous) in self.columns.iter_mut().zip(&previous.columns) {
             log.first_number = previous.get_next_number();
         }
@@ -107,6 +133,29 @@ impl Journal {
         let entry = self.rows.entries.push_mut(blank);
         copy_image(&mut entry.before, before);
         copy_image(&mut entry.after, after);
+        number
+    }
+
+    /// Returns whether this epoch has written `row`, which has `key` in `object`.
+    pub(super) fn has_entry(&mut self, object: ObjectId, key: RowKey, row: &Row) -> bool {
+        let whole = self.rows.get_entry_mut(row.entry_number).map(|it| (it.object, it.key));
+        let patch = self.patches.get_entry_mut(row.entry_number).map(|it| (it.object, it.key));
+        [whole, patch].contains(&Some((object, key)))
+    }
+
+    /// Records the first write to a row in this epoch, and returns the number of its entry.
+    pub(super) fn record_patch(
+        &mut self,
+        object: ObjectId,
+        key: RowKey,
+        offset: usize,
+        images: [&[u8]; 2],
+    ) -> u32 {
+        let (start, number) = (self.patch_bytes.len(), self.patches.get_next_number());
+        images.into_iter().for_each(|image| self.patch_bytes.extend_from_slice(image));
+        let images = start..self.patch_bytes.len();
+        self.byte_count += size_of::<PatchEntry>() + images.len();
+        self.patches.entries.push(PatchEntry { object, key, offset, images });
         number
     }
 

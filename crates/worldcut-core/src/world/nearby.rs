@@ -57,10 +57,14 @@ impl Shard {
         self.table.indexes.positions.grid.find_nearby(circle).chain(copied)
     }
 
-    /// Prefetches what [`Self::find_nearby`] reads, for a `circle` with many buckets.
-    pub fn prefetch_circle(&self, circle: Circle) {
-        self.table.indexes.positions.grid.prefetch_circle(circle);
-        self.mirrors.store.grid.prefetch_circle(circle);
+    /// Appends the result of [`Self::find_nearby`] to `found`, and overlaps its cache misses.
+    pub fn collect_nearby(&self, circle: Circle, found: &mut Vec<(ObjectId, Position)>) {
+        let grids = [&self.mirrors.store.grid, &self.table.indexes.positions.grid];
+        grids.iter().for_each(|grid| grid.prefetch_circle(circle));
+        let (objects, start) = (self.table.get_objects(), found.len());
+        found.extend(grids[0].find_nearby(circle).inspect(|(id, _)| objects.prefetch_link(*id)));
+        found.extract_if(start.., |(id, _)| self.table.get_position(*id).is_some()).for_each(drop);
+        found.extend(grids[1].find_nearby(circle));
     }
 
     /// Returns where a position or a visible component has changed since the previous call.

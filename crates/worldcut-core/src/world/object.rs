@@ -1,7 +1,7 @@
 //! The rows of one object.
 
 use super::Value;
-use super::prefetch::prefetch_slice;
+use super::prefetch::prefetch_value;
 use super::sorted_list::{Keyed, NEAR_COUNT, SortedList};
 use crate::codec;
 use crate::columns::{Column, Columns, Word};
@@ -31,6 +31,13 @@ pub(super) fn encode_word(column: Column, word: Word) -> Option<Value> {
         Column::Gold => (word != Word::ABSENT).then(|| Value::encode(&word.0, &mut Vec::new())),
         Column::Position => Some(Value::encode(&word.to_position()?, &mut Vec::new())),
     }
+}
+
+/// Returns a copy of `row` that has `bytes` at `offset`.
+pub(super) fn copy_with_patch(row: &[u8], offset: usize, bytes: &[u8]) -> Value {
+    let mut copy = Value::from(row);
+    copy.make_mut()[offset..][..bytes.len()].copy_from_slice(bytes);
+    copy
 }
 
 pub(super) struct Row {
@@ -233,7 +240,7 @@ impl Object {
     #[inline]
     pub fn prefetch_outer_rows(&self) {
         let leaf = self.rows.get_first_leaf();
-        prefetch_slice(&leaf[..leaf.len().min(NEAR_COUNT)]);
+        prefetch_value(&leaf[..leaf.len().min(NEAR_COUNT)]);
         self.prefetch_components();
     }
 
@@ -241,7 +248,7 @@ impl Object {
     #[inline]
     pub fn prefetch_components(&self) {
         let leaf = self.rows.get_first_leaf();
-        prefetch_slice(&leaf[leaf.len().saturating_sub(NEAR_COUNT)..]);
+        prefetch_value(&leaf[leaf.len().saturating_sub(NEAR_COUNT)..]);
     }
 
     pub(super) fn is_present(&self) -> bool {
@@ -307,9 +314,9 @@ impl Object {
         self.rows.search_mut(key).1.filter(|row| row.value.len() == value.len())
     }
 
-    /// Returns the bytes of a component's row, to be changed without a journal.
-    pub(super) fn get_row_mut(&mut self, key: RowKey) -> Option<&mut [u8]> {
-        Some(self.rows.search_mut(key).1?.value.make_mut())
+    /// Returns a component's row, whose length the caller must not change.
+    pub(super) fn get_row_mut(&mut self, key: RowKey) -> Option<&mut Row> {
+        self.rows.search_mut(key).1
     }
 
     #[cold]

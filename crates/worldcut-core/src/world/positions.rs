@@ -32,7 +32,6 @@ pub(crate) struct Positions {
 }
 
 impl Positions {
-    #[cfg(test)]
     pub fn get_count(&self) -> usize {
         self.grid.get_count()
     }

@@ -17,18 +17,17 @@ pub(crate) const PREFETCH_COUNT: usize = 32;
 /// The number of random slots that are drawn ahead.
 const RANDOM_SLOT_COUNT: usize = 8;
 
-/// Requests the cache lines of a value that spans at most two.
+/// Requests the cache lines of `value`.
 #[inline(always)]
-pub(super) fn prefetch_value<T>(value: &T) {
-    prefetch_slice(std::slice::from_ref(value));
-}
-
-/// Requests the cache lines of a slice whose elements are at most about a line long.
-#[inline(always)]
-pub(super) fn prefetch_slice<T>(elements: &[T]) {
-    // The start of the next element stands for the end of the last one.
-    let end = elements.len() + usize::from(size_of::<T>() > CACHE_LINE_BYTES / 4);
-    (0..end).for_each(|index| prefetch_index(elements, index));
+pub(super) fn prefetch_value<T: ?Sized>(value: &T) {
+    // `prefetch_index` takes any offset from a slice, and reads nothing.
+    let origin: &[u8] = &[];
+    let start = std::ptr::from_ref(value).addr().wrapping_sub(origin.as_ptr().addr());
+    let prefetch_byte = |offset| prefetch_index(origin, start.wrapping_add(offset));
+    (0..size_of_val(value)).step_by(CACHE_LINE_BYTES).for_each(prefetch_byte);
+    if size_of_val(value) > size_of::<u64>() {
+        prefetch_byte(size_of_val(value) - 1);
+    }
 }
 
 /// Random slots of one shard that are drawn ahead, so that their objects can be prefetched.

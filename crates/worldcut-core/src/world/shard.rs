@@ -3,13 +3,11 @@
 use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use super::dispatch::Dispatcher;
 use super::table::Table;
 use super::{Executor, Mirrors, Value, Views, list_messages};
 use crate::api::{Game, ZONE_KIND};
-use crate::archive::{Block, BlockError, Change, Operation, Summary, Tail};
+use crate::archive::{Block, BlockError, Change, MessageLog, Operation, Summary, Tail};
 use crate::audit::Totals;
 use crate::codec::DecodeError;
 use crate::columns::Column;
@@ -60,9 +58,9 @@ impl Shard {
                 &mut Dispatcher { game, shard: &mut shard, executor: &mut executor }.get_zone(),
             );
         }
-        let mut in_flight = Vec::new();
+        let mut in_flight = MessageLog::default();
         executor.outbox.drain_batches(|_, batch| {
-            in_flight.extend(list_messages(batch).map(Bytes::copy_from_slice));
+            list_messages(batch).for_each(|message| in_flight.push_message(message));
         });
         let held = shard.count_holdings().expect("only the engine writes asset rows");
         let tail = Tail { summary: shard.summary.clone(), held, in_flight };

@@ -1,9 +1,9 @@
 //! The rows that a running handler has changed, and reads of its object through them.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 
-use super::object::{PocketIndex, get_row_bytes, get_word_bytes};
+use super::object::{PocketIndex, copy_with_patch, get_row_bytes, get_word_bytes};
 use super::sorted_list::SortedList;
 use super::{Object, Value};
 use crate::api::ATTACHED_POCKET;
@@ -20,8 +20,18 @@ enum Sequence {
     Pocket(PocketNumber),
 }
 
+/// A write to a range of a stored row that is not staged otherwise.
+struct Patch {
+    key: RowKey,
+    offset: usize,
+    /// The whole row, which is copied only if the handler reads it.
+    patched_row: OnceCell<Value>,
+}
+
 #[derive(Default)]
 pub(crate) struct StagedRows {
+    patch: Option<Patch>,
+    patch_bytes: Vec<u8>,
     words: Columns<Option<Word>>,
     /// The rows that are in no [`Column`].
     writes: SortedList<(RowKey, Value)>,
@@ -38,6 +48,7 @@ impl StagedRows {
     #[inline]
     pub(super) fn clear(&mut self) {
         self.words = Columns::default();
+        self.patch = None;
         self.writes.clear();
         self.removals.clear();
         self.pockets.clear();
@@ -62,7 +73,13 @@ impl StagedRows {
         self.get_written_word(column).unwrap_or(object.get_word(column))
     }
 
-    /// Returns whether the handler has changed a row that is in no [`Column`].
+    /// Returns the key, offset and bytes of a write that [`Self::drain`] leaves out.
+    #[inline]
+    pub(super) fn get_patch(&self) -> Option<(RowKey, usize, &[u8])> {
+        self.patch.as_ref().map(|patch| (patch.key, patch.offset, &self.patch_bytes[..]))
+    }
+
+    /// Returns whether the handler has written or removed a whole row that is in no [`Column`].
     #[inline]
     pub(super) fn has_row_changes(&self) -> bool {
         !(self.writes.is_empty() && self.removals.is_empty())
@@ -86,6 +103,7 @@ impl StagedRows {
     #[inline(always)]
     pub fn write_row(&mut self, key: RowKey, value: Value) {
         debug_assert_eq!(Column::from_key(key), None, "use `write_word` for {key:?}");
+        self.patch.take_if(|patch| patch.key == key);
         let (index, old) = self.writes.search_mut(key);
         self.pockets.update_row(key, old.as_ref().map(|(_, old)| old), Some(&value));
         if let Some((_, old)) = old {
@@ -97,6 +115,7 @@ impl StagedRows {
     }
 
     pub fn remove_row(&mut self, object: &Object, key: RowKey) {
+        self.patch.take_if(|patch| patch.key == key);
         if let (index, Some((_, old))) = self.writes.search_mut(key) {
             self.pockets.update_row(key, Some(old), None);
             self.writes.remove_at(index, key);
@@ -107,12 +126,25 @@ impl StagedRows {
         self.removals.insert((key, ()));
     }
 
-    /// Returns the bytes of a row of `object` for writing. Only the first call copies them.
-    pub fn edit_row(&mut self, object: &Object, key: RowKey) -> Option<&mut [u8]> {
-        if !self.is_staged(key) {
-            self.write_row(key, Value::from(&object.get_row(key)?[..]));
+    /// Overwrites a range of a row of `object`. Returns `None` if the row lacks that range.
+    /// A handler's first patch does not copy its row, and no row is copied more than twice.
+    pub fn patch_row(
+        &mut self,
+        object: &Object,
+        key: RowKey,
+        offset: usize,
+        bytes: &[u8],
+    ) -> Option<()> {
+        self.read_row(object, key)?.get(offset..)?.get(..bytes.len())?;
+        if let (_, Some((_, row))) = self.writes.search_mut(key) {
+            row.make_mut()[offset..][..bytes.len()].copy_from_slice(bytes);
+        } else if self.patch.is_none() {
+            self.patch = Some(Patch { key, offset, patched_row: OnceCell::new() });
+            bytes.clone_into(&mut self.patch_bytes);
+        } else {
+            self.write_row(key, copy_with_patch(self.read_row(object, key)?, offset, bytes));
         }
-        Some(self.writes.search_mut(key).1?.1.make_mut())
+        Some(())
     }
 
     /// Reads a row of `object` as it would be after a commit.
@@ -121,7 +153,7 @@ impl StagedRows {
         match self.writes.get(key) {
             Some((_, value)) => Some(value),
             None if self.removals.get(key).is_some() => None,
-            None => get_stored_row(object, key).map(|value| &**value),
+            None => get_stored_row(object, key).map(|row| &**self.apply_patch(key, row)),
         }
     }
 
@@ -136,7 +168,8 @@ impl StagedRows {
         let written = self.writes.find_from(RowKey::new(tag, first));
         let written = written.filter(|(key, _)| key.tag == tag).map(|(key, row)| (key.key, row));
         let stored = self.find_unstaged(Sequence::Tag(tag), first, |key| object.find_row(tag, key));
-        choose_lower(written, stored).map(|(key, row)| (key, &**row))
+        choose_lower(written, stored)
+            .map(|(key, row)| (key, &**self.apply_patch(RowKey::new(tag, key), row)))
     }
 
     /// Returns the lowest id above `after` of an item in `pocket`, as it would be after a commit.
@@ -203,6 +236,14 @@ impl StagedRows {
         size
     }
 
+    /// Returns `row`, which has `key`, with the patch if that is for this row.
+    #[inline]
+    fn apply_patch<'a>(&'a self, key: RowKey, row: &'a Value) -> &'a Value {
+        self.patch.as_ref().filter(|patch| patch.key == key).map_or(row, |patch| {
+            patch.patched_row.get_or_init(|| copy_with_patch(row, patch.offset, &self.patch_bytes))
+        })
+    }
+
     fn is_staged(&self, key: RowKey) -> bool {
         self.writes.get(key).is_some() || self.removals.get(key).is_some()
     }
@@ -260,5 +301,85 @@ fn choose_lower<T>(left: Option<(u64, T)>, right: Option<(u64, T)>) -> Option<(u
     match (left, right) {
         (Some(left), Some(right)) if right.0 < left.0 => Some(right),
         (left, right) => left.or(right),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_pcg::Pcg64Mcg;
+
+    use super::*;
+    use crate::api::{Blob, Context, Error};
+    use crate::ids::{ObjectId, ShardId};
+    use crate::testing::TestWorld;
+
+    struct Canvas;
+
+    impl Blob for Canvas {
+        const TAG: u32 = 1;
+    }
+
+    type Model = BTreeMap<u64, Vec<u8>>;
+
+    fn check_blobs(context: &Context, expected: &Model) {
+        let found = (0..3).filter_map(|key| Some((key, context.get_blob::<Canvas>(key)?.to_vec())));
+        let rows = context.list_rows(tag::FIRST_COMPONENT + Canvas::TAG);
+        let listed = rows.map(|(key, row)| (key, row[1..].to_vec()));
+        assert_eq!([&Model::from_iter(found), &Model::from_iter(listed)], [expected; 2]);
+    }
+
+    fn edit_blob(context: &mut Context, model: &mut Model, random: &mut Pcg64Mcg) {
+        let (key, offset, byte) =
+            (random.random_range(0..3), random.random_range(0..60), random.random());
+        match random.random_range(0..8) {
+            0 => {
+                context.remove_blob::<Canvas>(key);
+                model.remove(&key);
+            }
+            1 | 2 => {
+                context.set_blob::<Canvas>(key, &vec![byte; offset]);
+                model.insert(key, vec![byte; offset]);
+            }
+            _ => {
+                let range = model.get_mut(&key).and_then(|row| row.get_mut(offset / 2..offset));
+                let result =
+                    context.patch_blob::<Canvas>(key, offset / 2, &vec![byte; offset - offset / 2]);
+                assert_eq!(result.ok(), range.map(|range| range.fill(byte)));
+            }
+        }
+    }
+
+    #[test]
+    fn patches_are_read_committed_discarded_and_undone_like_whole_rows() {
+        let mut world = TestWorld::new(|game| game.add_blob::<Canvas>());
+        let (object, mut random) = (ObjectId::from_zone(ShardId(0)), Pcg64Mcg::seed_from_u64(1));
+        let (mut committed, mut saved) = (Model::new(), Model::new());
+        for _ in 0..5_000 {
+            let (mut staged, is_committed) = (committed.clone(), random.random_bool(0.8));
+            let result = world.run_handler(object, |context| {
+                for _ in 0..random.random_range(1..5) {
+                    check_blobs(context, &staged);
+                    edit_blob(context, &mut staged, &mut random);
+                }
+                is_committed.then_some(()).ok_or(Error::new("aborted", "the test aborts"))
+            });
+            assert_eq!(
+                result.err().map(|error| error.code),
+                (!is_committed).then(|| "aborted".into())
+            );
+            committed = if is_committed { staged } else { committed };
+            match random.random_range(0..8) {
+                0 | 1 => {
+                    world.take_snapshot();
+                    saved.clone_from(&committed);
+                }
+                2 => {
+                    world.roll_back();
+                    committed.clone_from(&saved);
+                }
+                _ => {}
+            }
+        }
     }
 }

@@ -4,14 +4,14 @@
 //! one cut, a few at a time.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
 
 use super::id_map::IdMap;
 use super::indexes::Indexes;
-use super::object::{encode_word, get_row_bytes};
+use super::object::{copy_with_patch, encode_word, get_row_bytes};
 use super::scan::Scan;
 use super::{ColumnEntry, Journal, Object, RowImage, Value};
 use crate::codec;
@@ -31,8 +31,8 @@ pub(crate) struct Table {
     recent_slot: Cell<usize>,
     /// See [`Object::kind_index`].
     kinds: IndexSet<Box<str>, FixedState>,
-    /// The slots for which [`Object::is_ticking`] is set. A tick visits memory in this order.
-    ticking_slots: BTreeSet<u32>,
+    /// Those for which [`Object::is_ticking`] is set, by slot: a tick visits memory in this order.
+    ticking_objects: BTreeMap<u32, ObjectId>,
     /// `None` while the table is being loaded.
     journal: Option<Journal>,
     scan: Option<Scan>,
@@ -95,8 +95,8 @@ impl Table {
     }
 
     /// Lists the id and the slot of each object whose tick handler runs.
-    pub(super) fn list_ticking(&self) -> impl DoubleEndedIterator<Item = (ObjectId, usize)> {
-        self.ticking_slots.iter().map(|slot| (self.get_slot(*slot as usize).0, *slot as usize))
+    pub(super) fn list_ticking(&self) -> impl Iterator<Item = (ObjectId, usize)> {
+        self.ticking_objects.iter().map(|(slot, id)| (*id, *slot as usize))
     }
 
     #[cfg(test)]
@@ -132,6 +132,23 @@ impl Table {
             return self.indexes.positions.record_row_write(id, &mut self.objects[slot], key.tag);
         }
         self.write_row(id, key, Some(value.clone()));
+    }
+
+    /// Overwrites a range of a component's row, which must exist. The first write to the row in an
+    /// epoch copies only that range. Later ones share one entry for the whole row.
+    pub fn write_patch(&mut self, slot: usize, key: RowKey, offset: usize, bytes: &[u8]) {
+        let (id, object) = self.objects.get_entry_mut(slot);
+        let row = object.get_row_mut(key).expect("the handler has found the row");
+        if let (None, Some(journal)) = (&self.scan, &mut self.journal)
+            && !journal.has_entry(id, key, row)
+        {
+            let range = &mut row.value.make_mut()[offset..][..bytes.len()];
+            row.entry_number = journal.record_patch(id, key, offset, [range, bytes]);
+            range.copy_from_slice(bytes);
+            return self.indexes.positions.record_row_write(id, object, key.tag);
+        }
+        let value = copy_with_patch(&row.value, offset, bytes);
+        self.write_row(id, key, Some(value));
     }
 
     /// Sets or removes the row of `column` in the object at `slot`.
@@ -199,7 +216,7 @@ impl Table {
             }
             (tag::TICKING, _) => {
                 object.is_ticking = after.is_some();
-                set_membership(&mut self.ticking_slots, slot, object.is_ticking);
+                index_ticking(&mut self.ticking_objects, slot, (id, object));
             }
             _ => self.indexes.positions.record_row_write(id, object, key.tag),
         }
@@ -229,20 +246,21 @@ impl Table {
 
     fn swap_slots(&mut self, first: usize, second: usize) {
         self.objects.swap_entries(first, second);
-        if self.objects[first].is_ticking != self.objects[second].is_ticking {
+        if self.objects[first].is_ticking || self.objects[second].is_ticking {
             for slot in [first, second] {
-                set_membership(&mut self.ticking_slots, slot, self.objects[slot].is_ticking);
+                index_ticking(&mut self.ticking_objects, slot, self.objects.get_entry_mut(slot));
             }
         }
     }
 
-    /// Overwrites part of a component's row while the table is being loaded. A merged layer can
+    /// Overwrites part of a component's row during a load or an undo. A merged layer can
     /// repeat a patch whose row a later change replaces, so a range that does not exist is skipped.
     pub fn patch_row(&mut self, id: ObjectId, key: RowKey, offset: usize, bytes: &[u8]) {
         debug_assert!(self.journal.is_none() && self.scan.is_none());
         if let Some(slot) = self.objects.find_index(id)
-            && let Some(rest) =
-                self.objects[slot].get_row_mut(key).and_then(|row| row.get_mut(offset..))
+            && let Some(rest) = self.objects[slot]
+                .get_row_mut(key)
+                .and_then(|row| row.value.make_mut().get_mut(offset..))
             && let Some(range) = rest.get_mut(..bytes.len())
         {
             range.copy_from_slice(bytes);
@@ -282,6 +300,9 @@ impl Table {
             let rows = entries.iter().rev().map(|entry| (entry.key, entry.before.clone()));
             self.write_rows(entries[0].object, rows);
         }
+        for (entry, [before, _]) in journal.list_patches().rev() {
+            self.patch_row(entry.object, entry.key, entry.offset, before);
+        }
         for column in Column::ALL {
             for entry in journal.get_column_entries(column).iter().rev() {
                 self.write_row(entry.object, column.get_key(), encode_word(column, entry.before));
@@ -305,16 +326,20 @@ impl Table {
     }
 }
 
-fn set_membership(slots: &mut BTreeSet<u32>, slot: usize, is_member: bool) {
-    match is_member {
-        true => slots.insert(slot as u32),
-        false => slots.remove(&(slot as u32)),
+fn index_ticking(
+    index: &mut BTreeMap<u32, ObjectId>,
+    slot: usize,
+    (id, object): (ObjectId, &mut Object),
+) {
+    match object.is_ticking {
+        true => index.insert(slot as u32, id),
+        false => index.remove(&(slot as u32)),
     };
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::BTreeSet;
 
     use rand::{RngExt, SeedableRng};
     use rand_pcg::Pcg64Mcg;
@@ -367,6 +392,16 @@ mod tests {
             };
             let value = random.random_bool(0.3).then(|| Value::from(&bytes[..]));
             let id = ObjectId(random.random_range(0..30));
+            if key.tag == 20
+                && table.get_row(id, key).is_some_and(|row| !row.is_empty())
+                && random.random()
+            {
+                let (offset, bytes) = (random.random_range(0..10), [random.random(); 3]);
+                let expected = copy_with_patch(table.get_row(id, key).unwrap(), offset, &bytes);
+                table.write_patch(table.find_slot(id).unwrap(), key, offset, &bytes);
+                assert_eq!(table.get_row(id, key).unwrap()[..], expected[..]);
+                continue;
+            }
             match &value {
                 Some(value) if random.random() => table.set_row(id, key, value),
                 value => table.write_row(id, key, value.clone()),
@@ -397,6 +432,11 @@ mod tests {
                         after: encode_word(column, entry.after),
                     })
                 }));
+                for (entry, [before, after]) in journal.list_patches() {
+                    let row = replayed.get_mut(&(entry.object, entry.key)).unwrap();
+                    assert_eq!(&row[entry.offset..][..before.len()], before, "seed {seed}");
+                    row[entry.offset..][..after.len()].copy_from_slice(after);
+                }
                 for entry in journal.get_row_entries().iter().chain(&column_entries) {
                     let before = match &entry.after {
                         Some(value) => replayed.insert((entry.object, entry.key), value.to_vec()),

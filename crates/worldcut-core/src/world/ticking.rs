@@ -3,8 +3,6 @@
 use std::ops::Bound::{Excluded, Unbounded};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::dispatch::Dispatcher;
 use super::table::Table;
 use super::{Invocation, PREFETCH_COUNT};
@@ -87,7 +85,8 @@ impl Dispatcher<'_> {
                 }
                 Phase::Timers => {
                     *phase = Phase::TickHandlers;
-                    ticking_objects.extend(self.shard.table.list_ticking().rev());
+                    ticking_objects.extend(self.shard.table.list_ticking());
+                    ticking_objects.reverse();
                     prefetch_last_chunk(&self.shard.table, ticking_objects);
                 }
                 Phase::TickHandlers => {
@@ -112,7 +111,7 @@ impl Dispatcher<'_> {
     }
 
     /// Returns a number that tasks with the same game code share: the tag of a timer's message, or
-    /// a hash of a ticking object's kind. Returns `None` if the timer or the object is gone.
+    /// one for a ticking object's kind. Returns `None` if the timer or the object is gone.
     pub(crate) fn find_task_type(&self, task: TickTask) -> Option<u32> {
         let table = &self.shard.table;
         match task {
@@ -121,8 +120,7 @@ impl Dispatcher<'_> {
                 Some(codec::decode::<TimerRow>(row).ok()?.message.tag)
             }
             TickTask::TickHandler(object) => {
-                let (_, object) = table.get_slot(table.find_object(object)?);
-                Some(xxh3_64(table.get_kind(object)?.as_bytes()) as u32)
+                Some(u32::MAX - table.get_slot(table.find_object(object)?).1.kind_index)
             }
             TickTask::System(index) => Some(HandlerId::FIRST_SYSTEM_TAG + index as u32),
         }

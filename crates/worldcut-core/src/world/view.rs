@@ -29,6 +29,8 @@ use crate::protocol::session::EventKind;
 pub(crate) struct Views {
     round_count: u64,
     limits: Limits,
+    /// See [`Search::first_radius`].
+    search_radius: f32,
     records: Records,
     /// Each stream, and the last round in which its player was an observer.
     streams: IndexMap<ObjectId, (Stream, u64), FixedState>,
@@ -62,7 +64,8 @@ impl Dispatcher<'_> {
         let has_new_limits = std::mem::replace(&mut views.limits, limits) != limits;
         views.round_count += 1;
         let round_id = (shard.id, executor.epoch, executor.tick, views.round_count);
-        let mut search = Search::new(game, shard, executor.map, limits);
+        let mut search = Search::new(game, shard, executor.map, limits, views.search_radius);
+        views.records.prefetch_records();
         for (&player, connection) in &shard.table.indexes.connections {
             let Some(center) = shard.table.get_position(player) else { continue };
             // An outdated split can send a player to a shard whose frames would have a gap.
@@ -93,6 +96,7 @@ impl Dispatcher<'_> {
                 stream.handles.sort_unstable();
             }
         }
+        views.search_radius = search.first_radius;
         views.streams.retain(|_, (_, last_round)| *last_round == views.round_count);
     }
 

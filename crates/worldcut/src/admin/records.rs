@@ -251,7 +251,7 @@ mod tests {
             image.rows.insert((ObjectId(object), key), value);
         }
         let rows = vec![(RowKey::META, Slice(&meta)), (build_balance_key(0), Slice(&[6]))];
-        image.tail.in_flight.push(encode_message(9, &[], Body::Migration { rows }).into());
+        image.tail.in_flight.push_message(&encode_message(9, &[], Body::Migration { rows }));
 
         let mut lines = Vec::new();
         let owners = &[0, 1].map(|index| NodeId::new(Role::Server, index));

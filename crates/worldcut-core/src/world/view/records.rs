@@ -15,6 +15,7 @@ use crate::rows::Typed;
 use crate::topology::Position;
 use crate::world::grid::BucketSet;
 use crate::world::mirrors::list_component_rows;
+use crate::world::prefetch::prefetch_value;
 use crate::world::{Shard, Value};
 
 /// Names an object in the frames of one zone. It is reused after a round in which nobody saw it.
@@ -84,6 +85,12 @@ impl Row {
 }
 
 impl Records {
+    /// Requests every record in the order of memory. A round visits them all, in another order.
+    pub fn prefetch_records(&self) {
+        self.handles.keys().for_each(prefetch_value);
+        self.objects.iter().for_each(|(_, object)| prefetch_value(object));
+    }
+
     /// Refreshes an object that a search of `shard` has found. Its rows are read again only if it
     /// was or is in one of the `edited_buckets`.
     pub fn refresh_visible_object(

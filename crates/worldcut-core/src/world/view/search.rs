@@ -30,16 +30,23 @@ pub(super) struct Search<'a> {
     radius: f32,
     max_other_count: usize,
     /// In a crowd, searching all of `radius` for each player would take quadratic time.
-    first_radius: f32,
+    pub first_radius: f32,
     found: Vec<(ObjectId, Position)>,
     ranks: Vec<u64>,
 }
 
 impl<'a> Search<'a> {
-    pub fn new(game: &'a Game, shard: &'a Shard, map: WorldMap, limits: Limits) -> Self {
+    pub fn new(
+        game: &'a Game,
+        shard: &'a Shard,
+        map: WorldMap,
+        limits: Limits,
+        first_radius: f32,
+    ) -> Self {
         let (radius, max_other_count) = (limits.radius, limits.max_object_count.saturating_sub(1));
         let (found, ranks) = (Vec::new(), Vec::new());
-        Self { game, shard, map, radius, max_other_count, first_radius: radius, found, ranks }
+        let first_radius = first_radius.max(MIN_SEARCH_RADIUS).min(radius);
+        Self { game, shard, map, radius, max_other_count, first_radius, found, ranks }
     }
 
     /// Chooses the other objects that `player` sees from `center`. Returns the area outside which
@@ -76,9 +83,9 @@ impl<'a> Search<'a> {
 
     fn rank_by_distance(&mut self, player: ObjectId, center: Position, radius: f32) {
         let circle = Circle::new(self.map, center, radius);
-        self.shard.prefetch_circle(circle);
         self.found.clear();
-        self.found.extend(self.shard.find_nearby(circle).filter(|(id, _)| *id != player));
+        self.shard.collect_nearby(circle, &mut self.found);
+        self.found.retain(|(id, _)| *id != player);
         self.ranks.clear();
         self.ranks.extend(self.found.iter().zip(0..1 << INDEX_BITS).map(
             |((_, position), index)| {
