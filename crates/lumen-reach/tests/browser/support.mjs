@@ -42,7 +42,8 @@ export function launchBrowser(name, defaultViewport) {
 export async function openPage(context, url) {
   const page = await context.newPage({ type: "window" });
   page.setDefaultTimeout(TIMEOUT_MS);
-  page.on("pageerror", (error) => pageErrors.push(error));
+  // Firefox also reports its own log entry for a WebSocket that was refused or interrupted.
+  page.on("pageerror", (error) => /connection to .*wss?:\/\//.test(error.message) || pageErrors.push(error));
   await page.goto(url);
   return page;
 }
