@@ -122,8 +122,9 @@ impl Router {
         })
     }
 
-    /// Tells the router whose batch counts to wait for.
+    /// Tells the router whose batch counts to wait for, and which hosts to route around.
     pub fn set_placement(&mut self, placement: &Arc<Placement>) {
+        self.routes.set_placement(&self.grid, placement);
         let previous = self.combiner.take();
         self.combiner = Some(Combiner::new(&self.grid, self.own_index, placement, previous));
     }

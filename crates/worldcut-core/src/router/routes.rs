@@ -10,7 +10,10 @@ use foldhash::HashMap;
 use super::frame::Pong;
 use super::grid::{Grid, RouterIndex};
 use super::{MAX_SILENT_PERIOD_COUNT, cost};
+use crate::ids::{Epoch, NodeId, Role};
 use crate::node::Time;
+use crate::placement::Placement;
+use crate::protocol::marker::ServerSet;
 use crate::settings::HEARTBEAT_PERIOD;
 
 /// The preferred route spreads the load evenly, so it stays until another is this much faster.
@@ -19,6 +22,8 @@ const SWITCH_FACTOR: u32 = 2;
 #[derive(Clone, Default)]
 struct Link {
     is_neighbor: bool,
+    /// No server of the peer owns a shard, so no snapshot has to wait for it.
+    is_vacant: bool,
     /// The periods since the last pong. Only neighbors are pinged.
     silent_period_count: u32,
     /// The highest recent round trip.
@@ -51,6 +56,18 @@ impl Routes {
         grid.list_neighbors(own_index).for_each(|it| routes.links[it].is_neighbor = true);
         routes.choose_next_hops(grid);
         routes
+    }
+
+    /// A host without shards may have lost them for being slow. Between two retransmissions a lossy
+    /// one has the best round trips of all, so it forwards only what has no other route.
+    pub fn set_placement(&mut self, grid: &Grid, placement: &Placement) {
+        self.links.iter_mut().for_each(|link| link.is_vacant = true);
+        for index in ServerSet::from_owners(placement, Epoch::MAX).list_indices() {
+            if let Some(home) = grid.find_home(NodeId::new(Role::Server, index)) {
+                self.links[home].is_vacant = false;
+            }
+        }
+        self.choose_next_hops(grid);
     }
 
     /// Returns the next router toward `target` for a frame that has crossed `hop_count` links, or
@@ -142,13 +159,16 @@ impl Routes {
     fn choose_next_hops(&mut self, grid: &Grid) {
         let may_bypass_grid = cost::is_bypass_affordable(self.links.len());
         for target in (0..self.links.len()).filter(|target| *target != self.own_index) {
-            let forwarders = grid.list_forwarders(self.own_index, target);
+            let is_avoided = |router: RouterIndex| router != target && self.links[router].is_vacant;
+            let mut forwarders = grid.list_forwarders(self.own_index, target);
+            forwarders.sort_by_key(|router| is_avoided(*router));
             let direct = self.links[target].get_round_trip().map(|delay| (target, delay));
             let measure = |it: &RouterIndex| Some((*it, self.measure_route(grid, *it, target)?));
             let routes =
                 direct.into_iter().chain(forwarders.iter().filter_map(measure)).enumerate();
             let weigh = |rank, delay| if rank == 0 { delay } else { delay * SWITCH_FACTOR };
-            let best = routes.min_by_key(|(rank, (_, delay))| weigh(*rank, *delay));
+            let best = routes
+                .min_by_key(|(rank, (router, delay))| (is_avoided(*router), weigh(*rank, *delay)));
             let mut first_hop = best.map(|(_, (router, _))| router);
             if !self.links[target].is_neighbor {
                 // A forwarder that cannot reach the target still reaches the target's nodes.

@@ -73,6 +73,17 @@ impl Network {
         self.run_for(2 * SECOND);
     }
 
+    /// Moves every shard of `host` to server 0, and returns the remaining owners.
+    fn vacate_host(&mut self, host: u32) -> ServerSet {
+        let mut placement = build_initial_placement(&self.topology, &Settings::default());
+        let shards = placement.shards.iter_mut();
+        let moved = shards.filter(|it| self.topology.get_machine(it.server) == Some(host));
+        moved.for_each(|shard| shard.server = to_server(0));
+        let placement = Arc::new(placement);
+        self.routers.values_mut().for_each(|router| router.set_placement(&placement));
+        ServerSet::from_owners(&placement, 0)
+    }
+
     fn run_for(&mut self, duration: Duration) {
         (0..duration.as_millis()).for_each(|_| self.run_step());
     }
@@ -201,6 +212,21 @@ fn a_slow_forwarder_delays_nobody_else() {
 }
 
 #[test]
+fn a_host_without_shards_forwards_only_what_has_no_other_route() {
+    let mut network = Network::new(16);
+    network.vacate_host(5);
+    // Its round trips are the shortest, as those of a lossy host are between two losses.
+    network.get_delay =
+        Box::new(|ends| Some(STEP * if ends.contains(&to_router(5)) { 1 } else { 4 }));
+    network.run_for(SECOND);
+    network.assert_connected((0..16).filter(|index| *index != 5));
+    assert_eq!(network.message_counts[&to_router(5).get_node()], 0);
+    network.break_links(|ends| ends.contains(&to_router(0)));
+    network.assert_connected([1, 4]);
+    assert_eq!(network.message_counts[&to_router(5).get_node()], 2);
+}
+
+#[test]
 fn a_directive_reaches_each_receiver_once_and_needs_no_copy_once_they_answer() {
     let mut network = Network::new(17);
     // The first one has only direct copies, and makes the ports exchange their shares.
@@ -313,11 +339,7 @@ fn a_mesh_replaces_silent_routers_unless_a_host_would_have_too_many_sockets() {
 fn markers_give_each_owner_its_total_without_the_hosts_that_own_nothing() {
     for host_count in [3, 18] {
         let mut network = Network::new(host_count);
-        let mut placement = build_initial_placement(&network.topology, &Settings::default());
-        let lost = placement.shards.iter_mut().filter(|it| it.server.index % host_count == 1);
-        lost.for_each(|shard| shard.server = to_server(0));
-        let (owners, placement) = (ServerSet::from_owners(&placement, 9), Arc::new(placement));
-        network.routers.values_mut().for_each(|router| router.set_placement(&placement));
+        let owners = network.vacate_host(1);
         network.break_links(|ends| ends.contains(&to_router(1)));
         for sender in owners.list_indices() {
             assert!(network.deliveries.is_empty());

@@ -114,6 +114,61 @@ fn stall_server(
     })
 }
 
+/// Submits a payment every 10 ms for `duration`. Returns their times to `durable`, longest first.
+fn measure_latencies(simulation: &mut Simulation, duration: Duration) -> Result<Vec<Duration>> {
+    let (start_time, player_count) = (simulation.get_time(), simulation.get_plan().player_count);
+    let (mut pending, mut latencies) = (Vec::new(), Vec::new());
+    for index in 0.. {
+        let time = simulation.get_time() - start_time;
+        let durable =
+            pending.extract_if(.., |(action, _)| simulation.get_outcome(*action).is_some());
+        latencies.extend(durable.map(|(_, submit_time)| time - submit_time));
+        if time < duration {
+            let [from, to] = [index, index + 5].map(|player| player % player_count);
+            pending.push((submit_payment(simulation, from, to), time));
+        } else if pending.is_empty() {
+            break;
+        }
+        assert!(time < duration + seconds(10), "{} payments are not durable", pending.len());
+        simulation.run_for(milliseconds(10))?;
+    }
+    latencies.sort_by(|a, b| b.cmp(a));
+    Ok(latencies)
+}
+
+/// Returns a grid of routers in which each player uses the gateway of its actor's machine.
+fn start_grid() -> Result<Simulation> {
+    let plan = Plan { player_count: 16, credits_per_tick: 8, ..build_plan(16, 16) };
+    let mut simulation = start_cluster(plan.with_routers())?;
+    for index in 0..16 {
+        simulation.connect_player(index as usize, NodeId::new(Role::Gateway, index))?;
+    }
+    Ok(simulation)
+}
+
+#[test]
+fn no_payment_waits_for_a_lossy_router_once_its_machine_is_empty() -> Result {
+    let mut simulation = start_grid()?;
+    slow_down_machine(&mut simulation, 3, Slowness::PacketLoss, seconds(6));
+    let servers = list_servers(&simulation, &[3]);
+    wait_for_empty_servers(&mut simulation, &servers)?;
+    simulation.connect_player(3, GATEWAYS[0])?;
+    let latencies = measure_latencies(&mut simulation, seconds(3))?;
+    assert!(latencies[0] < milliseconds(60), "{:?}", &latencies[..10]);
+    Ok(())
+}
+
+#[test]
+fn a_late_leader_delays_under_1_percent_of_ten_seconds_by_over_750_ms() -> Result {
+    let mut simulation = start_grid()?;
+    let machine = find_leader_machine(&mut simulation)?;
+    slow_down_machine(&mut simulation, machine, Slowness::Sending, seconds(6));
+    let latencies = measure_latencies(&mut simulation, seconds(4))?;
+    assert!(latencies[10] <= milliseconds(750), "{:?}", &latencies[..=10]);
+    assert_eq!(list_empty_servers(&simulation), list_servers(&simulation, &[machine]));
+    Ok(())
+}
+
 #[test]
 fn a_slow_machine_loses_its_shards_and_the_leadership_and_quorums_hide_the_rest() -> Result {
     for slowness in
