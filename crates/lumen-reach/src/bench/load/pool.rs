@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::thread::available_parallelism;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
@@ -18,6 +19,9 @@ use crate::workload::Load;
 /// queueing stays out of the latencies.
 const PLAYERS_PER_WORKER: f64 = 3_500.0;
 const FRAMES_PER_WORKER_PER_S: f64 = 40_000.0;
+/// After a rollback a worker repeats seconds of actions at once, and its time for that counts in
+/// `resume_ms`. So up to this many times the workers run, if each has a core.
+const BACKLOG_FACTOR: f64 = 4.0;
 
 /// The workers end when this value is dropped, which closes their standard input.
 pub struct WorkerPool {
@@ -32,7 +36,11 @@ impl WorkerPool {
         let loads =
             plan.workload.phases.iter().map(|it| plan.workload.get_load(it.at_s + it.ramp_s));
         let demand = loads.chain([plan.workload.load.clone()]).map(|load| estimate_workers(&load));
-        let worker_count = (demand.fold(0.0, f64::max) / f64::from(share.count)).ceil().max(1.0);
+        let demand = demand.fold(0.0, f64::max) / f64::from(share.count);
+        // A cluster that the benchmark has started needs this machine's cores itself.
+        let core_count = if plan.is_attached { available_parallelism()?.get() } else { 1 };
+        let worker_count =
+            (demand * BACKLOG_FACTOR).clamp(1.0, core_count as f64).max(demand).ceil();
         let (mut output_paths, mut inputs, mut children) = (Vec::new(), Vec::new(), Vec::new());
         for share in share.split(worker_count as u32) {
             let mut command = Command::new(std::env::current_exe()?);
