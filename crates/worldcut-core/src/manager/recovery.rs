@@ -38,7 +38,7 @@ pub struct Recovery {
     /// The probes that the last review has asked for.
     due_probes: Vec<(Link, ProbePath)>,
     /// The last review put off a rollback, because more losses may be about to show.
-    pub is_gathering: bool,
+    is_gathering: bool,
     pub start_error: Option<StartError>,
     /// What an operator has chosen for the pending recovery.
     pub choice: Option<RecoveryChoice>,
@@ -48,6 +48,16 @@ impl Recovery {
     /// Returns whether the current generation is about to end.
     pub fn is_pending(&self) -> bool {
         self.exit_check.is_some()
+    }
+
+    /// Returns the time after which a rollback may be due without any further input.
+    pub fn get_review_delay(&self, health: &Health) -> Duration {
+        if self.is_gathering {
+            return GATHER_DELAY;
+        }
+        let silences = health.servers.keys().map(|server| health.get_silence(*server));
+        let delays = silences.filter_map(|silence| health.timeout.checked_sub(silence));
+        delays.min().unwrap_or(Duration::MAX)
     }
 
     pub fn send_probes<E>(&mut self, leader: NodeId, health: &Health, effects: &mut Effects<E>) {
@@ -95,7 +105,10 @@ impl Recovery {
                     self.exit_check = None;
                     return update_members(context, &member_plan).map(|change| vec![change]);
                 }
-                self.is_gathering = self.gather_exits(context);
+                // After a timeout, the machine's other losses have had the time to show.
+                let has_timed_out = |server: &NodeId| health.get_silence(*server) > health.timeout;
+                self.is_gathering = (fault.is_some() || !member_plan.lost.keys().all(has_timed_out))
+                    && self.gather_exits(context);
                 if self.is_gathering {
                     return None;
                 }

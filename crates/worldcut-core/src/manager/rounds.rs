@@ -3,6 +3,7 @@
 //! A status costs a few lookups for each open snapshot, and only a cut does work for every server.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -228,18 +229,21 @@ impl Rounds {
         self.has_changes |= status.has_changes;
         if status.is_loaded {
             self.unloaded.remove(&server);
-            self.start_if_ready();
+            self.start_if_ready(&server);
         }
     }
 
     pub fn set_recorded(&mut self) {
         self.is_recorded = true;
-        self.start_if_ready();
+        self.start_if_ready(&"the stores");
     }
 
-    fn start_if_ready(&mut self) {
+    fn start_if_ready(&mut self, reporter: &dyn Display) {
         let may_run = self.placement.base != 0 && self.is_recorded && !self.is_halted;
-        self.is_running |= may_run && self.unloaded.is_empty();
+        if may_run && self.unloaded.is_empty() && !std::mem::replace(&mut self.is_running, true) {
+            let generation = self.placement.generation;
+            tracing::info!("generation {generation} runs, after waiting last for {reporter}");
+        }
     }
 
     /// Takes the totals that the leader of `term` has to send, with their receivers.

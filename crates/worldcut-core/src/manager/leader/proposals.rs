@@ -9,7 +9,6 @@ use crate::manager::Event;
 use crate::manager::catalog::{Catalog, Change};
 use crate::manager::consensus::RaftNode;
 use crate::manager::probation::is_on_slow_machine;
-use crate::manager::recovery::{self};
 use crate::manager::retention::{self};
 use crate::manager::splitter::{self};
 use crate::manager::{orders, topology_change};
@@ -98,9 +97,8 @@ impl Leader {
             return None;
         }
         let changes = self.recovery.plan_changes(&self.observed, catalog, &self.options);
-        if self.recovery.is_gathering {
-            self.next_review_time = now + recovery::GATHER_DELAY;
-        }
+        let delay = self.recovery.get_review_delay(&self.observed.health);
+        self.next_review_time = now + delay.min(REVIEW_PERIOD);
         changes
     }
 
