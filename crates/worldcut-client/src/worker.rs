@@ -78,7 +78,7 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn new(
+    pub(crate) fn new(
         options: ClientOptions,
         token: watch::Receiver<String>,
         submissions: mpsc::Receiver<Submission>,
@@ -108,11 +108,11 @@ impl Worker {
         }
     }
 
-    pub fn subscribe_status(&self) -> watch::Receiver<Status> {
+    pub(crate) fn subscribe_status(&self) -> watch::Receiver<Status> {
         self.status.subscribe()
     }
 
-    pub async fn run(mut self) {
+    pub(crate) async fn run(mut self) {
         let error = self.reconnect_until_stopped().await;
         self.status.send_replace(Status::Failed(error));
         self.submissions.close();

@@ -10,58 +10,58 @@ use std::time::Duration;
 use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK, TICK_PERIOD};
 
 /// The default of `failure.timeout_ms`.
-pub const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 
 // Routers.
 
 /// A router's peer is unreachable after this many heartbeat periods of silence.
-pub const MAX_SILENT_PERIOD_COUNT: u32 = 3;
+pub(crate) const MAX_SILENT_PERIOD_COUNT: u32 = 3;
 /// The longest silence of a routed control path before direct copies start.
-pub const MAX_CONTROL_SILENCE: Duration = Duration::from_millis(500);
+pub(crate) const MAX_CONTROL_SILENCE: Duration = Duration::from_millis(500);
 
 // Channels between servers. They count scans, so that a server that was paused times no peer out.
 
-pub const SCAN_PERIOD: Duration = TICK_PERIOD;
-pub const ACKNOWLEDGEMENT_SCANS: u64 = 4;
-pub const RETRANSMISSION_SCANS: u64 = 7;
+pub(crate) const SCAN_PERIOD: Duration = TICK_PERIOD;
+pub(crate) const ACKNOWLEDGEMENT_SCANS: u64 = 4;
+pub(crate) const RETRANSMISSION_SCANS: u64 = 7;
 /// A peer is unreachable after the failure timeout, or this if it is longer.
-pub const MIN_PEER_TIMEOUT: Duration = Duration::from_millis(1_050);
+pub(crate) const MIN_PEER_TIMEOUT: Duration = Duration::from_millis(1_050);
 
 // Rounds.
 
 /// A server that lacks the global seal for this long sends its batch counts to the leader.
-pub const MARKER_TIMEOUT: Duration = HEARTBEAT_PERIOD;
+pub(crate) const MARKER_TIMEOUT: Duration = HEARTBEAT_PERIOD;
 /// A store defers the acknowledgement of a delta that it reports to the leader by at most this.
-pub const WRITE_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(150);
+pub(crate) const WRITE_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(150);
 /// The first timeout of a write. Later ones double, up to the maximum.
-pub const MIN_WRITE_TIMEOUT: Duration = Duration::from_millis(250);
-pub const MAX_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const MIN_WRITE_TIMEOUT: Duration = Duration::from_millis(250);
+pub(crate) const MAX_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A snapshot completes without its slowest replica, so a store may trail it by this much before it
 /// counts as having a gap.
-pub const MAX_REPLICA_LAG: Duration = Duration::from_millis(500);
+pub(crate) const MAX_REPLICA_LAG: Duration = Duration::from_millis(500);
 
 // The leader.
 
-pub const RAFT_TICK_PERIOD: Duration = Duration::from_millis(25);
-pub const RAFT_HEARTBEAT_TICKS: usize = 2;
-pub const ELECTION_TICKS: Range<usize> = 16..28;
+pub(crate) const RAFT_TICK_PERIOD: Duration = Duration::from_millis(25);
+pub(crate) const RAFT_HEARTBEAT_TICKS: usize = 2;
+pub(crate) const ELECTION_TICKS: Range<usize> = 16..28;
 /// A manager that has sent a Raft message within this time is in contact.
-pub const CONTACT_TIMEOUT: Duration = Duration::from_millis(300);
+pub(crate) const CONTACT_TIMEOUT: Duration = Duration::from_millis(300);
 /// After this many heartbeats without a directive, a gateway addresses all managers.
-pub const SILENT_HEARTBEAT_COUNT: u32 = 4;
+pub(crate) const SILENT_HEARTBEAT_COUNT: u32 = 4;
 /// A new leader gives every node this long to report.
-pub const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(1_400);
+pub(crate) const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(1_400);
 
 // Multiples of the failure timeout.
 
 /// A server's shards are preloaded after the failure timeout divided by this.
-pub const SUSPICION_DIVISOR: u32 = 5;
+pub(crate) const SUSPICION_DIVISOR: u32 = 5;
 /// A server that cannot use the leader or its stores for this long is banned.
-pub const SERVER_STALL_TIMEOUTS: u32 = 5;
+pub(crate) const SERVER_STALL_TIMEOUTS: u32 = 5;
 /// A link whose probes return counts as broken if it carries nothing for this long.
-pub const LINK_STALL_TIMEOUTS: u32 = 15;
+pub(crate) const LINK_STALL_TIMEOUTS: u32 = 15;
 /// Messages that are missing for this long with no known cause are a fault, and cause a rollback.
-pub const SEAL_TIMEOUTS: u32 = 30;
+pub(crate) const SEAL_TIMEOUTS: u32 = 30;
 
 /// Asserts at compile time that each number is less than the next.
 macro_rules! assert_ascending {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use quote::ToTokens;
 use syn::{DeriveInput, Error, Expr, Path, Result, Type, parse_quote};
 
-pub struct Options {
+pub(crate) struct Options {
     pub crate_path: Path,
     pub tag: Option<Expr>,
     pub version: Expr,
@@ -18,7 +18,7 @@ pub struct Options {
 
 impl Options {
     /// Fails on an option that is repeated, or is not in `allowed_names`.
-    pub fn parse(input: &DeriveInput, allowed_names: &[&str]) -> Result<Self> {
+    pub(crate) fn parse(input: &DeriveInput, allowed_names: &[&str]) -> Result<Self> {
         let mut options = Self {
             crate_path: parse_quote!(::worldcut),
             tag: None,

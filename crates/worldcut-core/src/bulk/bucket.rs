@@ -17,7 +17,7 @@ pub(crate) struct TokenBucket {
 impl TokenBucket {
     /// Refills at `bytes_per_s`, which is positive and may be infinite. Returns when the next step
     /// may start, which is `now` if there is no debt.
-    pub fn refill_tokens(&mut self, now: Time, bytes_per_s: f64) -> Time {
+    pub(crate) fn refill_tokens(&mut self, now: Time, bytes_per_s: f64) -> Time {
         let elapsed = now - std::mem::replace(&mut self.last_refill, now);
         self.balance_bytes = match bytes_per_s.is_finite() {
             true => (self.balance_bytes + bytes_per_s * elapsed.as_secs_f64())
@@ -28,7 +28,7 @@ impl TokenBucket {
         now + Duration::from_millis(delay_ms as u64)
     }
 
-    pub fn charge_bytes(&mut self, byte_count: u64) {
+    pub(crate) fn charge_bytes(&mut self, byte_count: u64) {
         self.balance_bytes -= byte_count as f64;
     }
 }

@@ -72,7 +72,7 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    pub fn new(settings: &StoreSettings) -> Self {
+    pub(crate) fn new(settings: &StoreSettings) -> Self {
         let limits = [
             (Work::Repair, settings.repair_bytes_per_s),
             (Work::Scrub, settings.scrub_bytes_per_s),
@@ -87,22 +87,22 @@ impl Budget {
         }
     }
 
-    pub fn record_delay(&mut self, signal: Signal, delay: Duration) {
+    pub(crate) fn record_delay(&mut self, signal: Signal, delay: Duration) {
         self.controller.samples.record_delay(signal, delay);
     }
 
     /// Returns to the minimum rate, because a recovery needs the machine.
-    pub fn reset_rate(&mut self) {
+    pub(crate) fn reset_rate(&mut self) {
         self.controller.reset_rate();
     }
 
     /// Multiplies the minimum rate of `work` by `urgency`. Infinity also lifts a setting's limit.
-    pub fn set_urgency(&mut self, work: Work, urgency: f64) {
+    pub(crate) fn set_urgency(&mut self, work: Work, urgency: f64) {
         self.accounts.entry(work).or_default().urgency = Some(urgency);
     }
 
     /// Adjusts the rate if a period has ended.
-    pub fn advance_time(&mut self, now: Time) {
+    pub(crate) fn advance_time(&mut self, now: Time) {
         if now >= self.period_end {
             self.period_end = now + CONTROL_PERIOD;
             self.controller.adjust_rate(std::mem::take(&mut self.is_limiting));
@@ -111,7 +111,7 @@ impl Budget {
     }
 
     /// Returns when a step of `work` that is ready may start, which is `now` or later.
-    pub fn request_step(&mut self, now: Time, work: Work) -> Time {
+    pub(crate) fn request_step(&mut self, now: Time, work: Work) -> Time {
         let share = self.claim_share(now, work);
         let max_rate = self.max_rates.get(&work).filter(|_| share.is_finite());
         let max_rate = max_rate.copied().unwrap_or(f64::INFINITY);
@@ -121,13 +121,13 @@ impl Budget {
         start_time
     }
 
-    pub fn charge_bytes(&mut self, work: Work, byte_count: u64) {
+    pub(crate) fn charge_bytes(&mut self, work: Work, byte_count: u64) {
         let byte_count = byte_count / if work == Work::ToolRead { TOOL_READ_DISCOUNT } else { 1 };
         self.accounts.entry(work).or_default().bucket.charge_bytes(byte_count);
     }
 
     /// Records the delays of `server`, and returns its grant if it asks for one.
-    pub fn handle_report(
+    pub(crate) fn handle_report(
         &mut self,
         now: Time,
         server: NodeId,

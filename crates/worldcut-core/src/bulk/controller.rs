@@ -33,12 +33,12 @@ fn get_target(signal: Signal) -> Duration {
 pub(crate) struct DelaySamples(BTreeMap<Signal, (Duration, u32)>);
 
 impl DelaySamples {
-    pub fn record_delay(&mut self, signal: Signal, delay: Duration) {
+    pub(crate) fn record_delay(&mut self, signal: Signal, delay: Duration) {
         let (sum, count) = self.0.entry(signal).or_default();
         (*sum, *count) = (sum.saturating_add(delay), *count + 1);
     }
 
-    pub fn take_means(&mut self) -> BTreeMap<Signal, Duration> {
+    pub(crate) fn take_means(&mut self) -> BTreeMap<Signal, Duration> {
         let sums = std::mem::take(&mut self.0).into_iter();
         sums.map(|(signal, (sum, count))| (signal, sum / count)).collect()
     }
@@ -52,21 +52,21 @@ pub(super) struct Controller {
 }
 
 impl Controller {
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         let samples = DelaySamples::default();
         Self { samples, bytes_per_s: MIN_BYTES_PER_S, baselines: BTreeMap::new() }
     }
 
-    pub fn get_rate(&self) -> f64 {
+    pub(super) fn get_rate(&self) -> f64 {
         self.bytes_per_s
     }
 
-    pub fn reset_rate(&mut self) {
+    pub(super) fn reset_rate(&mut self) {
         self.bytes_per_s = MIN_BYTES_PER_S;
     }
 
     /// Ends a period. `is_limiting` says whether any work has waited for the rate in it.
-    pub fn adjust_rate(&mut self, is_limiting: bool) {
+    pub(super) fn adjust_rate(&mut self, is_limiting: bool) {
         let congestion = self.measure_congestion();
         let mut factor = match congestion > 1.0 {
             true => congestion.recip().max(MIN_DECREASE_FACTOR),

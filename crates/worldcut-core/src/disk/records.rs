@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Disk;
 use crate::codec;
 
-pub struct RecordFile {
+pub(crate) struct RecordFile {
     pub name: &'static str,
     /// Holds the next contents until they are durable.
     pub temporary_name: &'static str,
@@ -16,7 +16,7 @@ pub struct RecordFile {
 
 impl RecordFile {
     /// Returns the contents of a file that holds `value`.
-    pub fn encode(&self, value: &impl Serialize) -> Vec<u8> {
+    pub(crate) fn encode(&self, value: &impl Serialize) -> Vec<u8> {
         let mut bytes = Vec::new();
         encode_record(&self.version, &mut bytes);
         encode_record(value, &mut bytes);
@@ -25,7 +25,7 @@ impl RecordFile {
 
     /// Returns the file's format version and the records after it, or `None` if the file is missing
     /// or damaged. A version above this build's is an error.
-    pub fn read(&self, disk: &dyn Disk) -> io::Result<Option<(u32, Vec<u8>)>> {
+    pub(crate) fn read(&self, disk: &dyn Disk) -> io::Result<Option<(u32, Vec<u8>)>> {
         let Self { name, version: newest, .. } = *self;
         let Some((_, length)) = disk.list_files()?.into_iter().find(|file| file.0 == name) else {
             return Ok(None);
@@ -47,7 +47,7 @@ impl RecordFile {
     }
 
     /// Atomically makes `bytes` the durable contents of the file.
-    pub fn replace(&self, disk: &dyn Disk, bytes: &[u8]) -> io::Result<()> {
+    pub(crate) fn replace(&self, disk: &dyn Disk, bytes: &[u8]) -> io::Result<()> {
         if disk.list_files()?.iter().any(|(name, _)| name == self.temporary_name) {
             disk.remove_file(self.temporary_name)?;
         }
@@ -59,7 +59,7 @@ impl RecordFile {
 }
 
 /// Appends a record: the payload's length, a checksum of that length and the payload, the payload.
-pub fn encode_record(value: &impl Serialize, bytes: &mut Vec<u8>) {
+pub(crate) fn encode_record(value: &impl Serialize, bytes: &mut Vec<u8>) {
     let payload = codec::encode(value);
     bytes.extend((payload.len() as u32).to_le_bytes());
     bytes.extend(compute_checksum(&payload).to_le_bytes());
@@ -80,7 +80,7 @@ fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 }
 
 /// Decodes a record and advances `bytes` past it. Returns `None` if it is torn or damaged.
-pub fn decode_record<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> io::Result<Option<T>> {
+pub(crate) fn decode_record<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> io::Result<Option<T>> {
     let Some((payload, rest)) = split_record(bytes) else { return Ok(None) };
     *bytes = rest;
     codec::decode(payload).map(Some).map_err(io::Error::other)

@@ -43,7 +43,7 @@ pub(super) struct Affinity {
 }
 
 impl Affinity {
-    pub fn new(config: &NodeConfig) -> Self {
+    pub(super) fn new(config: &NodeConfig) -> Self {
         let settings = config.settings.gateway.clone();
         let mut affinity =
             Self { id: config.id, settings, targets: BTreeMap::new(), mean_connection_count: 0 };
@@ -51,7 +51,7 @@ impl Affinity {
         affinity
     }
 
-    pub fn set_topology(&mut self, topology: &Topology) {
+    pub(super) fn set_topology(&mut self, topology: &Topology) {
         // A URL that all gateways share is a load balancer's, so a hint could select none of them.
         let is_shared =
             self.settings.public_url.as_ref().is_some_and(|url| !url.contains("{index}"));
@@ -70,7 +70,12 @@ impl Affinity {
     }
 
     /// Returns the URL for a hint, if one is due for a connection whose actor is on `server`.
-    pub fn poll_hint(&self, now: Time, timer: &mut HintTimer, server: NodeId) -> Option<String> {
+    pub(super) fn poll_hint(
+        &self,
+        now: Time,
+        timer: &mut HintTimer,
+        server: NodeId,
+    ) -> Option<String> {
         let target = self.targets.get(&server);
         timer.set_target(now, target.map(|(gateway, _)| *gateway));
         target.filter(|_| timer.poll_expiry(now)).map(|(_, url)| url.clone())
@@ -78,7 +83,11 @@ impl Affinity {
 
     /// A crowd on one machine would overload its gateway's one thread (`journal/affinity.md`), and
     /// must leave it sockets for logins and for the clients of a gateway that fails.
-    pub fn check_capacity(&self, hello: &Hello, connection_count: u32) -> Result<(), GatewayError> {
+    pub(super) fn check_capacity(
+        &self,
+        hello: &Hello,
+        connection_count: u32,
+    ) -> Result<(), GatewayError> {
         let fair_count = MIN_MOVE_LIMIT.max(self.mean_connection_count / 2 * 3);
         let max_count = fair_count.min(self.settings.max_connections / 2);
         if hello.location.is_some() && connection_count > max_count {

@@ -44,7 +44,7 @@ pub(super) struct ClusterState {
 }
 
 impl ClusterState {
-    pub fn new(config: NodeConfig) -> Self {
+    pub(super) fn new(config: NodeConfig) -> Self {
         Self {
             topology: config.topology,
             failure_timeout: config.settings.failure.get_timeout(),
@@ -58,7 +58,7 @@ impl ClusterState {
         }
     }
 
-    pub fn apply_directive(&mut self, from: NodeId, directive: Directive) {
+    pub(super) fn apply_directive(&mut self, from: NodeId, directive: Directive) {
         if directive.term < self.term {
             return;
         }
@@ -70,7 +70,11 @@ impl ClusterState {
         }
     }
 
-    pub fn apply_placement<E>(&mut self, placement: Arc<Placement>, effects: &mut Effects<E>) {
+    pub(super) fn apply_placement<E>(
+        &mut self,
+        placement: Arc<Placement>,
+        effects: &mut Effects<E>,
+    ) {
         if placement.version <= self.get_placement_version() {
             return;
         }
@@ -83,7 +87,7 @@ impl ClusterState {
     }
 
     /// Records that the cluster has reached `epoch` of `generation`.
-    pub fn observe_epoch(&mut self, generation: Generation, epoch: Epoch) {
+    pub(super) fn observe_epoch(&mut self, generation: Generation, epoch: Epoch) {
         if generation > self.generation {
             (self.generation, self.epochs) = (generation, Epochs::default());
         }
@@ -100,37 +104,37 @@ impl ClusterState {
     }
 
     /// A ticket of a deposed leader or an abandoned generation may name too low an epoch.
-    pub fn is_current_ticket(&self, ticket: &Ticket) -> bool {
+    pub(super) fn is_current_ticket(&self, ticket: &Ticket) -> bool {
         ticket.term >= self.term && ticket.generation >= self.generation
     }
 
-    pub fn get_history(&self) -> Option<HistoryId> {
+    pub(super) fn get_history(&self) -> Option<HistoryId> {
         self.placement.as_ref().map(|placement| placement.lineage.get_current().id)
     }
 
-    pub fn get_generation(&self) -> Generation {
+    pub(super) fn get_generation(&self) -> Generation {
         self.generation
     }
 
-    pub fn get_placement_version(&self) -> u64 {
+    pub(super) fn get_placement_version(&self) -> u64 {
         self.placement.as_ref().map_or(0, |placement| placement.version)
     }
 
-    pub fn get_failure_timeout(&self) -> Duration {
+    pub(super) fn get_failure_timeout(&self) -> Duration {
         self.failure_timeout
     }
 
-    pub fn has_shard(&self, shard: ShardId) -> bool {
+    pub(super) fn has_shard(&self, shard: ShardId) -> bool {
         shard.to_index() < self.topology.map.get_shard_count()
     }
 
     /// Returns whether the servers of this generation take requests.
-    pub fn is_ready(&self) -> bool {
+    pub(super) fn is_ready(&self) -> bool {
         self.get_running_placement().is_some()
     }
 
     /// Returns the server for requests to `shard`, if the generation is ready.
-    pub fn find_server(&self, shard: ShardId) -> Option<NodeId> {
+    pub(super) fn find_server(&self, shard: ShardId) -> Option<NodeId> {
         Some(self.get_running_placement()?.get_owner(shard, self.epochs.color))
     }
 
@@ -144,31 +148,31 @@ impl ClusterState {
     }
 
     /// Returns the color of requests: no client of this gateway has seen a later epoch.
-    pub fn get_color(&self) -> Epoch {
+    pub(super) fn get_color(&self) -> Epoch {
         if self.defects.contains(Defect::SkipActionColor) { 0 } else { self.epochs.color }
     }
 
     /// Returns the highest epoch whose results of this generation are durable.
-    pub fn get_durable_epoch(&self) -> Epoch {
+    pub(super) fn get_durable_epoch(&self) -> Epoch {
         self.epochs.complete + u64::from(self.defects.contains(Defect::EarlyDurable))
     }
 
-    pub fn count_heartbeat(&mut self) {
+    pub(super) fn count_heartbeat(&mut self) {
         self.silent_heartbeat_count = self.silent_heartbeat_count.saturating_add(1);
     }
 
-    pub fn is_leader_silent(&self) -> bool {
+    pub(super) fn is_leader_silent(&self) -> bool {
         self.silent_heartbeat_count >= SILENT_HEARTBEAT_COUNT
     }
 
     /// Returns whether a leader is cutting snapshots that this gateway does not learn of. Its
     /// clients would get results, and so see no fault, but never `durable`.
-    pub fn is_cut_off_from_leader(&self) -> bool {
+    pub(super) fn is_cut_off_from_leader(&self) -> bool {
         HEARTBEAT_PERIOD * self.silent_heartbeat_count > self.failure_timeout
             && self.epochs.color >= self.epochs.announced + CUT_OFF_EPOCH_COUNT
     }
 
-    pub fn send_to_leader<E>(&self, message: Message, effects: &mut Effects<E>) {
+    pub(super) fn send_to_leader<E>(&self, message: Message, effects: &mut Effects<E>) {
         match self.leader.filter(|_| !self.is_leader_silent()) {
             Some(leader) => effects.send(leader, message),
             None => {

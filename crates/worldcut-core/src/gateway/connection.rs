@@ -96,16 +96,16 @@ struct Session {
 }
 
 impl Connection {
-    pub fn get_id(&self) -> Option<ConnectionId> {
+    pub(super) fn get_id(&self) -> Option<ConnectionId> {
         self.id
     }
 
     /// Returns when [`Connection::handle_deadline`] is due.
-    pub fn get_deadline(&self) -> Option<Time> {
+    pub(super) fn get_deadline(&self) -> Option<Time> {
         self.session.as_ref()?.timer.get_deadline()
     }
 
-    pub fn handle_ticket(
+    pub(super) fn handle_ticket(
         &mut self,
         id: ConnectionId,
         context: &mut Context,
@@ -118,7 +118,7 @@ impl Connection {
         self.check_ticket(context)
     }
 
-    pub fn handle_hello(
+    pub(super) fn handle_hello(
         &mut self,
         identity: Identity,
         hello: Hello,
@@ -153,7 +153,7 @@ impl Connection {
         Ok(())
     }
 
-    pub fn handle_action(
+    pub(super) fn handle_action(
         &mut self,
         action: Action,
         context: &mut Context,
@@ -164,7 +164,7 @@ impl Connection {
         }
     }
 
-    pub fn handle_session_event(
+    pub(super) fn handle_session_event(
         &mut self,
         event: SessionEvent,
         context: &mut Context,
@@ -172,25 +172,25 @@ impl Connection {
         self.session.as_mut().map_or(Ok(()), |session| session.handle_event(event, context))
     }
 
-    pub fn handle_flush(&mut self, context: &mut Context) {
+    pub(super) fn handle_flush(&mut self, context: &mut Context) {
         if let Some(session) = &mut self.session {
             session.unflushed_byte_count = 0;
             session.send_results(context);
         }
     }
 
-    pub fn require_keyframe(&mut self) {
+    pub(super) fn require_keyframe(&mut self) {
         if let Some(session) = &mut self.session {
             session.view_relay.require_keyframe();
         }
     }
 
-    pub fn handle_deadline(&mut self, context: &mut Context) -> Result<(), GatewayError> {
+    pub(super) fn handle_deadline(&mut self, context: &mut Context) -> Result<(), GatewayError> {
         self.session.as_mut().map_or(Ok(()), |session| session.repeat_requests(context))
     }
 
     /// Drops what belongs to the previous generation, and attaches once the new one is ready.
-    pub fn restart(&mut self, context: &mut Context) {
+    pub(super) fn restart(&mut self, context: &mut Context) {
         let Some(session) = &mut self.session else { return };
         if let Some(window) = session.window.take() {
             session.ack_seq = window.get_ack_seq();
@@ -202,14 +202,14 @@ impl Connection {
         session.is_attach_due = self.id.is_some() && context.cluster.is_ready();
     }
 
-    pub fn send_durable(&mut self, durable: Durable, context: &mut Context) {
+    pub(super) fn send_durable(&mut self, durable: Durable, context: &mut Context) {
         if let Some(Session { window: Some(window), .. }) = &mut self.session {
             durable.seqs.iter().for_each(|seq| window.set_durable(*seq));
             context.send_frame(GatewayFrame::Durable(durable));
         }
     }
 
-    pub fn poll_hint(
+    pub(super) fn poll_hint(
         &mut self,
         now: Time,
         cluster: &ClusterState,
@@ -223,14 +223,14 @@ impl Connection {
         })
     }
 
-    pub fn has_unsent_requests(&self) -> bool {
+    pub(super) fn has_unsent_requests(&self) -> bool {
         self.session.as_ref().is_some_and(|session| {
             session.is_attach_due
                 || session.window.as_ref().is_some_and(Window::has_unsent_requests)
         })
     }
 
-    pub fn send_requests(&mut self, context: &mut Context) {
+    pub(super) fn send_requests(&mut self, context: &mut Context) {
         let (Some(id), Some(session)) = (self.id, &mut self.session) else { return };
         while let Some(kind) = session.pop_request() {
             context.outbox.send_request(session.build_request(id, kind));
@@ -238,7 +238,7 @@ impl Connection {
         }
     }
 
-    pub fn close(self, socket: SocketId, outbox: &mut Outbox) {
+    pub(super) fn close(self, socket: SocketId, outbox: &mut Outbox) {
         let (Some(id), Some(session)) = (self.id, self.session) else { return };
         outbox.send_request(session.build_request(id, RequestKind::Detach));
         if let Some(window) = &session.window {

@@ -28,28 +28,28 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub fn accept_socket(&mut self, socket: SocketId) {
+    pub(super) fn accept_socket(&mut self, socket: SocketId) {
         self.outputs.push((socket, Output::Accept));
     }
 
-    pub fn flush_socket(&mut self, socket: SocketId) {
+    pub(super) fn flush_socket(&mut self, socket: SocketId) {
         self.outputs.push((socket, Output::Flush));
     }
 
-    pub fn send_frame(&mut self, socket: SocketId, frame: GatewayFrame) {
+    pub(super) fn send_frame(&mut self, socket: SocketId, frame: GatewayFrame) {
         self.outputs.push((socket, Output::Frame(frame)));
     }
 
-    pub fn drain_outputs(&mut self) -> impl Iterator<Item = (SocketId, Output)> + '_ {
+    pub(super) fn drain_outputs(&mut self) -> impl Iterator<Item = (SocketId, Output)> + '_ {
         self.outputs.drain(..)
     }
 
-    pub fn add_provisional(&mut self, epoch: Epoch, socket: SocketId, seq: u64) {
+    pub(super) fn add_provisional(&mut self, epoch: Epoch, socket: SocketId, seq: u64) {
         self.provisional.insert((epoch, socket, seq));
     }
 
     /// Forgets the actions and provisional results of a window that is being dropped.
-    pub fn release_window(&mut self, socket: SocketId, window: &Window) {
+    pub(super) fn release_window(&mut self, socket: SocketId, window: &Window) {
         self.action_byte_count -= window.get_byte_count();
         for (epoch, seq) in window.list_provisional() {
             self.provisional.remove(&(epoch, socket, seq));
@@ -57,18 +57,18 @@ impl Outbox {
     }
 
     /// Takes one socket's results of one epoch up to `durable_epoch`.
-    pub fn pop_durable(&mut self, durable_epoch: Epoch) -> Option<(SocketId, Durable)> {
+    pub(super) fn pop_durable(&mut self, durable_epoch: Epoch) -> Option<(SocketId, Durable)> {
         let &(epoch, socket, _) = self.provisional.first().filter(|key| key.0 <= durable_epoch)?;
         let keys = self.provisional.extract_if(..=(epoch, socket, u64::MAX), |_| true);
         Some((socket, Durable { snapshot: epoch, seqs: keys.map(|(_, _, seq)| seq).collect() }))
     }
 
-    pub fn send_request(&mut self, request: SessionRequest) {
+    pub(super) fn send_request(&mut self, request: SessionRequest) {
         self.requests.push(request);
     }
 
     /// Sends the requests in one batch per server, or in several if they are large.
-    pub fn flush_requests<E>(&mut self, cluster: &ClusterState, effects: &mut Effects<E>) {
+    pub(super) fn flush_requests<E>(&mut self, cluster: &ClusterState, effects: &mut Effects<E>) {
         let mut send_batch = |server, requests| {
             let (generation, color) = (cluster.get_generation(), cluster.get_color());
             let batch = SessionRequests { generation, color, requests };

@@ -22,7 +22,7 @@ pub(super) struct AnswerDelay {
 
 impl AnswerDelay {
     /// Returns a time within which most answers arrive.
-    pub fn estimate_bound(&self) -> Duration {
+    pub(super) fn estimate_bound(&self) -> Duration {
         (self.mean * 2).min(MAX_TIMEOUT)
     }
 
@@ -44,26 +44,26 @@ pub(super) struct RetryTimer {
 }
 
 impl RetryTimer {
-    pub fn get_deadline(&self) -> Option<Time> {
+    pub(super) fn get_deadline(&self) -> Option<Time> {
         self.deadline
     }
 
     /// Returns the number of consecutive timeouts.
-    pub fn get_timeout_count(&self) -> u32 {
+    pub(super) fn get_timeout_count(&self) -> u32 {
         self.timeout_count
     }
 
     /// Returns the least time that the consecutive timeouts have taken.
-    pub fn get_silent_duration(&self) -> Duration {
+    pub(super) fn get_silent_duration(&self) -> Duration {
         (0..self.timeout_count).map(compute_timeout).sum()
     }
 
-    pub fn reset_timeout_count(&mut self) {
+    pub(super) fn reset_timeout_count(&mut self) {
         self.timeout_count = 0;
     }
 
     /// Starts the timeout, which counts from the answer's `expected_delay`, unless it is running.
-    pub fn start(&mut self, now: Time, expected_delay: Duration) {
+    pub(super) fn start(&mut self, now: Time, expected_delay: Duration) {
         if self.deadline.is_none() {
             self.waiting_since.get_or_insert(now);
             self.started_at = now;
@@ -72,7 +72,7 @@ impl RetryTimer {
     }
 
     /// Extends a timeout that is due if `expected_delay` has grown, and returns whether it did.
-    pub fn postpone(&mut self, now: Time, expected_delay: Duration) -> bool {
+    pub(super) fn postpone(&mut self, now: Time, expected_delay: Duration) -> bool {
         let deadline = self.compute_deadline(expected_delay);
         let is_postponed = !self.is_redirected && deadline > now;
         if is_postponed {
@@ -87,7 +87,7 @@ impl RetryTimer {
     }
 
     /// Records that the oldest request has its answer. A repeat that a server asked for stays due.
-    pub fn record_progress(&mut self, now: Time, answer_delay: &mut AnswerDelay) {
+    pub(super) fn record_progress(&mut self, now: Time, answer_delay: &mut AnswerDelay) {
         if let Some(since) = self.waiting_since {
             answer_delay.record_sample(now - since);
         }
@@ -97,7 +97,7 @@ impl RetryTimer {
 
     /// Schedules an early repeat. A server rejects each of a run of pipelined requests, and the
     /// delay merges those answers into one repeat.
-    pub fn redirect(&mut self, now: Time, is_new_shard: bool) {
+    pub(super) fn redirect(&mut self, now: Time, is_new_shard: bool) {
         let delay = match is_new_shard && self.redirect_count < IMMEDIATE_REDIRECT_COUNT {
             true => Duration::ZERO,
             false => compute_backoff(FIRST_REDIRECT_DELAY, self.redirect_count, MAX_REDIRECT_DELAY),
@@ -107,7 +107,7 @@ impl RetryTimer {
         self.timeout_count = 0;
     }
 
-    pub fn expire(&mut self) {
+    pub(super) fn expire(&mut self) {
         self.deadline = None;
         match std::mem::take(&mut self.is_redirected) {
             true => self.redirect_count += 1,

@@ -22,7 +22,7 @@ pub(super) struct TicketQueue {
 
 impl TicketQueue {
     /// Request ids start at `incarnation`, so a reply to an earlier process matches none.
-    pub fn new(incarnation: Incarnation) -> Self {
+    pub(super) fn new(incarnation: Incarnation) -> Self {
         Self {
             request_id: incarnation,
             requested: Vec::new(),
@@ -31,19 +31,19 @@ impl TicketQueue {
         }
     }
 
-    pub fn add_socket(&mut self, socket: SocketId) {
+    pub(super) fn add_socket(&mut self, socket: SocketId) {
         self.waiting.insert(socket);
     }
 
-    pub fn remove_socket(&mut self, socket: SocketId) {
+    pub(super) fn remove_socket(&mut self, socket: SocketId) {
         self.waiting.remove(&socket);
     }
 
-    pub fn get_deadline(&self) -> Option<Time> {
+    pub(super) fn get_deadline(&self) -> Option<Time> {
         (!self.requested.is_empty()).then_some(self.retry_deadline)
     }
 
-    pub fn poll_request(&mut self, now: Time) -> Option<Message> {
+    pub(super) fn poll_request(&mut self, now: Time) -> Option<Message> {
         if self.requested.is_empty() && !self.waiting.is_empty() {
             self.requested.extend(std::mem::take(&mut self.waiting));
             self.request_id = self.request_id.wrapping_add(1);
@@ -56,7 +56,7 @@ impl TicketQueue {
     }
 
     /// Pairs the sockets of the request with consecutive ids. A repeated reply yields nothing.
-    pub fn assign_ids(
+    pub(super) fn assign_ids(
         &mut self,
         request_id: u64,
         first: ConnectionId,

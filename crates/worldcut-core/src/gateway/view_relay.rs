@@ -12,17 +12,17 @@ pub(super) struct ViewRelay {
 }
 
 impl ViewRelay {
-    pub fn new(is_binary: bool) -> Self {
+    pub(super) fn new(is_binary: bool) -> Self {
         Self { expected_sequence: None, json_view: (!is_binary).then(Box::default) }
     }
 
     /// Forwards nothing more until a keyframe arrives.
-    pub fn require_keyframe(&mut self) {
+    pub(super) fn require_keyframe(&mut self) {
         self.expected_sequence = None;
     }
 
     /// Returns the frame for the client, or `None` if the server must send a keyframe.
-    pub fn relay_frame(&mut self, sequence: u32, frame: Bytes) -> Option<GatewayFrame> {
+    pub(super) fn relay_frame(&mut self, sequence: u32, frame: Bytes) -> Option<GatewayFrame> {
         if !is_keyframe(&frame) && self.expected_sequence != Some(sequence) {
             return None;
         }

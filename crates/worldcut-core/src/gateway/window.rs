@@ -30,7 +30,7 @@ impl Slot {
         matches!(self, Self::Unsent(_) | Self::Provisional(_) | Self::Durable(_))
     }
 
-    pub fn get_byte_count(&self) -> usize {
+    pub(super) fn get_byte_count(&self) -> usize {
         if let Self::Submitted(json) = self { json.len() } else { 0 }
     }
 }
@@ -56,7 +56,7 @@ pub(super) struct Window {
 
 impl Window {
     /// The actions between `ack_seq` and `next_seq` have started.
-    pub fn new(ack_seq: u64, next_seq: u64) -> Self {
+    pub(super) fn new(ack_seq: u64, next_seq: u64) -> Self {
         Self {
             ack_seq,
             slots: (ack_seq + 1..next_seq).map(|_| Slot::Started).collect(),
@@ -69,23 +69,23 @@ impl Window {
         }
     }
 
-    pub fn get_ack_seq(&self) -> u64 {
+    pub(super) fn get_ack_seq(&self) -> u64 {
         self.ack_seq
     }
 
-    pub fn get_next_seq(&self) -> u64 {
+    pub(super) fn get_next_seq(&self) -> u64 {
         self.ack_seq + 1 + self.slots.len() as u64
     }
 
-    pub fn get_byte_count(&self) -> usize {
+    pub(super) fn get_byte_count(&self) -> usize {
         self.byte_count
     }
 
-    pub fn get_oldest_unanswered(&self) -> Option<u64> {
+    pub(super) fn get_oldest_unanswered(&self) -> Option<u64> {
         (self.unanswered_seq < self.get_next_seq()).then_some(self.unanswered_seq)
     }
 
-    pub fn get_slot(&self, seq: u64) -> Option<&Slot> {
+    pub(super) fn get_slot(&self, seq: u64) -> Option<&Slot> {
         self.slots.get(self.get_index(seq)?)
     }
 
@@ -94,7 +94,7 @@ impl Window {
     }
 
     /// Returns the epoch and `seq` of each provisional result.
-    pub fn list_provisional(&self) -> impl Iterator<Item = (Epoch, u64)> + '_ {
+    pub(super) fn list_provisional(&self) -> impl Iterator<Item = (Epoch, u64)> + '_ {
         self.slots.iter().zip(self.ack_seq + 1..).filter_map(|(slot, seq)| match slot {
             Slot::Provisional(result) => Some((result.epoch, seq)),
             _ => None,
@@ -102,7 +102,7 @@ impl Window {
     }
 
     /// Returns the `seq` and result of each durable action. No rollback changes those.
-    pub fn into_durable_results(self) -> Vec<(u64, ActionResult)> {
+    pub(super) fn into_durable_results(self) -> Vec<(u64, ActionResult)> {
         let get_result = |(slot, seq)| match slot {
             Slot::Durable(result) => Some((seq, result)),
             _ => None,
@@ -112,7 +112,7 @@ impl Window {
 
     /// Stops at the first action that is not durable, whatever the client claims: the server
     /// forgets an acknowledged result.
-    pub fn acknowledge(&mut self, ack_seq: u64) {
+    pub(super) fn acknowledge(&mut self, ack_seq: u64) {
         while self.ack_seq < ack_seq
             && self.slots.pop_front_if(|slot| matches!(slot, Slot::Durable(_))).is_some()
         {
@@ -120,13 +120,13 @@ impl Window {
         }
     }
 
-    pub fn push_action(&mut self, json: Bytes) {
+    pub(super) fn push_action(&mut self, json: Bytes) {
         self.byte_count += json.len();
         self.slots.push_back(Slot::Submitted(json));
     }
 
     /// Stores the first result of action `seq`, and returns the slot that it replaces.
-    pub fn set_result(&mut self, seq: u64, result: ActionResult) -> Option<Slot> {
+    pub(super) fn set_result(&mut self, seq: u64, result: ActionResult) -> Option<Slot> {
         let index = self.get_index(seq)?;
         let slot = self.slots.get_mut(index).filter(|slot| !slot.is_answered())?;
         let replaced = std::mem::replace(slot, Slot::Unsent(result));
@@ -142,7 +142,7 @@ impl Window {
     }
 
     /// Returns the next result for the client, which is provisional from now on.
-    pub fn pop_unsent_result(&mut self) -> Option<ResultFrame> {
+    pub(super) fn pop_unsent_result(&mut self) -> Option<ResultFrame> {
         let seq = self.unsent_seqs.pop_front()?;
         let slot = self.slots.get_mut(self.get_index(seq)?)?;
         let Slot::Unsent(result) = std::mem::replace(slot, Slot::Started) else {
@@ -152,7 +152,7 @@ impl Window {
         Some(ResultFrame { seq, result })
     }
 
-    pub fn set_durable(&mut self, seq: u64) {
+    pub(super) fn set_durable(&mut self, seq: u64) {
         if let Some(slot) = self.get_index(seq).and_then(|index| self.slots.get_mut(index)) {
             *slot = match std::mem::replace(slot, Slot::Started) {
                 Slot::Provisional(result) => Slot::Durable(result),
@@ -163,29 +163,29 @@ impl Window {
 
     /// A migration rejects every request behind the one that caused it, and the next action may
     /// cause another. Only a series of them reaches the minimum, since growth takes round trips.
-    pub fn halve_limit(&mut self) {
+    pub(super) fn halve_limit(&mut self) {
         self.in_flight_limit =
             (self.in_flight_limit / 2).clamp(MIN_IN_FLIGHT_LIMIT, MAX_LIMIT_AFTER_DEPARTURE);
     }
 
     /// Restarts from a small window, as TCP's slow start does, when the actor's shard is unknown.
-    pub fn reset_limit(&mut self) {
+    pub(super) fn reset_limit(&mut self) {
         self.in_flight_limit = MIN_IN_FLIGHT_LIMIT;
     }
 
     /// Makes every unanswered action due for sending again.
-    pub fn rewind(&mut self) {
+    pub(super) fn rewind(&mut self) {
         (self.send_seq, self.in_flight_count) = (self.unanswered_seq, 0);
     }
 
     /// Requests wait while results do, so a slow reader slows its own actions.
-    pub fn has_unsent_requests(&self) -> bool {
+    pub(super) fn has_unsent_requests(&self) -> bool {
         self.unsent_seqs.is_empty()
             && self.send_seq < self.get_next_seq()
             && self.in_flight_count < self.in_flight_limit
     }
 
-    pub fn pop_request(&mut self) -> Option<RequestKind> {
+    pub(super) fn pop_request(&mut self) -> Option<RequestKind> {
         while self.has_unsent_requests() {
             let (seq, ack_seq) = (self.send_seq, self.ack_seq);
             let (request, count) = match self.get_slot(seq)? {

@@ -10,7 +10,7 @@ use super::catalog::{Catalog, Change};
 use crate::placement::Placement;
 use crate::topology::{Hosts, Topology};
 
-pub struct Addresses {
+pub(super) struct Addresses {
     /// The topology that the transport has.
     pub topology: Arc<Topology>,
     /// The same, before `new_hosts` were applied to it.
@@ -20,24 +20,24 @@ pub struct Addresses {
 }
 
 impl Addresses {
-    pub fn new(topology: Arc<Topology>, has_new_hosts: bool) -> Self {
+    pub(super) fn new(topology: Arc<Topology>, has_new_hosts: bool) -> Self {
         let new_hosts = if has_new_hosts { topology.list_hosts() } else { Hosts::new() };
         Self { source: topology.clone(), topology, new_hosts, announced_placement: None }
     }
 
-    pub fn handle_placement(&mut self, placement: Arc<Placement>) {
+    pub(super) fn handle_placement(&mut self, placement: Arc<Placement>) {
         self.announced_placement = Some(placement);
     }
 
     /// Returns the change that must be committed before any node or tool receives `catalog`.
-    pub fn plan_change(&self, catalog: &Catalog) -> Option<Change> {
+    pub(super) fn plan_change(&self, catalog: &Catalog) -> Option<Change> {
         let placement = catalog.placement.as_ref().filter(|_| !self.new_hosts.is_empty())?;
         placement.topology.with_hosts(&self.new_hosts)?;
         Some(Change::SetHosts(self.new_hosts.clone()))
     }
 
     /// Returns the transport's next topology, if it changes. A restarted manager has no `catalog`.
-    pub fn update_topology(&mut self, catalog: Option<&Catalog>) -> Option<Arc<Topology>> {
+    pub(super) fn update_topology(&mut self, catalog: Option<&Catalog>) -> Option<Arc<Topology>> {
         if let Some(catalog) = catalog.filter(|catalog| catalog.placement.is_some()) {
             self.announced_placement.take_if(|it| it.version <= catalog.get_placement_version());
             if self.plan_change(catalog).is_none() {

@@ -61,7 +61,7 @@ struct WaitingRequest {
 }
 
 #[derive(Default)]
-pub struct Admin {
+pub(super) struct Admin {
     waiting: BTreeMap<RequestKey, WaitingRequest>,
     /// Something has changed since the waiting requests were evaluated.
     pub needs_evaluation: bool,
@@ -71,7 +71,7 @@ pub struct Admin {
 
 impl Admin {
     /// Returns the progress of a repeated request. A new one is answered by `serve_requests`.
-    pub fn add_request(
+    pub(super) fn add_request(
         &mut self,
         key: RequestKey,
         request: AdminRequest,
@@ -93,7 +93,7 @@ impl Admin {
     }
 
     /// Answers the requests that have finished, and returns the first proposal that one needs.
-    pub fn serve_requests(
+    pub(super) fn serve_requests(
         &mut self,
         observed: &Observations,
         catalog: &Catalog,

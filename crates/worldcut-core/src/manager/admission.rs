@@ -25,13 +25,13 @@ struct Candidate {
 }
 
 #[derive(Default)]
-pub struct Admissions {
+pub(super) struct Admissions {
     candidates: BTreeMap<NodeId, Candidate>,
 }
 
 impl Admissions {
     /// Follows `candidates`, each of which must reach `list_peers` of it. Returns the probes to send.
-    pub fn review<I: Iterator<Item = (NodeId, Lane)>>(
+    pub(super) fn review<I: Iterator<Item = (NodeId, Lane)>>(
         &mut self,
         candidates: impl Iterator<Item = (NodeId, Incarnation)>,
         list_peers: impl Fn(NodeId) -> I,
@@ -64,7 +64,7 @@ impl Admissions {
         due
     }
 
-    pub fn handle_probe(&mut self, probe: &Probe) {
+    pub(super) fn handle_probe(&mut self, probe: &Probe) {
         if let Some(candidate) = self.candidates.get_mut(&probe.server)
             && probe.send_time >= candidate.start_time
             && matches!(probe.path, ProbePath::Link(lane) if lane != Lane::Control)
@@ -73,12 +73,12 @@ impl Admissions {
         }
     }
 
-    pub fn has_passed(&self, server: NodeId) -> bool {
+    pub(super) fn has_passed(&self, server: NodeId) -> bool {
         self.candidates.get(&server).is_some_and(|candidate| candidate.missing.is_empty())
     }
 
     /// Returns the peers that `server` has failed to reach for longer than the failure timeout.
-    pub fn list_unreached(&self, server: NodeId, health: &Health) -> &[NodeId] {
+    pub(super) fn list_unreached(&self, server: NodeId, health: &Health) -> &[NodeId] {
         let is_overdue = |it: &&Candidate| health.clock > it.start_time + health.timeout;
         self.candidates.get(&server).filter(is_overdue).map_or(&[], |it| &it.missing)
     }

@@ -8,17 +8,17 @@ use super::observations::LeaderContext;
 use crate::ids::{NodeId, ShardId};
 
 /// Servers measure their load about once a second.
-pub const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
+pub(super) const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
 
 /// A server is offloaded once its load has exceeded this multiple of the median in
 /// `REQUIRED_SAMPLES` consecutive samples, and until it is down to `TARGET_RATIO`.
 const TRIGGER_RATIO: f64 = 1.5;
 const TARGET_RATIO: f64 = 1.15;
-pub const REQUIRED_SAMPLES: u32 = 5;
+pub(super) const REQUIRED_SAMPLES: u32 = 5;
 
 /// Below 10 ms of work in each 50 ms tick no player gains from a move, and the scheduler's noise is
 /// as large as the differences between servers.
-pub const MIN_BUSY_FRACTION: f64 = 0.2;
+pub(super) const MIN_BUSY_FRACTION: f64 = 0.2;
 
 /// A server is refilled if its shard count and its load are below this fraction of the usual ones.
 const UNDERFILL_RATIO: f64 = 0.7;
@@ -52,7 +52,7 @@ impl Metric {
 type Weights = [f64; 2];
 
 #[derive(Default)]
-pub struct Balancer {
+pub(super) struct Balancer {
     next_sample_time: Duration,
     /// The number of consecutive samples in which each server has been overloaded.
     overload_counts: BTreeMap<NodeId, u32>,
@@ -61,7 +61,7 @@ pub struct Balancer {
 impl Balancer {
     /// Returns the shards to move and their targets, if there are any. The load of the servers in
     /// `splitting` is about to change, so it is no reason for a move.
-    pub fn plan_moves(
+    pub(super) fn plan_moves(
         &mut self,
         context: LeaderContext,
         splitting: &BTreeSet<NodeId>,

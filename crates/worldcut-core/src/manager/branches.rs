@@ -17,7 +17,7 @@ const MAX_EPOCH_LAG: u64 = 1 << 20;
 
 /// The newest known state of one history.
 #[derive(Clone, Debug)]
-pub struct Branch {
+pub(super) struct Branch {
     pub placement: Placement,
     pub pins: Pins,
     pub generation: Generation,
@@ -27,12 +27,12 @@ pub struct Branch {
 }
 
 impl Branch {
-    pub fn new(placement: Placement, known: (Generation, Epoch)) -> Self {
+    pub(super) fn new(placement: Placement, known: (Generation, Epoch)) -> Self {
         let (generation, snapshot) = known.max((placement.generation, placement.base));
         Self { pins: placement.get_pins(), placement, generation, snapshot, stores: Vec::new() }
     }
 
-    pub fn get_id(&self) -> HistoryId {
+    pub(super) fn get_id(&self) -> HistoryId {
         self.placement.lineage.get_current().id
     }
 
@@ -68,7 +68,7 @@ impl fmt::Display for Branch {
 }
 
 /// The stores' inventories, and the branches that they show.
-pub struct Branches<'a> {
+pub(super) struct Branches<'a> {
     /// Those of the stores whose disks are not empty.
     inventories: BTreeMap<NodeId, &'a Inventory>,
     /// The branches that no other accounts for. There is at least one.
@@ -78,7 +78,7 @@ pub struct Branches<'a> {
 
 impl<'a> Branches<'a> {
     /// `catalog` is what the managers know, which may be no more than a new world's placement.
-    pub fn new(
+    pub(super) fn new(
         catalog: Branch,
         statuses: impl IntoIterator<Item = (NodeId, &'a StoreStatus)>,
         defects: Defects,
@@ -145,7 +145,7 @@ impl<'a> Branches<'a> {
     }
 
     /// Lists the shards for which no store has a path to `epoch`.
-    pub fn list_missing_shards(
+    pub(super) fn list_missing_shards(
         &self,
         branch: &Branch,
         epoch: Epoch,
@@ -158,7 +158,7 @@ impl<'a> Branches<'a> {
 
     /// Returns the only branch, if enough stores have reported to prove that none has a newer
     /// snapshot. Otherwise it says what may be lost.
-    pub fn find_proven(&self) -> Result<&Branch, String> {
+    pub(super) fn find_proven(&self) -> Result<&Branch, String> {
         let branch = self.find_branch(None)?;
         let mut missing = BTreeSet::new();
         for index in BTreeSet::from_iter(branch.placement.shards.iter().map(|shard| shard.group)) {
@@ -181,7 +181,7 @@ impl<'a> Branches<'a> {
     }
 
     /// Returns the branch that an operator chose, if the stores can supply all of it.
-    pub fn find_chosen(&self, id: Option<HistoryId>) -> Result<&Branch, String> {
+    pub(super) fn find_chosen(&self, id: Option<HistoryId>) -> Result<&Branch, String> {
         let branch = self.find_branch(id)?;
         let shards = Vec::from_iter(self.list_missing_shards(branch, branch.snapshot));
         if shards.is_empty() {
@@ -200,7 +200,7 @@ impl<'a> Branches<'a> {
         found.ok_or_else(|| self.describe_fork())
     }
 
-    pub fn describe_fork(&self) -> String {
+    pub(super) fn describe_fork(&self) -> String {
         let branches = Vec::from_iter(self.branches.iter().map(Branch::to_string)).join("; ");
         format!(
             "the world's history has forked: {branches}. Choose one with \

@@ -30,7 +30,7 @@ const NODES_PER_REPEAT_MS: u64 = 20;
 const ROLES: [Role; 3] = [Role::Gateway, Role::Server, Role::Store];
 
 #[derive(Default)]
-pub struct Broadcaster {
+pub(super) struct Broadcaster {
     /// The directive of the last call of `poll`.
     directive: Option<Directive>,
     /// For each of [`ROLES`]. Any directive to all the nodes of a role counts as its heartbeat.
@@ -42,12 +42,12 @@ pub struct Broadcaster {
 }
 
 impl Broadcaster {
-    pub fn schedule_immediate_heartbeat(&mut self) {
+    pub(super) fn schedule_immediate_heartbeat(&mut self) {
         self.next_heartbeat_times.fill(Time::ZERO);
     }
 
     /// Sends `placement` to a node whose status shows an older one, now or in a later `poll`.
-    pub fn resend_placement(
+    pub(super) fn resend_placement(
         &mut self,
         now: Time,
         node: NodeId,
@@ -103,7 +103,7 @@ impl Broadcaster {
 
     /// Sends `placement` to one silent node in each heartbeat period. A node that was down while
     /// this manager joined the cluster lacks its address, and so cannot ask for it.
-    pub fn send_to_silent_node(
+    pub(super) fn send_to_silent_node(
         &mut self,
         now: Time,
         placement: &Arc<Placement>,
@@ -124,7 +124,7 @@ impl Broadcaster {
     }
 
     /// Returns the time of the next heartbeat.
-    pub fn poll(
+    pub(super) fn poll(
         &mut self,
         now: Time,
         directive: Directive,

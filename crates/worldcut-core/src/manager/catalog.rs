@@ -20,11 +20,11 @@ const MAX_ROLLBACKS: usize = 128;
 const MAX_OPERATIONS: usize = 256;
 
 /// The tool that sent an admin request, and the request's id.
-pub type RequestKey = (NodeId, u64);
+pub(super) type RequestKey = (NodeId, u64);
 
 /// Why stores keep a snapshot that is not the newest, from the weakest reason to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Hold {
+pub(super) enum Hold {
     /// It is not retained, but a tool may still be reading it.
     Reading,
     /// The retention policy chose it, and removes it.
@@ -34,14 +34,14 @@ pub enum Hold {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct KeptSnapshot {
+pub(super) struct KeptSnapshot {
     pub info: SnapshotInfo,
     pub hold: Hold,
 }
 
 /// An admin request that waits for a new snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SnapshotOrder {
+pub(super) struct SnapshotOrder {
     pub stage: OrderStage,
     pub hold: Option<Hold>,
     pub name: Option<String>,
@@ -50,7 +50,7 @@ pub struct SnapshotOrder {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum OrderStage {
+pub(super) enum OrderStage {
     Rewriting {
         rewrite_id: u64,
     },
@@ -62,7 +62,7 @@ pub enum OrderStage {
 
 /// The state of an admin request that is not idempotent by itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Operation {
+pub(super) enum Operation {
     Pending(SnapshotOrder),
     Created(SnapshotInfo),
     Done,
@@ -71,7 +71,7 @@ pub enum Operation {
 
 /// An audit failure, or an inconsistency that a server reported.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Fault {
+pub(super) struct Fault {
     pub description: String,
     pub unix_time_ms: u64,
     /// The fault has recurred, so the world takes no actions.
@@ -79,7 +79,7 @@ pub struct Fault {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Change {
+pub(super) enum Change {
     /// Marks a snapshot of the current generation complete.
     Complete(SnapshotInfo),
     /// Makes an older snapshot the base of later generations, until a new one completes.
@@ -112,7 +112,7 @@ pub enum Change {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Catalog {
+pub(super) struct Catalog {
     /// `None` until the first generation starts.
     pub placement: Option<Arc<Placement>>,
     /// The snapshot from which the next generation would start. Its id is 0 before the first.
@@ -145,7 +145,7 @@ pub struct Catalog {
 
 impl Catalog {
     /// Applies one log entry.
-    pub fn apply_changes(&mut self, changes: Vec<Change>) {
+    pub(super) fn apply_changes(&mut self, changes: Vec<Change>) {
         let version = self.get_placement_version();
         for change in changes {
             self.apply_change(change);
@@ -252,33 +252,33 @@ impl Catalog {
         }
     }
 
-    pub fn get_placement_version(&self) -> u64 {
+    pub(super) fn get_placement_version(&self) -> u64 {
         self.placement.as_ref().map_or(0, |placement| placement.version)
     }
 
-    pub fn get_generation(&self) -> Generation {
+    pub(super) fn get_generation(&self) -> Generation {
         self.placement.as_ref().map_or(0, |placement| placement.generation)
     }
 
     /// Returns a kept snapshot or the newest one.
-    pub fn find_snapshot(&self, id: Epoch) -> Option<&SnapshotInfo> {
+    pub(super) fn find_snapshot(&self, id: Epoch) -> Option<&SnapshotInfo> {
         let kept = self.kept.get(&id).map(|kept| &kept.info);
         kept.or(Some(&self.newest).filter(|newest| newest.id == id && id != 0))
     }
 
     /// Returns each shard's server in a kept or recent snapshot.
-    pub fn get_owners(&self, id: Epoch) -> Vec<NodeId> {
+    pub(super) fn get_owners(&self, id: Epoch) -> Vec<NodeId> {
         // A snapshot that `manager recover` found can be older than every entry.
         let entry = self.owners.range(..=id).next_back().or(self.owners.first_key_value());
         entry.map(|(_, owners)| owners.clone()).unwrap_or_default()
     }
 
-    pub fn find_operation(&self, key: RequestKey) -> Option<&Operation> {
+    pub(super) fn find_operation(&self, key: RequestKey) -> Option<&Operation> {
         self.operations.iter().find(|(other, _)| *other == key).map(|(_, operation)| operation)
     }
 
     /// Returns the pending orders, oldest first.
-    pub fn list_orders(&self) -> impl Iterator<Item = (RequestKey, &SnapshotOrder)> {
+    pub(super) fn list_orders(&self) -> impl Iterator<Item = (RequestKey, &SnapshotOrder)> {
         self.operations.iter().filter_map(|(key, operation)| match operation {
             Operation::Pending(order) => Some((*key, order)),
             _ => None,
@@ -286,7 +286,7 @@ impl Catalog {
     }
 
     /// Returns the id of the rewrite in progress, if any.
-    pub fn get_rewrite_id(&self) -> Option<u64> {
+    pub(super) fn get_rewrite_id(&self) -> Option<u64> {
         self.list_orders().find_map(|(_, order)| match order.stage {
             OrderStage::Rewriting { rewrite_id } => Some(rewrite_id),
             OrderStage::Cutting { .. } => None,
@@ -294,21 +294,21 @@ impl Catalog {
     }
 
     /// Returns the fault that keeps the world from running, if any.
-    pub fn get_halting_fault(&self) -> Option<&Fault> {
+    pub(super) fn get_halting_fault(&self) -> Option<&Fault> {
         self.fault.as_ref().filter(|fault| fault.is_halted)
     }
 
     /// Returns whether `node` is being removed from the topology.
-    pub fn is_departing(&self, node: NodeId) -> bool {
+    pub(super) fn is_departing(&self, node: NodeId) -> bool {
         self.target_topology.as_ref().is_some_and(|target| !target.nodes.contains_key(&node))
     }
 
-    pub fn is_on_probation(&self, server: NodeId) -> bool {
+    pub(super) fn is_on_probation(&self, server: NodeId) -> bool {
         self.probations.get(&server).is_some_and(Probation::is_active)
     }
 
     /// Returns whether `server` may be given shards.
-    pub fn is_assignable(&self, server: NodeId) -> bool {
+    pub(super) fn is_assignable(&self, server: NodeId) -> bool {
         !self.drained.contains(&server)
             && !self.is_departing(server)
             && !self.is_on_probation(server)
@@ -316,7 +316,7 @@ impl Catalog {
 }
 
 /// Returns the change that replaces `placement` by its next version, as modified by `edit`.
-pub fn edit_placement(placement: &Placement, edit: impl FnOnce(&mut Placement)) -> Change {
+pub(super) fn edit_placement(placement: &Placement, edit: impl FnOnce(&mut Placement)) -> Change {
     let mut next = Box::new(placement.clone());
     next.version += 1;
     edit(&mut next);

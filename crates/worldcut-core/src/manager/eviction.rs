@@ -37,7 +37,7 @@ struct Ban {
 }
 
 #[derive(Default)]
-pub struct Evictions {
+pub(super) struct Evictions {
     bans: BTreeMap<NodeId, Ban>,
     link_tests: LinkTests,
     admissions: Admissions,
@@ -50,14 +50,19 @@ pub struct Evictions {
 
 impl Evictions {
     /// Returns why `server` is banned, if it is.
-    pub fn get_cause(&self, server: NodeId, health: &Health) -> Option<&str> {
+    pub(super) fn get_cause(&self, server: NodeId, health: &Health) -> Option<&str> {
         let ban = self.bans.get(&server).filter(|ban| health.clock < ban.end_time);
         ban.map(|ban| ban.cause.as_str())
     }
 
     /// Returns whether `server`, which is not a member, may become one. A rollback does not wait
     /// for probes, since it may need the candidates' memory, but it takes none that is unverified.
-    pub fn is_admissible(&self, server: NodeId, is_rolling_back: bool, health: &Health) -> bool {
+    pub(super) fn is_admissible(
+        &self,
+        server: NodeId,
+        is_rolling_back: bool,
+        health: &Health,
+    ) -> bool {
         self.admissions.has_passed(server)
             || is_rolling_back
                 && !self.bans.contains_key(&server)
@@ -66,7 +71,7 @@ impl Evictions {
     }
 
     /// Returns why `server` is kept out of the cluster, if it is.
-    pub fn describe_exclusion(&self, server: NodeId, health: &Health) -> Option<String> {
+    pub(super) fn describe_exclusion(&self, server: NodeId, health: &Health) -> Option<String> {
         let ban = self.get_cause(server, health);
         ban.map(|cause| format!("{server} is banned for now: {cause}")).or_else(|| {
             let peers = self.admissions.list_unreached(server, health);
@@ -75,13 +80,13 @@ impl Evictions {
         })
     }
 
-    pub fn handle_probe(&mut self, probe: &Probe, health: &Health) {
+    pub(super) fn handle_probe(&mut self, probe: &Probe, health: &Health) {
         self.link_tests.handle_probe(probe, health);
         self.admissions.handle_probe(probe);
     }
 
     /// Reports a snapshot whose messages have not all arrived although every server is reachable.
-    pub fn find_lost_messages(&self, context: LeaderContext) -> Option<String> {
+    pub(super) fn find_lost_messages(&self, context: LeaderContext) -> Option<String> {
         let (epoch, since) = self.unsealed?;
         let delay = context.health.clock - since;
         (delay > context.health.timeout * SEAL_TIMEOUTS)
@@ -89,7 +94,7 @@ impl Evictions {
     }
 
     /// Returns the probes to send.
-    pub fn review(&mut self, context: LeaderContext) -> Vec<(Link, ProbePath)> {
+    pub(super) fn review(&mut self, context: LeaderContext) -> Vec<(Link, ProbePath)> {
         let LeaderContext { placement, health, rounds, .. } = context;
         let is_candidate = |server: &&NodeId| {
             !health.is_nearly_lost(**server) && self.get_cause(**server, health).is_none()

@@ -13,7 +13,7 @@ use crate::ids::NodeId;
 use crate::protocol::probe::{Probe, ProbePath};
 
 /// The probes of one rollback that is due.
-pub struct ExitCheck {
+pub(super) struct ExitCheck {
     pub start_time: Duration,
     next_send_time: Duration,
     answered: BTreeSet<NodeId>,
@@ -22,7 +22,7 @@ pub struct ExitCheck {
 }
 
 impl ExitCheck {
-    pub fn new(start_time: Duration) -> Self {
+    pub(super) fn new(start_time: Duration) -> Self {
         Self {
             start_time,
             next_send_time: start_time,
@@ -33,7 +33,7 @@ impl ExitCheck {
 
     /// Sets `awaited` to the members that seem alive on a machine on which another has exited.
     /// Returns the probes to send.
-    pub fn review(
+    pub(super) fn review(
         &mut self,
         LeaderContext { placement, health, .. }: LeaderContext,
     ) -> Vec<(Link, ProbePath)> {
@@ -54,7 +54,7 @@ impl ExitCheck {
     }
 
     /// Returns whether `probe` is the last answer that was awaited.
-    pub fn handle_probe(&mut self, probe: &Probe) -> bool {
+    pub(super) fn handle_probe(&mut self, probe: &Probe) -> bool {
         if probe.path != ProbePath::Echo || probe.send_time < self.start_time {
             return false;
         }

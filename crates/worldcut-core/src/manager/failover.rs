@@ -23,10 +23,10 @@ use crate::timeouts::SUSPICION_DIVISOR;
 const BACKOFF_TIMEOUTS: u32 = 5;
 
 /// The server that is preloading each of the suspects' shards.
-pub type Targets = BTreeMap<ShardId, NodeId>;
+pub(super) type Targets = BTreeMap<ShardId, NodeId>;
 
 #[derive(Default)]
-pub struct Preloads {
+pub(super) struct Preloads {
     suspects: BTreeSet<NodeId>,
     pub targets: Targets,
     next_send_time: Duration,
@@ -36,7 +36,7 @@ pub struct Preloads {
 
 impl Preloads {
     /// Follows the set of suspects, and renews each target's [`Preload`].
-    pub fn review(&mut self, context: LeaderContext, effects: &mut Effects<Event>) {
+    pub(super) fn review(&mut self, context: LeaderContext, effects: &mut Effects<Event>) {
         let (mut suspects, health) = (list_suspects(context), context.health);
         if self.suspects.iter().any(|server| {
             context.placement.members.contains_key(server) && !suspects.contains(server)
@@ -98,7 +98,7 @@ fn choose_targets(
 /// their replicas. If most shards are lost, that gains nothing, and restarted owners keep theirs.
 ///
 /// `survivors` are those of `placement.members` that keep their state.
-pub fn assign_lost_shards(
+pub(super) fn assign_lost_shards(
     placement: &mut Placement,
     survivors: &BTreeSet<NodeId>,
     preloaded: &Targets,

@@ -72,7 +72,7 @@ impl From<Placement> for placement::Placement {
 }
 
 /// Converts the data of a Raft checkpoint.
-pub fn convert_catalog(bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
+pub(super) fn convert_catalog(bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
     let old: Catalog = codec::decode(bytes)?;
     Ok(codec::encode(&catalog::Catalog {
         placement: old.placement.map(|placement| Arc::new(placement.into())),
@@ -94,7 +94,7 @@ pub fn convert_catalog(bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
 }
 
 /// Converts the data of a Raft entry.
-pub fn convert_changes(mut bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
+pub(super) fn convert_changes(mut bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
     let mut changes = Vec::new();
     for _ in 0..codec::decode_next::<usize>(&mut bytes)? {
         changes.push(match bytes.first() {

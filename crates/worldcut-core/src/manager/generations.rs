@@ -25,7 +25,7 @@ const FAULT_RECURRENCE_MS: u64 = 10 * 60 * 1000;
 
 /// Why a generation that is due cannot start.
 #[derive(Clone, Debug)]
-pub enum StartError {
+pub(super) enum StartError {
     /// Nodes that are expected to report soon.
     Waiting(String),
     /// Something that may need an operator.
@@ -33,7 +33,7 @@ pub enum StartError {
 }
 
 /// The servers of the next generation.
-pub struct MemberPlan {
+pub(super) struct MemberPlan {
     /// The members that keep their state.
     pub survivors: BTreeMap<NodeId, Member>,
     /// The live servers that would join empty.
@@ -49,11 +49,15 @@ impl MemberPlan {
 
     /// Returns whether a survivor shows that the catalog is the newest. One without shards does not:
     /// a leader with an old catalog may have admitted it.
-    pub fn has_surviving_owner(&self, context: LeaderContext) -> bool {
+    pub(super) fn has_surviving_owner(&self, context: LeaderContext) -> bool {
         self.survivors.keys().any(|server| context.rounds.is_essential(*server))
     }
 
-    pub fn list_members(&self, health: &Health, joined_version: u64) -> BTreeMap<NodeId, Member> {
+    pub(super) fn list_members(
+        &self,
+        health: &Health,
+        joined_version: u64,
+    ) -> BTreeMap<NodeId, Member> {
         let joining = self.joining.iter().map(|server| {
             let incarnation = health.servers[server].status.incarnation;
             (*server, Member { incarnation, joined_version })
@@ -62,7 +66,7 @@ impl MemberPlan {
     }
 }
 
-pub fn plan_first_generation(
+pub(super) fn plan_first_generation(
     Observations { config, leader_id, health, .. }: &Observations,
     origin: Option<&Origin>,
 ) -> Result<Vec<Change>, StartError> {
@@ -86,7 +90,7 @@ pub fn plan_first_generation(
 }
 
 /// Returns the placement of a new world, without members.
-pub fn build_initial_placement(topology: &Arc<Topology>, settings: &Settings) -> Placement {
+pub(crate) fn build_initial_placement(topology: &Arc<Topology>, settings: &Settings) -> Placement {
     let groups = groups::build_initial_groups(topology);
     let servers: Vec<_> = topology.list_nodes(Role::Server).collect();
     let shard_count = topology.map.get_shard_count();
@@ -111,7 +115,7 @@ pub fn build_initial_placement(topology: &Arc<Topology>, settings: &Settings) ->
     }
 }
 
-pub fn list_live_servers(topology: &Topology, health: &Health) -> MemberPlan {
+pub(super) fn list_live_servers(topology: &Topology, health: &Health) -> MemberPlan {
     let joining = topology.list_nodes(Role::Server).filter(|server| health.is_up(*server));
     MemberPlan { survivors: BTreeMap::new(), joining: joining.collect(), lost: BTreeMap::new() }
 }
@@ -129,7 +133,7 @@ fn check_stores_reported(placement: &Placement, health: &Health) -> Result<(), S
     }
 }
 
-pub fn plan_rollback(
+pub(super) fn plan_rollback(
     context: LeaderContext,
     member_plan: &MemberPlan,
     preloaded: &Targets,
@@ -166,13 +170,13 @@ pub fn plan_rollback(
     Ok(changes)
 }
 
-pub fn begin_next_history(context: LeaderContext, next: &mut Placement, cause: Cause) {
+pub(super) fn begin_next_history(context: LeaderContext, next: &mut Placement, cause: Cause) {
     let end = (context.placement.generation, context.catalog.highest_epoch);
     next.lineage.set_end(context.placement.lineage.get_current().id, Some(end));
     context.leader_id.begin_history(next, context.catalog, cause);
 }
 
-pub fn build_next_generation(
+pub(super) fn build_next_generation(
     context: LeaderContext,
     member_plan: &MemberPlan,
     preloaded: &Targets,
@@ -200,7 +204,10 @@ pub fn build_next_generation(
     Ok(next)
 }
 
-pub fn check_readiness(context: LeaderContext, member_plan: &MemberPlan) -> Result<(), StartError> {
+pub(super) fn check_readiness(
+    context: LeaderContext,
+    member_plan: &MemberPlan,
+) -> Result<(), StartError> {
     let health = context.health;
     let escalate = |reason| match health.clock > health.timeout {
         true => StartError::Blocked(reason),
@@ -242,7 +249,7 @@ pub fn check_readiness(context: LeaderContext, member_plan: &MemberPlan) -> Resu
     }
 }
 
-pub fn start_generation(
+pub(super) fn start_generation(
     catalog: &Catalog,
     unix_time_ms: u64,
     placement: Placement,
@@ -275,7 +282,7 @@ pub fn start_generation(
 /// Until then the generation does not run. Otherwise that recovery could miss its snapshots, or
 /// continue an epoch that it abandoned, with actions that were reported as lost. A recovery queries
 /// all holders but one of every shard, so the quorum of any one shard is enough.
-pub fn is_generation_recorded(
+pub(super) fn is_generation_recorded(
     LeaderContext { placement, health, leader_id, .. }: LeaderContext,
 ) -> bool {
     let generation = Some((placement.lineage.get_current().id, placement.generation));

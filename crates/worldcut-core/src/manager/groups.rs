@@ -18,11 +18,11 @@ const REPLICA_COUNT: usize = 3;
 
 /// A store is replaced after an outage of this many failure timeouts. Copying its data costs more
 /// than waiting for a restart.
-pub const REPLACEMENT_TIMEOUTS: u32 = 5;
+pub(super) const REPLACEMENT_TIMEOUTS: u32 = 5;
 
 /// Makes one group for each machine: its store, and those of the next machines in rack order. So
 /// every store is in the same number of groups, and neighbors are in different racks.
-pub fn build_initial_groups(topology: &Topology) -> Vec<ReplicaGroup> {
+pub(super) fn build_initial_groups(topology: &Topology) -> Vec<ReplicaGroup> {
     let stores = topology.list_nodes(Role::Store).map(|store| (topology.get_machine(store), store));
     let stores: BTreeMap<_, _> = stores.collect();
     let machines = order_by_rack(&topology.machines).into_iter();
@@ -37,7 +37,7 @@ pub fn build_initial_groups(topology: &Topology) -> Vec<ReplicaGroup> {
 /// Places shards whose owners are `servers`, and divides the shards of each machine among up to
 /// `groups_per_machine` groups. More groups supply a lost machine's shards faster, but a server
 /// makes three writes in each snapshot for each of its groups (`journal/restore.md`).
-pub fn place_initial_shards(
+pub(super) fn place_initial_shards(
     topology: &Topology,
     groups: &[ReplicaGroup],
     servers: &[NodeId],
@@ -71,7 +71,7 @@ fn get_ring_offset(rank: usize) -> isize {
 }
 
 #[derive(Default)]
-pub struct GroupMaintenance {
+pub(super) struct GroupMaintenance {
     last_change_time: Duration,
     next_review_time: Duration,
     /// No later snapshot can have counted a store that the last change retired.
@@ -82,7 +82,7 @@ pub struct GroupMaintenance {
 }
 
 impl GroupMaintenance {
-    pub fn plan_changes(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
+    pub(super) fn plan_changes(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
         let health = context.health;
         if health.clock < self.next_review_time {
             return None;

@@ -25,7 +25,7 @@ const BATCH_PAUSE: Duration = Duration::from_secs(5);
 const MAX_BACKLOG_EPOCHS: u64 = 16;
 
 #[derive(Default)]
-pub struct Handoffs {
+pub(super) struct Handoffs {
     balancer: Balancer,
     /// The planned moves that have not started, and the generation for which they were planned.
     queue: BTreeMap<ShardId, NodeId>,
@@ -40,7 +40,7 @@ pub struct Handoffs {
 impl Handoffs {
     /// Every member has reported this leader's term, and none is lost. See
     /// [`Balancer::plan_moves`] for `splitting`.
-    pub fn plan_changes(
+    pub(super) fn plan_changes(
         &mut self,
         context: LeaderContext,
         splitting: &BTreeSet<NodeId>,

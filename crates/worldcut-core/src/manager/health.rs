@@ -40,21 +40,21 @@ struct Contact {
 }
 
 #[derive(Default)]
-pub struct ServerRecord {
+pub(super) struct ServerRecord {
     pub status: ServerStatus,
     pub load: Option<ServerLoad>,
     /// Incarnations have no order, so a delayed status is recognized by having been replaced.
     retired: VecDeque<Incarnation>,
 }
 
-pub struct StoreRecord {
+pub(super) struct StoreRecord {
     pub status: StoreStatus,
     /// When the store last reported no disk error.
     last_writable_time: Duration,
 }
 
 /// Every time in here is on [`Health::clock`].
-pub struct Health {
+pub(super) struct Health {
     /// How long this leader has been able to receive statuses. It stands still while the leader is
     /// paused or has no quorum, so that no node times out then.
     pub clock: Duration,
@@ -79,7 +79,7 @@ pub struct Health {
 }
 
 impl Health {
-    pub fn new(now: Time, settings: &FailureSettings) -> Self {
+    pub(super) fn new(now: Time, settings: &FailureSettings) -> Self {
         Self {
             clock: Duration::ZERO,
             last_update_time: now,
@@ -99,12 +99,16 @@ impl Health {
 
     /// Counts the `silence` of the previous leader against `nodes`, which share its machine. The
     /// election then adds nothing to the time in which the loss of that machine is detected.
-    pub fn inherit_silence(&mut self, nodes: impl Iterator<Item = NodeId>, silence: Duration) {
+    pub(super) fn inherit_silence(
+        &mut self,
+        nodes: impl Iterator<Item = NodeId>,
+        silence: Duration,
+    ) {
         let silence = silence.min(self.timeout.saturating_sub(MIN_TAKEOVER_TIMEOUT));
         self.inherited_silences.extend(nodes.map(|node| (node, silence)));
     }
 
-    pub fn advance_clock(&mut self, now: Time, has_quorum_contact: bool) {
+    pub(super) fn advance_clock(&mut self, now: Time, has_quorum_contact: bool) {
         if has_quorum_contact {
             self.clock += (now - self.last_update_time).min(MAX_CLOCK_STEP);
         }
@@ -113,7 +117,7 @@ impl Health {
 
     /// Extends the timeout while most servers are late with their heartbeats. A silent one is then
     /// probably starved too, and a rollback would only add its shards to the others' load.
-    pub fn adapt_timeout(&mut self) {
+    pub(super) fn adapt_timeout(&mut self) {
         let least = self.settings.get_timeout();
         // The last report of a server that has died must not keep the timeout extended.
         let is_current = |server: &NodeId| self.get_silence(*server) <= least;
@@ -126,12 +130,12 @@ impl Health {
     }
 
     /// Returns whether most servers are starved of CPU time.
-    pub fn is_timeout_extended(&self) -> bool {
+    pub(super) fn is_timeout_extended(&self) -> bool {
         self.timeout > self.settings.get_timeout()
     }
 
     /// Records a status, unless it is older than the last one. Returns whether it was recorded.
-    pub fn record_server(&mut self, server: NodeId, mut status: ServerStatus) -> bool {
+    pub(super) fn record_server(&mut self, server: NodeId, mut status: ServerStatus) -> bool {
         let is_lost = self.is_lost(server);
         let record = self.servers.entry(server).or_default();
         let known = self.contacts.get(&server).and_then(|contact| contact.incarnation);
@@ -160,7 +164,7 @@ impl Health {
         true
     }
 
-    pub fn record_store(&mut self, store: NodeId, status: StoreStatus) {
+    pub(super) fn record_store(&mut self, store: NodeId, status: StoreStatus) {
         self.record_contact(store, status.incarnation);
         let last_writable_time = match (&status.disk_error, self.stores.get(&store)) {
             (Some(_), Some(record)) => record.last_writable_time,
@@ -169,7 +173,7 @@ impl Health {
         self.stores.insert(store, StoreRecord { status, last_writable_time });
     }
 
-    pub fn record_gateway(&mut self, gateway: NodeId, status: GatewayStatus) {
+    pub(super) fn record_gateway(&mut self, gateway: NodeId, status: GatewayStatus) {
         self.record_contact(gateway, status.incarnation);
         self.gateways.insert(gateway, status);
     }
@@ -199,7 +203,7 @@ impl Health {
     }
 
     /// Returns whether the refusal shows the exit of a node that was not known to be lost.
-    pub fn record_refusal(&mut self, node: NodeId) -> bool {
+    pub(super) fn record_refusal(&mut self, node: NodeId) -> bool {
         let contact = self.contacts.entry(node).or_default();
         let is_current = contact.incarnation.is_none()
             || self.clock > contact.first_status_time + REORDERING_WINDOW;
@@ -210,7 +214,7 @@ impl Health {
         is_new
     }
 
-    pub fn forget_removed_nodes(&mut self, topology: &Topology) {
+    pub(super) fn forget_removed_nodes(&mut self, topology: &Topology) {
         self.contacts.retain(|node, _| topology.nodes.contains_key(node));
         self.servers.retain(|node, _| topology.nodes.contains_key(node));
         self.stores.retain(|node, _| topology.nodes.contains_key(node));
@@ -222,11 +226,11 @@ impl Health {
         self.contacts.get(&node).copied().unwrap_or(unheard)
     }
 
-    pub fn get_incarnation(&self, node: NodeId) -> Option<Incarnation> {
+    pub(super) fn get_incarnation(&self, node: NodeId) -> Option<Incarnation> {
         self.get_contact(node).incarnation
     }
 
-    pub fn get_silence(&self, node: NodeId) -> Duration {
+    pub(super) fn get_silence(&self, node: NodeId) -> Duration {
         let contact = self.get_contact(node);
         let silence = self.clock - contact.last_status_time;
         if contact.incarnation.is_some() {
@@ -239,41 +243,41 @@ impl Health {
     }
 
     /// Returns how long this leader has known the current incarnation of `node`.
-    pub fn get_uptime(&self, node: NodeId) -> Duration {
+    pub(super) fn get_uptime(&self, node: NodeId) -> Duration {
         self.clock - self.get_contact(node).first_status_time
     }
 
-    pub fn has_exited(&self, node: NodeId) -> bool {
+    pub(super) fn has_exited(&self, node: NodeId) -> bool {
         self.get_contact(node).refusal_time.is_some()
     }
 
-    pub fn is_lost(&self, node: NodeId) -> bool {
+    pub(super) fn is_lost(&self, node: NodeId) -> bool {
         self.has_exited(node) || self.get_silence(node) > self.timeout
     }
 
     /// Returns whether `node` is about to time out. The nodes of a machine that fails silently
     /// sent their last heartbeats at different times, and one rollback should cover them all.
-    pub fn is_nearly_lost(&self, node: NodeId) -> bool {
+    pub(super) fn is_nearly_lost(&self, node: NodeId) -> bool {
         self.get_silence(node) + (3 * HEARTBEAT_PERIOD).min(self.timeout / 4) > self.timeout
     }
 
     /// Returns the shortest time between two probes of one link.
-    pub fn get_probe_period(&self) -> Duration {
+    pub(super) fn get_probe_period(&self) -> Duration {
         self.timeout / 20
     }
 
     /// Returns whether `node` has missed no more than two heartbeats.
-    pub fn is_responsive(&self, node: NodeId) -> bool {
+    pub(super) fn is_responsive(&self, node: NodeId) -> bool {
         self.is_up(node) && self.get_silence(node) < 3 * HEARTBEAT_PERIOD
     }
 
     /// A node that has not reported to this leader yet is neither up nor lost.
-    pub fn is_up(&self, node: NodeId) -> bool {
+    pub(super) fn is_up(&self, node: NodeId) -> bool {
         self.get_incarnation(node).is_some() && !self.is_lost(node)
     }
 
     /// Returns why `member` counts as lost, or `None` if it does not.
-    pub fn describe_loss(&self, server: NodeId, member: &Member) -> Option<String> {
+    pub(super) fn describe_loss(&self, server: NodeId, member: &Member) -> Option<String> {
         if self.aborting_members.get(&server) == Some(member) {
             Some(format!("{server} ran a handler that hung or aborted"))
         } else if self.get_incarnation(server).is_some_and(|current| current != member.incarnation)
@@ -288,7 +292,7 @@ impl Health {
     }
 
     /// Returns the last status of `server`, if it is that of a member in the current generation.
-    pub fn get_member_status(
+    pub(super) fn get_member_status(
         &self,
         placement: &Placement,
         server: NodeId,
@@ -302,23 +306,23 @@ impl Health {
     }
 
     /// Returns how long `store` has been silent or unable to write.
-    pub fn get_store_outage(&self, store: NodeId) -> Duration {
+    pub(super) fn get_store_outage(&self, store: NodeId) -> Duration {
         let record = self.stores.get(&store);
         self.clock - record.map_or(Duration::ZERO, |record| record.last_writable_time)
     }
 
-    pub fn is_writable(&self, store: NodeId) -> bool {
+    pub(super) fn is_writable(&self, store: NodeId) -> bool {
         self.is_up(store) && self.stores[&store].status.disk_error.is_none()
     }
 
     /// Returns whether `store` is up and holds all the data of the group at `group_index`, except
     /// for pinned snapshots that no store can supply.
-    pub fn is_whole(&self, store: NodeId, group_index: usize) -> bool {
+    pub(super) fn is_whole(&self, store: NodeId, group_index: usize) -> bool {
         self.is_up(store) && self.stores[&store].status.whole_groups.contains(&(group_index as u32))
             || self.get_unavailable_pins(store, group_index).is_some()
     }
 
-    pub fn get_unavailable_pins(
+    pub(super) fn get_unavailable_pins(
         &self,
         store: NodeId,
         group_index: usize,
@@ -328,14 +332,14 @@ impl Health {
     }
 
     /// Returns the pinned snapshots of which a store that is up can get no complete copy.
-    pub fn list_unavailable_snapshots(&self) -> BTreeSet<Epoch> {
+    pub(super) fn list_unavailable_snapshots(&self) -> BTreeSet<Epoch> {
         let records = self.stores.iter().filter(|(store, _)| self.is_up(**store));
         let pins = records.flat_map(|(_, record)| record.status.unavailable_pins.values());
         pins.flat_map(|pins| pins.snapshots.iter().copied()).collect()
     }
 
     /// Returns whether enough stores of a group work for its parts to become durable.
-    pub fn has_quorum(&self, placement: &Placement, group_index: usize) -> bool {
+    pub(super) fn has_quorum(&self, placement: &Placement, group_index: usize) -> bool {
         let group = &placement.groups[group_index];
         let counts =
             |store: &&NodeId| self.is_writable(**store) && self.is_whole(**store, group_index);
@@ -344,7 +348,7 @@ impl Health {
 
     /// Returns whether most of the nodes that have reported to this leader are now silent. The fault is
     /// then more likely in the leader's own connectivity than in theirs.
-    pub fn is_isolated(&self) -> bool {
+    pub(super) fn is_isolated(&self) -> bool {
         let heard = || self.contacts.keys().filter(|node| self.get_incarnation(**node).is_some());
         let silent = heard().filter(|node| self.is_nearly_lost(**node) && !self.has_exited(**node));
         2 * silent.count() > heard().count()

@@ -13,7 +13,7 @@ use crate::placement::Placement;
 
 /// The leader that begins a history. No other leader, in any copy of the world, equals it.
 #[derive(Clone, Copy)]
-pub struct LeaderId {
+pub(super) struct LeaderId {
     pub incarnation: Incarnation,
     pub term: u64,
     pub defects: Defects,
@@ -21,13 +21,13 @@ pub struct LeaderId {
 
 impl LeaderId {
     /// Returns a generator that is seeded differently for each leader and `placement_version`.
-    pub fn create_rng(self, placement_version: u64) -> Pcg64Mcg {
+    pub(super) fn create_rng(self, placement_version: u64) -> Pcg64Mcg {
         let seed = xxh3_64(&codec::encode(&(self.incarnation, self.term, placement_version)));
         Pcg64Mcg::seed_from_u64(seed)
     }
 
     /// Makes `placement`, which starts a generation, the first of a new history.
-    pub fn begin_history(self, placement: &mut Placement, catalog: &Catalog, cause: Cause) {
+    pub(super) fn begin_history(self, placement: &mut Placement, catalog: &Catalog, cause: Cause) {
         if cause.is_revoking() {
             // The id counters go back by at most this much, and the first epoch is added to them.
             placement.first_epoch += catalog.id_count;
@@ -48,7 +48,7 @@ impl LeaderId {
     /// Returns the term of this leader's connection ids. Raft terms start again when the catalog is
     /// lost, but a history skips more epochs than its ancestors had terms, so this exceeds the term
     /// of every saved connection.
-    pub fn get_connection_term(self, lineage: &Lineage) -> u64 {
+    pub(super) fn get_connection_term(self, lineage: &Lineage) -> u64 {
         if self.defects.contains(Defect::ReuseConnectionTerms) {
             return self.term;
         }

@@ -16,7 +16,7 @@ use crate::protocol::admin::ClusterStatus;
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub struct Identity {
+pub(super) struct Identity {
     /// The id that this manager's directories have. It outlives a lost catalog.
     pub known_world: Option<WorldId>,
     /// Each node's last report, and its time.
@@ -26,7 +26,7 @@ pub struct Identity {
 impl Identity {
     /// Names the world in each placement that does not: the first of a new world, of a catalog of
     /// format 1, or of one that `manager recover` has rebuilt.
-    pub fn assign_world(&self, incarnation: Incarnation, changes: &mut [Change]) {
+    pub(super) fn assign_world(&self, incarnation: Incarnation, changes: &mut [Change]) {
         // Other generators of this process are seeded with the incarnation itself.
         let generate_id = || WorldId(Pcg64Mcg::seed_from_u64(!incarnation).random());
         for change in changes {
@@ -36,11 +36,11 @@ impl Identity {
         }
     }
 
-    pub fn record_foreign_peer(&mut self, now: Time, peer: ForeignPeer) {
+    pub(super) fn record_foreign_peer(&mut self, now: Time, peer: ForeignPeer) {
         self.foreign_peers.insert(peer.node, (peer, now));
     }
 
-    pub fn report_foreign_peers(&mut self, now: Time, status: &mut ClusterStatus) {
+    pub(super) fn report_foreign_peers(&mut self, now: Time, status: &mut ClusterStatus) {
         self.foreign_peers.retain(|_, (_, time)| now < *time + REPORT_LIFETIME);
         status.foreign_peers = self.foreign_peers.values().map(|(peer, _)| *peer).collect();
         status.warnings.extend(status.foreign_peers.iter().map(ForeignPeer::to_string));

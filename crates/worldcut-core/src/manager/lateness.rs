@@ -17,7 +17,7 @@ use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK, TICK_PERIOD};
 use crate::topology::Topology;
 
 /// A server is late while its lag exceeds twice the median by this much.
-pub const TOLERANCE: Duration = TICK_PERIOD;
+pub(super) const TOLERANCE: Duration = TICK_PERIOD;
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(20);
 
@@ -63,7 +63,7 @@ struct ServerLag {
 }
 
 #[derive(Default)]
-pub struct Lateness {
+pub(super) struct Lateness {
     servers: BTreeMap<NodeId, ServerLag>,
     /// A machine is late while any of its servers is.
     machines: BTreeMap<u32, LateShare>,
@@ -74,7 +74,7 @@ pub struct Lateness {
 
 impl Lateness {
     /// `status` has this leader's term.
-    pub fn record_status(&mut self, now: Time, server: NodeId, status: &ServerStatus) {
+    pub(super) fn record_status(&mut self, now: Time, server: NodeId, status: &ServerStatus) {
         let lag = self.servers.entry(server).or_default();
         match lag.last_status.filter(|(incarnation, _)| *incarnation == status.incarnation) {
             Some((_, sequence)) if status.sequence <= sequence => {
@@ -91,7 +91,7 @@ impl Lateness {
     }
 
     /// Updates the late shares, if a sample is due.
-    pub fn take_sample(
+    pub(super) fn take_sample(
         &mut self,
         now: Time,
         leader: NodeId,
@@ -132,7 +132,7 @@ impl Lateness {
     }
 
     /// Lists the slow machines, the latest first. There are none if most are about as late.
-    pub fn list_slow_machines(&self) -> Vec<u32> {
+    pub(super) fn list_slow_machines(&self) -> Vec<u32> {
         let limit = self.compute_limit();
         let mut slow = Vec::from_iter(self.machines.iter().filter(|(_, share)| share.0 > limit));
         slow.sort_by(|(_, a), (_, b)| b.0.total_cmp(&a.0));
@@ -140,7 +140,7 @@ impl Lateness {
     }
 
     /// Lists the servers that make `machine` slow: all, unless most of them are far less late.
-    pub fn list_slow_servers(&self, machine: u32, placement: &Placement) -> Vec<NodeId> {
+    pub(super) fn list_slow_servers(&self, machine: u32, placement: &Placement) -> Vec<NodeId> {
         let mut servers = Vec::from_iter(self.servers.keys().copied());
         servers.retain(|server| placement.topology.get_machine(*server) == Some(machine));
         let get_share = |server: &NodeId| self.servers[server].share.0;
@@ -151,7 +151,7 @@ impl Lateness {
     }
 
     /// Lowers the share of `machine` to the limit, so that only further lateness makes it slow.
-    pub fn clamp_share(&mut self, machine: u32) {
+    pub(super) fn clamp_share(&mut self, machine: u32) {
         self.machines.insert(machine, LateShare(self.compute_limit()));
     }
 
@@ -161,12 +161,12 @@ impl Lateness {
     }
 
     /// `time` is on [`Health::clock`].
-    pub fn was_late_after(&self, server: NodeId, time: Duration) -> bool {
+    pub(super) fn was_late_after(&self, server: NodeId, time: Duration) -> bool {
         self.servers.get(&server).is_some_and(|lag| lag.late_until > time)
     }
 
     /// Returns whether `server` has rarely been late in the last seconds.
-    pub fn is_on_time(&self, server: NodeId) -> bool {
+    pub(super) fn is_on_time(&self, server: NodeId) -> bool {
         self.servers.get(&server).is_none_or(|lag| lag.share.0 < SHARE_TOLERANCE)
     }
 }

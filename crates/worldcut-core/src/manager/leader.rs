@@ -33,7 +33,7 @@ use crate::protocol::admin::AdminRequest;
 use crate::protocol::control::Directive;
 use crate::protocol::probe::Probe;
 
-pub struct Leader {
+pub(super) struct Leader {
     pub term: u64,
     pub identity: Identity,
     /// `unix_time_ms` is the wall clock at `start_time`.
@@ -63,7 +63,7 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(
+    pub(super) fn new(
         now: Time,
         raft_node: &RaftNode,
         config: NodeConfig,
@@ -122,7 +122,7 @@ impl Leader {
         }
     }
 
-    pub fn handle_message(
+    pub(super) fn handle_message(
         &mut self,
         now: Time,
         from: NodeId,
@@ -192,7 +192,7 @@ impl Leader {
         }
     }
 
-    pub fn handle_refusal(&mut self, peer: NodeId) {
+    pub(super) fn handle_refusal(&mut self, peer: NodeId) {
         let is_known = self.observed.get_topology().nodes.contains_key(&peer);
         if is_known && self.observed.health.record_refusal(peer) && peer.role == Role::Server {
             // The heartbeat provokes a refusal from every other server that exited with this one.
@@ -233,7 +233,7 @@ impl Leader {
     }
 
     /// Returns the time of the next call.
-    pub fn poll(
+    pub(super) fn poll(
         &mut self,
         now: Time,
         raft_node: &mut RaftNode,

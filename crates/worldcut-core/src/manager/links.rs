@@ -19,15 +19,15 @@ use crate::timeouts::LINK_STALL_TIMEOUTS;
 const REFERENCE_COUNT: u32 = 8;
 
 /// A server and one of its peers.
-pub type Link = (NodeId, NodeId);
+pub(super) type Link = (NodeId, NodeId);
 
 /// The last status of each member that could be banned.
-pub type Statuses<'a> = BTreeMap<NodeId, &'a ServerStatus>;
+pub(super) type Statuses<'a> = BTreeMap<NodeId, &'a ServerStatus>;
 
 /// The silent peers that servers report. Under overload each reports nearly all the others, so a
 /// review must not look up every one.
 #[derive(Clone, Copy)]
-pub struct LinkReports<'a> {
+pub(super) struct LinkReports<'a> {
     pub statuses: &'a Statuses<'a>,
     pub generation: Generation,
 }
@@ -43,7 +43,7 @@ impl<'a> LinkReports<'a> {
     }
 
     /// Each server's list starts at another index, which spreads the probes over the peers.
-    pub fn list_silent_peers(self, server: NodeId) -> impl Iterator<Item = NodeId> {
+    pub(super) fn list_silent_peers(self, server: NodeId) -> impl Iterator<Item = NodeId> {
         let nodes = self.get_unreachable(server);
         let (last, first) = nodes.split_at(server.index as usize % nodes.len().max(1));
         first.iter().chain(last).copied().filter(move |peer| self.statuses.contains_key(peer))
@@ -63,7 +63,7 @@ struct LinkTest {
 
 /// Tests one link of each server that reports any, because a probe may open a connection.
 #[derive(Default)]
-pub struct LinkTests {
+pub(super) struct LinkTests {
     tests: BTreeMap<NodeId, LinkTest>,
     /// When most servers last lacked a working router. A link's stall counts only from then on.
     pub router_failure_time: Duration,
@@ -71,7 +71,7 @@ pub struct LinkTests {
 
 impl LinkTests {
     /// Follows `reports`, and returns the links to probe now.
-    pub fn review(&mut self, reports: LinkReports, health: &Health) -> Vec<Link> {
+    pub(super) fn review(&mut self, reports: LinkReports, health: &Health) -> Vec<Link> {
         let clock = health.clock;
         // A test outlasts its report, so that a server opens at most one connection per timeout.
         self.tests.retain(|server, test| {
@@ -97,7 +97,7 @@ impl LinkTests {
         due
     }
 
-    pub fn handle_probe(&mut self, probe: &Probe, health: &Health) {
+    pub(super) fn handle_probe(&mut self, probe: &Probe, health: &Health) {
         let Some(test) = self.tests.get_mut(&probe.server) else { return };
         match probe.path {
             _ if test.peer != probe.peer || probe.send_time < test.start_time => {}
@@ -113,7 +113,7 @@ impl LinkTests {
         }
     }
 
-    pub fn list_broken_links(&self, health: &Health) -> BTreeSet<Link> {
+    pub(super) fn list_broken_links(&self, health: &Health) -> BTreeSet<Link> {
         let is_broken = |test: &LinkTest| {
             test.reference_count >= REFERENCE_COUNT
                 || health.clock

@@ -15,7 +15,7 @@ use crate::topology::Topology;
 
 /// Everything that a decision within a generation depends on.
 #[derive(Clone, Copy)]
-pub struct LeaderContext<'a> {
+pub(super) struct LeaderContext<'a> {
     pub catalog: &'a Catalog,
     pub placement: &'a Placement,
     pub rounds: &'a Rounds,
@@ -27,7 +27,7 @@ pub struct LeaderContext<'a> {
 
 impl LeaderContext<'_> {
     /// Returns whether `server` owns a shard or is about to.
-    pub fn is_in_use(&self, server: NodeId) -> bool {
+    pub(super) fn is_in_use(&self, server: NodeId) -> bool {
         let mut targets =
             self.placement.handoff.iter().flat_map(|handoff| handoff.targets.values());
         self.rounds.is_essential(server) || targets.any(|target| *target == server)
@@ -35,7 +35,7 @@ impl LeaderContext<'_> {
 }
 
 /// What the leader knows beside the catalog.
-pub struct Observations {
+pub(super) struct Observations {
     pub config: NodeConfig,
     pub leader_id: LeaderId,
     pub health: Health,
@@ -52,7 +52,7 @@ pub struct Observations {
 }
 
 impl Observations {
-    pub fn get_context<'a>(&'a self, catalog: &'a Catalog) -> Option<LeaderContext<'a>> {
+    pub(super) fn get_context<'a>(&'a self, catalog: &'a Catalog) -> Option<LeaderContext<'a>> {
         let rounds = self.rounds.as_ref()?;
         Some(LeaderContext {
             catalog,
@@ -65,17 +65,17 @@ impl Observations {
         })
     }
 
-    pub fn get_topology(&self) -> &Arc<Topology> {
+    pub(super) fn get_topology(&self) -> &Arc<Topology> {
         self.rounds.as_ref().map_or(&self.config.topology, |rounds| &rounds.placement.topology)
     }
 
     /// Returns the number of managers that should vote.
-    pub fn get_voter_count(&self) -> usize {
+    pub(super) fn get_voter_count(&self) -> usize {
         self.config.settings.manager.get_voter_count(self.get_topology().machines.len())
     }
 
     /// Returns whether the leader may act on `catalog` as the newest one.
-    pub fn is_authoritative(&self, catalog: &Catalog) -> bool {
+    pub(super) fn is_authoritative(&self, catalog: &Catalog) -> bool {
         self.staleness.is_none() && !self.has_found_fork && !catalog.is_recovered
     }
 }

@@ -16,7 +16,7 @@ use crate::protocol::control::{BatchCounts, PartReport};
 
 /// The servers that own shards in an epoch.
 #[derive(Default)]
-pub struct Ownership {
+pub(super) struct Ownership {
     pub owners: BTreeSet<NodeId>,
     /// The owners of each replica group's shards.
     group_owners: Vec<BTreeSet<NodeId>>,
@@ -25,7 +25,7 @@ pub struct Ownership {
 }
 
 impl Ownership {
-    pub fn new(placement: &Placement, epoch: Epoch) -> Self {
+    pub(super) fn new(placement: &Placement, epoch: Epoch) -> Self {
         let mut group_owners = vec![BTreeSet::new(); placement.groups.len()];
         let mut group_counts = BTreeMap::new();
         for shard in placement.topology.map.list_shards() {
@@ -57,7 +57,7 @@ struct Part {
     last_reporter: Option<NodeId>,
 }
 
-pub struct OpenSnapshot {
+pub(super) struct OpenSnapshot {
     pub cut_time: Time,
     ownership: Arc<Ownership>,
     /// Indexed by server.
@@ -74,7 +74,7 @@ pub struct OpenSnapshot {
 }
 
 impl OpenSnapshot {
-    pub fn new(cut_time: Time, ownership: Arc<Ownership>, info: SnapshotInfo) -> Self {
+    pub(super) fn new(cut_time: Time, ownership: Arc<Ownership>, info: SnapshotInfo) -> Self {
         let server_count = ownership.owners.last().map_or(0, |owner| owner.index as usize + 1);
         let mut parts = vec![Part::default(); server_count];
         for (owner, group_count) in &ownership.group_counts {
@@ -97,7 +97,7 @@ impl OpenSnapshot {
         }
     }
 
-    pub fn list_timelines(&self) -> Vec<PartTimeline> {
+    pub(super) fn list_timelines(&self) -> Vec<PartTimeline> {
         Vec::from_iter(self.ownership.owners.iter().map(|&owner| {
             let part = &self.parts[owner.index as usize];
             let writer = part.last_reporter.unwrap_or(owner);
@@ -107,7 +107,11 @@ impl OpenSnapshot {
 
     /// Returns the servers that are due their totals, and those totals. The last owner's counts make
     /// every total due. A later repeat shows that one was lost.
-    pub fn record_counts(&mut self, server: NodeId, counts: &BatchCounts) -> Vec<(NodeId, u64)> {
+    pub(super) fn record_counts(
+        &mut self,
+        server: NodeId,
+        counts: &BatchCounts,
+    ) -> Vec<(NodeId, u64)> {
         let part = self.parts.get_mut(server.index as usize);
         let is_new = part.is_some_and(|part| std::mem::take(&mut part.needs_counts));
         for (index, count) in counts.list_counts().filter(|_| is_new) {
@@ -126,7 +130,7 @@ impl OpenSnapshot {
     }
 
     /// Returns whether every owner has sealed.
-    pub fn record_seal(&mut self, server: NodeId) -> bool {
+    pub(super) fn record_seal(&mut self, server: NodeId) -> bool {
         if let Some(part) = self.parts.get_mut(server.index as usize) {
             self.unsealed_count -= usize::from(std::mem::take(&mut part.needs_seal));
         }
@@ -134,7 +138,7 @@ impl OpenSnapshot {
     }
 
     /// Returns whether `report` was the last that the snapshot needed.
-    pub fn record_part(&mut self, now: Time, server: NodeId, report: &PartReport) -> bool {
+    pub(super) fn record_part(&mut self, now: Time, server: NodeId, report: &PartReport) -> bool {
         let Some(part) = self.parts.get_mut(server.index as usize) else { return false };
         if !part.needs_audit && part.unsynced_group_count == 0 {
             return false;
@@ -154,7 +158,7 @@ impl OpenSnapshot {
 
     /// Records that `store` holds the snapshot for every shard of the group at `index`, which needs
     /// `quorum` of `stores`. Returns whether that was the last that the snapshot needed.
-    pub fn record_replica(
+    pub(super) fn record_replica(
         &mut self,
         now: Time,
         store: NodeId,

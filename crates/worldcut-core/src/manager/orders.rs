@@ -6,7 +6,7 @@ use crate::ids::Epoch;
 use crate::protocol::admin::SnapshotInfo;
 
 /// Returns the number of owners that have finished a rewrite, and the number of owners.
-pub fn count_rewrites(context: LeaderContext, rewrite_id: u64) -> (u64, u64) {
+pub(super) fn count_rewrites(context: LeaderContext, rewrite_id: u64) -> (u64, u64) {
     let owners = context.rounds.get_owners(context.rounds.cut + 1);
     let statuses = owners
         .iter()
@@ -16,7 +16,7 @@ pub fn count_rewrites(context: LeaderContext, rewrite_id: u64) -> (u64, u64) {
 }
 
 /// Orders the snapshot that follows a rewrite, once every base is durable.
-pub fn finish_rewrite(context: LeaderContext) -> Option<Vec<Change>> {
+pub(super) fn finish_rewrite(context: LeaderContext) -> Option<Vec<Change>> {
     // The target of a handoff has yet to rewrite the shards that it gets.
     let rewrite_id =
         context.catalog.get_rewrite_id().filter(|_| context.placement.handoff.is_none())?;
@@ -29,7 +29,7 @@ pub fn finish_rewrite(context: LeaderContext) -> Option<Vec<Change>> {
 }
 
 /// Returns the highest epoch that must be cut for the pending orders, or 0.
-pub fn get_requested_epoch(catalog: &Catalog) -> Epoch {
+pub(super) fn get_requested_epoch(catalog: &Catalog) -> Epoch {
     let epochs = catalog.list_orders().filter_map(|(_, order)| match order.stage {
         OrderStage::Cutting { first_epoch } => Some(first_epoch.max(catalog.newest.id + 1)),
         OrderStage::Rewriting { .. } => None,
@@ -39,7 +39,7 @@ pub fn get_requested_epoch(catalog: &Catalog) -> Epoch {
 
 /// Finishes the orders that the completion of `info` satisfies. A snapshot has one name, so a
 /// second named order waits for the next.
-pub fn fulfill_orders(catalog: &Catalog, info: &SnapshotInfo) -> Vec<Change> {
+pub(super) fn fulfill_orders(catalog: &Catalog, info: &SnapshotInfo) -> Vec<Change> {
     let (mut info, mut hold, mut keys) = (info.clone(), None, Vec::new());
     for (key, order) in catalog.list_orders() {
         let is_due =

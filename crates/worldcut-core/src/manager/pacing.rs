@@ -20,7 +20,7 @@ const QUEUE_DELAYS_PER_INTERVAL: u32 = 3;
 const MAX_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
-pub struct Pacer {
+pub(super) struct Pacer {
     /// Oldest first, each with the time of its cut.
     round_trips: VecDeque<(Time, Duration)>,
     queue_delay: Duration,
@@ -32,19 +32,19 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    pub fn record_host_interval(&mut self, server: NodeId, interval: Duration) {
+    pub(super) fn record_host_interval(&mut self, server: NodeId, interval: Duration) {
         match self.host_intervals.insert(server, interval) {
             Some(previous) if previous > interval => self.retain_servers(|_| true),
             _ => self.max_host_interval = self.max_host_interval.max(interval),
         }
     }
 
-    pub fn retain_servers(&mut self, is_member: impl Fn(&NodeId) -> bool) {
+    pub(super) fn retain_servers(&mut self, is_member: impl Fn(&NodeId) -> bool) {
         self.host_intervals.retain(|server, _| is_member(server));
         self.max_host_interval = self.host_intervals.values().copied().max().unwrap_or_default();
     }
 
-    pub fn record_round_trip(&mut self, now: Time, round_trip: Duration) {
+    pub(super) fn record_round_trip(&mut self, now: Time, round_trip: Duration) {
         self.round_trips.push_back((now, round_trip));
         while self.round_trips.len() > SAMPLE_COUNT && self.round_trips[0].0 + SAMPLE_WINDOW < now {
             self.round_trips.pop_front();
@@ -54,13 +54,13 @@ impl Pacer {
         (self.min_round_trip, self.queue_delay) = (Some(min_round_trip), recent - min_round_trip);
     }
 
-    pub fn get_min_interval(&self) -> Duration {
+    pub(super) fn get_min_interval(&self) -> Duration {
         (self.queue_delay * QUEUE_DELAYS_PER_INTERVAL).max(self.max_host_interval).min(MAX_INTERVAL)
     }
 }
 
 /// Returns the lower median, or zero if there are no `durations`.
-pub fn find_median(durations: impl Iterator<Item = Duration>) -> Duration {
+pub(super) fn find_median(durations: impl Iterator<Item = Duration>) -> Duration {
     let mut durations = Vec::from_iter(durations);
     let index = durations.len().checked_sub(1).map(|last_index| last_index / 2);
     index.map_or(Duration::ZERO, |index| *durations.select_nth_unstable(index).1)

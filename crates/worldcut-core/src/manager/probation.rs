@@ -41,7 +41,7 @@ struct Suspect {
 }
 
 #[derive(Default)]
-pub struct Probations {
+pub(super) struct Probations {
     pub lateness: Lateness,
     pub self_test: SelfTest,
     /// Since when each server on probation has been up and not slow. A new leader starts again.
@@ -50,7 +50,7 @@ pub struct Probations {
 }
 
 impl Probations {
-    pub fn measure_lateness<E>(
+    pub(super) fn measure_lateness<E>(
         &mut self,
         now: Time,
         leader: NodeId,
@@ -65,7 +65,7 @@ impl Probations {
         self.self_test.send_probes(now, (leader, context), self.lateness.median_lag, effects);
     }
 
-    pub fn plan_changes(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
+    pub(super) fn plan_changes(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
         self.review_suspects(context);
         let mut changes = self.end_probations(context);
         if changes.is_empty() {
@@ -178,7 +178,7 @@ impl Probations {
         });
     }
 
-    pub fn list_warnings(&self, context: LeaderContext) -> Vec<String> {
+    pub(super) fn list_warnings(&self, context: LeaderContext) -> Vec<String> {
         let mut groups = BTreeMap::<_, Vec<NodeId>>::new();
         for (server, probation) in
             context.catalog.probations.iter().filter(|(_, it)| it.is_active())
@@ -202,7 +202,7 @@ impl Probations {
     }
 }
 
-pub fn is_on_slow_machine(catalog: &Catalog, node: NodeId) -> bool {
+pub(super) fn is_on_slow_machine(catalog: &Catalog, node: NodeId) -> bool {
     let machine = catalog.placement.as_ref().and_then(|it| it.topology.get_machine(node));
     machine.is_some_and(|machine| list_slow_machines(catalog).contains(&machine))
 }

@@ -12,14 +12,14 @@ const GROWTH_FACTOR: u32 = 4;
 const MAX_DURATION: Duration = Duration::from_secs(60 * 60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Cause {
+pub(super) enum Cause {
     Slowness,
     Failures,
 }
 
 /// A server's current or last probation.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Probation {
+pub(super) struct Probation {
     pub cause: Cause,
     pub repeat_count: u32,
     /// The generation in which it started.
@@ -29,17 +29,17 @@ pub struct Probation {
 }
 
 impl Probation {
-    pub fn is_active(&self) -> bool {
+    pub(super) fn is_active(&self) -> bool {
         self.end_unix_time_ms.is_none()
     }
 
     /// Ends it, so that the next one is no repeat.
-    pub fn cancel(&mut self) {
+    pub(super) fn cancel(&mut self) {
         self.end_unix_time_ms = Some(0);
     }
 
     /// Returns for how long the server must be up and on time.
-    pub fn get_duration(&self) -> Duration {
+    pub(super) fn get_duration(&self) -> Duration {
         let first = match self.cause {
             Cause::Slowness => Duration::from_secs(20),
             Cause::Failures => Duration::from_secs(10),

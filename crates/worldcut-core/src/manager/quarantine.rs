@@ -20,7 +20,7 @@ const MAX_REPLAY_TICKS: Tick = 20;
 const MAX_REMEMBERED_INTERRUPTIONS: usize = 4096;
 
 #[derive(Default)]
-pub struct Quarantine {
+pub(super) struct Quarantine {
     /// The handlers that have been fatal under this leader, which then releases none by itself.
     /// Until a snapshot completes, each rollback makes the build look new again.
     pub fatal_handlers: BTreeSet<HandlerId>,
@@ -41,7 +41,7 @@ struct Stall {
 
 impl Quarantine {
     /// Records `report`, and returns whether its handler is now known to be fatal.
-    pub fn record_report(&mut self, report: HandlerReport, health: &Health) -> bool {
+    pub(super) fn record_report(&mut self, report: HandlerReport, health: &Health) -> bool {
         let HandlerReport { handler, incarnation, .. } = report;
         self.stalls.retain(|_, stall| health.clock < stall.expiry);
         let is_fatal = match report.fault {
@@ -73,7 +73,7 @@ impl Quarantine {
 
     /// Adds the handlers that are known to be fatal, or releases all but an operator's once every
     /// owner has a new build. The same build would only run a fatal timer again.
-    pub fn plan_change(&mut self, context: LeaderContext) -> Option<Change> {
+    pub(super) fn plan_change(&mut self, context: LeaderContext) -> Option<Change> {
         let LeaderContext { placement, health, .. } = context;
         for released in self.last_quarantined.difference(&placement.quarantined) {
             self.fatal_handlers.remove(released);

@@ -24,13 +24,13 @@ pub fn compute_max_query_delay(node_count: usize) -> Duration {
 }
 
 #[derive(Default)]
-pub struct Queries {
+pub(super) struct Queries {
     waiting: VecDeque<(RequestKey, AdminRequest)>,
     next_answer_time: Time,
 }
 
 impl Queries {
-    pub fn add_query(&mut self, key: RequestKey, request: AdminRequest) {
+    pub(super) fn add_query(&mut self, key: RequestKey, request: AdminRequest) {
         let tool_count = self.waiting.iter().filter(|((tool, _), _)| *tool == key.0).count();
         if self.waiting.len() < MAX_WAITING_COUNT
             && tool_count < MAX_WAITING_COUNT_PER_TOOL
@@ -41,7 +41,7 @@ impl Queries {
     }
 
     /// Returns the oldest query, if an answer is due.
-    pub fn pop_query(
+    pub(super) fn pop_query(
         &mut self,
         now: Time,
         node_count: usize,
@@ -56,7 +56,7 @@ impl Queries {
         Some(query)
     }
 
-    pub fn get_deadline(&self) -> Time {
+    pub(super) fn get_deadline(&self) -> Time {
         if self.waiting.is_empty() { Time::MAX } else { self.next_answer_time }
     }
 }

@@ -46,7 +46,7 @@ fn build_empty_placement(topology: &Arc<Topology>, settings: &Settings) -> Place
     Placement { generation: 0, version: 0, ..build_initial_placement(topology, settings) }
 }
 
-pub fn collect_branches<'a>(observed: &'a Observations, catalog: &Catalog) -> Branches<'a> {
+pub(super) fn collect_branches<'a>(observed: &'a Observations, catalog: &Catalog) -> Branches<'a> {
     let Observations { config, health, .. } = observed;
     let placement = catalog.placement.as_deref().cloned();
     let placement =
@@ -77,7 +77,7 @@ fn select_branch<'a>(
 
 /// The lost managers may have committed more than the catalog has, so the world continues from the
 /// newest snapshot that the stores hold.
-pub fn plan_generation(
+pub(super) fn plan_generation(
     observed: &Observations,
     catalog: &Catalog,
     choice: Option<RecoveryChoice>,

@@ -31,7 +31,7 @@ const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 const RECLAIM_DELAY: Duration = Duration::from_secs(30);
 
 /// Returns the retained snapshots and the newest one, oldest first.
-pub fn list_snapshots(catalog: &Catalog) -> Vec<SnapshotInfo> {
+pub(super) fn list_snapshots(catalog: &Catalog) -> Vec<SnapshotInfo> {
     let retained = catalog.kept.iter().filter(|(_, kept)| kept.info.is_retained);
     let ids: BTreeSet<_> = retained.map(|(id, _)| *id).chain([catalog.newest.id]).collect();
     ids.into_iter().filter_map(|id| catalog.find_snapshot(id)).cloned().collect()
@@ -41,7 +41,7 @@ pub fn list_snapshots(catalog: &Catalog) -> Vec<SnapshotInfo> {
 ///
 /// Its layers are unmerged for at least `store.merge_delay_ms`, so a tool can read it. It must not
 /// be pinned: a store that had merged them would count as incomplete, and could never be repaired.
-pub fn find_just_superseded(context: LeaderContext<'_>, id: Epoch) -> Option<&SnapshotInfo> {
+pub(super) fn find_just_superseded(context: LeaderContext<'_>, id: Epoch) -> Option<&SnapshotInfo> {
     let recent = &context.catalog.recent_snapshots;
     let (info, next) = recent.iter().zip(recent.iter().skip(1)).find(|(info, _)| info.id == id)?;
     let age_ms = context.unix_time_ms.abs_diff(next.unix_time_ms);
@@ -49,7 +49,7 @@ pub fn find_just_superseded(context: LeaderContext<'_>, id: Epoch) -> Option<&Sn
 }
 
 /// Retains the snapshot that is about to complete, if a period has passed since the last one.
-pub fn retain_if_due(context: LeaderContext, info: &SnapshotInfo) -> Option<Change> {
+pub(super) fn retain_if_due(context: LeaderContext, info: &SnapshotInfo) -> Option<Change> {
     let last = context.catalog.kept.values().rfind(|kept| kept.hold == Hold::Automatic);
     let mut period_s = context.settings.retention.period_s;
     if is_any_store_low_on_space(context) {
@@ -63,14 +63,14 @@ pub fn retain_if_due(context: LeaderContext, info: &SnapshotInfo) -> Option<Chan
 
 /// Retains the world that the restore of snapshot `restored_id` replaces, so that the restore can be
 /// undone. No other snapshot has its last durable actions, so only an operator removes it.
-pub fn retain_replaced(replaced: &SnapshotInfo, restored_id: Epoch) -> Change {
+pub(super) fn retain_replaced(replaced: &SnapshotInfo, restored_id: Epoch) -> Change {
     let mut info = replaced.clone();
     info.name.get_or_insert_with(|| format!("before-restore-of-{restored_id}"));
     Change::Keep(KeptSnapshot { info, hold: Hold::Manual })
 }
 
 /// Returns why `store` needs periodic snapshots to be removed, if it does.
-pub fn describe_excess(
+pub(super) fn describe_excess(
     store: NodeId,
     status: &StoreStatus,
     settings: &RetentionSettings,
@@ -111,12 +111,12 @@ fn is_space_limited(context: LeaderContext) -> bool {
 }
 
 /// Stops retaining a snapshot. It stays readable while a tool has it pinned.
-pub fn stop_retaining(info: &SnapshotInfo) -> Change {
+pub(super) fn stop_retaining(info: &SnapshotInfo) -> Change {
     Change::Keep(KeptSnapshot { info: info.clone(), hold: Hold::Reading })
 }
 
 #[derive(Default)]
-pub struct Retention {
+pub(super) struct Retention {
     lease_end_times: BTreeMap<Epoch, Duration>,
     /// When each lease began that no reader has renewed by its snapshot's id.
     unconfirmed_start_times: BTreeMap<Epoch, Duration>,
@@ -125,20 +125,20 @@ pub struct Retention {
 }
 
 impl Retention {
-    pub fn renew_lease(&mut self, id: Epoch, clock: Duration) {
+    pub(super) fn renew_lease(&mut self, id: Epoch, clock: Duration) {
         self.lease_end_times.insert(id, clock + LEASE_DURATION);
         self.unconfirmed_start_times.remove(&id);
     }
 
     /// Like [`Self::renew_lease`], for a tool that may never read snapshot `id`.
-    pub fn offer_lease(&mut self, id: Epoch, clock: Duration) {
+    pub(super) fn offer_lease(&mut self, id: Epoch, clock: Duration) {
         let is_new = self.lease_end_times.insert(id, clock + LEASE_DURATION).is_none();
         if is_new || self.unconfirmed_start_times.contains_key(&id) {
             self.unconfirmed_start_times.insert(id, clock);
         }
     }
 
-    pub fn plan_changes(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
+    pub(super) fn plan_changes(&mut self, context: LeaderContext) -> Option<Vec<Change>> {
         let clock = context.health.clock;
         if clock < self.next_review_time {
             return None;

@@ -28,7 +28,7 @@ struct Test {
 }
 
 #[derive(Default)]
-pub struct SelfTest {
+pub(super) struct SelfTest {
     test: Option<Test>,
     test_count: usize,
     next_test_time: Time,
@@ -37,12 +37,12 @@ pub struct SelfTest {
 }
 
 impl SelfTest {
-    pub fn is_leader_late(&self) -> bool {
+    pub(super) fn is_leader_late(&self) -> bool {
         2 * self.results.iter().filter(|is_late| **is_late).count() > TARGET_COUNT
     }
 
     /// Starts a test if one is due, while `median_lag` is above the tolerance.
-    pub fn send_probes<E>(
+    pub(super) fn send_probes<E>(
         &mut self,
         now: Time,
         (leader, context): (NodeId, LeaderContext),
@@ -75,7 +75,7 @@ impl SelfTest {
     }
 
     /// Takes a probe that has returned.
-    pub fn handle_probe(&mut self, now: Time, probe: &Probe) {
+    pub(super) fn handle_probe(&mut self, now: Time, probe: &Probe) {
         let key = (probe.server, probe.send_time);
         let Some(test) = self.test.as_mut().filter(|test| test.key == key) else { return };
         let round_trip = now - test.start_time;

@@ -29,7 +29,7 @@ const MAX_MERGED_EXCESS: f64 = MIN_BUSY_FRACTION / 2.0;
 const CHANGE_TIMEOUT_TICKS: Tick = 600;
 
 #[derive(Default)]
-pub struct Splitter {
+pub(super) struct Splitter {
     next_sample_time: Duration,
     /// For how many consecutive samples each cell, by zone and shard, has been worth dividing.
     crowded_counts: BTreeMap<(ShardId, ShardId), u32>,
@@ -41,7 +41,7 @@ pub struct Splitter {
 
 impl Splitter {
     /// Returns the orders that are due. One that is lost is planned again from the next sample.
-    pub fn plan_orders(&mut self, context: LeaderContext) -> Vec<SplitOrder> {
+    pub(super) fn plan_orders(&mut self, context: LeaderContext) -> Vec<SplitOrder> {
         if context.health.clock < self.next_sample_time {
             return Vec::new();
         }
@@ -143,7 +143,7 @@ fn count_sample(
 }
 
 /// What an operator's request to split or merge a zone needs next.
-pub enum Progress {
+pub(super) enum Progress {
     Order(SplitOrder),
     Waiting,
     /// The zone is as requested in the snapshot of this epoch.
@@ -152,7 +152,7 @@ pub enum Progress {
 
 /// Plans the next step toward at least `cell_count` cells of `zone`, each on another server, or
 /// toward a whole zone if `cell_count` is 1.
-pub fn plan_request(
+pub(super) fn plan_request(
     context: LeaderContext,
     zone: ShardId,
     cell_count: usize,
@@ -218,13 +218,13 @@ fn divide_largest_cells(
 }
 
 /// Addresses `order` to the server of its zone.
-pub fn address_order(context: LeaderContext, order: SplitOrder) -> (NodeId, Message) {
+pub(super) fn address_order(context: LeaderContext, order: SplitOrder) -> (NodeId, Message) {
     let server = context.placement.shards[order.zone.to_index()].server;
     (server, Message::SplitOrder(FencedOrder { generation: context.placement.generation, order }))
 }
 
 /// Lists the zones that are split, or are being split or merged.
-pub fn list_split_zones(context: LeaderContext) -> Vec<ZoneLoad> {
+pub(super) fn list_split_zones(context: LeaderContext) -> Vec<ZoneLoad> {
     Loads::new(context).zones.into_values().filter(|zone| !zone.split.is_whole()).collect()
 }
 

@@ -30,14 +30,14 @@ pub trait NodeAllocator: Send + Sync {
 }
 
 #[derive(Default)]
-pub struct Standbys {
+pub(super) struct Standbys {
     /// When the managers were last counted, or an operator was last changing the topology.
     last_review_time: Duration,
 }
 
 impl Standbys {
     /// Returns a placement with one more manager, if one is needed and a machine can take it.
-    pub fn plan_changes(
+    pub(super) fn plan_changes(
         &mut self,
         context: LeaderContext,
         allocator: &dyn NodeAllocator,

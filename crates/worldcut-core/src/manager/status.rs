@@ -32,14 +32,14 @@ const FAULT_WARNING_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// Returns whether the catalog may be old without the status saying so: a new leader has no status
 /// of a store yet, or one has just contradicted it. Either lasts at most [`STALENESS_DELAY`].
-pub fn is_catalog_unverified(observed: &Observations, time_as_leader: Duration) -> bool {
+pub(super) fn is_catalog_unverified(observed: &Observations, time_as_leader: Duration) -> bool {
     match &observed.staleness {
         Some((_, since)) => observed.health.clock <= *since + STALENESS_DELAY,
         None => observed.health.stores.is_empty() && time_as_leader <= STALENESS_DELAY,
     }
 }
 
-pub fn build_status(
+pub(super) fn build_status(
     now: Time,
     observed: &Observations,
     recovery: &Recovery,
@@ -137,7 +137,7 @@ fn get_state(observed: &Observations, recovery: &Recovery, catalog: &Catalog) ->
 }
 
 /// Returns why the world cannot run until a node returns or an operator acts, if that is so.
-pub fn find_blocked_reason(
+pub(super) fn find_blocked_reason(
     observed: &Observations,
     recovery: &Recovery,
     catalog: &Catalog,

@@ -28,14 +28,14 @@ struct Request {
 }
 
 #[derive(Default)]
-pub struct Tickets {
+pub(super) struct Tickets {
     waiting: VecDeque<Request>,
     last_confirmation: u64,
     issued_count: u64,
 }
 
 impl Tickets {
-    pub fn add_request(&mut self, gateway: NodeId, request_id: u64, count: u32) {
+    pub(super) fn add_request(&mut self, gateway: NodeId, request_id: u64, count: u32) {
         if self.waiting.len() == MAX_WAITING_REQUESTS {
             self.waiting.pop_front();
         }
@@ -43,7 +43,7 @@ impl Tickets {
         self.waiting.push_back(Request { gateway, request_id, count, confirmation });
     }
 
-    pub fn serve_requests(
+    pub(super) fn serve_requests(
         &mut self,
         leader_id: LeaderId,
         rounds: Option<&Rounds>,

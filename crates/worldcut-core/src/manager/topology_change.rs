@@ -8,7 +8,7 @@ use crate::ids::{NodeId, Role};
 use crate::settings::{ManagerSettings, VOTER_COUNTS};
 use crate::topology::Topology;
 
-pub fn check_topology(
+pub(super) fn check_topology(
     current: &Topology,
     new: &Topology,
     settings: &ManagerSettings,
@@ -40,7 +40,7 @@ pub fn check_topology(
 }
 
 /// Drops the departing nodes from the placement once none holds a shard, replica or Raft role.
-pub fn finish_topology_change(
+pub(super) fn finish_topology_change(
     context: LeaderContext,
     managers: &BTreeSet<NodeId>,
 ) -> Option<Vec<Change>> {

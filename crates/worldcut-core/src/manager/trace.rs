@@ -12,14 +12,14 @@ use crate::node::Time;
 use crate::protocol::trace::{Lateness, SnapshotTrace, Step, TraceSummary};
 use crate::topology::Topology;
 
-pub const TRACE_WINDOW: Duration = Duration::from_secs(60);
+pub(super) const TRACE_WINDOW: Duration = Duration::from_secs(60);
 const BUCKET_DURATION: Duration = Duration::from_secs(1);
 const SLOWEST_COUNT: usize = 10;
 /// The usual duration of a step is its median over this many snapshots.
 const SAMPLE_COUNT: usize = 15;
 
 /// For the cut, seal and write of one part: the node that ended it, and when after the announcement.
-pub type PartTimeline = [(NodeId, Duration); 3];
+pub(super) type PartTimeline = [(NodeId, Duration); 3];
 
 /// A snapshot whose parts are all durable.
 struct Timeline {
@@ -38,7 +38,7 @@ struct Bucket {
 }
 
 #[derive(Default)]
-pub struct Tracer {
+pub(super) struct Tracer {
     now: Time,
     uncommitted: BTreeMap<Epoch, Timeline>,
     /// Of the median server. Newest first, like `buckets`.
@@ -51,17 +51,17 @@ fn to_milliseconds(duration: Duration) -> f32 {
 }
 
 impl Tracer {
-    pub fn record_parts(&mut self, epoch: Epoch, cut_time: Time, parts: Vec<PartTimeline>) {
+    pub(super) fn record_parts(&mut self, epoch: Epoch, cut_time: Time, parts: Vec<PartTimeline>) {
         self.uncommitted.insert(epoch, Timeline { cut_time, parts });
     }
 
     /// Forgets the snapshots that a rollback has abandoned.
-    pub fn forget_uncommitted(&mut self) {
+    pub(super) fn forget_uncommitted(&mut self) {
         self.uncommitted.clear();
     }
 
     /// Ends the traces of the snapshots up to `complete`, which `leader` has committed.
-    pub fn poll(&mut self, now: Time, complete: Epoch, leader: NodeId, topology: &Topology) {
+    pub(super) fn poll(&mut self, now: Time, complete: Epoch, leader: NodeId, topology: &Topology) {
         self.now = now;
         while let Some(entry) = self.uncommitted.first_entry().filter(|it| *it.key() <= complete) {
             let (id, timeline) = entry.remove_entry();
@@ -144,7 +144,7 @@ impl Tracer {
     }
 
     /// Sums the buckets that began within `window`, which is at most [`TRACE_WINDOW`].
-    pub fn summarize(&self, window: Duration) -> TraceSummary {
+    pub(super) fn summarize(&self, window: Duration) -> TraceSummary {
         let buckets = self.buckets.iter().take_while(|it| self.now <= it.start_time + window);
         let snapshot_count = buckets.clone().map(|bucket| bucket.snapshot_count).sum();
         let mut summary = TraceSummary { snapshot_count, ..TraceSummary::default() };

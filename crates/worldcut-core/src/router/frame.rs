@@ -48,7 +48,7 @@ pub(super) enum Kind {
 
 impl Kind {
     /// Returns whether a snapshot waits for the last frame of this kind.
-    pub fn is_urgent(self) -> bool {
+    pub(super) fn is_urgent(self) -> bool {
         !matches!(self, Self::Message | Self::Ping | Self::Pong)
     }
 }
@@ -82,13 +82,17 @@ fn unpack_node(bytes: &[u8]) -> Option<NodeId> {
 }
 
 impl Header {
-    pub fn new(kind: Kind, from: NodeId, to: NodeId) -> Self {
+    pub(super) fn new(kind: Kind, from: NodeId, to: NodeId) -> Self {
         Self { kind, hop_count: 0, from, to }
     }
 
     /// Appends a frame with the payload that `write_payload` appends.
     #[inline]
-    pub fn append_frame(self, buffer: &mut Vec<u8>, write_payload: impl FnOnce(&mut Vec<u8>)) {
+    pub(super) fn append_frame(
+        self,
+        buffer: &mut Vec<u8>,
+        write_payload: impl FnOnce(&mut Vec<u8>),
+    ) {
         let start = buffer.len();
         let mut prefix = [0; 4 + HEADER_BYTES];
         prefix[4] = self.hop_count << 4 | self.kind as u8;
@@ -100,13 +104,13 @@ impl Header {
         buffer[start..start + 4].copy_from_slice(&length.to_le_bytes());
     }
 
-    pub fn append_value(self, buffer: &mut Vec<u8>, value: &impl Serialize) {
+    pub(super) fn append_value(self, buffer: &mut Vec<u8>, value: &impl Serialize) {
         self.append_frame(buffer, |payload| codec::encode_into(value, payload));
     }
 
     /// Splits a frame, without its length, into its header and payload.
     #[inline]
-    pub fn parse(body: &[u8]) -> Option<(Self, &[u8])> {
+    pub(super) fn parse(body: &[u8]) -> Option<(Self, &[u8])> {
         let (bytes, payload) = body.split_first_chunk::<HEADER_BYTES>()?;
         let (kind, hop_count) = (*KINDS.get(usize::from(bytes[0] & 15))?, bytes[0] >> 4);
         let (from, to) = (unpack_node(&bytes[1..])?, unpack_node(&bytes[5..])?);

@@ -66,7 +66,7 @@ pub(super) struct Combiner {
 
 impl Combiner {
     /// Continues the sums of `previous` if it is of the same generation.
-    pub fn new(
+    pub(super) fn new(
         grid: &Grid,
         own_index: RouterIndex,
         placement: &Placement,
@@ -88,7 +88,7 @@ impl Combiner {
     }
 
     /// Returns the marker of one server, with a count for every owner.
-    pub fn build_marker(
+    pub(super) fn build_marker(
         &self,
         server: NodeId,
         generation: Generation,
@@ -111,7 +111,7 @@ impl Combiner {
     }
 
     /// Adds `marker` to its sum, and returns the shares of that sum if it is now complete.
-    pub fn add_marker(
+    pub(super) fn add_marker(
         &mut self,
         grid: &Grid,
         stage: Stage,

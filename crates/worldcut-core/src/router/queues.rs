@@ -25,17 +25,17 @@ pub(super) struct Queues {
 }
 
 impl Queues {
-    pub fn new(periods: Periods, local_nodes: BTreeSet<NodeId>) -> Self {
+    pub(super) fn new(periods: Periods, local_nodes: BTreeSet<NodeId>) -> Self {
         Self { periods, local_nodes, queues: HashMap::default(), waiting_peers: Vec::new() }
     }
 
-    pub fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.waiting_peers.is_empty()
     }
 
     /// Returns the buffer to which the caller appends a frame for `peer`.
     #[inline]
-    pub fn get_buffer(&mut self, peer: Endpoint, is_urgent: bool) -> &mut Vec<u8> {
+    pub(super) fn get_buffer(&mut self, peer: Endpoint, is_urgent: bool) -> &mut Vec<u8> {
         let queue = self.queues.entry(peer).or_insert_with(|| {
             let period = match peer.get_node() {
                 node if !self.local_nodes.contains(&node) => self.periods.remote,
@@ -54,7 +54,7 @@ impl Queues {
     }
 
     /// Passes each due peer's frames to `write`, and starts its next period.
-    pub fn write_due(&mut self, now: Time, mut write: impl FnMut(Endpoint, &mut Vec<u8>)) {
+    pub(super) fn write_due(&mut self, now: Time, mut write: impl FnMut(Endpoint, &mut Vec<u8>)) {
         self.waiting_peers.retain(|peer| {
             let queue = self.queues.get_mut(peer).expect("a waiting peer has a queue");
             let is_due = queue.due_time <= now + self.periods.step / 2;

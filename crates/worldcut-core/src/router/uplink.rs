@@ -26,7 +26,7 @@ pub(super) struct Uplink {
 }
 
 impl Uplink {
-    pub fn new(grid: &Grid, node: NodeId) -> Self {
+    pub(super) fn new(grid: &Grid, node: NodeId) -> Self {
         let (home, mut routers) = (grid.find_home(node).unwrap_or(0), grid.list_routers().to_vec());
         routers.rotate_left(home);
         // The nodes of a lost router spread over the others, and first over its neighbors.
@@ -45,26 +45,26 @@ impl Uplink {
         }
     }
 
-    pub fn get_home(&self) -> NodeId {
+    pub(super) fn get_home(&self) -> NodeId {
         self.routers[0]
     }
 
-    pub fn get_router(&self) -> NodeId {
+    pub(super) fn get_router(&self) -> NodeId {
         self.routers[self.current_index]
     }
 
-    pub fn has_router(&self) -> bool {
+    pub(super) fn has_router(&self) -> bool {
         self.refusal_count < self.routers.len()
             && self.silent_period_count < MAX_OUTAGE_PERIOD_COUNT
     }
 
     /// Returns whether a failover has not ended the silence.
-    pub fn is_searching(&self) -> bool {
+    pub(super) fn is_searching(&self) -> bool {
         self.silent_period_count > 3 * MAX_SILENT_PERIOD_COUNT
     }
 
     /// Records that `router` has answered a ping.
-    pub fn handle_pong(&mut self, router: NodeId) {
+    pub(super) fn handle_pong(&mut self, router: NodeId) {
         // A router that answers late is better than one that has yet to answer.
         if self.silent_period_count > MAX_SILENT_PERIOD_COUNT
             && let Some(index) = self.routers.iter().position(|candidate| *candidate == router)
@@ -79,7 +79,7 @@ impl Uplink {
     }
 
     /// Returns whether there is another router to try at once.
-    pub fn handle_refusal(&mut self, router: NodeId) -> bool {
+    pub(super) fn handle_refusal(&mut self, router: NodeId) -> bool {
         let is_current = router == self.get_router();
         if is_current {
             self.refusal_count += 1;
@@ -88,7 +88,7 @@ impl Uplink {
         is_current && self.refusal_count < self.routers.len()
     }
 
-    pub fn start_period(&mut self) {
+    pub(super) fn start_period(&mut self) {
         self.home_answer_count = match std::mem::take(&mut self.has_home_answered) {
             true => self.home_answer_count.saturating_add(1),
             false => 0,

@@ -37,12 +37,12 @@ pub(super) struct Admission {
 
 impl Admission {
     /// Returns how many more messages `shard` may send in the current tick.
-    pub fn get_allowance(&self, shard: ShardId) -> u32 {
+    pub(super) fn get_allowance(&self, shard: ShardId) -> u32 {
         let get_sent_count = || self.sent_counts.get(&shard).copied().unwrap_or_default();
         self.limit.map_or(u32::MAX, |limit| (limit as u32).saturating_sub(get_sent_count()))
     }
 
-    pub fn record_sends(&mut self, shard: ShardId, count: u32) {
+    pub(super) fn record_sends(&mut self, shard: ShardId, count: u32) {
         if count > 0 {
             *self.sent_counts.entry(shard).or_default() += count;
         }

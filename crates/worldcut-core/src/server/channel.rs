@@ -91,7 +91,7 @@ pub(super) struct Channels {
 
 impl Channels {
     /// Opens a channel to each new member, and discards those to servers that left or restarted.
-    pub fn update_members(&mut self, own_id: NodeId, placement: &Placement) {
+    pub(super) fn update_members(&mut self, own_id: NodeId, placement: &Placement) {
         self.generation = placement.generation;
         let own_version = placement.members[&own_id].joined_version;
         let last_index = placement.members.keys().next_back().map_or(0, |server| server.index);
@@ -111,22 +111,28 @@ impl Channels {
     }
 
     /// Returns the size of the batches that were unacknowledged at the last scan, or sent since.
-    pub fn get_unacknowledged_bytes(&self) -> usize {
+    pub(super) fn get_unacknowledged_bytes(&self) -> usize {
         self.sent_bytes
     }
 
     /// Lists the peers that have lately reported pressure.
-    pub fn list_congested(&self) -> impl Iterator<Item = (NodeId, Pressure)> {
+    pub(super) fn list_congested(&self) -> impl Iterator<Item = (NodeId, Pressure)> {
         self.congested.iter().map(|(peer, (pressure, _))| (*peer, *pressure))
     }
 
     /// Lists the flows that peers have lately reported, and this server's own.
-    pub fn list_congested_flows(&self) -> impl Iterator<Item = (Flow, Pressure)> {
+    pub(super) fn list_congested_flows(&self) -> impl Iterator<Item = (Flow, Pressure)> {
         let reported = self.congested_flows.iter().map(|(flow, (pressure, _))| (*flow, *pressure));
         reported.chain(self.flow_pressures.iter().copied())
     }
 
-    pub fn send_batch(&mut self, to: NodeId, color: Epoch, messages: Batch, sends: &mut Sends) {
+    pub(super) fn send_batch(
+        &mut self,
+        to: NodeId,
+        color: Epoch,
+        messages: Batch,
+        sends: &mut Sends,
+    ) {
         let channel = &mut self.channels[to.index as usize];
         let (peer, sequence, scan) = (to.index, channel.next_sequence, self.scan);
         channel.next_sequence += 1;
@@ -140,7 +146,13 @@ impl Channels {
     }
 
     /// Sends `bytes` once, with no guarantee that they arrive.
-    pub fn send_unsaved(&mut self, to: NodeId, color: Epoch, bytes: Bytes, sends: &mut Sends) {
+    pub(super) fn send_unsaved(
+        &mut self,
+        to: NodeId,
+        color: Epoch,
+        bytes: Bytes,
+        sends: &mut Sends,
+    ) {
         self.send_payload(to.index, Payload::Unsaved { color, bytes }, sends);
     }
 
@@ -154,7 +166,7 @@ impl Channels {
     }
 
     /// Returns the payload, unless it is a repeat or belongs to another generation or channel.
-    pub fn receive(&mut self, from: NodeId, traffic: Traffic) -> Option<Payload> {
+    pub(super) fn receive(&mut self, from: NodeId, traffic: Traffic) -> Option<Payload> {
         let channel = self.channels.get_mut(from.index as usize)?;
         if (traffic.generation, traffic.channel_id) != (self.generation, channel.id) {
             return None;
@@ -199,7 +211,7 @@ impl Channels {
     }
 
     /// Sends overdue acknowledgements and retransmissions. Snapshots up to `sealed` are sealed.
-    pub fn poll(&mut self, now: Time, sealed: Epoch, sends: &mut Sends) -> Time {
+    pub(super) fn poll(&mut self, now: Time, sealed: Epoch, sends: &mut Sends) -> Time {
         if now >= self.next_scan {
             let period = self.choose_scan_period();
             self.next_scan = (self.next_scan + period).max(now + period / 2);
@@ -296,7 +308,7 @@ impl Channels {
     }
 
     /// Lists the servers that have acknowledged nothing for the failure timeout.
-    pub fn list_unreachable(&self) -> Vec<NodeId> {
+    pub(super) fn list_unreachable(&self) -> Vec<NodeId> {
         let limit = self.scan_periods.len() as u64;
         let old = self.sent.iter().take_while(|batch| self.scan - batch.scan > limit);
         let silent = old.filter(|batch| self.count_silent_scans(batch) > limit);

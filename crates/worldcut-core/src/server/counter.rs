@@ -36,16 +36,16 @@ pub(super) struct BatchCounter {
 
 impl BatchCounter {
     /// Returns the newest epoch such that every batch up to its color has arrived here.
-    pub fn get_sealed(&self) -> Epoch {
+    pub(super) fn get_sealed(&self) -> Epoch {
         self.sealed
     }
 
     /// Returns when this server cut `epoch`, if that is not known to be complete.
-    pub fn find_cut_time(&self, epoch: Epoch) -> Option<Time> {
+    pub(super) fn find_cut_time(&self, epoch: Epoch) -> Option<Time> {
         self.ended.iter().find(|ended| ended.sent.epoch == epoch)?.report_time
     }
 
-    pub fn count_sent(&mut self, to: NodeId) {
+    pub(super) fn count_sent(&mut self, to: NodeId) {
         let index = to.index as usize;
         if index >= self.sent_counts.len() {
             self.sent_counts.resize(index + 1, 0);
@@ -53,11 +53,11 @@ impl BatchCounter {
         self.sent_counts[index] += 1;
     }
 
-    pub fn count_received(&mut self, color: Epoch) {
+    pub(super) fn count_received(&mut self, color: Epoch) {
         *self.received_counts.entry(color).or_default() += 1;
     }
 
-    pub fn end_epoch(&mut self, epoch: Epoch) {
+    pub(super) fn end_epoch(&mut self, epoch: Epoch) {
         let sent = BatchCounts::new(epoch, &self.sent_counts);
         self.sent_counts.fill(0);
         self.ended.push_back(EndedEpoch {
@@ -69,21 +69,21 @@ impl BatchCounter {
     }
 
     /// Takes the counts that have not gone to the router.
-    pub fn take_new_counts(&mut self, now: Time) -> impl Iterator<Item = BatchCounts> {
+    pub(super) fn take_new_counts(&mut self, now: Time) -> impl Iterator<Item = BatchCounts> {
         self.ended.iter_mut().filter(|ended| ended.report_time.is_none()).map(move |ended| {
             ended.report_time = Some(now);
             ended.sent.clone()
         })
     }
 
-    pub fn record_total(&mut self, total: BatchTotal) {
+    pub(super) fn record_total(&mut self, total: BatchTotal) {
         if let Some(ended) = self.ended.iter_mut().find(|ended| ended.sent.epoch == total.epoch) {
             self.has_markers &= ended.total.is_some();
             (ended.total, ended.answered_term) = (Some(total.batch_count), Some(total.term));
         }
     }
 
-    pub fn record_marker(&mut self, epoch: Epoch, batch_count: u64) {
+    pub(super) fn record_marker(&mut self, epoch: Epoch, batch_count: u64) {
         self.has_markers = true;
         if let Some(ended) = self.ended.iter_mut().find(|ended| ended.sent.epoch == epoch) {
             ended.total = Some(batch_count);
@@ -91,7 +91,7 @@ impl BatchCounter {
     }
 
     /// Seals the epochs whose batches have all arrived, in order.
-    pub fn seal_epochs(&mut self) {
+    pub(super) fn seal_epochs(&mut self) {
         let start = self.ended.partition_point(|ended| ended.sent.epoch <= self.sealed);
         for EndedEpoch { sent: BatchCounts { epoch, .. }, total, .. } in self.ended.range(start..) {
             let received_count = self.received_counts.get(epoch).copied().unwrap_or(0);
@@ -105,7 +105,7 @@ impl BatchCounter {
 
     /// Lists the counts that the leader of `term` needs and has not answered. It needs them even
     /// if this server has its total, because another may lack its own until `sealed_everywhere`.
-    pub fn list_unanswered(
+    pub(super) fn list_unanswered(
         &self,
         now: Time,
         term: u64,
@@ -119,7 +119,7 @@ impl BatchCounter {
         self.ended.iter().filter(is_needed).map(|ended| ended.sent.clone()).collect()
     }
 
-    pub fn forget_epochs(&mut self, complete: Epoch) {
+    pub(super) fn forget_epochs(&mut self, complete: Epoch) {
         self.ended.retain(|ended| ended.sent.epoch > complete);
     }
 }

@@ -44,52 +44,56 @@ impl<K, T> Default for FairQueue<K, T> {
 }
 
 impl<K: Copy + Ord + Hash, T> FairQueue<K, T> {
-    pub fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.ready.is_empty()
     }
 
     /// Returns whether any flow has items or a remembered cost.
-    pub fn has_flows(&self) -> bool {
+    pub(super) fn has_flows(&self) -> bool {
         !self.flows.is_empty()
     }
 
     /// Returns the flows that have lately used more than a step.
-    pub fn get_expensive_flows(&self) -> &BTreeSet<K> {
+    pub(super) fn get_expensive_flows(&self) -> &BTreeSet<K> {
         &self.expensive
     }
 
     /// Returns the time that the next handler of flow `key` may take, estimated from its last ones.
-    pub fn estimate_cost(&self, key: K) -> Duration {
+    pub(super) fn estimate_cost(&self, key: K) -> Duration {
         self.flows.get(&key).map_or(Duration::ZERO, |flow| flow.estimate)
     }
 
     /// Lists the flows that have items, in the order of their turns.
-    pub fn list_backlogs(&self) -> impl Iterator<Item = (K, &VecDeque<T>)> {
+    pub(super) fn list_backlogs(&self) -> impl Iterator<Item = (K, &VecDeque<T>)> {
         self.ready.iter().map(|(_, key)| (*key, &self.flows[key].items))
     }
 
     /// Returns the first flow in turn whose estimated cost is at most `max_cost`, and that cost.
-    pub fn find_next(&self, max_cost: Duration) -> Option<(K, Duration)> {
+    pub(super) fn find_next(&self, max_cost: Duration) -> Option<(K, Duration)> {
         let mut estimates = self.ready.iter().map(|(_, key)| (*key, self.estimate_cost(*key)));
         estimates.find(|(_, estimate)| *estimate <= max_cost)
     }
 
-    pub fn push_item(&mut self, key: K, item: T) {
+    pub(super) fn push_item(&mut self, key: K, item: T) {
         self.update_items(key, |items| items.push_back(item));
     }
 
-    pub fn pop_item(&mut self, key: K) -> Option<T> {
+    pub(super) fn pop_item(&mut self, key: K) -> Option<T> {
         let (rank, item) = self.update_flow(key, |flow| (flow.rank, flow.items.pop_front()));
         self.round = self.round.max(rank?.0);
         item
     }
 
-    pub fn update_items<R>(&mut self, key: K, update: impl FnOnce(&mut VecDeque<T>) -> R) -> R {
+    pub(super) fn update_items<R>(
+        &mut self,
+        key: K,
+        update: impl FnOnce(&mut VecDeque<T>) -> R,
+    ) -> R {
         self.update_flow(key, |flow| update(&mut flow.items))
     }
 
     /// Records that a handler of flow `key` took `cost`.
-    pub fn charge_flow(&mut self, key: K, cost: Duration) {
+    pub(super) fn charge_flow(&mut self, key: K, cost: Duration) {
         let is_expensive = self.update_flow(key, |flow| {
             flow.finish_ns += cost.as_nanos() as u64;
             // A preemption looks like a slow handler, so a few cheap ones must undo its effect.
@@ -104,7 +108,7 @@ impl<K: Copy + Ord + Hash, T> FairQueue<K, T> {
     }
 
     /// Ages the measurements by one tick, and forgets the idle flows that they no longer affect.
-    pub fn decay_costs(&mut self) {
+    pub(super) fn decay_costs(&mut self) {
         let start_ns = if self.is_empty() { u64::MAX } else { self.get_start_ns() };
         self.flows.retain(|_, flow| {
             flow.load -= flow.load / 16;

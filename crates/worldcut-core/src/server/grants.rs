@@ -31,17 +31,22 @@ pub(super) struct Grants {
 
 impl Grants {
     /// Records a tick that started `tick_delay` after it was due.
-    pub fn record_tick(&mut self, tick_delay: Duration, transport_delay: Duration) {
+    pub(super) fn record_tick(&mut self, tick_delay: Duration, transport_delay: Duration) {
         self.samples.record_delay(Signal::Tick, tick_delay);
         self.samples.record_delay(Signal::Link, transport_delay);
     }
 
-    pub fn handle_grant(&mut self, now: Time, store: NodeId, grant: BulkGrant) {
+    pub(super) fn handle_grant(&mut self, now: Time, store: NodeId, grant: BulkGrant) {
         self.rates.insert(store, (grant.bytes_per_s, now + GRANT_TIMEOUT));
     }
 
     /// Returns when the next step may start, in a rewrite of `total_bytes`.
-    pub fn request_step(&mut self, now: Time, total_bytes: usize, max_mib_per_s: u64) -> Time {
+    pub(super) fn request_step(
+        &mut self,
+        now: Time,
+        total_bytes: usize,
+        max_mib_per_s: u64,
+    ) -> Time {
         let granted_rate = self.rates.values().map(|(rate, _)| *rate).reduce(f64::min);
         let min_rate = MIN_BYTES_PER_S.max(total_bytes as f64 / MAX_REWRITE_DURATION.as_secs_f64());
         let max_rate = max_mib_per_s.max(1) as f64 * MIB;

@@ -104,7 +104,7 @@ pub(super) struct Loaded {
 }
 
 impl Loader {
-    pub fn new(shard: ShardId, origin: Epoch) -> Self {
+    pub(super) fn new(shard: ShardId, origin: Epoch) -> Self {
         let image = Some(Image::new(shard));
         Self {
             id: 0,
@@ -118,16 +118,16 @@ impl Loader {
     }
 
     /// Returns whether the loader holds the whole of `origin` or a later snapshot, and is fetching no other.
-    pub fn is_ready(&self) -> bool {
+    pub(super) fn is_ready(&self) -> bool {
         self.fetch.is_none() && self.get_epoch() >= Some(self.origin)
     }
 
-    pub fn is_missing(&self) -> bool {
+    pub(super) fn is_missing(&self) -> bool {
         self.failure_count > 0
             || self.fetch.as_ref().is_some_and(|(fetch, _)| fetch.is_unavailable())
     }
 
-    pub fn handle_refusal(&mut self, now: Time, peer: NodeId) {
+    pub(super) fn handle_refusal(&mut self, now: Time, peer: NodeId) {
         if let Some((fetch, _)) = &mut self.fetch {
             fetch.handle_refusal(now, peer);
         }

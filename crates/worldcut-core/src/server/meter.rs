@@ -41,7 +41,7 @@ pub(super) struct Meter {
 
 impl Meter {
     /// `gap` is the time since the previous tick, unless a rollback lies between them.
-    pub fn record_tick(&mut self, now: Time, gap: Option<Duration>) {
+    pub(super) fn record_tick(&mut self, now: Time, gap: Option<Duration>) {
         self.tick_count += 1;
         self.last_tick = now;
         let handler_time = std::mem::take(&mut self.handler_time);
@@ -60,7 +60,7 @@ impl Meter {
         }
     }
 
-    pub fn get_last_report(&self) -> Time {
+    pub(super) fn get_last_report(&self) -> Time {
         self.last_report
     }
 }

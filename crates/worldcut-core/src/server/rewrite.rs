@@ -73,7 +73,7 @@ pub(super) struct EncodedRows {
 }
 
 impl Rewrite {
-    pub fn needs_cut(&self) -> bool {
+    pub(super) fn needs_cut(&self) -> bool {
         match self.is_awaited {
             true => self.needs_repair_cut,
             false => self.are_cuts_rare && !self.waiting.is_empty(),
@@ -93,25 +93,25 @@ impl Rewrite {
     }
 
     /// Returns the shard whose base is being written.
-    pub fn get_current_shard(&self) -> Option<ShardId> {
+    pub(super) fn get_current_shard(&self) -> Option<ShardId> {
         self.bases.front().map(|base| base.layer.shard)
     }
 
-    pub fn record_tails(&mut self, epoch: Epoch, tails: &[(ShardId, Arc<Tail>)]) {
+    pub(super) fn record_tails(&mut self, epoch: Epoch, tails: &[(ShardId, Arc<Tail>)]) {
         for base in self.bases.iter_mut().filter(|base| base.layer.to == epoch) {
             let tail = tails.iter().find(|(shard, _)| *shard == base.layer.shard);
             base.tail = tail.map(|(_, tail)| tail.clone());
         }
     }
 
-    pub fn handle_encoded_rows(&mut self, rows: EncodedRows) {
+    pub(super) fn handle_encoded_rows(&mut self, rows: EncodedRows) {
         if let Some(base) = self.bases.front_mut().filter(|base| base.id == rows.base_id) {
             base.state = rows.state;
             base.blocks.extend(rows.blocks);
         }
     }
 
-    pub fn handle_written(&mut self, now: Time, store: NodeId, written: &Written) {
+    pub(super) fn handle_written(&mut self, now: Time, store: NodeId, written: &Written) {
         let uploads = self.bases.front_mut().and_then(|base| base.uploads.as_mut());
         if let Some(upload) = uploads.and_then(|uploads| uploads.get_mut(&store)) {
             upload.handle_written(now, written);

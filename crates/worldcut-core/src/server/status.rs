@@ -34,11 +34,11 @@ pub(super) struct Reporter {
 }
 
 impl Reporter {
-    pub fn request_status(&mut self) {
+    pub(super) fn request_status(&mut self) {
         self.due = Time::ZERO;
     }
 
-    pub fn set_topology(&mut self, id: NodeId, topology: &Topology) {
+    pub(super) fn set_topology(&mut self, id: NodeId, topology: &Topology) {
         if let Some(core_count) = self.core_count {
             self.host_interval = compute_cut_interval(id, core_count, topology);
         }

@@ -24,21 +24,21 @@ pub(super) struct Step {
 }
 
 impl Step {
-    pub fn new(clock: Clock, now: Time) -> Self {
+    pub(super) fn new(clock: Clock, now: Time) -> Self {
         Self { last_reading: clock(), clock, now, end: now + STEP_TIME }
     }
 
-    pub fn has_time(&self) -> bool {
+    pub(super) fn has_time(&self) -> bool {
         self.now < self.end
     }
 
     /// Returns the time since the previous call, or since the start of the step.
-    pub fn measure_cost(&mut self) -> Duration {
+    pub(super) fn measure_cost(&mut self) -> Duration {
         self.measure_total_cost(1)
     }
 
     /// Like [`Self::measure_cost`], after `task_count` tasks.
-    pub fn measure_total_cost(&mut self, task_count: u32) -> Duration {
+    pub(super) fn measure_total_cost(&mut self, task_count: u32) -> Duration {
         let reading = (self.clock)();
         let cost = (reading - std::mem::replace(&mut self.last_reading, reading))
             .max(MIN_COST * task_count);

@@ -24,7 +24,7 @@ pub(super) struct TickQueue {
 
 impl TickQueue {
     /// Returns false if the tick should run `task` itself.
-    pub fn defer_task(
+    pub(super) fn defer_task(
         &mut self,
         dispatcher: &Dispatcher,
         task: TickTask,

@@ -47,16 +47,16 @@ pub(super) struct Ticker {
 }
 
 impl Ticker {
-    pub fn is_in_tick(&self) -> bool {
+    pub(super) fn is_in_tick(&self) -> bool {
         !self.pending_shards.is_empty()
     }
 
-    pub fn get_due_time(&self) -> Time {
+    pub(super) fn get_due_time(&self) -> Time {
         self.due.unwrap_or_default()
     }
 
     /// Returns the cost of the slowest handler that may start at `now`, between two ticks.
-    pub fn get_gap_slack(&self, now: Time) -> Duration {
+    pub(super) fn get_gap_slack(&self, now: Time) -> Duration {
         (self.last_start.unwrap_or(now) + MAX_PLANNED_GAP)
             .saturating_sub(now)
             .max(MAX_UNPLANNED_COST)

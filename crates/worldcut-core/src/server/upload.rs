@@ -36,30 +36,30 @@ pub(super) struct Upload {
 }
 
 impl Upload {
-    pub fn new(writes: impl IntoIterator<Item = Write>) -> Self {
+    pub(super) fn new(writes: impl IntoIterator<Item = Write>) -> Self {
         let (writes, never) = (writes.into_iter().collect(), Time::ZERO);
         Self { writes, sent_count: 0, last_progress: never, retransmit_at: never, has_gap: false }
     }
 
-    pub fn push_write(&mut self, write: Write) {
+    pub(super) fn push_write(&mut self, write: Write) {
         self.writes.push_back(write);
     }
 
-    pub fn get_backlog(&self) -> usize {
+    pub(super) fn get_backlog(&self) -> usize {
         self.writes.len()
     }
 
     /// Returns how long an acknowledgement has been outstanding.
-    pub fn get_stall(&self, now: Time) -> Duration {
+    pub(super) fn get_stall(&self, now: Time) -> Duration {
         if self.sent_count == 0 { Duration::ZERO } else { now - self.last_progress }
     }
 
-    pub fn is_replicated(&self) -> bool {
+    pub(super) fn is_replicated(&self) -> bool {
         self.writes.is_empty() && !self.has_gap
     }
 
     /// Returns whether `written` acknowledges one of this upload's writes.
-    pub fn handle_written(&mut self, now: Time, written: &Written) -> bool {
+    pub(super) fn handle_written(&mut self, now: Time, written: &Written) -> bool {
         let mut sent = self.writes.iter().take(self.sent_count);
         let Some(index) = sent.position(|write| write.write_id == written.write_id) else {
             return false;
@@ -71,7 +71,7 @@ impl Upload {
         true
     }
 
-    pub fn poll(&mut self, now: Time, store: NodeId, effects: &mut Effects) -> Time {
+    pub(super) fn poll(&mut self, now: Time, store: NodeId, effects: &mut Effects) -> Time {
         let (mut first, mut end) = (self.sent_count, WINDOW);
         if first == 0 && !self.writes.is_empty() {
             self.record_progress(now);
@@ -133,16 +133,16 @@ pub(super) struct Uploader {
 
 impl Uploader {
     /// Creates an uploader whose write ids differ from those of a run with another `run_id`.
-    pub fn new(run_id: u64) -> Self {
+    pub(super) fn new(run_id: u64) -> Self {
         Self { parts: VecDeque::new(), last_write_id: run_id.rotate_left(40) }
     }
 
-    pub fn build_write(&mut self, generation: Generation, blocks: Vec<Block>) -> Write {
+    pub(super) fn build_write(&mut self, generation: Generation, blocks: Vec<Block>) -> Write {
         self.last_write_id = self.last_write_id.wrapping_add(1);
         Write { generation, write_id: self.last_write_id, blocks }
     }
 
-    pub fn add_part(&mut self, part: EncodedPart, placement: &Placement) {
+    pub(super) fn add_part(&mut self, part: EncodedPart, placement: &Placement) {
         let mut groups = BTreeMap::<u32, GroupUpload>::new();
         for block in part.blocks {
             let group = placement.shards[block.layer.shard.to_index()].group;
@@ -159,7 +159,7 @@ impl Uploader {
         }
     }
 
-    pub fn handle_written(&mut self, now: Time, store: NodeId, written: &Written) {
+    pub(super) fn handle_written(&mut self, now: Time, store: NodeId, written: &Written) {
         let groups = self.parts.iter_mut().flat_map(|part| part.groups.values_mut());
         let mut uploads = groups.filter_map(|group| group.uploads.get_mut(&store));
         if uploads.any(|upload| upload.handle_written(now, written))
@@ -172,12 +172,12 @@ impl Uploader {
     }
 
     /// Drops the parts up to `complete`. A store that still lacks one gets it from its peers.
-    pub fn forget_parts(&mut self, complete: Epoch) {
+    pub(super) fn forget_parts(&mut self, complete: Epoch) {
         self.parts.retain(|part| part.report.epoch > complete);
     }
 
     /// Lists the stores that have acknowledged nothing for `timeout`, of a part that is not durable.
-    pub fn list_unreachable(&self, now: Time, timeout: Duration) -> Vec<NodeId> {
+    pub(super) fn list_unreachable(&self, now: Time, timeout: Duration) -> Vec<NodeId> {
         let part = self.parts.iter().find(|part| !part.report.is_durable);
         let groups = part.into_iter().flat_map(|part| part.groups.values());
         let uploads = groups.flat_map(|group| &group.uploads);
@@ -188,7 +188,7 @@ impl Uploader {
     }
 
     /// Lists the indices of the groups that cannot make the newest part durable without a new base.
-    pub fn list_broken_groups(&self, placement: &Placement) -> Vec<u32> {
+    pub(super) fn list_broken_groups(&self, placement: &Placement) -> Vec<u32> {
         let part = self.parts.back().filter(|part| !part.report.is_durable);
         let groups = part.into_iter().flat_map(|part| &part.groups);
         groups
@@ -198,7 +198,12 @@ impl Uploader {
     }
 
     /// Takes the reports that have not gone to the leader of `term` within `period`.
-    pub fn take_due_reports(&mut self, now: Time, term: u64, period: Duration) -> Vec<PartReport> {
+    pub(super) fn take_due_reports(
+        &mut self,
+        now: Time,
+        term: u64,
+        period: Duration,
+    ) -> Vec<PartReport> {
         let is_due = |part: &&mut PartUpload| {
             part.last_report.is_none_or(|last| last.0 != term || now >= last.1 + period)
         };

@@ -41,7 +41,7 @@ pub(super) enum Waiter {
 }
 
 impl Waiter {
-    pub fn list_ended_layers(&self) -> &[LayerId] {
+    pub(super) fn list_ended_layers(&self) -> &[LayerId] {
         match self {
             Self::Writer { ended_layers, .. } => ended_layers,
             Self::Repair { .. } => &[],
@@ -92,7 +92,7 @@ pub(super) struct Appender {
 }
 
 impl Appender {
-    pub fn new(kind: FileKind, config: &NodeConfig, random: Pcg64Mcg) -> Self {
+    pub(super) fn new(kind: FileKind, config: &NodeConfig, random: Pcg64Mcg) -> Self {
         let settings = &config.settings.store;
         let (class, max_frame_bytes) = match kind {
             FileKind::Log => (JobClass::Urgent, MAX_LOG_FRAME_BYTES),
@@ -117,49 +117,49 @@ impl Appender {
         }
     }
 
-    pub fn is_full(&self) -> bool {
+    pub(super) fn is_full(&self) -> bool {
         self.queue_bytes >= MAX_QUEUE_BYTES
     }
 
     /// Returns whether the next frame is already full.
-    pub fn has_backlog(&self) -> bool {
+    pub(super) fn has_backlog(&self) -> bool {
         self.queue_bytes >= self.max_frame_bytes
     }
 
     /// Returns whether nothing is queued, and no frame has started within `duration`.
-    pub fn is_idle_for(&self, now: Time, duration: Duration) -> bool {
+    pub(super) fn is_idle_for(&self, now: Time, duration: Duration) -> bool {
         !self.is_writing && self.queue.is_empty() && now >= self.write_start_time + duration
     }
 
     /// Returns the time at which the next frame can start, unless an event comes first.
-    pub fn get_deadline(&self) -> Time {
+    pub(super) fn get_deadline(&self) -> Time {
         if self.is_writing { Time::MAX } else { self.due_time.max(self.resume_time) }
     }
 
     /// Returns whether the frame that is being written has taken longer than `timeout`.
-    pub fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
+    pub(super) fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
         self.is_writing && now > self.write_start_time + timeout
     }
 
     /// Returns the time since the last frame started.
-    pub fn get_frame_duration(&self, now: Time) -> Duration {
+    pub(super) fn get_frame_duration(&self, now: Time) -> Duration {
         now - self.write_start_time
     }
 
     /// Returns the layers of `shard` that have a pending block.
-    pub fn list_pending_layers(&self, shard: ShardId) -> impl Iterator<Item = LayerId> {
+    pub(super) fn list_pending_layers(&self, shard: ShardId) -> impl Iterator<Item = LayerId> {
         let first_key = LayerKey { id: LayerId { shard, from: 0, to: 0 }, variant: 0 };
         let layers = self.pending.range((first_key, 0)..).map(|(key, _)| key.id);
         layers.take_while(move |layer| layer.shard == shard)
     }
 
     /// Queues the `records` that are not pending already. A write with no records forces a frame.
-    pub fn enqueue(&mut self, records: Vec<Record>, waiter: Option<Waiter>) {
+    pub(super) fn enqueue(&mut self, records: Vec<Record>, waiter: Option<Waiter>) {
         self.enqueue_until(Time::ZERO, records, waiter);
     }
 
     /// Like [`Self::enqueue`], but the write may wait until `due_time` for another one.
-    pub fn enqueue_until(
+    pub(super) fn enqueue_until(
         &mut self,
         due_time: Time,
         mut records: Vec<Record>,
@@ -174,7 +174,7 @@ impl Appender {
     }
 
     /// Starts the next frame if none is being written.
-    pub fn poll(
+    pub(super) fn poll(
         &mut self,
         now: Time,
         watermark: Watermark,
@@ -232,7 +232,12 @@ impl Appender {
     }
 
     /// Indexes the blocks of a frame that has been synced.
-    pub fn handle_success(&mut self, now: Time, blocks: Vec<Arc<StoredBlock>>, index: &mut Index) {
+    pub(super) fn handle_success(
+        &mut self,
+        now: Time,
+        blocks: Vec<Arc<StoredBlock>>,
+        index: &mut Index,
+    ) {
         self.is_writing = false;
         for block in &blocks {
             self.pending.remove(&(block.entry.key, block.entry.index));
@@ -241,7 +246,7 @@ impl Appender {
     }
 
     /// Abandons the file, and the queue too: a queued repeat relies on the frame that failed.
-    pub fn handle_failure(&mut self, now: Time) {
+    pub(super) fn handle_failure(&mut self, now: Time) {
         if let Some(CurrentFile { file, .. }) = self.current.take() {
             file.is_open.store(false, Relaxed);
         }

@@ -26,7 +26,7 @@ pub(super) struct Arrivals(BTreeMap<Epoch, usize>);
 impl Arrivals {
     /// Counts the `records` of one write. Returns whether they may wait for other writes, given that
     /// each epoch brings `shard_count` deltas.
-    pub fn count_write(&mut self, records: &[Record], shard_count: usize) -> bool {
+    pub(super) fn count_write(&mut self, records: &[Record], shard_count: usize) -> bool {
         let Some(first) = records.first() else { return false };
         let arrival_count = self.0.entry(first.entry.key.id.to).or_default();
         *arrival_count += records.iter().filter(|record| record.entry.is_last).count();

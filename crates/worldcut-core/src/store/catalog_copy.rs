@@ -41,7 +41,7 @@ fn read_copy(disk: &dyn Disk) -> io::Result<Option<CatalogCopy>> {
 }
 
 impl CatalogFile {
-    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+    pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let copy = match read_copy(&*disk) {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
             // The next placement replaces a file that cannot be read.
@@ -60,22 +60,22 @@ impl CatalogFile {
         })
     }
 
-    pub fn get_history(&self) -> Option<HistoryId> {
+    pub(super) fn get_history(&self) -> Option<HistoryId> {
         get_generation(&self.copy).map(|(history, _)| history)
     }
 
     /// Returns whether the file has the copy's generation. Until then, a watermark of that
     /// generation must not reach the disk, where it would be taken for one of the older history.
-    pub fn is_generation_synced(&self) -> bool {
+    pub(super) fn is_generation_synced(&self) -> bool {
         self.synced_generation == get_generation(&self.copy)
     }
 
-    pub fn get_synced_generation(&self) -> GenerationKey {
+    pub(super) fn get_synced_generation(&self) -> GenerationKey {
         self.synced_generation
     }
 
     /// Adopts `placement`, unless it is an older one of the same history.
-    pub fn follow_placement(&mut self, placement: &Arc<Placement>) {
+    pub(super) fn follow_placement(&mut self, placement: &Arc<Placement>) {
         let copy = CatalogCopy { pins: placement.get_pins(), placement: Some(placement.clone()) };
         let is_same_history = self.get_history() == Some(placement.lineage.get_current().id);
         if is_same_history && copy.pins.source <= self.copy.pins.source {
@@ -90,7 +90,7 @@ impl CatalogFile {
     }
 
     /// Starts a write if the file is out of date and none is running.
-    pub fn poll(&mut self, effects: &mut Effects<StoreEvent>) {
+    pub(super) fn poll(&mut self, effects: &mut Effects<StoreEvent>) {
         if self.is_dirty && self.writing_generation.is_none() {
             (self.is_dirty, self.writing_generation) = (false, Some(get_generation(&self.copy)));
             let (disk, copy) = (self.disk.clone(), self.copy.clone());
@@ -103,7 +103,11 @@ impl CatalogFile {
     }
 
     /// `result` has the new size of the file. The log's own writes report a failing disk.
-    pub fn handle_write(&mut self, result: io::Result<u64>, effects: &mut Effects<StoreEvent>) {
+    pub(super) fn handle_write(
+        &mut self,
+        result: io::Result<u64>,
+        effects: &mut Effects<StoreEvent>,
+    ) {
         let generation = self.writing_generation.take().flatten();
         match result {
             Ok(byte_count) => {

@@ -56,7 +56,7 @@ pub(super) struct Outcome {
 }
 
 impl Compactor {
-    pub fn new(settings: &StoreSettings) -> Self {
+    pub(super) fn new(settings: &StoreSettings) -> Self {
         let pass_delay = Duration::from_millis(settings.segment_age_ms) / PASSES_PER_SEGMENT;
         Self {
             pass_delay,
@@ -70,12 +70,12 @@ impl Compactor {
     }
 
     /// Starts no plan before `time`, unless compaction falls behind the log.
-    pub fn pause_until(&mut self, time: Time) {
+    pub(super) fn pause_until(&mut self, time: Time) {
         self.pause_end = self.pause_end.max(time);
     }
 
     /// Returns whether a file is draining or space is low, and `budget` admits a plan.
-    pub fn admit_plan(
+    pub(super) fn admit_plan(
         &self,
         now: Time,
         requirements: &Requirements,
@@ -93,7 +93,7 @@ impl Compactor {
     }
 
     /// Starts a plan, unless it would be empty. Merged layers get the key `variant`.
-    pub fn start_plan(
+    pub(super) fn start_plan(
         &mut self,
         now: Time,
         index: &mut Index,
@@ -158,7 +158,7 @@ impl Compactor {
         plan
     }
 
-    pub fn handle_outcome(&mut self, now: Time, outcome: &Outcome) {
+    pub(super) fn handle_outcome(&mut self, now: Time, outcome: &Outcome) {
         self.is_running = false;
         self.fold_budget.add_merged_bytes(outcome.merged_bytes);
         if self.next_shard.is_none() || outcome.write_error.is_some() {

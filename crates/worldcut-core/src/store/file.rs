@@ -71,7 +71,7 @@ pub(super) struct File {
 }
 
 impl File {
-    pub fn append(&self, slices: &[&[u8]]) -> io::Result<()> {
+    pub(super) fn append(&self, slices: &[&[u8]]) -> io::Result<()> {
         let byte_count = slices.iter().map(|slice| slice.len() as u64).sum();
         self.space.check_append(&*self.disk, self.kind, byte_count)?;
         self.disk.append(&self.name, slices)?;
@@ -80,21 +80,21 @@ impl File {
         Ok(())
     }
 
-    pub fn get_garbage_bytes(&self) -> u64 {
+    pub(super) fn get_garbage_bytes(&self) -> u64 {
         self.block_bytes.load(Relaxed).saturating_sub(self.live_bytes.load(Relaxed))
     }
 
-    pub fn has_live_blocks(&self) -> bool {
+    pub(super) fn has_live_blocks(&self) -> bool {
         self.live_bytes.load(Relaxed) > 0
     }
 
-    pub fn get_marker_name(&self) -> String {
+    pub(super) fn get_marker_name(&self) -> String {
         format!("{}.damaged", self.name)
     }
 
     /// Makes the next start verify every block of the file. Otherwise it would index a bad block
     /// again, and garbage collection could keep that one instead of its repaired copy.
-    pub fn write_damage_marker(&self) {
+    pub(super) fn write_damage_marker(&self) {
         let result = self.disk.append(&self.get_marker_name(), &[]);
         if let Err(error) = result.and_then(|()| self.disk.sync_directory()) {
             tracing::warn!(file = self.name, %error, "cannot mark an archive file as damaged");
@@ -103,7 +103,7 @@ impl File {
 
     /// Removes the file. Every layer is a true statement about the past, so a removal that a power
     /// loss undoes is harmless, and needs no directory sync.
-    pub fn remove(&self) {
+    pub(super) fn remove(&self) {
         let mut result = self.disk.remove_file(&self.name);
         if self.is_damaged.load(Relaxed) {
             // A damaged file must not come back without its marker.
@@ -134,7 +134,7 @@ pub(super) struct ReadError {
 }
 
 impl StoredBlock {
-    pub fn new(file: &Arc<File>, offset: u64, entry: Entry) -> Arc<Self> {
+    pub(super) fn new(file: &Arc<File>, offset: u64, entry: Entry) -> Arc<Self> {
         file.block_bytes.fetch_add(entry.length.into(), Relaxed);
         file.live_bytes.fetch_add(entry.length.into(), Relaxed);
         file.max_epoch.fetch_max(entry.key.id.to, Relaxed);
@@ -142,12 +142,12 @@ impl StoredBlock {
     }
 
     /// Returns whether the block is known to be durable. See `Recovery::unconfirmed`.
-    pub fn is_confirmed(&self) -> bool {
+    pub(super) fn is_confirmed(&self) -> bool {
         self.offset < self.file.synced_length.load(Relaxed)
     }
 
     /// Reads the block and verifies its checksum.
-    pub fn read(self: &Arc<Self>) -> Result<Block, ReadError> {
+    pub(super) fn read(self: &Arc<Self>) -> Result<Block, ReadError> {
         let build_error = |cause: String| ReadError { block: self.clone(), cause };
         let bytes =
             self.file.disk.read_at(&self.file.name, self.offset, self.entry.length as usize);
@@ -158,7 +158,7 @@ impl StoredBlock {
     }
 
     /// Like [`Self::read`], but after an error it also marks the file as damaged.
-    pub fn read_or_mark(self: &Arc<Self>) -> Result<Block, ReadError> {
+    pub(super) fn read_or_mark(self: &Arc<Self>) -> Result<Block, ReadError> {
         self.read().inspect_err(|_| self.file.write_damage_marker())
     }
 }
@@ -179,7 +179,7 @@ pub(super) struct FileTable {
 }
 
 impl FileTable {
-    pub fn new(disk: Arc<dyn Disk>) -> Self {
+    pub(super) fn new(disk: Arc<dyn Disk>) -> Self {
         Self {
             disk,
             files: BTreeMap::new(),
@@ -189,7 +189,7 @@ impl FileTable {
         }
     }
 
-    pub fn add_file(&mut self, number: u64, name: String, kind: FileKind) -> Arc<File> {
+    pub(super) fn add_file(&mut self, number: u64, name: String, kind: FileKind) -> Arc<File> {
         let file = Arc::new(File {
             disk: self.disk.clone(),
             number,
@@ -212,35 +212,35 @@ impl FileTable {
     }
 
     /// Names a new open file. Its first append creates it on disk.
-    pub fn create_file(&mut self, kind: FileKind) -> Arc<File> {
+    pub(super) fn create_file(&mut self, kind: FileKind) -> Arc<File> {
         let number = self.last_number + 1;
         let file = self.add_file(number, format!("{number:010}.{}", kind.get_extension()), kind);
         file.is_open.store(true, Relaxed);
         file
     }
 
-    pub fn list_files(&self) -> impl Iterator<Item = &Arc<File>> {
+    pub(super) fn list_files(&self) -> impl Iterator<Item = &Arc<File>> {
         self.files.values()
     }
 
-    pub fn get_last_number(&self) -> u64 {
+    pub(super) fn get_last_number(&self) -> u64 {
         self.last_number
     }
 
     /// Returns the first file whose number is at least `number`.
-    pub fn find_file(&self, number: u64) -> Option<(u64, &Arc<File>)> {
+    pub(super) fn find_file(&self, number: u64) -> Option<(u64, &Arc<File>)> {
         self.files.range(number..).next().map(|(number, file)| (*number, file))
     }
 
     /// Takes the files that nothing refers to, for removal.
-    pub fn take_unused_files(&mut self) -> Vec<Arc<File>> {
+    pub(super) fn take_unused_files(&mut self) -> Vec<Arc<File>> {
         let unused = self.files.extract_if(.., |_, file| Arc::strong_count(file) == 1);
         unused.map(|(_, file)| file).collect()
     }
 
     /// Marks the closed files that are less than half live, once their garbage exceeds
     /// [`MAX_SPARSE_GARBAGE_FRACTION`]. Logs are left out, since their deltas are about to be merged.
-    pub fn mark_sparse_files(&self) {
+    pub(super) fn mark_sparse_files(&self) {
         let candidates = self.files.values().filter(|file| {
             file.kind != FileKind::Log
                 && !file.is_open.load(Relaxed)
@@ -252,11 +252,11 @@ impl FileTable {
         }
     }
 
-    pub fn get_disk_bytes(&self) -> u64 {
+    pub(super) fn get_disk_bytes(&self) -> u64 {
         self.list_files().map(|file| file.length.load(Relaxed)).sum()
     }
 
-    pub fn get_written_bytes(&self) -> u64 {
+    pub(super) fn get_written_bytes(&self) -> u64 {
         self.written_bytes.load(Relaxed)
     }
 }

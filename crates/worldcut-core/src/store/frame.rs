@@ -45,7 +45,7 @@ pub(super) struct LayerKey {
 }
 
 impl LayerKey {
-    pub const SERVER_VARIANT: u64 = 0;
+    pub(super) const SERVER_VARIANT: u64 = 0;
 }
 
 /// The intermediate epochs of a merged delta. It applies to each of them as well as to its `from`,
@@ -73,7 +73,7 @@ impl Entry {
         !epochs.is_empty() && self.covers.iter().all(is_spanned)
     }
 
-    pub fn build_block(&self, bytes: Bytes) -> Block {
+    pub(super) fn build_block(&self, bytes: Bytes) -> Block {
         Block { layer: self.key.id, index: self.index, is_last: self.is_last, bytes }
     }
 }
@@ -86,7 +86,7 @@ pub(super) struct Record {
 }
 
 impl Record {
-    pub fn new(block: Block, variant: u64) -> Self {
+    pub(super) fn new(block: Block, variant: u64) -> Self {
         let Block { layer, index, is_last, bytes } = block;
         let key = LayerKey { id: layer, variant };
         let length = bytes.len() as u32;
@@ -174,7 +174,7 @@ impl Frame {
     }
 
     /// Reads the directory of the frame at `offset`, which must end at or before `limit`.
-    pub fn read(file: &File, offset: u64, limit: u64) -> Result<Self, FrameError> {
+    pub(super) fn read(file: &File, offset: u64, limit: u64) -> Result<Self, FrameError> {
         let read_range = |start: u64, length: u32| match start + u64::from(length) <= limit {
             true => Ok(file.disk.read_at(&file.name, start, length as usize)?),
             false => Err(FrameError::Corrupt),
@@ -200,7 +200,7 @@ impl Frame {
         if is_valid { Ok(frame) } else { Err(FrameError::Corrupt) }
     }
 
-    pub fn locate_blocks(self, file: &Arc<File>) -> Vec<Arc<StoredBlock>> {
+    pub(super) fn locate_blocks(self, file: &Arc<File>) -> Vec<Arc<StoredBlock>> {
         let entries = self.entries.into_iter();
         entries.map(|(offset, entry)| StoredBlock::new(file, offset, entry)).collect()
     }

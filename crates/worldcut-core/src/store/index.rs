@@ -65,7 +65,7 @@ impl Layer {
         self.key.id.to
     }
 
-    pub fn get_covers(&self) -> &[RangeInclusive<Epoch>] {
+    pub(super) fn get_covers(&self) -> &[RangeInclusive<Epoch>] {
         if self.is_plain { &[] } else { &self.blocks[self.blocks.len() - 1].entry.covers }
     }
 
@@ -91,7 +91,7 @@ pub(super) struct Step<'a> {
 }
 
 impl Step<'_> {
-    pub fn get_to(&self) -> Epoch {
+    pub(super) fn get_to(&self) -> Epoch {
         self.layer.get_to()
     }
 }
@@ -121,7 +121,7 @@ impl<'a> Paths<'a> {
     }
 
     /// Returns the steps that lead to `to`, last first. There are none if it is unreachable.
-    pub fn trace_back(&self, to: Epoch) -> impl Iterator<Item = Step<'a>> {
+    pub(super) fn trace_back(&self, to: Epoch) -> impl Iterator<Item = Step<'a>> {
         let (mut rest, mut epoch) = (&self.0[..], to);
         std::iter::from_fn(move || {
             rest = &rest[..partition_from_end(rest, |vertex| vertex.epoch <= epoch)];
@@ -132,7 +132,7 @@ impl<'a> Paths<'a> {
     }
 
     /// Returns the steps that lead to `to`, in order.
-    pub fn build_path(&self, to: Epoch) -> Vec<Step<'a>> {
+    pub(super) fn build_path(&self, to: Epoch) -> Vec<Step<'a>> {
         let mut path: Vec<_> = self.trace_back(to).collect();
         path.reverse();
         path
@@ -158,7 +158,7 @@ impl Graph {
         checked_placement_version: None,
     };
 
-    pub fn is_reachable(&self, epoch: Epoch) -> bool {
+    pub(super) fn is_reachable(&self, epoch: Epoch) -> bool {
         Self::has_reachable(&self.layers, epoch..=epoch)
     }
 
@@ -171,14 +171,14 @@ impl Graph {
     }
 
     /// Returns the reachable epochs up to `limit`, newest first, without epoch 0.
-    pub fn list_reachable(&self, limit: Epoch) -> impl Iterator<Item = Epoch> {
+    pub(super) fn list_reachable(&self, limit: Epoch) -> impl Iterator<Item = Epoch> {
         let end = partition_from_end(&self.layers, |layer| layer.get_to() <= limit);
         let groups = self.layers[..end].chunk_by(|left, right| left.get_to() == right.get_to());
         let groups = groups.rev().filter(|layers| layers.iter().any(|layer| layer.is_reachable));
         groups.map(|layers| layers[0].get_to())
     }
 
-    pub fn list_layers(&self) -> std::slice::Iter<'_, Layer> {
+    pub(super) fn list_layers(&self) -> std::slice::Iter<'_, Layer> {
         self.layers.iter()
     }
 
@@ -189,16 +189,16 @@ impl Graph {
     }
 
     /// Returns the highest `to` of any layer, whole or partial.
-    pub fn get_max_epoch(&self) -> Epoch {
+    pub(super) fn get_max_epoch(&self) -> Epoch {
         let newest_layer = self.list_layers().next_back().map(|layer| &layer.key);
         self.partial_layers.keys().chain(newest_layer).map(|key| key.id.to).max().unwrap_or(0)
     }
 
-    pub fn has_written_base(&self, to: Epoch) -> bool {
+    pub(super) fn has_written_base(&self, to: Epoch) -> bool {
         self.last_written_base.is_some_and(|last| last >= to)
     }
 
-    pub fn find_block(&self, entry: &Entry) -> Option<&Arc<StoredBlock>> {
+    pub(super) fn find_block(&self, entry: &Entry) -> Option<&Arc<StoredBlock>> {
         match self.search_layer(entry.key) {
             Ok(index) => self.layers[index].blocks.get(entry.index as usize),
             Err(_) => self.partial_layers.get(&entry.key)?.blocks.get(&entry.index),
@@ -253,7 +253,7 @@ impl Graph {
     }
 
     /// Removes the layers that fail `is_kept`, which gets each layer once, in order.
-    pub fn retain_layers(&mut self, is_kept: impl FnMut(&Layer) -> bool) {
+    pub(super) fn retain_layers(&mut self, is_kept: impl FnMut(&Layer) -> bool) {
         let layer_count = self.layers.len();
         self.layers.retain(is_kept);
         if self.layers.len() < layer_count {
@@ -263,12 +263,15 @@ impl Graph {
     }
 
     /// Removes the partial layers that fail `is_kept`, which gets the time of their last block.
-    pub fn retain_partial_layers(&mut self, mut is_kept: impl FnMut(LayerKey, Time) -> bool) {
+    pub(super) fn retain_partial_layers(
+        &mut self,
+        mut is_kept: impl FnMut(LayerKey, Time) -> bool,
+    ) {
         self.partial_layers.retain(|key, partial| is_kept(*key, partial.last_insertion));
     }
 
     /// Removes a layer that has a bad block, and returns its blocks.
-    pub fn remove_damaged_layer(&mut self, key: LayerKey) -> Vec<Arc<StoredBlock>> {
+    pub(super) fn remove_damaged_layer(&mut self, key: LayerKey) -> Vec<Arc<StoredBlock>> {
         self.last_written_base.take_if(|to| key.id.from == 0 && *to == key.id.to);
         let blocks = match self.partial_layers.remove(&key) {
             Some(partial) => partial.blocks.into_values().collect(),
@@ -279,7 +282,11 @@ impl Graph {
     }
 
     /// Finds the paths from any of `origins` whose layers have the lowest total cost.
-    pub fn find_paths(&self, origins: &[Epoch], get_cost: impl Fn(&Layer) -> u128) -> Paths<'_> {
+    pub(super) fn find_paths(
+        &self,
+        origins: &[Epoch],
+        get_cost: impl Fn(&Layer) -> u128,
+    ) -> Paths<'_> {
         let mut paths = Paths(Vec::with_capacity(self.layers.len() + origins.len()));
         for epoch in origins.iter().copied() {
             paths.offer_vertex(Vertex { epoch, cost: 0, last_step: None });
@@ -297,7 +304,7 @@ impl Graph {
     /// Finds the paths from epoch 0 that the store keeps: those with the fewest layers, then the
     /// fewest bytes. A merged layer thus always displaces its inputs, even if it is larger.
     /// A layer that may not be durable displaces none.
-    pub fn find_kept_paths(&self) -> Paths<'_> {
+    pub(super) fn find_kept_paths(&self) -> Paths<'_> {
         self.find_paths(&[0], |layer| {
             let is_unconfirmed =
                 !layer.is_plain && layer.blocks.iter().any(|block| !block.is_confirmed());
@@ -313,16 +320,16 @@ pub(super) struct Index {
 }
 
 impl Index {
-    pub fn get_graph(&self, shard: ShardId) -> &Graph {
+    pub(super) fn get_graph(&self, shard: ShardId) -> &Graph {
         static EMPTY: Graph = Graph::EMPTY;
         self.graphs.get(&shard).unwrap_or(&EMPTY)
     }
 
-    pub fn find_block(&self, entry: &Entry) -> Option<&Arc<StoredBlock>> {
+    pub(super) fn find_block(&self, entry: &Entry) -> Option<&Arc<StoredBlock>> {
         self.get_graph(entry.key.id.shard).find_block(entry)
     }
 
-    pub fn insert_blocks(&mut self, now: Time, blocks: Vec<Arc<StoredBlock>>) {
+    pub(super) fn insert_blocks(&mut self, now: Time, blocks: Vec<Arc<StoredBlock>>) {
         for block in blocks {
             let graph = self.graphs.entry(block.entry.key.id.shard).or_insert(Graph::EMPTY);
             graph.insert_block(now, block);

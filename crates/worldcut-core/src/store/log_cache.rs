@@ -19,7 +19,7 @@ pub(super) struct LogCache {
 
 impl LogCache {
     /// Records that a frame took `duration` to write and sync. Returns whether the log is slow.
-    pub fn record_frame(&mut self, now: Time, duration: Duration) -> bool {
+    pub(super) fn record_frame(&mut self, now: Time, duration: Duration) -> bool {
         if duration >= SLOW_FRAME_DURATION {
             self.release_until = now + RELEASE_DURATION;
         }

@@ -53,16 +53,16 @@ pub(super) struct FoldBudget {
 }
 
 impl FoldBudget {
-    pub fn new(fold_percent: u64) -> Self {
+    pub(super) fn new(fold_percent: u64) -> Self {
         Self { fold_percent, merged_bytes: 0, remaining_bytes: 0, max_base_bytes: u64::MAX }
     }
 
-    pub fn add_merged_bytes(&mut self, byte_count: u64) {
+    pub(super) fn add_merged_bytes(&mut self, byte_count: u64) {
         self.merged_bytes += byte_count;
     }
 
     /// Starts the budget of a pass. What the last one left unspent expires.
-    pub fn renew(&mut self) {
+    pub(super) fn renew(&mut self) {
         self.remaining_bytes =
             std::mem::take(&mut self.merged_bytes) * 100 / self.fold_percent.max(1);
     }
@@ -125,7 +125,7 @@ impl Plan {
     ///
     /// A file has blocks of many shards, so plans that go shard by shard can use up the last free
     /// space before they have emptied any. This one always frees more than it writes.
-    pub fn reclaim_files(files: &FileTable, index: &Index, max_bytes: u64) -> Self {
+    pub(super) fn reclaim_files(files: &FileTable, index: &Index, max_bytes: u64) -> Self {
         let get_live_bytes = |file: &File| file.live_bytes.load(Relaxed);
         let ratio = if files.space.is_full() { MAX_RECLAIM_RATIO } else { LOW_SPACE_RECLAIM_RATIO };
         let mut candidates = Vec::from_iter(files.list_files().filter(|file| {
@@ -151,7 +151,7 @@ impl Plan {
     }
 
     /// Adds the work that empties the draining files of `graph`'s layers.
-    pub fn add_shard(
+    pub(super) fn add_shard(
         &mut self,
         graph: &Graph,
         requirements: &Requirements,

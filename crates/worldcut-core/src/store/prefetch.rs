@@ -25,7 +25,7 @@ pub(super) struct Prefetch(Vec<(Position, Bytes)>);
 
 impl Prefetch {
     /// Reads the small ones of `blocks`. A range that cannot be read is left out.
-    pub fn read_ranges<'a>(blocks: impl Iterator<Item = &'a Arc<StoredBlock>>) -> Self {
+    pub(super) fn read_ranges<'a>(blocks: impl Iterator<Item = &'a Arc<StoredBlock>>) -> Self {
         let small_blocks = blocks.filter(|block| block.entry.length <= MAX_BLOCK_BYTES);
         let mut extents: Vec<(Position, u64, &File)> = small_blocks
             .map(|block| {
@@ -52,7 +52,7 @@ impl Prefetch {
     }
 
     /// Like [`StoredBlock::read_or_mark`], which it calls unless it holds an intact copy.
-    pub fn read_block(&self, stored: &Arc<StoredBlock>) -> Result<Block, ReadError> {
+    pub(super) fn read_block(&self, stored: &Arc<StoredBlock>) -> Result<Block, ReadError> {
         let block = self.find_bytes(stored).map(|bytes| stored.entry.build_block(bytes));
         block.filter(|block| block.verify().is_ok()).map_or_else(|| stored.read_or_mark(), Ok)
     }

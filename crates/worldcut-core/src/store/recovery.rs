@@ -28,7 +28,7 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub fn read(disk: Arc<dyn Disk>) -> io::Result<Self> {
+    pub(super) fn read(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let listing = disk.list_files()?;
         let mut recovery = Self {
             files: FileTable::new(disk),

@@ -65,7 +65,7 @@ pub(super) struct Repairer {
 }
 
 impl Repairer {
-    pub fn new(config: &NodeConfig, random: Pcg64Mcg) -> Self {
+    pub(super) fn new(config: &NodeConfig, random: Pcg64Mcg) -> Self {
         Self {
             id: config.id,
             random,
@@ -77,7 +77,7 @@ impl Repairer {
     }
 
     /// Ends the repairs that are obsolete or stuck, and starts others, heads first.
-    pub fn schedule_repairs(
+    pub(super) fn schedule_repairs(
         &mut self,
         now: Time,
         index: &Index,
@@ -136,7 +136,7 @@ impl Repairer {
     }
 
     /// Adds the pins that `shard` lacks to `pins`. Returns false if a repair may still supply one.
-    pub fn collect_unavailable_pins(
+    pub(super) fn collect_unavailable_pins(
         &self,
         shard: ShardId,
         mut missing_pins: impl Iterator<Item = Epoch>,
@@ -151,7 +151,7 @@ impl Repairer {
     }
 
     /// Forgets the answers of the holders, which have changed.
-    pub fn forget_unavailable_pins(&mut self) {
+    pub(super) fn forget_unavailable_pins(&mut self) {
         self.unavailable_pins.clear();
     }
 
@@ -180,7 +180,7 @@ impl Repairer {
     }
 
     /// Passes fetched blocks to `bulk` as `budget` allows. Returns the time of the next call.
-    pub fn poll(
+    pub(super) fn poll(
         &mut self,
         now: Time,
         budget: &mut Budget,
@@ -218,25 +218,25 @@ impl Repairer {
         deadline
     }
 
-    pub fn handle_reply(&mut self, now: Time, from: NodeId, reply: FetchReply) {
+    pub(super) fn handle_reply(&mut self, now: Time, from: NodeId, reply: FetchReply) {
         if let Some(repair) = self.repairs.get_mut(&reply.fetch_id) {
             repair.fetch.handle_reply(now, from, reply);
         }
     }
 
-    pub fn handle_refusal(&mut self, now: Time, peer: NodeId) {
+    pub(super) fn handle_refusal(&mut self, now: Time, peer: NodeId) {
         for repair in self.repairs.values_mut() {
             repair.fetch.handle_refusal(now, peer);
         }
     }
 
     /// Ends a repair whose blocks are all durable.
-    pub fn finish_repair(&mut self, fetch_id: u64) {
+    pub(super) fn finish_repair(&mut self, fetch_id: u64) {
         self.repairs.remove(&fetch_id);
     }
 
     /// Ends every repair, because blocks that they had queued were lost.
-    pub fn abort_repairs(&mut self, now: Time) {
+    pub(super) fn abort_repairs(&mut self, now: Time) {
         for repair in std::mem::take(&mut self.repairs).into_values() {
             self.retry_times.insert((repair.target, repair.shard), now + RETRY_DELAY);
         }

@@ -36,7 +36,7 @@ pub(super) struct Reports {
 
 impl Reports {
     /// Adds the `layers` of one sync. Returns a report if the leader has something to learn.
-    pub fn build_report(
+    pub(super) fn build_report(
         &mut self,
         layers: impl Iterator<Item = LayerId>,
         requirements: &Requirements,
@@ -73,7 +73,12 @@ impl Reports {
     }
 
     /// Sends the due acknowledgements of epochs above `complete`. Returns the time of the next one.
-    pub fn poll(&mut self, now: Time, complete: Epoch, effects: &mut Effects<StoreEvent>) -> Time {
+    pub(super) fn poll(
+        &mut self,
+        now: Time,
+        complete: Epoch,
+        effects: &mut Effects<StoreEvent>,
+    ) -> Time {
         let is_settled =
             |it: &mut DeferredAcknowledgement| it.epoch <= complete || it.due_time <= now;
         while let Some(settled) = self.acknowledgements.pop_front_if(is_settled) {

@@ -44,7 +44,7 @@ pub(super) fn has_same_replicas(left: &Placement, right: &Placement) -> bool {
 }
 
 impl Requirements {
-    pub fn new(now: Time, id: NodeId, placement: Arc<Placement>, complete: Epoch) -> Self {
+    pub(super) fn new(now: Time, id: NodeId, placement: Arc<Placement>, complete: Epoch) -> Self {
         let shards = (0..placement.shards.len()).map(|index| ShardId(index as u16));
         let is_assigned = |shard: &ShardId| placement.get_group(*shard).stores.contains(&id);
         let assigned_shards = shards.filter(is_assigned).collect();
@@ -64,17 +64,17 @@ impl Requirements {
 
     /// Returns whether the requirements are as new as every catalog state that the store has seen. An older
     /// one may omit snapshots that are needed, so nothing is deleted or merged by it.
-    pub fn is_current(&self, newest_known: Watermark) -> bool {
+    pub(super) fn is_current(&self, newest_known: Watermark) -> bool {
         self.get_watermark() >= newest_known
     }
 
-    pub fn get_watermark(&self) -> Watermark {
+    pub(super) fn get_watermark(&self) -> Watermark {
         let Placement { generation, version, .. } = *self.placement;
         Watermark { generation, complete: self.complete, placement_version: version }
     }
 
     /// Records an announcement. A new leader's may be behind that of the previous one.
-    pub fn record_complete(&mut self, now: Time, complete: Epoch) {
+    pub(super) fn record_complete(&mut self, now: Time, complete: Epoch) {
         if complete > self.complete {
             (self.complete, self.last_completion) = (complete, now);
         }
@@ -82,7 +82,7 @@ impl Requirements {
     }
 
     /// Advances the epochs that trail `complete` in time.
-    pub fn advance_time(&mut self, now: Time, merge_delay: Duration) {
+    pub(super) fn advance_time(&mut self, now: Time, merge_delay: Duration) {
         let count_older = |age| self.history.partition_point(|(time, _)| *time + age <= now);
         self.recent =
             self.history.get(count_older(MAX_REPLICA_LAG)).map_or(self.complete, |entry| entry.1);
@@ -93,46 +93,46 @@ impl Requirements {
     }
 
     /// Returns whether a layer that ends at `epoch` is old enough to merge or move.
-    pub fn is_settled(&self, epoch: Epoch) -> bool {
+    pub(super) fn is_settled(&self, epoch: Epoch) -> bool {
         epoch <= self.horizon || epoch < self.placement.first_epoch
     }
 
     /// Returns the newest recent complete snapshot that `graph` holds.
-    pub fn find_head(&self, graph: &Graph) -> Option<Epoch> {
+    pub(super) fn find_head(&self, graph: &Graph) -> Option<Epoch> {
         let Placement { base, first_epoch, .. } = *self.placement;
         let newest = graph.list_reachable(self.complete).next().filter(|e| *e >= first_epoch);
         let head = newest.or_else(|| graph.is_reachable(base).then_some(base));
         head.filter(|head| *head >= self.recent)
     }
 
-    pub fn list_missing_pins(&self, graph: &Graph) -> impl Iterator<Item = Epoch> {
+    pub(super) fn list_missing_pins(&self, graph: &Graph) -> impl Iterator<Item = Epoch> {
         let is_checked = graph.checked_placement_version == Some(self.placement.version);
         let pins = self.placement.pinned.iter().copied();
         pins.filter(move |pin| !is_checked && !graph.is_reachable(*pin))
     }
 
     /// Records in `graph` that it holds every pin, if it does, which spares later searches.
-    pub fn check_pins(&self, graph: &mut Graph) {
+    pub(super) fn check_pins(&self, graph: &mut Graph) {
         if self.list_missing_pins(graph).next().is_none() {
             graph.checked_placement_version = Some(self.placement.version);
         }
     }
 
     /// Returns the first open epoch that `graph` lacks although it has a delta that follows it.
-    pub fn find_open_gap(&self, graph: &Graph) -> Option<Epoch> {
+    pub(super) fn find_open_gap(&self, graph: &Graph) -> Option<Epoch> {
         let layers = graph.list_layers().rev().map(|layer| layer.key.id);
         let open_layers = layers.take_while(|id| self.is_after(id.to, self.complete));
         let gaps = open_layers.filter(|id| !graph.is_reachable(id.to)).map(|id| id.from);
         gaps.filter(|from| self.is_after(*from, self.complete)).last()
     }
 
-    pub fn is_whole(&self, graph: &Graph) -> bool {
+    pub(super) fn is_whole(&self, graph: &Graph) -> bool {
         self.find_head(graph).is_some() && self.list_missing_pins(graph).next().is_none()
     }
 
     /// Returns whether the store may forget `shard`. A server may know a newer placement than this
     /// one, so a shard with a write for an open epoch stays.
-    pub fn is_released(&self, shard: ShardId, graph: &Graph) -> bool {
+    pub(super) fn is_released(&self, shard: ShardId, graph: &Graph) -> bool {
         let is_known = shard.to_index() < self.placement.shards.len();
         is_known
             && !self.placement.get_group(shard).list_holders().any(|store| store == self.id)
@@ -147,7 +147,7 @@ impl Requirements {
     /// Drops the layers that no pinned, newest complete or open snapshot needs.
     ///
     /// Fragments of a missing snapshot stay, because a repair may only have to bridge them.
-    pub fn collect_garbage(&self, now: Time, graph: &mut Graph) {
+    pub(super) fn collect_garbage(&self, now: Time, graph: &mut Graph) {
         graph.retain_partial_layers(|key, last_insertion| {
             let is_from_server = key.variant == LayerKey::SERVER_VARIANT;
             let is_abandoned = is_from_server && key.id.to < self.placement.first_epoch;

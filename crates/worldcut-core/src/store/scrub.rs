@@ -89,7 +89,7 @@ fn verify_frame(
 }
 
 impl Scrubber {
-    pub fn new(settings: &StoreSettings, suspect_files: Vec<Arc<File>>) -> Self {
+    pub(super) fn new(settings: &StoreSettings, suspect_files: Vec<Arc<File>>) -> Self {
         Self {
             period: Duration::from_millis(settings.scrub_period_ms),
             cursor: (0, 0),
@@ -103,7 +103,7 @@ impl Scrubber {
         }
     }
 
-    pub fn poll(
+    pub(super) fn poll(
         &mut self,
         now: Time,
         budget: &mut Budget,
@@ -144,7 +144,7 @@ impl Scrubber {
         });
     }
 
-    pub fn handle_step(&mut self, now: Time, step: ScrubStep, index: &mut Index) {
+    pub(super) fn handle_step(&mut self, now: Time, step: ScrubStep, index: &mut Index) {
         self.next_step = Some(now);
         let (number, file) = (self.cursor.0, step.file);
         self.cursor = step.next_offset.map_or((number + 1, 0), |offset| (number, offset));
@@ -164,7 +164,11 @@ impl Scrubber {
     }
 
     /// Takes the layer of a bad block out of the index, which starts a repair if it is needed.
-    pub fn handle_read_error(&mut self, ReadError { block, cause }: ReadError, index: &mut Index) {
+    pub(super) fn handle_read_error(
+        &mut self,
+        ReadError { block, cause }: ReadError,
+        index: &mut Index,
+    ) {
         block.file.is_damaged.store(true, Relaxed);
         let key = block.entry.key;
         let is_indexed = index.find_block(&block.entry).is_some_and(|b| Arc::ptr_eq(b, &block));
@@ -177,7 +181,12 @@ impl Scrubber {
     }
 
     /// Returns to the index the layers whose bad blocks have become readable.
-    pub fn handle_recheck(&mut self, now: Time, readable: &[Arc<StoredBlock>], index: &mut Index) {
+    pub(super) fn handle_recheck(
+        &mut self,
+        now: Time,
+        readable: &[Arc<StoredBlock>],
+        index: &mut Index,
+    ) {
         self.next_recheck = Some(now + RECHECK_PERIOD);
         let is_readable = |s: &mut Suspect| readable.iter().any(|b| Arc::ptr_eq(b, &s.bad_block));
         for suspect in self.suspects.extract_if(.., is_readable) {
@@ -186,7 +195,7 @@ impl Scrubber {
     }
 
     /// Releases the damaged data, once the store is whole without it.
-    pub fn release_suspects(&mut self) {
+    pub(super) fn release_suspects(&mut self) {
         self.suspects.clear();
         self.suspect_files.clear();
     }

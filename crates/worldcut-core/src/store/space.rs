@@ -47,32 +47,32 @@ impl Default for Space {
 
 impl Space {
     /// Returns the result of the last measurement.
-    pub fn get_free_bytes(&self) -> Option<u64> {
+    pub(super) fn get_free_bytes(&self) -> Option<u64> {
         Some(self.free_bytes.load(Relaxed)).filter(|free_bytes| *free_bytes != UNLIMITED)
     }
 
-    pub fn measure_free_bytes(&self, disk: &dyn Disk) -> u64 {
+    pub(super) fn measure_free_bytes(&self, disk: &dyn Disk) -> u64 {
         let free_bytes = disk.measure_free_bytes().unwrap_or(UNLIMITED);
         self.free_bytes.store(free_bytes, Relaxed);
         free_bytes
     }
 
-    pub fn set_archive_bytes(&self, archive_bytes: u64) {
+    pub(super) fn set_archive_bytes(&self, archive_bytes: u64) {
         self.archive_bytes.store(archive_bytes, Relaxed);
     }
 
     /// See [`StoreStatus::is_low_on_space`].
-    pub fn is_low(&self) -> bool {
+    pub(super) fn is_low(&self) -> bool {
         is_low(self.free_bytes.load(Relaxed), self.archive_bytes.load(Relaxed))
     }
 
     /// Returns whether only compaction may still write.
-    pub fn is_full(&self) -> bool {
+    pub(super) fn is_full(&self) -> bool {
         self.get_unreserved_bytes() == 0
     }
 
     /// Returns the free bytes that a new base may take. It frees nothing while a pin needs the old one.
-    pub fn get_unreserved_bytes(&self) -> u64 {
+    pub(super) fn get_unreserved_bytes(&self) -> u64 {
         let reserved_bytes = SHARED_RESERVE_BYTES + self.get_compaction_reserve();
         self.free_bytes.load(Relaxed).saturating_sub(reserved_bytes)
     }
@@ -83,7 +83,12 @@ impl Space {
     }
 
     /// Fails if appending `byte_count` bytes to a file of `kind` would use reserved space.
-    pub fn check_append(&self, disk: &dyn Disk, kind: FileKind, byte_count: u64) -> io::Result<()> {
+    pub(super) fn check_append(
+        &self,
+        disk: &dyn Disk,
+        kind: FileKind,
+        byte_count: u64,
+    ) -> io::Result<()> {
         // A frame may take a quarter of compaction's reserve, so an empty one that probes the disk
         // gets the same result as any but the largest.
         let reserve = self.get_compaction_reserve();

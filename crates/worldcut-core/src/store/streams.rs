@@ -93,7 +93,7 @@ fn send_reply(
 
 impl Streams {
     /// Stream ids follow `seed`, which is random so that they differ between restarts.
-    pub fn new(seed: u64) -> Self {
+    pub(super) fn new(seed: u64) -> Self {
         Self {
             streams: BTreeMap::new(),
             last_stream_id: seed,
@@ -102,7 +102,7 @@ impl Streams {
         }
     }
 
-    pub fn handle_request(
+    pub(super) fn handle_request(
         &mut self,
         now: Time,
         client: NodeId,
@@ -152,7 +152,7 @@ impl Streams {
     }
 
     /// Starts the reads that `budget` admits, and returns the time of the next call.
-    pub fn poll(
+    pub(super) fn poll(
         &mut self,
         now: Time,
         budget: &mut Budget,
@@ -200,7 +200,7 @@ impl Streams {
 
     /// Sends a chunk. After an error the stream ends, so the client's next request finds another
     /// path or learns that there is none.
-    pub fn handle_read(
+    pub(super) fn handle_read(
         &mut self,
         ChunkRead { id, result }: ChunkRead,
         effects: &mut Effects<StoreEvent>,
@@ -214,7 +214,7 @@ impl Streams {
         Ok(())
     }
 
-    pub fn expire_streams(&mut self, now: Time) {
+    pub(super) fn expire_streams(&mut self, now: Time) {
         self.streams.retain(|_, stream| now < stream.deadline);
     }
 }

@@ -45,7 +45,7 @@ impl Default for Hints {
 }
 
 impl Hints {
-    pub fn guess_shard(&self, object: ObjectId) -> ShardId {
+    pub(crate) fn guess_shard(&self, object: ObjectId) -> ShardId {
         let (index, fingerprint) = Self::hash_object(object);
         match self.fingerprints[index] == fingerprint && self.entries[index].0 == object {
             true => self.entries[index].1,
@@ -53,7 +53,7 @@ impl Hints {
         }
     }
 
-    pub fn record_shard(&mut self, object: ObjectId, shard: ShardId) {
+    pub(crate) fn record_shard(&mut self, object: ObjectId, shard: ShardId) {
         // An object at home needs no entry, and must not evict one.
         if self.guess_shard(object) != shard {
             let (index, fingerprint) = Self::hash_object(object);

@@ -79,7 +79,7 @@ pub(crate) struct Executor {
 
 impl Executor {
     /// Creates an executor for a world in which `server` owns every shard.
-    pub fn new(server: NodeId, map: WorldMap, seed: u64, defects: Defects) -> Self {
+    pub(crate) fn new(server: NodeId, map: WorldMap, seed: u64, defects: Defects) -> Self {
         let process = ProcessState {
             tracker: Arc::default(),
             handler_meter: HandlerMeter::default(),
@@ -115,7 +115,7 @@ impl Executor {
     }
 
     /// Returns to the base of `placement`. The caller then sets `owners` and `quarantined`.
-    pub fn start_generation(&mut self, placement: &Placement) {
+    pub(crate) fn start_generation(&mut self, placement: &Placement) {
         let next = Self {
             generation: placement.generation,
             epoch: placement.first_epoch,
@@ -126,12 +126,12 @@ impl Executor {
         self.process = std::mem::replace(self, next).process;
     }
 
-    pub fn owns_shard(&self, shard: ShardId) -> bool {
+    pub(crate) fn owns_shard(&self, shard: ShardId) -> bool {
         self.owners.get(shard.to_index()) == Some(&self.server)
     }
 
     /// Publishes that game code is about to run, unless it is quarantined.
-    pub fn enter_handler(&mut self, handler: HandlerId) -> Result<()> {
+    pub(crate) fn enter_handler(&mut self, handler: HandlerId) -> Result<()> {
         if handler.is_quarantined(&self.quarantined) {
             return Err(Error::new(Error::QUARANTINED, format!("{handler} is quarantined")));
         }
@@ -141,7 +141,7 @@ impl Executor {
     }
 
     /// Publishes that the game code has ended, with `error` if it failed.
-    pub fn leave_handler(&mut self, game: &Game, error: Option<&Error>) {
+    pub(crate) fn leave_handler(&mut self, game: &Game, error: Option<&Error>) {
         self.process.tracker.leave_handler();
         if let Some(error) = error {
             self.process.handler_meter.record_error(game, self.tick, error);
@@ -149,7 +149,7 @@ impl Executor {
     }
 
     /// Queues an encoded envelope for the owner of `shard`. The caller has counted it as sent.
-    pub fn push_message(&mut self, shard: ShardId, message: &[u8]) {
+    pub(crate) fn push_message(&mut self, shard: ShardId, message: &[u8]) {
         let owner = self.owners[shard.to_index()];
         self.process.statistics.cross_server_message_count += u64::from(owner != self.server);
         self.outbox.push_message(owner, message);

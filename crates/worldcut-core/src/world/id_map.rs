@@ -38,16 +38,16 @@ fn hash_id(id: ObjectId) -> u32 {
 }
 
 impl<T> IdMap<T> {
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.entries.len()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (ObjectId, &T)> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (ObjectId, &T)> {
         self.entries.iter().map(|(id, value)| (*id, value))
     }
 
     #[inline]
-    pub fn find_index(&self, id: ObjectId) -> Option<usize> {
+    pub(crate) fn find_index(&self, id: ObjectId) -> Option<usize> {
         let hash = hash_id(id);
         let is_match = |link: Link| link.hash == hash && self.entries[link.index as usize].0 == id;
         let Link { index, .. } = self.links[self.probe_links(hash, is_match)];
@@ -55,28 +55,28 @@ impl<T> IdMap<T> {
     }
 
     #[inline]
-    pub fn get(&self, id: ObjectId) -> Option<&T> {
+    pub(crate) fn get(&self, id: ObjectId) -> Option<&T> {
         Some(&self[self.find_index(id)?])
     }
 
     #[inline]
-    pub fn get_id(&self, index: usize) -> Option<ObjectId> {
+    pub(crate) fn get_id(&self, index: usize) -> Option<ObjectId> {
         Some(self.entries.get(index)?.0)
     }
 
     #[inline]
-    pub fn get_entry_mut(&mut self, index: usize) -> (ObjectId, &mut T) {
+    pub(crate) fn get_entry_mut(&mut self, index: usize) -> (ObjectId, &mut T) {
         let (id, value) = &mut self.entries[index];
         (*id, value)
     }
 
     #[inline]
-    pub fn get_value(&self, index: usize) -> Option<&T> {
+    pub(crate) fn get_value(&self, index: usize) -> Option<&T> {
         Some(&self.entries.get(index)?.1)
     }
 
     /// Appends an entry for an `id` that the map does not have, and returns its index.
-    pub fn push_entry(&mut self, id: ObjectId, value: T) -> usize {
+    pub(crate) fn push_entry(&mut self, id: ObjectId, value: T) -> usize {
         debug_assert!(self.find_index(id).is_none(), "object {id} is in the map already");
         let index = self.entries.len();
         self.entries.push((id, value));
@@ -89,7 +89,7 @@ impl<T> IdMap<T> {
         index
     }
 
-    pub fn swap_entries(&mut self, first: usize, second: usize) {
+    pub(crate) fn swap_entries(&mut self, first: usize, second: usize) {
         let [first_link, second_link] = [first, second].map(|index| self.find_link(index));
         self.links[first_link].index = second as u32;
         self.links[second_link].index = first as u32;
@@ -97,7 +97,7 @@ impl<T> IdMap<T> {
     }
 
     /// Removes the entry at `index`, and moves the last one there.
-    pub fn swap_remove(&mut self, index: usize) -> T {
+    pub(crate) fn swap_remove(&mut self, index: usize) -> T {
         let (last, mask) = (self.entries.len() - 1, self.links.len() - 1);
         self.swap_entries(index, last);
         let mut gap = self.find_link(last);
@@ -117,14 +117,14 @@ impl<T> IdMap<T> {
 
     /// Prefetches the first step of the lookup of `id`.
     #[inline]
-    pub fn prefetch_link(&self, id: ObjectId) {
+    pub(crate) fn prefetch_link(&self, id: ObjectId) {
         prefetch_value(&self.links[hash_id(id) as usize & (self.links.len() - 1)]);
     }
 
     /// Prefetches the second step, and returns the index that `id` most likely has. If the map
     /// lacks `id`, that is another entry's or is out of range.
     #[inline]
-    pub fn prefetch_entry(&self, id: ObjectId) -> usize {
+    pub(crate) fn prefetch_entry(&self, id: ObjectId) -> usize {
         let hash = hash_id(id);
         let index = self.links[self.probe_links(hash, |link| link.hash == hash)].index as usize;
         self.prefetch_index(index);
@@ -133,7 +133,7 @@ impl<T> IdMap<T> {
 
     /// Takes both steps for the first [`PREFETCH_COUNT`] of `ids`, and lists their likely values.
     #[inline]
-    pub fn prefetch_entries(
+    pub(crate) fn prefetch_entries(
         &self,
         ids: impl Iterator<Item = ObjectId> + Clone,
     ) -> impl Iterator<Item = &T> + Clone {
@@ -146,7 +146,7 @@ impl<T> IdMap<T> {
     }
 
     #[inline]
-    pub fn prefetch_index(&self, index: usize) {
+    pub(crate) fn prefetch_index(&self, index: usize) {
         if let Some(entry) = self.entries.get(index) {
             prefetch_value(entry);
         }

@@ -183,7 +183,7 @@ impl BorderSet {
 
 impl Mirrors {
     /// Takes a neighbor's packet. Packets can be lost, repeated and reordered.
-    pub fn accept_set(&mut self, BorderSet { from, content, .. }: BorderSet) {
+    pub(crate) fn accept_set(&mut self, BorderSet { from, content, .. }: BorderSet) {
         match content {
             Content::Update { base, version, is_empty, delta } => {
                 let known = self.sources.get(&from).map(|source| source.version);

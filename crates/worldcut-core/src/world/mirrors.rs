@@ -96,19 +96,25 @@ pub(crate) struct MirrorStore {
 }
 
 impl MirrorStore {
-    pub fn get_mirror(&self, id: ObjectId) -> Option<(Position, &Mirror)> {
+    pub(super) fn get_mirror(&self, id: ObjectId) -> Option<(Position, &Mirror)> {
         let newest = self.newest.get(id)?;
         Some((newest.position?, &newest.mirror))
     }
 
     /// Prefetches what [`Self::move_copy`] touches for a chunk of `ids`.
     #[inline]
-    pub fn prefetch_copies(&self, ids: impl Iterator<Item = ObjectId> + Clone) {
+    pub(super) fn prefetch_copies(&self, ids: impl Iterator<Item = ObjectId> + Clone) {
         self.grid.prefetch_objects(self.newest.prefetch_entries(ids));
     }
 
     /// Adds or replaces the copy from `source`.
-    pub fn put_copy(&mut self, source: ShardId, id: ObjectId, position: Position, copy: Mirror) {
+    pub(super) fn put_copy(
+        &mut self,
+        source: ShardId,
+        id: ObjectId,
+        position: Position,
+        copy: Mirror,
+    ) {
         if let Some(index) = self.newest.find_index(id) {
             let known_source = self.newest[index].source;
             if known_source != source && self.newest[index].mirror.is_newer_than(&copy) {
@@ -125,7 +131,7 @@ impl MirrorStore {
 
     /// Moves the copy from `source`, which must exist.
     #[inline]
-    pub fn move_copy(&mut self, source: ShardId, id: ObjectId, position: Position) {
+    pub(super) fn move_copy(&mut self, source: ShardId, id: ObjectId, position: Position) {
         if let Some(index) = self.find_newest(source, id) {
             let before = self.newest[index].position.replace(position);
             self.grid.update_object(&mut self.newest, index, before);
@@ -134,7 +140,7 @@ impl MirrorStore {
         }
     }
 
-    pub fn remove_copy(&mut self, source: ShardId, id: ObjectId) {
+    pub(super) fn remove_copy(&mut self, source: ShardId, id: ObjectId) {
         let Some(index) = self.find_newest(source, id) else {
             return drop(self.superseded.remove(&(id, source)));
         };
@@ -148,7 +154,7 @@ impl MirrorStore {
     }
 
     /// Removes every copy from `source`, in time proportional to the number of all copies.
-    pub fn remove_source(&mut self, source: ShardId) {
+    pub(super) fn remove_source(&mut self, source: ShardId) {
         self.superseded.retain(|(_, other), _| *other != source);
         let copies = self.newest.iter().filter(|(_, newest)| newest.source == source);
         for id in Vec::from_iter(copies.map(|(id, _)| id)) {

@@ -94,7 +94,7 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     #[inline]
-    pub fn push_message(&mut self, server: NodeId, message: &[u8]) {
+    pub(crate) fn push_message(&mut self, server: NodeId, message: &[u8]) {
         if self.batches.len() <= server.index as usize {
             self.batches.resize_with(server.index as usize + 1, BatchBuffer::new);
         }
@@ -111,12 +111,12 @@ impl Outbox {
         batch.extend_from_slice(message);
     }
 
-    pub fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.destinations.is_empty()
     }
 
     /// Removes the messages as batches, in the order of sending for each server.
-    pub fn drain_batches(&mut self, mut visit: impl FnMut(NodeId, &[u8])) {
+    pub(crate) fn drain_batches(&mut self, mut visit: impl FnMut(NodeId, &[u8])) {
         self.full_batches.drain(..).for_each(|(server, batch)| visit(server, &batch));
         for server in self.destinations.drain(..) {
             let batch = &mut self.batches[server as usize];

@@ -63,12 +63,12 @@ struct RowCursor {
 }
 
 impl Scan {
-    pub fn new(id: u32, slot_count: usize) -> Self {
+    pub(super) fn new(id: u32, slot_count: usize) -> Self {
         Self { id, end_slot: slot_count, images: ImageStack::default(), cursors: BTreeMap::new() }
     }
 
     /// Must precede any change to `object` or to its slot.
-    pub fn capture_object(&mut self, id: ObjectId, object: &mut Object) {
+    pub(super) fn capture_object(&mut self, id: ObjectId, object: &mut Object) {
         if std::mem::replace(&mut object.scan_id, self.id) == self.id {
             return;
         }
@@ -83,7 +83,7 @@ impl Scan {
     }
 
     /// Must precede any change to a row, whose value is still `before`.
-    pub fn capture_row(&mut self, id: ObjectId, key: RowKey, before: Option<&Value>) {
+    pub(super) fn capture_row(&mut self, id: ObjectId, key: RowKey, before: Option<&Value>) {
         if let Some(cursor) = self.cursors.get_mut(&id)
             && key >= cursor.next_key
             && cursor.written_keys.insert(key)
@@ -93,7 +93,7 @@ impl Scan {
     }
 
     /// Returns up to about `row_limit` more rows, and none only when the scan has ended.
-    pub fn take_images(&mut self, objects: &mut Objects, row_limit: usize) -> Vec<RowImage> {
+    pub(super) fn take_images(&mut self, objects: &mut Objects, row_limit: usize) -> Vec<RowImage> {
         if self.images.row_count > row_limit {
             return self.images.pop_images(row_limit);
         }

@@ -56,21 +56,21 @@ impl<T: Keyed> Default for SortedList<T> {
 }
 
 impl<T: Keyed> SortedList<T> {
-    pub fn with_capacity(capacity: usize) -> Self {
+    pub(super) fn with_capacity(capacity: usize) -> Self {
         Self::Flat(Vec::with_capacity(capacity.min(MAX_LEAF_LENGTH)))
     }
 
-    pub fn is_flat(&self) -> bool {
+    pub(super) fn is_flat(&self) -> bool {
         matches!(self, Self::Flat(_))
     }
 
     #[inline]
-    pub fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         matches!(self, Self::Flat(leaf) if leaf.is_empty())
     }
 
     /// Returns some of the lowest elements: at least one, unless the list is empty.
-    pub fn get_first_leaf(&self) -> &[T] {
+    pub(super) fn get_first_leaf(&self) -> &[T] {
         match self {
             Self::Flat(leaf) => leaf,
             Self::Tree(tree) => &tree.first_leaf,
@@ -78,18 +78,18 @@ impl<T: Keyed> SortedList<T> {
     }
 
     #[inline]
-    pub fn get(&self, key: T::Key) -> Option<&T> {
+    pub(super) fn get(&self, key: T::Key) -> Option<&T> {
         self.get_leaf_from(key).first().filter(|element| element.get_key() == key)
     }
 
     /// Returns the element with the lowest key from `first` on.
     #[inline]
-    pub fn find_from(&self, first: T::Key) -> Option<&T> {
+    pub(super) fn find_from(&self, first: T::Key) -> Option<&T> {
         self.get_leaf_from(first).first().or_else(|| self.get_next_leaf(first)?.first())
     }
 
     /// Lists the elements with keys from `first` on.
-    pub fn list_from(&self, first: T::Key) -> impl Iterator<Item = &T> {
+    pub(super) fn list_from(&self, first: T::Key) -> impl Iterator<Item = &T> {
         let (mut elements, mut leaf_key) = (self.get_leaf_from(first).iter(), first);
         std::iter::from_fn(move || {
             count_steps(1);
@@ -102,7 +102,7 @@ impl<T: Keyed> SortedList<T> {
     }
 
     /// Adds `element`, or replaces the one with its key.
-    pub fn insert(&mut self, element: T) {
+    pub(super) fn insert(&mut self, element: T) {
         match self.search_mut(element.get_key()) {
             (_, Some(old)) => *old = element,
             (index, None) => self.insert_at(index, element),
@@ -110,7 +110,7 @@ impl<T: Keyed> SortedList<T> {
     }
 
     #[inline]
-    pub fn remove(&mut self, key: T::Key) {
+    pub(super) fn remove(&mut self, key: T::Key) {
         if let (index, Some(_)) = self.search_mut(key) {
             self.remove_at(index, key);
         }
@@ -118,7 +118,7 @@ impl<T: Keyed> SortedList<T> {
 
     /// Returns where `key` belongs, and its element, whose key the caller must not change.
     #[inline(always)]
-    pub fn search_mut(&mut self, key: T::Key) -> (LeafIndex, Option<&mut T>) {
+    pub(super) fn search_mut(&mut self, key: T::Key) -> (LeafIndex, Option<&mut T>) {
         let leaf = self.get_leaf_mut(key);
         let index = search_leaf(leaf, key);
         (LeafIndex(index), leaf.get_mut(index).filter(|element| element.get_key() == key))
@@ -126,7 +126,7 @@ impl<T: Keyed> SortedList<T> {
 
     /// Adds `element`, after a search for its key has returned `index` and no element.
     #[inline(always)]
-    pub fn insert_at(&mut self, LeafIndex(index): LeafIndex, element: T) {
+    pub(super) fn insert_at(&mut self, LeafIndex(index): LeafIndex, element: T) {
         let key = element.get_key();
         let leaf = self.get_leaf_mut(key);
         // Doubling would waste a third of the memory of a world of small objects.
@@ -141,7 +141,7 @@ impl<T: Keyed> SortedList<T> {
     }
 
     /// Removes the element that a search for `key` has found at `index`.
-    pub fn remove_at(&mut self, LeafIndex(index): LeafIndex, key: T::Key) {
+    pub(super) fn remove_at(&mut self, LeafIndex(index): LeafIndex, key: T::Key) {
         let leaf = self.get_leaf_mut(key);
         leaf.remove(index);
         count_steps(leaf.len() - index);
@@ -152,7 +152,7 @@ impl<T: Keyed> SortedList<T> {
 
     /// Removes every element. A flat list keeps its allocation.
     #[inline]
-    pub fn clear(&mut self) {
+    pub(super) fn clear(&mut self) {
         match self {
             Self::Flat(leaf) => leaf.clear(),
             Self::Tree(_) => *self = Self::default(),
@@ -161,7 +161,7 @@ impl<T: Keyed> SortedList<T> {
 
     /// Removes and returns every element.
     #[inline]
-    pub fn drain(&mut self) -> std::vec::Drain<'_, T> {
+    pub(super) fn drain(&mut self) -> std::vec::Drain<'_, T> {
         if !self.is_flat() {
             self.join_leaves();
         }

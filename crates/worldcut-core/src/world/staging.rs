@@ -45,7 +45,7 @@ pub(crate) struct Staging {
 impl Staging {
     /// Discards everything, for a handler that starts from `counters`.
     #[inline]
-    pub fn reset(&mut self, counters: IdCounters, is_new_work: bool) {
+    pub(crate) fn reset(&mut self, counters: IdCounters, is_new_work: bool) {
         self.is_new_work = is_new_work;
         self.rows.clear();
         self.message_bytes.clear();
@@ -69,28 +69,28 @@ impl Staging {
 
     /// Returns whether anything is staged for another object, the ledger or a client.
     #[inline]
-    pub fn has_rare_effects(&self) -> bool {
+    pub(crate) fn has_rare_effects(&self) -> bool {
         let ledger_count = self.mints.len() + self.destructions.len();
         ledger_count + self.new_objects.len() + self.outbox_rows.len() + self.events.len() > 0
     }
 
-    pub fn stage_message(&mut self, envelope: &Envelope) {
+    pub(crate) fn stage_message(&mut self, envelope: &Envelope) {
         codec::encode_into(envelope, &mut self.message_bytes);
         self.message_ends.push((envelope.shard, self.message_bytes.len()));
     }
 
     /// Like [`Self::stage_message`] for a credit of one amount, and faster.
     #[inline]
-    pub fn stage_credit(&mut self, shard: ShardId, to: ObjectId, cargo: (Currency, u64)) {
+    pub(crate) fn stage_credit(&mut self, shard: ShardId, to: ObjectId, cargo: (Currency, u64)) {
         push_credit(&mut self.message_bytes, shard, to, cargo);
         self.message_ends.push((shard, self.message_bytes.len()));
     }
 
-    pub fn get_minted_amount(&self, currency: Currency) -> i128 {
+    pub(crate) fn get_minted_amount(&self, currency: Currency) -> i128 {
         self.minted_amounts.get(currency).map_or(0, |(_, amount)| *amount)
     }
 
-    pub fn stage_currency_mint(&mut self, currency: Currency, amount: u64, reason: u16) {
+    pub(crate) fn stage_currency_mint(&mut self, currency: Currency, amount: u64, reason: u16) {
         let total = self.get_minted_amount(currency) + i128::from(amount);
         self.minted_amounts.insert((currency, total));
         self.mints.push((Holding::Amount(currency, amount), reason));

@@ -40,7 +40,7 @@ pub(super) struct Mailbox {
 }
 
 impl Connection {
-    pub fn open(topology: Arc<Topology>, credentials: &Credentials) -> Self {
+    pub(super) fn open(topology: Arc<Topology>, credentials: &Credentials) -> Self {
         let client = ToolClient::new(topology.clone(), credentials);
         let (outgoing, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let topology = watch::Sender::new(topology);
@@ -51,22 +51,22 @@ impl Connection {
         Self { outgoing, topology, mailboxes, _dispatcher }
     }
 
-    pub fn send(&self, to: NodeId, message: Message) {
+    pub(super) fn send(&self, to: NodeId, message: Message) {
         let _ = self.outgoing.try_send((to, message));
     }
 
     /// The id is random, because managers recognize a repeated request by it.
-    pub fn open_mailbox(&self) -> Mailbox {
+    pub(super) fn open_mailbox(&self) -> Mailbox {
         let (id, (sender, receiver)) = (rand::random(), mpsc::channel(QUEUE_CAPACITY));
         self.mailboxes.lock().unwrap().insert(id, sender);
         Mailbox { id, receiver, mailboxes: self.mailboxes.clone() }
     }
 
-    pub fn get_topology(&self) -> Arc<Topology> {
+    pub(super) fn get_topology(&self) -> Arc<Topology> {
         self.topology.borrow().clone()
     }
 
-    pub fn set_topology(&self, topology: Arc<Topology>) {
+    pub(super) fn set_topology(&self, topology: Arc<Topology>) {
         if topology != self.get_topology() {
             self.topology.send_replace(topology);
         }
@@ -112,7 +112,7 @@ fn route_delivery(delivery: Delivery, mailboxes: &Mailboxes) {
 }
 
 impl Mailbox {
-    pub async fn receive(&mut self) -> Incoming {
+    pub(super) async fn receive(&mut self) -> Incoming {
         self.receiver.recv().await.expect("the sender is removed only with the mailbox")
     }
 }

@@ -73,7 +73,7 @@ pub(super) struct ReplicaHealth {
 }
 
 impl Overview {
-    pub fn new(
+    pub(super) fn new(
         status: Status,
         view: Option<ClusterStatus>,
         mut listed: Vec<SnapshotInfo>,

@@ -165,7 +165,7 @@ impl SnapshotReader {
 }
 
 impl Recount {
-    pub fn add_image(&mut self, shard: ShardId, image: &ShardImage) -> Result<()> {
+    pub(crate) fn add_image(&mut self, shard: ShardId, image: &ShardImage) -> Result<()> {
         let mut held = Totals::default();
         for ((object, key), value) in &image.rows {
             visit_row_holdings(*object, *key, value, &mut |holding| {
@@ -191,7 +191,7 @@ impl Recount {
         }
     }
 
-    pub fn add_recount(&mut self, other: Self) {
+    pub(crate) fn add_recount(&mut self, other: Self) {
         self.audit.add_audit(&other.audit);
         self.object_ids.extend(other.object_ids);
         self.item_ids.extend(other.item_ids);
@@ -201,7 +201,7 @@ impl Recount {
     }
 
     /// Concludes the recount of every shard of snapshot `id`.
-    pub fn build_verification(mut self, id: Epoch, shard_count: usize) -> Verification {
+    pub(crate) fn build_verification(mut self, id: Epoch, shard_count: usize) -> Verification {
         self.check_world(shard_count);
         Verification {
             id,

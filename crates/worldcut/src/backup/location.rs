@@ -19,7 +19,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// The file that `--s3-credentials` names. Nothing is taken from the environment or the host.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct S3Credentials {
+pub(crate) struct S3Credentials {
     endpoint: String,
     region: String,
     access_key_id: String,
@@ -28,7 +28,7 @@ pub struct S3Credentials {
 }
 
 impl S3Credentials {
-    pub fn load(path: &Path) -> Result<Self> {
+    pub(crate) fn load(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path);
         let text = text.with_context(|| format!("cannot read {}", path.display()))?;
         // The error's own display would quote a line, which may hold the secret.
@@ -40,14 +40,14 @@ impl S3Credentials {
 /// A bucket cannot be named without credentials.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Location {
+pub(crate) enum Location {
     Directory(PathBuf),
     S3 { bucket: String, prefix: String, credentials: S3Credentials },
 }
 
 impl Location {
     /// Parses `s3://BUCKET[/PREFIX]`, or the path of an existing directory.
-    pub fn parse(text: &str, credentials: Option<S3Credentials>) -> Result<Self> {
+    pub(crate) fn parse(text: &str, credentials: Option<S3Credentials>) -> Result<Self> {
         match (text.strip_prefix("s3://"), credentials) {
             (Some(path), Some(credentials)) => {
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
@@ -65,7 +65,7 @@ impl Location {
         }
     }
 
-    pub fn open_backup(&self) -> Result<Backup> {
+    pub(crate) fn open_backup(&self) -> Result<Backup> {
         self.open_with_timeout(READ_TIMEOUT)
     }
 

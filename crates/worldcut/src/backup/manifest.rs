@@ -19,7 +19,7 @@ pub(super) const FORMAT_VERSION: u32 = 2;
 const MAX_CHAIN_LENGTH: usize = 288;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Manifest {
+pub(crate) struct Manifest {
     pub(super) format_version: u32,
     /// Identifies the cluster that wrote the layers.
     pub(super) cluster_id: String,
@@ -62,17 +62,17 @@ pub(super) struct UnsupportedFormat {
 }
 
 impl Chain {
-    pub fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.layer_count == 0
     }
 
     /// A chain ends when its deltas outweigh its base, so a restore reads about twice the world at
     /// most.
-    pub fn is_extensible(&self) -> bool {
+    pub(super) fn is_extensible(&self) -> bool {
         self.layer_count < MAX_CHAIN_LENGTH && self.delta_bytes < self.base_bytes
     }
 
-    pub fn push_layer(&mut self, layer: LayerId, byte_count: u64, e_tag: Option<&str>) {
+    pub(super) fn push_layer(&mut self, layer: LayerId, byte_count: u64, e_tag: Option<&str>) {
         match layer.from {
             0 => *self = Self { base_bytes: byte_count, ..Self::default() },
             _ => self.delta_bytes += byte_count,
@@ -118,7 +118,7 @@ impl Manifest {
     }
 
     /// Returns the bytes that a restore reads.
-    pub fn get_byte_count(&self) -> u64 {
+    pub(crate) fn get_byte_count(&self) -> u64 {
         self.chains.iter().map(|chain| chain.base_bytes + chain.delta_bytes).sum()
     }
 

@@ -23,8 +23,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
-pub use location::{Location, S3Credentials};
-pub use manifest::Manifest;
+pub(crate) use location::{Location, S3Credentials};
+pub(crate) use manifest::Manifest;
 use object_store::ObjectStore;
 use objects::{catch_damage, get_json_path};
 use tokio::sync::Semaphore;
@@ -39,7 +39,7 @@ const MAX_CONCURRENT_REQUESTS: usize = 8;
 
 /// An open backup location.
 #[derive(Clone)]
-pub struct Backup {
+pub(crate) struct Backup {
     store: Arc<dyn ObjectStore>,
     uploading_bytes: Arc<Semaphore>,
     /// The root of `store`, unless it is a bucket.
@@ -48,7 +48,7 @@ pub struct Backup {
 
 /// The copies in a backup, oldest first.
 #[derive(Default)]
-pub struct Listing {
+pub(crate) struct Listing {
     /// Each snapshot with an intact manifest, and the bytes that its restore reads.
     pub copies: Vec<(SnapshotInfo, u64)>,
     /// The id and the error of each damaged manifest.
@@ -62,7 +62,7 @@ impl Backup {
     }
 
     /// Reads every manifest, and no layer.
-    pub async fn list_copies(&self) -> Result<Listing> {
+    pub(crate) async fn list_copies(&self) -> Result<Listing> {
         let spawn_read = |id| {
             let backup = self.clone();
             AbortOnDropHandle::new(tokio::spawn(
@@ -86,7 +86,7 @@ impl Backup {
 
     /// Returns the manifest of snapshot `id`, or of the newest copied one. An older copy never
     /// stands in for a damaged one.
-    pub async fn find_manifest(&self, id: Option<Epoch>) -> Result<Manifest> {
+    pub(crate) async fn find_manifest(&self, id: Option<Epoch>) -> Result<Manifest> {
         let ids = self.list_numbers(SNAPSHOTS_PREFIX).await?;
         let id = id.or(ids.last().copied()).context("the backup has no snapshot")?;
         ensure!(ids.contains(&id), "the backup has no snapshot {id}; see `backup list`");

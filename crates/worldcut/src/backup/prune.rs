@@ -19,7 +19,7 @@ use super::{Backup, LAYERS_PREFIX, MAX_CONCURRENT_REQUESTS, SNAPSHOTS_PREFIX, ge
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 #[derive(Debug, Default, Serialize)]
-pub struct PruneReport {
+pub(crate) struct PruneReport {
     /// The snapshots that were deleted.
     pub snapshots: Vec<Epoch>,
     pub deleted_bytes: u64,
@@ -31,7 +31,7 @@ impl Backup {
     /// Keeps the named snapshots, the newest `recent_count`, and the last one of each of the
     /// newest `day_count` days that have any. Deletes the others, and the layers that only they
     /// use. Fails instead of deleting a snapshot while the newest one is not restorable.
-    pub async fn prune_snapshots(
+    pub(crate) async fn prune_snapshots(
         &self,
         recent_count: NonZeroUsize,
         day_count: usize,

@@ -21,7 +21,7 @@ const FORK_HINT: &str = "if the cluster is stale or a clone, `backup restore` re
                            to keep the cluster, push to another location";
 
 #[derive(Debug, Default, Serialize)]
-pub struct PushReport {
+pub(crate) struct PushReport {
     /// The snapshots that this push copied.
     pub snapshots: Vec<Epoch>,
     pub uploaded_bytes: u64,
@@ -47,7 +47,7 @@ impl Backup {
     /// Copies each retained snapshot that is newer than the backup's newest, oldest first, and an
     /// idle world's last one. Returns once it has found the newest copy to be intact, and an
     /// ancestor of the world.
-    pub async fn push_snapshots(
+    pub(crate) async fn push_snapshots(
         &self,
         cluster: &Cluster,
         admin: &AdminClient,

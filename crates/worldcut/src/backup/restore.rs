@@ -25,7 +25,7 @@ const SKIPPED_EPOCHS: Range<Epoch> = 1 << 32..1 << 40;
 
 impl Backup {
     /// Passes the blocks of `shard` to `apply`, one layer at a time.
-    pub async fn read_shard(
+    pub(crate) async fn read_shard(
         &self,
         manifest: &Manifest,
         shard: ShardId,
@@ -52,7 +52,7 @@ impl Backup {
 
     /// Downloads a snapshot, and recounts it as `snapshot verify` does. Fails if a shard differs
     /// from that of `original`.
-    pub async fn verify_snapshot(
+    pub(crate) async fn verify_snapshot(
         &self,
         manifest: &Manifest,
         original: Option<&SnapshotReader>,
@@ -87,7 +87,7 @@ impl Backup {
 
     /// Reserves generations and epochs for a cluster that starts from `snapshot`. They are above
     /// those of every copied snapshot, and of every cluster that was restored from this backup.
-    pub async fn claim_origin(&self, snapshot: Epoch) -> Result<Origin> {
+    pub(crate) async fn claim_origin(&self, snapshot: Epoch) -> Result<Origin> {
         let ids = self.list_numbers(SNAPSHOTS_PREFIX).await?;
         let newest = self.find_last_intact_manifest(&ids).await?;
         let newest = newest.context("the backup has no intact manifest")?;

@@ -27,7 +27,7 @@ pub(super) struct ProcessLock(pub PathBuf);
 
 impl ProcessLock {
     /// Takes the lock until this process exits. Returns false if a live process has it.
-    pub fn acquire(&self) -> Result<bool> {
+    pub(super) fn acquire(&self) -> Result<bool> {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(&self.0);
         let file = file.with_context(|| self.describe_failure())?;
@@ -51,7 +51,7 @@ impl ProcessLock {
     }
 
     /// Returns the pid of the holder, unless it has been killed and is still exiting.
-    pub fn get_pid(&self) -> Result<Option<u32>> {
+    pub(super) fn get_pid(&self) -> Result<Option<u32>> {
         let pid = self.get_holder()?.map(|pid| pid.as_raw_pid() as u32);
         match pid {
             // If it has finished exiting since the first query, the second finds no holder.
@@ -60,18 +60,18 @@ impl ProcessLock {
         }
     }
 
-    pub fn is_held(&self) -> Result<bool> {
+    pub(super) fn is_held(&self) -> Result<bool> {
         Ok(self.get_pid()?.is_some() || self.is_held_in_other_namespace()?)
     }
 
     /// Returns whether the holder has no pid here, as when it runs in another container.
-    pub fn is_held_in_other_namespace(&self) -> Result<bool> {
+    pub(super) fn is_held_in_other_namespace(&self) -> Result<bool> {
         Ok(!self.is_held_by_this_process()
             && self.query_lock()?.is_some_and(|lock| lock.pid.is_none()))
     }
 
     /// Fails if the holder cannot be signaled.
-    pub fn check_namespace(&self) -> Result<()> {
+    pub(super) fn check_namespace(&self) -> Result<()> {
         ensure!(
             !self.is_held_in_other_namespace()?,
             "{} is held by a process in another PID namespace; run this command in its container",
@@ -81,12 +81,12 @@ impl ProcessLock {
     }
 
     /// Signals the holder, if there is one.
-    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+    pub(super) fn send_signal(&self, signal: Signal) -> Result<()> {
         self.check_namespace()?;
         self.get_holder()?.map_or(Ok(()), |pid| send_signal(pid, signal))
     }
 
-    pub fn is_held_by_this_process(&self) -> bool {
+    pub(super) fn is_held_by_this_process(&self) -> bool {
         HELD_LOCK.get().is_some_and(|(path, _)| *path == self.0)
     }
 

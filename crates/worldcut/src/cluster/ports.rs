@@ -29,7 +29,7 @@ pub(super) struct PortAllocator {
 
 impl PortAllocator {
     /// `owner` is the cluster directory, which must exist.
-    pub fn new(owner: &Path) -> Self {
+    pub(super) fn new(owner: &Path) -> Self {
         let name = format!("worldcut-ports-{}", rustix::process::getuid().as_raw());
         Self {
             registry: std::env::temp_dir().join(name),
@@ -40,7 +40,7 @@ impl PortAllocator {
     }
 
     /// Keeps the ports of `topology` from being allocated again.
-    pub fn exclude_topology(&mut self, topology: &Topology) {
+    pub(super) fn exclude_topology(&mut self, topology: &Topology) {
         for address in topology.nodes.values() {
             let host = &topology.machines[&address.machine].host;
             let ports = address.public_port.into_iter().chain([address.port]);
@@ -48,7 +48,7 @@ impl PortAllocator {
         }
     }
 
-    pub fn allocate_port(&mut self, host: &str) -> Result<u16> {
+    pub(super) fn allocate_port(&mut self, host: &str) -> Result<u16> {
         if !is_loopback(host) {
             let port =
                 { HOST_PORTS }.find(|port| self.used_host_ports.insert((host.into(), *port)));

@@ -41,7 +41,7 @@ pub(crate) struct Supervisor {
 
 impl Supervisor {
     /// Makes this process the supervisor.
-    pub fn new(
+    pub(crate) fn new(
         cluster: Cluster,
         machine: Option<MachineIndex>,
         restarts_nodes: bool,
@@ -63,7 +63,7 @@ impl Supervisor {
 
     /// Keeps `up --detach --machine` from replacing this process, which a service manager or a
     /// container runs in the foreground.
-    pub fn mark_as_service(&self) {
+    pub(crate) fn mark_as_service(&self) {
         if self.machine.is_some() && self.restarts_nodes {
             // A full disk must not keep the machine from starting.
             let _ = std::fs::write(self.cluster.get_service_marker(self.machine), []);
@@ -71,7 +71,7 @@ impl Supervisor {
     }
 
     /// Restarts the nodes that have crashed. Returns false once an operator has stopped all nodes.
-    pub fn check_nodes(&mut self) -> Result<bool> {
+    pub(crate) fn check_nodes(&mut self) -> Result<bool> {
         for (name, status) in self.cluster.processes.reap_children() {
             if !self.is_stopped(&name) {
                 tracing::warn!(node = %name, "exited ({status})");

@@ -39,7 +39,7 @@ struct Shared {
 }
 
 /// Runs a gateway on the calling thread until a tool stops it.
-pub fn run_gateway(
+pub(crate) fn run_gateway(
     config: &NodeConfig,
     credentials: &Credentials,
     hooks: &FaultHooks,

@@ -31,7 +31,7 @@ struct State {
 }
 
 impl Pacer {
-    pub fn new(NodeConfig { id, topology, settings, .. }: &NodeConfig) -> Self {
+    pub(super) fn new(NodeConfig { id, topology, settings, .. }: &NodeConfig) -> Self {
         let min_period = Grid::new(topology, &settings.transport).map_or(Duration::ZERO, |grid| {
             Periods::new(*id, count_cores(), (topology, &grid), &settings.transport).step
         });
@@ -43,7 +43,7 @@ impl Pacer {
         }
     }
 
-    pub fn set_connection_count(&self, connection_count: u32) {
+    pub(super) fn set_connection_count(&self, connection_count: u32) {
         let further_count = connection_count.saturating_sub(UNPACED_CONNECTION_COUNT);
         let period =
             self.min_period.max(PERIOD_PER_FURTHER_CONNECTION * further_count).min(self.max_period);
@@ -51,7 +51,7 @@ impl Pacer {
     }
 
     /// Blocks the thread for the rest of the period. A pass that took longer is not delayed.
-    pub fn wait_for_next_pass(&self) {
+    pub(super) fn wait_for_next_pass(&self) {
         let mut state = self.state.lock().unwrap();
         if let Some(delay) = state.period.checked_sub(state.pass_start.elapsed()) {
             std::thread::sleep(delay);

@@ -24,7 +24,7 @@ pub(super) struct FatalReporter {
 
 impl FatalReporter {
     /// Empties the file at `path`, and starts the thread that would call `quarantine_handler`.
-    pub fn start(
+    pub(super) fn start(
         path: &Path,
         timeout: Duration,
         quarantine_handler: impl FnOnce(HandlerId) -> Result<()> + Send + 'static,
@@ -51,7 +51,7 @@ impl FatalReporter {
 
     /// Blocks until `handler` is quarantined, or for the timeout. It is async-signal-safe, and must
     /// stay shallow: after an overflow, about 1 KB of the alternate signal stack is left.
-    pub fn report_handler(&self, handler: HandlerId) {
+    pub(super) fn report_handler(&self, handler: HandlerId) {
         let record: Record = [handler.object.0, handler.tag.into()].map(u64::to_le_bytes);
         // The process is ending, so there is no one to report a failure to.
         _ = self.file.write_at(record.as_flattened(), 0);

@@ -23,29 +23,33 @@ pub(crate) struct WorldIdentity {
 }
 
 impl WorldIdentity {
-    pub fn get_world(&self) -> Option<WorldId> {
+    pub(crate) fn get_world(&self) -> Option<WorldId> {
         self.world.get().copied()
     }
 
     /// Does nothing if the process has a world.
-    pub fn adopt_world(&self, world: Option<WorldId>) {
+    pub(crate) fn adopt_world(&self, world: Option<WorldId>) {
         if world.is_some_and(|world| self.world.set(world).is_ok()) {
             self.list_foreign_peers().into_iter().for_each(log_refusal);
             self.adoption.notify_waiters();
         }
     }
 
-    pub fn set_source_roles(&self, roles: &'static [Role]) {
+    pub(crate) fn set_source_roles(&self, roles: &'static [Role]) {
         _ = self.source_roles.set(roles);
     }
 
     /// Blocks the thread until the process has a world.
-    pub fn wait_for_world(&self) -> WorldId {
+    pub(crate) fn wait_for_world(&self) -> WorldId {
         *self.world.wait()
     }
 
     /// Records the hello of `peer`, and fails if it names another world.
-    pub fn check_hello(&self, peer: NodeId, world: Option<WorldId>) -> Result<(), ForeignPeer> {
+    pub(crate) fn check_hello(
+        &self,
+        peer: NodeId,
+        world: Option<WorldId>,
+    ) -> Result<(), ForeignPeer> {
         if self.source_roles.get().is_some_and(|roles| roles.contains(&peer.role)) {
             self.adopt_world(world);
         }
@@ -67,7 +71,7 @@ impl WorldIdentity {
 
     /// Adopts the world of the placement in `message`, if it has one, and returns whether to
     /// deliver it. A leader whose catalog has no id yet is connected to the nodes of any world.
-    pub fn admit_message(&self, message: &Message) -> bool {
+    pub(crate) fn admit_message(&self, message: &Message) -> bool {
         let placement = match message {
             Message::Placement(placement)
             | Message::AdminReply { reply: AdminReply::Pinned { placement, .. }, .. } => {
@@ -83,13 +87,13 @@ impl WorldIdentity {
         !matches!(message, Message::Placement(_)) || world == self.get_world()
     }
 
-    pub fn list_foreign_peers(&self) -> Vec<ForeignPeer> {
+    pub(crate) fn list_foreign_peers(&self) -> Vec<ForeignPeer> {
         let peer_worlds = self.peer_worlds.lock().unwrap();
         peer_worlds.iter().filter_map(|(peer, world)| self.compare_world(*peer, *world)).collect()
     }
 
     /// Returns if this process adopts another world than the one in the hello of `peer`.
-    pub async fn wait_until_foreign(&self, peer: NodeId) {
+    pub(crate) async fn wait_until_foreign(&self, peer: NodeId) {
         let adoption = self.adoption.notified();
         if self.get_world().is_none() {
             adoption.await;

@@ -31,7 +31,7 @@ pub(crate) struct ConnectionPermit {
 }
 
 impl PublicListener {
-    pub fn new(listener: TcpListener, max_connection_count: usize) -> Self {
+    pub(crate) fn new(listener: TcpListener, max_connection_count: usize) -> Self {
         let limit = get_descriptor_limit();
         let available_count = limit - (limit / 2).min(MAX_RESERVED_DESCRIPTOR_COUNT);
         if available_count < max_connection_count {
@@ -45,7 +45,7 @@ impl PublicListener {
     }
 
     /// At the limit, this closes an idle connection, or else waits until any one closes.
-    pub async fn accept_connection(&self) -> (TcpStream, ConnectionPermit) {
+    pub(crate) async fn accept_connection(&self) -> (TcpStream, ConnectionPermit) {
         let stream = loop {
             match self.listener.accept().await {
                 Ok((stream, _)) => break stream,
@@ -67,7 +67,7 @@ impl PublicListener {
 impl ConnectionPermit {
     /// Runs `future`, during which the connection counts as idle. Returns `None` if the connection
     /// must close: after `idle_timeout`, or because a new one needs its permit.
-    pub async fn run_while_idle<T>(
+    pub(crate) async fn run_while_idle<T>(
         &self,
         idle_timeout: Duration,
         future: impl Future<Output = T>,

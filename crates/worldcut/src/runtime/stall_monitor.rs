@@ -21,7 +21,7 @@ pub(super) struct MeasuredTimer {
 }
 
 impl MeasuredTimer {
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self {
             origin: Instant::now(),
             wake_time_us: u64::MAX.into(),
@@ -31,7 +31,7 @@ impl MeasuredTimer {
     }
 
     /// The time between two calls counts as delay too.
-    pub fn sleep(&self, duration: Duration) {
+    pub(super) fn sleep(&self, duration: Duration) {
         self.max_delay_us.fetch_max(self.measure_delay_us(), SeqCst);
         self.wake_time_us.store((self.origin.elapsed() + duration).as_micros() as u64, SeqCst);
         std::thread::sleep(duration);
@@ -57,13 +57,13 @@ pub(super) struct StallMonitor {
 }
 
 impl StallMonitor {
-    pub fn for_current_thread(timer: Arc<MeasuredTimer>) -> io::Result<Self> {
+    pub(super) fn for_current_thread(timer: Arc<MeasuredTimer>) -> io::Result<Self> {
         let schedstat = File::open("/proc/thread-self/schedstat")?;
         Ok(Self { thread: ThreadMonitor::for_current_thread()?, schedstat, timer, totals: [0; 4] })
     }
 
     /// Returns the usage since the last call.
-    pub fn take_usage(&mut self) -> Option<ThreadUsage> {
+    pub(super) fn take_usage(&mut self) -> Option<ThreadUsage> {
         let schedstat = read_text(&self.schedstat)?;
         let mut times_ns = schedstat.split(' ').map_while(|field| field.parse().ok());
         let (minor_total, major_total) = self.thread.read_fault_counts()?;

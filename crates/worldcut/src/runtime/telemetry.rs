@@ -25,12 +25,12 @@ pub(super) struct TelemetryExchange {
 }
 
 impl TelemetryExchange {
-    pub fn new(id: NodeId, own_report: Telemetry) -> Self {
+    pub(super) fn new(id: NodeId, own_report: Telemetry) -> Self {
         let reports = [(id, own_report)].into();
         Self { id, reports, totals: BTreeMap::new(), next_report_times: BTreeMap::new() }
     }
 
-    pub fn record_credentials(&mut self, credentials: &Credentials) {
+    pub(super) fn record_credentials(&mut self, credentials: &Credentials) {
         let (state, report) = (credentials.get_state(), self.reports.entry(self.id).or_default());
         report.trust_hash = state.trust_hash;
         if report.certificate != state.certificate {
@@ -39,7 +39,7 @@ impl TelemetryExchange {
     }
 
     /// Returns the report, if one is due, to send ahead of another message for `to`.
-    pub fn take_report(
+    pub(super) fn take_report(
         &mut self,
         now: Instant,
         to: NodeId,
@@ -56,7 +56,7 @@ impl TelemetryExchange {
         })
     }
 
-    pub fn record_report(&mut self, node: NodeId, mut report: Telemetry) {
+    pub(super) fn record_report(&mut self, node: NodeId, mut report: Telemetry) {
         let last = self.reports.get(&node).filter(|last| last.incarnation == report.incarnation);
         for (index, usage) in report.handlers.iter_mut().enumerate() {
             let old = last.and_then(|last| last.handlers.get(index));
@@ -76,7 +76,7 @@ impl TelemetryExchange {
     }
 
     /// Adds the reports to `message`, if it is the leader's status for a tool.
-    pub fn complete_status(&self, message: &mut Message) {
+    pub(super) fn complete_status(&self, message: &mut Message) {
         if let Message::AdminReply { reply: AdminReply::Status(status), .. } = message {
             status.handlers = self.totals.values().cloned().collect();
             for (id, node) in &mut status.nodes {

@@ -16,12 +16,12 @@ pub(super) enum ThreadState {
 pub(super) struct ThreadMonitor(File);
 
 impl ThreadMonitor {
-    pub fn for_current_thread() -> io::Result<Self> {
+    pub(super) fn for_current_thread() -> io::Result<Self> {
         File::open("/proc/thread-self/stat").map(Self)
     }
 
     /// Returns field 3 of proc_pid_stat(5), and the sum of fields 14 and 15.
-    pub fn read_sample(&self) -> Option<(ThreadState, Duration)> {
+    pub(super) fn read_sample(&self) -> Option<(ThreadState, Duration)> {
         let stat = read_text(&self.0)?;
         let state = match get_stat_field(&stat, 3)? {
             "R" => ThreadState::Runnable,
@@ -34,7 +34,7 @@ impl ThreadMonitor {
 
     /// Returns the numbers of minor and of major page faults.
     #[cfg(target_os = "linux")]
-    pub fn read_fault_counts(&self) -> Option<(u64, u64)> {
+    pub(super) fn read_fault_counts(&self) -> Option<(u64, u64)> {
         let stat = read_text(&self.0)?;
         parse_stat_field(&stat, 10).zip(parse_stat_field(&stat, 12))
     }

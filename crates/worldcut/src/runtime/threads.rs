@@ -88,19 +88,22 @@ pub(super) fn read_core_count() -> usize {
 pub(super) struct Task(JoinHandle<()>);
 
 impl Task {
-    pub fn spawn(runtime: &Handle, future: impl Future<Output = ()> + Send + 'static) -> Self {
+    pub(super) fn spawn(
+        runtime: &Handle,
+        future: impl Future<Output = ()> + Send + 'static,
+    ) -> Self {
         let mut future = Box::pin(future);
         Self(
             runtime.spawn(poll_fn(move |context| abort_on_panic(|| future.as_mut().poll(context)))),
         )
     }
 
-    pub fn is_finished(&self) -> bool {
+    pub(super) fn is_finished(&self) -> bool {
         self.0.is_finished()
     }
 
     /// Waits until the task has finished. After that it must not be called again.
-    pub async fn join(&mut self) {
+    pub(super) async fn join(&mut self) {
         _ = (&mut self.0).await;
     }
 }

@@ -42,12 +42,12 @@ pub(super) struct HugePageSwitch {
 impl HugePageSwitch {
     /// Call this after [`tune_process`]. Where `prctl` lacks the option, as in gVisor, the switch
     /// does nothing.
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         let is_disabled = rustix::thread::transparent_huge_pages_are_disabled();
         Self { is_host_setting_off: is_disabled.unwrap_or(true), is_rewriting: false }
     }
 
-    pub fn set_rewriting(&mut self, is_rewriting: bool) {
+    pub(super) fn set_rewriting(&mut self, is_rewriting: bool) {
         if std::mem::replace(&mut self.is_rewriting, is_rewriting) != is_rewriting
             && !self.is_host_setting_off
             && let Err(error) = rustix::thread::disable_transparent_huge_pages(is_rewriting)

@@ -46,7 +46,7 @@ enum Format {
 }
 
 impl Layout {
-    pub fn trace_type<T: DeserializeOwned>() -> Self {
+    pub(crate) fn trace_type<T: DeserializeOwned>() -> Self {
         let mut layout = Self(Vec::new());
         layout.add_node(tracer::trace_path::<T>, &[], &mut BTreeMap::new());
         layout
@@ -77,7 +77,7 @@ impl Layout {
     }
 
     /// Describes a difference through which `self` could misread bytes of the `stored` layout.
-    pub fn find_conflict(&self, stored: &Self) -> Option<String> {
+    pub(crate) fn find_conflict(&self, stored: &Self) -> Option<String> {
         let mut visited = BTreeSet::new();
         let mut queue = VecDeque::from([(0, 0, "self".to_owned())]);
         while let Some((old_index, new_index, path)) = queue.pop_front() {

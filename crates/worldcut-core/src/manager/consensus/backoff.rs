@@ -21,13 +21,13 @@ pub(super) struct ElectionBackoff {
 }
 
 impl ElectionBackoff {
-    pub fn record_election(&mut self, now: Time) {
+    pub(super) fn record_election(&mut self, now: Time) {
         let count = self.count_recent_elections(now) + 1;
         self.election_count = count.min(FREE_ELECTION_COUNT + MAX_DOUBLING_COUNT);
         self.last_election_time = now;
     }
 
-    pub fn get_factor(&self, now: Time) -> u32 {
+    pub(super) fn get_factor(&self, now: Time) -> u32 {
         1 << self.count_recent_elections(now).saturating_sub(FREE_ELECTION_COUNT)
     }
 

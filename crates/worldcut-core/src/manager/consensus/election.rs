@@ -38,13 +38,13 @@ impl RaftNode {
         }
     }
 
-    pub fn confirm_vote(&self, candidate: NodeId, term: u64, effects: &mut Effects<Event>) {
+    pub(crate) fn confirm_vote(&self, candidate: NodeId, term: u64, effects: &mut Effects<Event>) {
         if (self.get_term(), self.node.raft.vote) == (term, to_raft_id(candidate)) {
             send_to_peer(candidate, &PeerMessage::VoteConfirmed { term }, effects);
         }
     }
 
-    pub fn count_vote(&mut self, voter: NodeId, term: u64) {
+    pub(crate) fn count_vote(&mut self, voter: NodeId, term: u64) {
         if let Some(vote) = self.held_votes.get(&voter).filter(|vote| vote.term == term) {
             self.step_message(vote.clone());
         }

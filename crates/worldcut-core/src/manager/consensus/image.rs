@@ -26,14 +26,14 @@ const FILE: RecordFile =
     RecordFile { name: "catalog.log", temporary_name: "catalog.new", version: 2 };
 
 /// The term and index of a log's last entry. The greater position is the more complete log.
-pub type LogPosition = (u64, u64);
+pub(super) type LogPosition = (u64, u64);
 
 /// The position of a log to which no leader has appended.
-pub const INITIAL_POSITION: LogPosition = (1, 1);
+pub(super) const INITIAL_POSITION: LogPosition = (1, 1);
 
 /// One of the Raft library's protobuf types, as a byte string within a serde type.
 #[derive(Clone, Debug)]
-pub struct Protobuf<T>(pub T);
+pub(crate) struct Protobuf<T>(pub T);
 
 impl<T: protobuf::Message> Serialize for Protobuf<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -49,7 +49,7 @@ impl<'de, T: protobuf::Message> Deserialize<'de> for Protobuf<T> {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Image {
+pub(crate) struct Image {
     pub hard_state: Protobuf<HardState>,
     /// An encoded [`Catalog`], and the membership at its index.
     pub checkpoint: Protobuf<Snapshot>,
@@ -59,12 +59,16 @@ pub struct Image {
 
 /// A change to an [`Image`]. `entries` replace those from the same index on.
 #[derive(Serialize, Deserialize)]
-pub struct Append {
+pub(crate) struct Append {
     pub hard_state: Protobuf<HardState>,
     pub entries: Vec<Protobuf<Entry>>,
 }
 
-pub fn build_checkpoint(catalog: &Catalog, position: LogPosition, members: ConfState) -> Snapshot {
+pub(super) fn build_checkpoint(
+    catalog: &Catalog,
+    position: LogPosition,
+    members: ConfState,
+) -> Snapshot {
     let mut checkpoint = Snapshot::default();
     checkpoint.set_data(codec::encode(catalog).into());
     let metadata = checkpoint.mut_metadata();
@@ -74,21 +78,21 @@ pub fn build_checkpoint(catalog: &Catalog, position: LogPosition, members: ConfS
 }
 
 /// Returns the membership change that `entry` holds, if any.
-pub fn parse_membership_change(entry: &Entry) -> Option<ConfChange> {
+pub(super) fn parse_membership_change(entry: &Entry) -> Option<ConfChange> {
     (entry.get_entry_type() == EntryType::EntryConfChange)
         .then(|| ConfChange::parse_from_bytes(&entry.data).expect("the leader encoded it"))
 }
 
 impl Image {
     /// Returns the image of a new cluster, in which the first `managers` vote.
-    pub fn new(managers: impl Iterator<Item = NodeId>, voter_count: usize) -> Self {
+    pub(crate) fn new(managers: impl Iterator<Item = NodeId>, voter_count: usize) -> Self {
         let mut voters: Vec<u64> = managers.map(to_raft_id).collect();
         let learners = voters.split_off(voter_count.min(voters.len()));
         let members = ConfState::from((voters, learners));
         Self::from_checkpoint(build_checkpoint(&Catalog::default(), INITIAL_POSITION, members))
     }
 
-    pub fn from_checkpoint(checkpoint: Snapshot) -> Self {
+    pub(crate) fn from_checkpoint(checkpoint: Snapshot) -> Self {
         let metadata = checkpoint.get_metadata();
         let hard_state =
             HardState { term: metadata.term, commit: metadata.index, ..HardState::default() };
@@ -99,23 +103,23 @@ impl Image {
         }
     }
 
-    pub fn get_checkpoint_index(&self) -> u64 {
+    pub(crate) fn get_checkpoint_index(&self) -> u64 {
         self.checkpoint.0.get_metadata().index
     }
 
-    pub fn get_position(&self) -> LogPosition {
+    pub(crate) fn get_position(&self) -> LogPosition {
         let metadata = self.checkpoint.0.get_metadata();
         let last = self.entries.last();
         last.map_or((metadata.term, metadata.index), |entry| (entry.0.term, entry.0.index))
     }
 
-    pub fn decode_catalog(&self) -> Catalog {
+    pub(crate) fn decode_catalog(&self) -> Catalog {
         codec::decode(&self.checkpoint.0.data).expect("the format version and checksum match")
     }
 
     /// Returns the voters at the checkpoint and after each later change. Any of these sets may be
     /// the one in force.
-    pub fn list_voter_sets(&self) -> Vec<BTreeSet<NodeId>> {
+    pub(crate) fn list_voter_sets(&self) -> Vec<BTreeSet<NodeId>> {
         let members = self.checkpoint.0.get_metadata().get_conf_state();
         let mut voters: BTreeSet<_> = members.voters.iter().copied().map(to_node_id).collect();
         let mut sets = vec![voters.clone()];
@@ -129,7 +133,7 @@ impl Image {
         sets
     }
 
-    pub fn apply_append(&mut self, append: Append) {
+    pub(crate) fn apply_append(&mut self, append: Append) {
         if let Some(first) = append.entries.first() {
             self.entries.truncate(self.get_offset(first.0.index));
         }
@@ -138,7 +142,7 @@ impl Image {
     }
 
     /// Replaces the entries that `checkpoint` covers.
-    pub fn compact_to(&mut self, checkpoint: Snapshot) {
+    pub(crate) fn compact_to(&mut self, checkpoint: Snapshot) {
         self.entries.drain(..self.get_offset(checkpoint.get_metadata().index + 1));
         self.checkpoint = Protobuf(checkpoint);
     }
@@ -148,12 +152,12 @@ impl Image {
     }
 
     /// Returns the contents of a log file that holds this image.
-    pub fn encode_file(&self) -> Vec<u8> {
+    pub(crate) fn encode_file(&self) -> Vec<u8> {
         FILE.encode(self)
     }
 
     /// Reads the log file up to its first damaged record.
-    pub fn read_file(disk: &dyn Disk) -> io::Result<Option<Self>> {
+    pub(crate) fn read_file(disk: &dyn Disk) -> io::Result<Option<Self>> {
         let Some((version, records)) = FILE.read(disk)? else { return Ok(None) };
         let rest = &mut records.as_slice();
         let Some(mut image) = decode_record::<Self>(rest)? else { return Ok(None) };
@@ -181,13 +185,13 @@ impl Image {
 }
 
 /// Makes `bytes` durable at the end of the log file.
-pub fn append_to_file(disk: &dyn Disk, bytes: &[u8]) -> io::Result<()> {
+pub(super) fn append_to_file(disk: &dyn Disk, bytes: &[u8]) -> io::Result<()> {
     disk.append(FILE.name, &[bytes])?;
     disk.sync_file(FILE.name)
 }
 
 /// Atomically makes `bytes` the durable contents of the log file.
-pub fn replace_file(disk: &dyn Disk, bytes: &[u8]) -> io::Result<()> {
+pub(super) fn replace_file(disk: &dyn Disk, bytes: &[u8]) -> io::Result<()> {
     FILE.replace(disk, bytes)
 }
 

@@ -20,7 +20,7 @@ const MAX_STANDBY_LAG: u64 = 16;
 
 impl RaftNode {
     /// Returns the voters and the standbys.
-    pub fn list_members(&self) -> BTreeSet<NodeId> {
+    pub(crate) fn list_members(&self) -> BTreeSet<NodeId> {
         self.node.raft.prs().iter().map(|(id, _)| to_node_id(*id)).collect()
     }
 
@@ -28,7 +28,7 @@ impl RaftNode {
     ///
     /// A dead voter uses up the one absence that the restart rule tolerates. So it is demoted before
     /// its successor is promoted, and also without a successor while more than three voters remain.
-    pub fn update_membership(
+    pub(crate) fn update_membership(
         &mut self,
         now: Time,
         health: &Health,

@@ -20,7 +20,7 @@ use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 
 use self::image::{Image, LogPosition, Protobuf};
-pub use self::raft_node::RaftNode;
+pub(super) use self::raft_node::RaftNode;
 use self::restart::{PeerState, Restart};
 use super::catalog::Catalog;
 use super::{Event, ManagerOptions};
@@ -88,7 +88,7 @@ enum Phase {
     Running(Box<RaftNode>),
 }
 
-pub struct Consensus {
+pub(super) struct Consensus {
     config: NodeConfig,
     may_create_world: bool,
     disk: Arc<dyn Disk>,
@@ -101,7 +101,7 @@ pub struct Consensus {
 }
 
 impl Consensus {
-    pub fn open(
+    pub(super) fn open(
         config: NodeConfig,
         disk: Arc<dyn Disk>,
         options: &ManagerOptions,
@@ -133,7 +133,7 @@ impl Consensus {
         })
     }
 
-    pub fn get_raft_node(&mut self) -> Option<&mut RaftNode> {
+    pub(super) fn get_raft_node(&mut self) -> Option<&mut RaftNode> {
         match &mut self.phase {
             Phase::Running(raft_node) => Some(raft_node),
             Phase::Restarted(_) => None,
@@ -141,7 +141,7 @@ impl Consensus {
     }
 
     /// Returns the leader, if known, and why this manager cannot act as one.
-    pub fn describe_state(&self) -> (Option<NodeId>, String) {
+    pub(super) fn describe_state(&self) -> (Option<NodeId>, String) {
         let id = self.config.id;
         match (&self.phase, &self.stop_cause) {
             (_, Some(cause)) => (None, format!("{id} is out of service: {cause}")),
@@ -159,7 +159,7 @@ impl Consensus {
         }
     }
 
-    pub fn handle_message(
+    pub(super) fn handle_message(
         &mut self,
         now: Time,
         from: NodeId,
@@ -197,7 +197,7 @@ impl Consensus {
         }
     }
 
-    pub fn handle_foreign_peer(&mut self, now: Time, peer: NodeId) {
+    pub(super) fn handle_foreign_peer(&mut self, now: Time, peer: NodeId) {
         if let Phase::Restarted(restart) = &mut self.phase {
             restart.handle_foreign_peer(now, peer);
         }
@@ -210,7 +210,7 @@ impl Consensus {
         }
     }
 
-    pub fn handle_write(
+    pub(super) fn handle_write(
         &mut self,
         now: Time,
         result: io::Result<()>,
@@ -246,7 +246,7 @@ impl Consensus {
     }
 
     /// Returns the time of the next call.
-    pub fn poll(&mut self, now: Time, effects: &mut Effects<Event>) -> Time {
+    pub(super) fn poll(&mut self, now: Time, effects: &mut Effects<Event>) -> Time {
         if self.get_raft_node().is_some_and(|raft_node| raft_node.is_write_overdue()) {
             self.leave_quorum(now, "a write to its log has timed out".into());
         }

@@ -38,7 +38,7 @@ struct Batch {
     messages: Vec<RaftMessage>,
 }
 
-pub struct RaftNode {
+pub(crate) struct RaftNode {
     pub(super) node: RawNode<Image>,
     /// The state at `applied_index`.
     pub catalog: Catalog,
@@ -73,7 +73,7 @@ pub struct RaftNode {
 }
 
 impl RaftNode {
-    pub fn new(
+    pub(crate) fn new(
         node_config: &NodeConfig,
         image: Image,
         disk: Arc<dyn Disk>,
@@ -122,15 +122,15 @@ impl RaftNode {
         raft_node
     }
 
-    pub fn get_term(&self) -> u64 {
+    pub(crate) fn get_term(&self) -> u64 {
         self.node.raft.term
     }
 
-    pub fn get_leader(&self) -> Option<NodeId> {
+    pub(crate) fn get_leader(&self) -> Option<NodeId> {
         Some(self.node.raft.leader_id).filter(|id| *id != INVALID_ID).map(to_node_id)
     }
 
-    pub fn is_leader(&self) -> bool {
+    pub(crate) fn is_leader(&self) -> bool {
         self.node.raft.state == StateRole::Leader
     }
 
@@ -153,19 +153,19 @@ impl RaftNode {
     }
 
     /// Returns whether this manager leads, and has applied every entry of earlier terms.
-    pub fn is_established_leader(&self) -> bool {
+    pub(crate) fn is_established_leader(&self) -> bool {
         self.is_leader() && self.node.raft.raft_log.match_term(self.applied_index, self.get_term())
     }
 
     /// Returns whether the catalog is the state to which a new proposal would apply.
-    pub fn can_propose(&self) -> bool {
+    pub(crate) fn can_propose(&self) -> bool {
         let raft = &self.node.raft;
         self.is_leader()
             && raft.lead_transferee.is_none()
             && self.applied_index == raft.raft_log.last_index()
     }
 
-    pub fn list_voters(&self) -> Vec<NodeId> {
+    pub(crate) fn list_voters(&self) -> Vec<NodeId> {
         let voters = self.node.raft.prs().conf().voters().ids();
         let mut voters: Vec<_> = voters.iter().map(to_node_id).collect();
         voters.sort_unstable();
@@ -173,25 +173,25 @@ impl RaftNode {
     }
 
     /// Returns the last other manager that this manager has followed.
-    pub fn get_previous_leader(&self) -> Option<NodeId> {
+    pub(crate) fn get_previous_leader(&self) -> Option<NodeId> {
         self.previous_leader
     }
 
     /// Returns the time since the last Raft message of `manager`. Only a leader contacts every peer.
-    pub fn get_silence(&self, now: Time, manager: NodeId) -> Duration {
+    pub(crate) fn get_silence(&self, now: Time, manager: NodeId) -> Duration {
         match to_raft_id(manager) {
             id if id == self.node.raft.id => Duration::ZERO,
             id => now - self.last_message_times.get(&id).copied().unwrap_or(self.start_time),
         }
     }
 
-    pub fn is_in_contact(&self, now: Time, manager: NodeId) -> bool {
+    pub(crate) fn is_in_contact(&self, now: Time, manager: NodeId) -> bool {
         let id = to_raft_id(manager);
         (id == self.node.raft.id || self.last_message_times.contains_key(&id))
             && self.get_silence(now, manager) < CONTACT_TIMEOUT
     }
 
-    pub fn has_quorum_contact(&self, now: Time) -> bool {
+    pub(crate) fn has_quorum_contact(&self, now: Time) -> bool {
         self.has_majority_contact(now, &self.list_voters())
     }
 
@@ -199,26 +199,26 @@ impl RaftNode {
         voters.iter().filter(|voter| self.is_in_contact(now, **voter)).count() > voters.len() / 2
     }
 
-    pub fn propose_changes(&mut self, changes: &[Change]) {
+    pub(crate) fn propose_changes(&mut self, changes: &[Change]) {
         self.node.propose(Vec::new(), codec::encode(changes)).expect("`can_propose` holds");
     }
 
     /// Asks a quorum to confirm that this manager still leads. `number` increases with each call.
-    pub fn request_confirmation(&mut self, number: u64) {
+    pub(crate) fn request_confirmation(&mut self, number: u64) {
         self.node.read_index(codec::encode(&(self.get_term(), number)));
     }
 
-    pub fn is_confirmed(&self, number: u64) -> bool {
+    pub(crate) fn is_confirmed(&self, number: u64) -> bool {
         self.confirmed >= (self.get_term(), number)
     }
 
-    pub fn are_elections_frequent(&self, now: Time) -> bool {
+    pub(crate) fn are_elections_frequent(&self, now: Time) -> bool {
         self.backoff.get_factor(now) > 1
     }
 
     /// Hands leadership to another voter, if one is in contact. Those on slow machines come last, and
     /// the rest take turns, so that two slow ones do not pass it back and forth.
-    pub fn resign(&mut self, now: Time) {
+    pub(crate) fn resign(&mut self, now: Time) {
         let is_peer = |voter: &NodeId| to_raft_id(*voter) != self.node.raft.id;
         let peers = self.list_voters().into_iter().filter(is_peer);
         let peers = peers.filter(|peer| self.is_in_contact(now, *peer));
@@ -242,7 +242,7 @@ impl RaftNode {
     }
 
     /// Campaigns soon if `peer`, whose process has exited, was the leader.
-    pub fn handle_refusal(&mut self, peer: NodeId) {
+    pub(crate) fn handle_refusal(&mut self, peer: NodeId) {
         if !self.is_leader() && self.get_leader() == Some(peer) {
             self.node.raft.leader_id = INVALID_ID;
             self.skip_election_timeout();
@@ -267,13 +267,13 @@ impl RaftNode {
 
     /// Returns whether the leader counts on entries that this manager lacks. The library would
     /// panic on such a message.
-    pub fn has_lost_entries(&self, message: &RaftMessage) -> bool {
+    pub(crate) fn has_lost_entries(&self, message: &RaftMessage) -> bool {
         message.get_msg_type() == MessageType::MsgHeartbeat
             && message.term >= self.get_term()
             && message.commit > self.node.raft.raft_log.last_index()
     }
 
-    pub fn handle_message(
+    pub(crate) fn handle_message(
         &mut self,
         now: Time,
         message: RaftMessage,
@@ -301,12 +301,12 @@ impl RaftNode {
         self.writing.is_none() && log.persisted == log.last_index()
     }
 
-    pub fn is_write_overdue(&self) -> bool {
+    pub(crate) fn is_write_overdue(&self) -> bool {
         self.write_tick_count > WRITE_TIMEOUT_TICKS
     }
 
     /// Advances Raft's timers by at most one tick, so that a pause of this process expires none.
-    pub fn run_timers(&mut self, now: Time, effects: &mut Effects<Event>) {
+    pub(crate) fn run_timers(&mut self, now: Time, effects: &mut Effects<Event>) {
         if now < self.next_tick_time {
             return;
         }
@@ -344,7 +344,7 @@ impl RaftNode {
     }
 
     /// Performs everything that the library asks for.
-    pub fn advance(&mut self, effects: &mut Effects<Event>) {
+    pub(crate) fn advance(&mut self, effects: &mut Effects<Event>) {
         loop {
             if self.node.has_ready() {
                 let ready = self.node.ready();
@@ -450,7 +450,7 @@ impl RaftNode {
         self.pending.is_replacement = true;
     }
 
-    pub fn is_writing(&self) -> bool {
+    pub(crate) fn is_writing(&self) -> bool {
         self.writing.is_some()
     }
 
@@ -468,7 +468,7 @@ impl RaftNode {
         self.writing = Some(Batch { term: self.node.store().hard_state.0.term, ..batch });
     }
 
-    pub fn finish_write(&mut self, effects: &mut Effects<Event>) {
+    pub(crate) fn finish_write(&mut self, effects: &mut Effects<Event>) {
         let batch = self.writing.take().expect("one write is outstanding");
         self.synced_term = batch.term;
         self.write_tick_count = 0;

@@ -38,7 +38,7 @@ const REPLY_LIFETIME: Duration = Duration::from_secs(2);
 const FORCED_POSITION_STEP: LogPosition = (1 << 20, 1 << 32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum PeerRole {
+pub(super) enum PeerRole {
     /// Restarted with an empty disk.
     Wiped,
     Restarted,
@@ -50,7 +50,7 @@ pub enum PeerRole {
 
 /// A manager's answer to a `LogQuery`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct PeerState {
+pub(super) struct PeerState {
     pub term: u64,
     /// The highest term that it has made durable since it last restarted or joined.
     pub synced_term: u64,
@@ -58,12 +58,12 @@ pub struct PeerState {
 }
 
 /// Returns the size of a restart quorum: 3 of 3 voters, 3 of 4, or 4 of 5.
-pub fn compute_restart_quorum(voter_count: usize) -> usize {
+pub(super) fn compute_restart_quorum(voter_count: usize) -> usize {
     let majority = voter_count / 2 + 1;
     voter_count.min(voter_count + 2 - majority)
 }
 
-pub struct Restart {
+pub(super) struct Restart {
     id: NodeId,
     role: PeerRole,
     /// Identifies the replies that were sent after this restart.
@@ -86,7 +86,7 @@ pub struct Restart {
 }
 
 impl Restart {
-    pub fn new(
+    pub(super) fn new(
         id: NodeId,
         nonce: u64,
         image: Image,
@@ -111,12 +111,12 @@ impl Restart {
         }
     }
 
-    pub fn get_state(&self) -> PeerState {
+    pub(super) fn get_state(&self) -> PeerState {
         let (term, synced_term) = (self.image.hard_state.0.term, self.synced_term);
         PeerState { term, synced_term, role: self.role }
     }
 
-    pub fn send_queries(
+    pub(super) fn send_queries(
         &mut self,
         now: Time,
         managers: impl Iterator<Item = NodeId>,
@@ -138,7 +138,7 @@ impl Restart {
         }
     }
 
-    pub fn handle_reply(
+    pub(super) fn handle_reply(
         &mut self,
         now: Time,
         from: NodeId,
@@ -163,7 +163,7 @@ impl Restart {
 
     /// A manager with another world's data acknowledges nothing until it has restarted, so it counts
     /// as an empty disk. Requiring a majority keeps that manager from counting the others so.
-    pub fn handle_foreign_peer(&mut self, now: Time, peer: NodeId) {
+    pub(super) fn handle_foreign_peer(&mut self, now: Time, peer: NodeId) {
         let has_majority = |voters: &BTreeSet<NodeId>| {
             self.count_voters(voters, |state| state.role > PeerRole::Wiped) > voters.len() / 2
         };
@@ -175,7 +175,7 @@ impl Restart {
 
     /// Returns whether a fence is all that this manager lacks. While a peer follows a leader it waits
     /// for that leader's reply instead. An empty log cannot use a fence: its voters are a guess.
-    pub fn needs_fence(&self) -> bool {
+    pub(super) fn needs_fence(&self) -> bool {
         self.survivors.is_none()
             && self.image.get_position() > INITIAL_POSITION
             && self.get_newest_role() < Some(PeerRole::Follower)
@@ -183,13 +183,17 @@ impl Restart {
             && !self.list_missing_voters().is_empty()
     }
 
-    pub fn accept_fence(&mut self, term: u64) {
+    pub(super) fn accept_fence(&mut self, term: u64) {
         self.term_to_sync = self.term_to_sync.max(term);
     }
 
     /// Chooses a fence if one is needed, and starts to write the highest one. Returns whether a write
     /// has started.
-    pub fn write_fence(&mut self, disk: &Arc<dyn Disk>, effects: &mut Effects<Event>) -> bool {
+    pub(super) fn write_fence(
+        &mut self,
+        disk: &Arc<dyn Disk>,
+        effects: &mut Effects<Event>,
+    ) -> bool {
         if self.fence_term.is_none() && self.needs_fence() {
             let term = self.image.hard_state.0.term + 1;
             let missing = join_names(self.list_missing_voters());
@@ -208,7 +212,7 @@ impl Restart {
     }
 
     /// Records the success of the write that [`Self::write_fence`] started, if there is one.
-    pub fn finish_write(&mut self) {
+    pub(super) fn finish_write(&mut self) {
         if let Some(term) = self.writing_term.take() {
             self.synced_term = term;
             self.next_query_time = Time::ZERO;
@@ -217,7 +221,7 @@ impl Restart {
     }
 
     /// Returns why this manager may not join yet, or `None` if it may.
-    pub fn find_wait_reason(&self, may_create_world: bool) -> Option<String> {
+    pub(super) fn find_wait_reason(&self, may_create_world: bool) -> Option<String> {
         let missing = match &self.survivors {
             Some(survivors) => self.list_missing_survivors(survivors),
             None => self.list_missing_voters(),
@@ -302,7 +306,7 @@ impl Restart {
     }
 
     /// Returns the state with which this manager joins Raft.
-    pub fn build_image(&self) -> Image {
+    pub(super) fn build_image(&self) -> Image {
         let mut image = match self.is_forcing_quorum() {
             true => self.force_quorum(),
             false => self.image.clone(),

@@ -24,12 +24,12 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    pub fn new(attachment: (ConnectionId, Generation), sequence: u32) -> Self {
+    pub(super) fn new(attachment: (ConnectionId, Generation), sequence: u32) -> Self {
         Self { attachment, sequence, ..Self::default() }
     }
 
     /// Appends the next frame to `frame`.
-    pub fn encode_frame(
+    pub(super) fn encode_frame(
         &mut self,
         executor: &Executor,
         records: &mut Records,

@@ -46,7 +46,11 @@ pub(super) struct Trackers(BTreeMap<NodeId, (u32, File)>);
 
 impl Trackers {
     /// Takes the current `pid` of `server`. Returns a report if its last process ended in a handler.
-    pub fn update_server(&mut self, server: NodeId, pid: Option<u32>) -> Option<HandlerReport> {
+    pub(super) fn update_server(
+        &mut self,
+        server: NodeId,
+        pid: Option<u32>,
+    ) -> Option<HandlerReport> {
         if self.0.get(&server).map(|(last_pid, _)| *last_pid) == pid {
             return None;
         }

@@ -21,27 +21,27 @@ const SHARED_HOLDER: &str = "shared";
 pub(crate) struct Authority(KeyPair);
 
 impl Authority {
-    pub fn generate() -> Result<Self> {
+    pub(crate) fn generate() -> Result<Self> {
         Ok(Self(KeyPair::generate_for(&rcgen::PKCS_ED25519)?))
     }
 
     /// Returns `None` if `directory` does not have the key.
-    pub fn load(directory: &Path) -> Result<Option<Self>> {
+    pub(crate) fn load(directory: &Path) -> Result<Option<Self>> {
         let path = directory.join(AUTHORITY_KEY_FILE);
         let key = read_optional_file(&path)?.map(|pem| KeyPair::from_pem(&pem)).transpose();
         Ok(key.with_context(|| format!("invalid {}", path.display()))?.map(Self))
     }
 
-    pub fn save(&self, directory: &Path) -> Result<()> {
+    pub(crate) fn save(&self, directory: &Path) -> Result<()> {
         write_durably(&directory.join(AUTHORITY_KEY_FILE), &self.0.serialize_pem())
     }
 
-    pub fn get_name(&self) -> String {
+    pub(crate) fn get_name(&self) -> String {
         format!("worldcut-{:016x}", xxhash_rust::xxh3::xxh3_64(self.0.public_key_raw()))
     }
 
     /// Returns the authority's own certificate, in PEM.
-    pub fn build_certificate(&self) -> Result<String> {
+    pub(crate) fn build_certificate(&self) -> Result<String> {
         Ok(self.build_parameters().self_signed(&self.0)?.pem())
     }
 
@@ -54,7 +54,7 @@ impl Authority {
 
     /// Writes to `directory` a new key, and a certificate that no revocation in `trust` covers. Its
     /// validity starts in the distant past, so that a host with a slow clock accepts it.
-    pub fn issue_certificate(
+    pub(crate) fn issue_certificate(
         &self,
         directory: &Path,
         (holder, role): (&str, CertificateRole),

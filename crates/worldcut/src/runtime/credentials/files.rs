@@ -37,7 +37,7 @@ pub(super) struct CredentialFiles {
 }
 
 impl CredentialFiles {
-    pub fn read(directory: &Path) -> Result<Self> {
+    pub(super) fn read(directory: &Path) -> Result<Self> {
         let read_optional = |name| read_optional_file(&directory.join(name));
         let read = |name| {
             read_optional(name)?.with_context(|| format!("{} has no {name}", directory.display()))
@@ -63,11 +63,11 @@ impl CredentialFiles {
         Ok(Self { identity_pem, trust, token_verifier })
     }
 
-    pub fn write_trust(&self, directory: &Path) -> Result<()> {
+    pub(super) fn write_trust(&self, directory: &Path) -> Result<()> {
         write_durably(&directory.join(TRUST_FILE), &serde_json::to_string_pretty(&self.trust)?)
     }
 
-    pub fn write_token_verifier(&self, directory: &Path) -> Result<()> {
+    pub(super) fn write_token_verifier(&self, directory: &Path) -> Result<()> {
         let verifier = self.token_verifier.as_deref().unwrap_or_default();
         write_durably(&directory.join(TOKEN_VERIFIER_FILE), verifier)
     }

@@ -14,7 +14,11 @@ use crate::cluster::format_machine;
 ///
 /// The claim to be a manager does not depend on `topology`, since a manager must be able to
 /// replace an outdated one.
-pub fn may_act_as(certificate: &CertificateInfo, endpoint: Endpoint, topology: &Topology) -> bool {
+pub(super) fn may_act_as(
+    certificate: &CertificateInfo,
+    endpoint: Endpoint,
+    topology: &Topology,
+) -> bool {
     let node = endpoint.get_node();
     match (endpoint, node.role) {
         _ if certificate.role == CertificateRole::Operator => true,
@@ -30,7 +34,7 @@ fn is_own_node(certificate: &CertificateInfo, node: NodeId, topology: &Topology)
 }
 
 /// Returns whether a node with `role` may be the sender of `message`.
-pub fn may_send(role: Role, message: &Message) -> bool {
+pub(super) fn may_send(role: Role, message: &Message) -> bool {
     match message {
         Message::AdminRequest { .. } | Message::Stop => role == Role::Tool,
         Message::Trust { .. } => matches!(role, Role::Tool | Role::Manager),
@@ -53,7 +57,7 @@ pub fn may_send(role: Role, message: &Message) -> bool {
 
 /// Returns whether a tool with a machine's `certificate` may send `message` to `receiver`. It may
 /// do what `up`, `status`, `machine restart` and `manager recover` need on that machine.
-pub fn may_request(
+pub(super) fn may_request(
     certificate: &CertificateInfo,
     message: &Message,
     receiver: NodeId,

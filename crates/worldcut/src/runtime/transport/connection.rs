@@ -40,21 +40,21 @@ const KEEPALIVE_PERIOD: Duration = Duration::from_secs(30);
 /// Every client of a lost gateway arrives at once. The kernel may apply a lower limit.
 const LISTEN_BACKLOG: u32 = 16_384;
 
-pub trait Socket: Debug + AsyncRead + AsyncWrite + Send + Unpin {}
+pub(super) trait Socket: Debug + AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<S: Debug + AsyncRead + AsyncWrite + Send + Unpin> Socket for S {}
 
-pub type ActiveStream = Box<dyn Socket>;
+pub(super) type ActiveStream = Box<dyn Socket>;
 
 /// A connection whose handshake has finished.
-pub struct Stream {
+pub(super) struct Stream {
     socket: IdleSocket,
     pub peer: Peer,
 }
 
 /// What the other end of a connection has proved.
 #[derive(Clone)]
-pub struct Peer {
+pub(super) struct Peer {
     pub certificate: CertificateInfo,
     /// It has an operator's certificate, or a manager's and the admin token.
     pub is_operator: bool,
@@ -68,7 +68,7 @@ enum IdleSocket {
 
 impl Stream {
     /// Fails unless the peer's certificate allows it to be `endpoint`.
-    pub fn check_claim(self, endpoint: Endpoint, topology: &Topology) -> io::Result<Self> {
+    pub(super) fn check_claim(self, endpoint: Endpoint, topology: &Topology) -> io::Result<Self> {
         match may_act_as(&self.peer.certificate, endpoint, topology) {
             true => Ok(self),
             false => Err(create_rejection(format!(
@@ -78,14 +78,14 @@ impl Stream {
         }
     }
 
-    pub fn clone_tcp_socket(&self) -> Option<OwnedFd> {
+    pub(super) fn clone_tcp_socket(&self) -> Option<OwnedFd> {
         let IdleSocket::Tls(stream) = &self.socket else { return None };
         stream.get_ref().0.get_ref().as_fd().try_clone_to_owned().ok()
     }
 
     /// Registers the stream with the current runtime instead of the one that performed its
     /// handshake.
-    pub fn activate(self, buffer_bytes: usize) -> io::Result<ActiveStream> {
+    pub(super) fn activate(self, buffer_bytes: usize) -> io::Result<ActiveStream> {
         match self.socket {
             IdleSocket::Local(socket) => Ok(Box::new(LocalStream::new(socket)?)),
             IdleSocket::Tls(mut stream) => {
@@ -101,7 +101,7 @@ impl Stream {
 
 /// The dialer's hello. The listener's is its `NodeId` and its world, or why it refuses.
 #[derive(Serialize, Deserialize)]
-pub struct Hello {
+pub(super) struct Hello {
     pub from: Endpoint,
     pub to: Endpoint,
     pub lane: Lane,
@@ -109,7 +109,7 @@ pub struct Hello {
     token_proof: Option<TokenProof>,
 }
 
-pub async fn bind_listener(host: &str, port: u16) -> io::Result<TcpListener> {
+pub(super) async fn bind_listener(host: &str, port: u16) -> io::Result<TcpListener> {
     let address = lookup_host((host, port)).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
@@ -183,7 +183,7 @@ async fn receive_hello<S: Socket>(
     Ok((hello, Peer { is_operator: certificate.role >= required_role, certificate }, stream))
 }
 
-pub async fn connect_link(
+pub(super) async fn connect_link(
     socket: TcpStream,
     credentials: &Credentials,
     from: Endpoint,
@@ -194,7 +194,7 @@ pub async fn connect_link(
     Ok(Stream { socket: IdleSocket::Tls(Box::new(stream)), peer })
 }
 
-pub async fn connect_local_link(
+pub(super) async fn connect_local_link(
     socket: UnixStream,
     credentials: &Credentials,
     from: Endpoint,
@@ -207,7 +207,7 @@ pub async fn connect_local_link(
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
 
-pub async fn accept_link(
+pub(super) async fn accept_link(
     socket: TcpStream,
     credentials: &Credentials,
     node: NodeId,
@@ -217,7 +217,7 @@ pub async fn accept_link(
     Ok((hello, Stream { socket: IdleSocket::Tls(Box::new(stream)), peer }))
 }
 
-pub async fn accept_local_link(
+pub(super) async fn accept_local_link(
     socket: UnixStream,
     credentials: &Credentials,
     node: NodeId,

@@ -28,13 +28,13 @@ const SOCKET_POLL_DELAY: Duration = Duration::from_millis(2);
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The dialer that uses the system's resolver. For an IP address, that does no I/O.
-pub static SYSTEM_DIALER: LazyLock<Dialer> = LazyLock::new(|| {
+pub(super) static SYSTEM_DIALER: LazyLock<Dialer> = LazyLock::new(|| {
     Dialer::new(|host| async move { Ok(lookup_host((host, 0)).await?.collect()) }.boxed())
 });
 
 type Lookup = BoxFuture<'static, io::Result<Vec<SocketAddr>>>;
 
-pub struct Dialer {
+pub(super) struct Dialer {
     resolve_host: Box<dyn Fn(String) -> Lookup + Send + Sync>,
     hosts: Mutex<HashMap<String, HostEntry>>,
 }
@@ -51,7 +51,7 @@ impl Dialer {
         Self { resolve_host: Box::new(resolve_host), hosts: Mutex::default() }
     }
 
-    pub async fn connect_socket(
+    pub(super) async fn connect_socket(
         &self,
         (host, port): (String, u16),
         connect_timeout: Duration,

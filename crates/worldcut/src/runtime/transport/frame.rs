@@ -8,12 +8,12 @@ use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// The largest body of a frame. The last block of a layer can hold a backlog of messages.
-pub const MAX_BODY_BYTES: usize = 1 << 30;
+pub(super) const MAX_BODY_BYTES: usize = 1 << 30;
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 
 /// Appends a frame with the body that `write_body` appends, unless that is too large.
-pub fn append_frame(buffer: &mut Vec<u8>, write_body: impl FnOnce(&mut Vec<u8>)) {
+pub(super) fn append_frame(buffer: &mut Vec<u8>, write_body: impl FnOnce(&mut Vec<u8>)) {
     let start = buffer.len();
     buffer.extend_from_slice(&[0; PREFIX_BYTES]);
     write_body(buffer);
@@ -26,10 +26,10 @@ pub fn append_frame(buffer: &mut Vec<u8>, write_body: impl FnOnce(&mut Vec<u8>))
 }
 
 /// Consecutive whole frames.
-pub type Frames = BytesMut;
+pub(super) type Frames = BytesMut;
 
 /// Splits a byte stream at frame boundaries.
-pub struct FrameReader<R> {
+pub(super) struct FrameReader<R> {
     stream: R,
     buffer: BytesMut,
     /// The smallest allocation for `buffer`. Many small frames share one.
@@ -37,12 +37,12 @@ pub struct FrameReader<R> {
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
-    pub fn new(stream: R, allocation_bytes: usize) -> Self {
+    pub(super) fn new(stream: R, allocation_bytes: usize) -> Self {
         Self { stream, buffer: BytesMut::new(), allocation_bytes }
     }
 
     /// Waits for at least one whole frame, and returns all that have arrived.
-    pub async fn read_frames(&mut self) -> io::Result<Frames> {
+    pub(super) async fn read_frames(&mut self) -> io::Result<Frames> {
         loop {
             let (whole_bytes, missing_bytes) = scan_frames(&self.buffer)?;
             if whole_bytes > 0 {

@@ -18,7 +18,7 @@ use worldcut_core::node::ForeignPeer;
 use worldcut_core::protocol::admin::AdminReply;
 use worldcut_core::protocol::trust::CertificateInfo;
 use worldcut_core::protocol::{Lane, Message};
-pub use worldcut_core::router::Endpoint;
+pub(super) use worldcut_core::router::Endpoint;
 use worldcut_core::router::split_frames;
 
 use super::connection::{ActiveStream, Peer, Stream, connect_link, connect_local_link};
@@ -53,13 +53,13 @@ const MAX_RETAINED_BUFFER_BYTES: usize = 256 << 10;
 const MAX_INLINE_BATCH_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct LinkId {
+pub(super) struct LinkId {
     pub peer: Endpoint,
     pub lane: Lane,
 }
 
 impl LinkId {
-    pub fn from_router(gateway: NodeId) -> Self {
+    pub(super) fn from_router(gateway: NodeId) -> Self {
         Self { peer: Endpoint::Router(gateway), lane: Lane::World }
     }
 
@@ -75,7 +75,7 @@ impl LinkId {
 }
 
 /// What tasks tell the owner of a set of links.
-pub enum Input {
+pub(super) enum Input {
     Frames(Endpoint, Frames),
     /// The frames of the bulk lane or of a machine's tool, decoded by the thread that read them.
     Messages(NodeId, Vec<Message>),
@@ -89,7 +89,7 @@ pub enum Input {
 }
 
 /// The links of one endpoint.
-pub struct Links {
+pub(super) struct Links {
     shared: Arc<Shared>,
     endpoint: Endpoint,
     /// Runs every lane but the bulk lane.
@@ -106,11 +106,15 @@ struct Link {
 
 impl Links {
     /// Creates links that report to `inputs`, and run in the current runtime.
-    pub fn new(shared: Arc<Shared>, endpoint: Endpoint, inputs: mpsc::Sender<Input>) -> Self {
+    pub(super) fn new(
+        shared: Arc<Shared>,
+        endpoint: Endpoint,
+        inputs: mpsc::Sender<Input>,
+    ) -> Self {
         Self { shared, endpoint, runtime: Handle::current(), inputs, links: HashMap::default() }
     }
 
-    pub fn send_message(&mut self, to: NodeId, message: Message) {
+    pub(super) fn send_message(&mut self, to: NodeId, message: Message) {
         let id = LinkId { peer: Endpoint::Node(to), lane: message.get_lane() };
         match id.lane {
             Lane::Control | Lane::World => self.get_outbox(id).push_frame(&message),
@@ -118,16 +122,16 @@ impl Links {
         }
     }
 
-    pub fn get_outbox(&mut self, id: LinkId) -> &Outbox {
+    pub(super) fn get_outbox(&mut self, id: LinkId) -> &Outbox {
         &self.get_link(id).outbox
     }
 
-    pub fn add_stream(&mut self, id: LinkId, stream: Stream) {
+    pub(super) fn add_stream(&mut self, id: LinkId, stream: Stream) {
         // If the queue is full, the stream closes and its peer dials again.
         _ = self.get_link(id).streams.try_send(stream);
     }
 
-    pub fn remove_link(&mut self, id: LinkId) {
+    pub(super) fn remove_link(&mut self, id: LinkId) {
         self.links.remove(&id);
     }
 

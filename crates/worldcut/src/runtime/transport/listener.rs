@@ -32,7 +32,7 @@ struct Acceptor {
 }
 
 /// Passes each authenticated connection to `node_inputs` or to the router.
-pub async fn run_listener(
+pub(super) async fn run_listener(
     listener: TcpListener,
     shared: Arc<Shared>,
     node_inputs: mpsc::Sender<Input>,

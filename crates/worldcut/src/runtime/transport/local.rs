@@ -18,22 +18,22 @@ fn format_name((host, port): &(String, u16)) -> String {
     format!("\0worldcut-{:x}-{port}", xxhash_rust::xxh3::xxh3_64(host.as_bytes()))
 }
 
-pub fn bind_listener(address: &(String, u16)) -> io::Result<UnixListener> {
+pub(super) fn bind_listener(address: &(String, u16)) -> io::Result<UnixListener> {
     UnixListener::bind(format_name(address))
 }
 
 /// Returns `None` unless a process of this user listens for `address` on this host.
-pub async fn connect_socket(address: &(String, u16)) -> Option<tokio::net::UnixStream> {
+pub(super) async fn connect_socket(address: &(String, u16)) -> Option<tokio::net::UnixStream> {
     tokio::net::UnixStream::connect(format_name(address)).await.ok().filter(is_same_user)
 }
 
-pub fn is_same_user(socket: &tokio::net::UnixStream) -> bool {
+pub(super) fn is_same_user(socket: &tokio::net::UnixStream) -> bool {
     socket.peer_cred().is_ok_and(|peer| peer.uid() == rustix::process::geteuid().as_raw())
 }
 
 /// Ends TLS. The dialer's last record and the listener's first plain byte each prove that the
 /// other end's TLS reader, which reads ahead, will take no more.
-pub async fn end_encryption(
+pub(super) async fn end_encryption(
     mut stream: TlsStream<tokio::net::UnixStream>,
 ) -> io::Result<UnixStream> {
     if let TlsStream::Client(_) = stream {
@@ -53,7 +53,7 @@ pub async fn end_encryption(
 /// Tokio's own stream watches for writability all the time, so every read of the peer would wake
 /// this process. This one watches for it only while the socket is full.
 #[derive(Debug)]
-pub struct LocalStream {
+pub(super) struct LocalStream {
     socket: AsyncFd<UnixStream>,
     full_socket: Option<AsyncFd<UnixStream>>,
 }
@@ -66,7 +66,7 @@ fn register_socket(socket: UnixStream, interest: Interest) -> io::Result<AsyncFd
 
 impl LocalStream {
     /// Registers `socket` with the current runtime.
-    pub fn new(socket: UnixStream) -> io::Result<Self> {
+    pub(super) fn new(socket: UnixStream) -> io::Result<Self> {
         Ok(Self { socket: register_socket(socket, Interest::READABLE)?, full_socket: None })
     }
 }

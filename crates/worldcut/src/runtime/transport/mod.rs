@@ -117,7 +117,7 @@ pub(super) struct Transport {
 
 impl Transport {
     /// Creates a transport that runs in the current runtime, except for heavy work.
-    pub fn new(
+    pub(super) fn new(
         id: NodeId,
         topology: Arc<Topology>,
         settings: &Settings,
@@ -148,7 +148,7 @@ impl Transport {
     }
 
     /// Accepts connections at the node's address in the topology.
-    pub async fn listen(&mut self) -> anyhow::Result<()> {
+    pub(super) async fn listen(&mut self) -> anyhow::Result<()> {
         let id = self.shared.id;
         let (host, port) =
             self.shared.find_address(id).with_context(|| format!("{id} is not in the topology"))?;
@@ -161,7 +161,7 @@ impl Transport {
         Ok(())
     }
 
-    pub fn set_topology(&mut self, topology: Arc<Topology>) {
+    pub(super) fn set_topology(&mut self, topology: Arc<Topology>) {
         if topology != *self.shared.topology.borrow() {
             self.flush_port(false);
             let authenticator =
@@ -174,7 +174,7 @@ impl Transport {
 
     /// Queues the messages of `sends`, and leaves it empty. A link writes once the caller yields to
     /// the runtime, and the one to a router only after [`Transport::flush_port`].
-    pub fn send_messages(&mut self, now: Instant, sends: &mut Vec<(NodeId, Message)>) {
+    pub(super) fn send_messages(&mut self, now: Instant, sends: &mut Vec<(NodeId, Message)>) {
         if let Some(fault) = self.shared.hooks.read_faults(|faults| faults.slow_net) {
             let is_affected = |(to, message): &mut (NodeId, Message)| {
                 *to != self.shared.id
@@ -205,7 +205,7 @@ impl Transport {
         }
     }
 
-    pub fn send_counts(&mut self, counts: &(Generation, BatchCounts)) {
+    pub(super) fn send_counts(&mut self, counts: &(Generation, BatchCounts)) {
         if let Some(port) = &mut self.port {
             port.send_counts(self.start.elapsed(), counts);
         }
@@ -213,7 +213,7 @@ impl Transport {
 
     /// Passes the routed messages that are due to their link, and returns when the transport next
     /// needs a call of this and of [`Transport::send_messages`].
-    pub fn flush_port(&mut self, is_busy: bool) -> Option<Instant> {
+    pub(super) fn flush_port(&mut self, is_busy: bool) -> Option<Instant> {
         let write = |router, frames: &mut Vec<u8>| {
             self.links.get_outbox(LinkId::from_router(router)).push_frames(frames);
         };
@@ -222,12 +222,12 @@ impl Transport {
         time.map(|time| self.start + time).into_iter().chain(delayed).min()
     }
 
-    pub fn get_queue_delay(&self) -> Duration {
+    pub(super) fn get_queue_delay(&self) -> Duration {
         self.port.as_ref().map_or(Duration::ZERO, Port::get_queue_delay)
     }
 
     /// Waits until [`Transport::receive_all`] has input. Cancelling the call loses nothing.
-    pub async fn wait_for_input(&mut self) {
+    pub(super) async fn wait_for_input(&mut self) {
         if self.loopback.is_empty() {
             self.input_receiver.recv_many(&mut self.inputs, INPUT_QUEUE_CAPACITY).await;
         } else {
@@ -236,7 +236,7 @@ impl Transport {
     }
 
     /// Passes everything that has arrived to `deliver`, and sends what is due.
-    pub fn receive_all(&mut self, now: Instant, mut deliver: impl FnMut(Delivery)) {
+    pub(super) fn receive_all(&mut self, now: Instant, mut deliver: impl FnMut(Delivery)) {
         for message in self.loopback.drain(..) {
             deliver(Delivery::Message { from: self.shared.id, message });
         }

@@ -10,7 +10,7 @@ use super::frame::append_frame;
 
 /// Frames that wait to be written.
 #[derive(Default)]
-pub struct Batch {
+pub(super) struct Batch {
     pub frames: Vec<u8>,
     /// Messages that may be large, which the writer may encode on another thread.
     pub messages: Vec<Message>,
@@ -24,24 +24,24 @@ impl Batch {
 }
 
 /// Drops what is pushed while it holds `capacity_bytes` or more, so one frame always fits.
-pub struct Outbox {
+pub(super) struct Outbox {
     batch: Mutex<Batch>,
     capacity_bytes: usize,
     has_data: Notify,
 }
 
 impl Outbox {
-    pub fn new(capacity_bytes: usize) -> Self {
+    pub(super) fn new(capacity_bytes: usize) -> Self {
         Self { batch: Mutex::default(), capacity_bytes, has_data: Notify::new() }
     }
 
     /// Queues a frame whose body is the encoding of `value`.
-    pub fn push_frame(&self, value: &impl serde::Serialize) {
+    pub(super) fn push_frame(&self, value: &impl serde::Serialize) {
         self.push(|batch| append_frame(&mut batch.frames, |body| codec::encode_into(value, body)));
     }
 
     /// Queues the whole frames in `frames`, and leaves it empty.
-    pub fn push_frames(&self, frames: &mut Vec<u8>) {
+    pub(super) fn push_frames(&self, frames: &mut Vec<u8>) {
         self.push(|batch| match batch.frames.is_empty() {
             true => std::mem::swap(&mut batch.frames, frames),
             false => batch.frames.append(frames),
@@ -50,7 +50,7 @@ impl Outbox {
     }
 
     /// Queues `message` without copying its bytes.
-    pub fn push_message(&self, message: Message) {
+    pub(super) fn push_message(&self, message: Message) {
         let byte_count = postcard::serialized_size(&message).expect("Message supports postcard");
         self.push(|batch| {
             batch.messages.push(message);
@@ -70,14 +70,14 @@ impl Outbox {
         }
     }
 
-    pub async fn wait_for_data(&self) {
+    pub(super) async fn wait_for_data(&self) {
         while self.batch.lock().unwrap().count_bytes() == 0 {
             self.has_data.notified().await;
         }
     }
 
     /// Removes everything. `empty_buffer` becomes the buffer for later frames.
-    pub fn take_batch(&self, empty_buffer: Vec<u8>) -> Batch {
+    pub(super) fn take_batch(&self, empty_buffer: Vec<u8>) -> Batch {
         let empty_batch = Batch { frames: empty_buffer, ..Batch::default() };
         std::mem::replace(&mut self.batch.lock().unwrap(), empty_batch)
     }

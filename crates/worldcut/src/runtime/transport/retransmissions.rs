@@ -25,11 +25,11 @@ pub(super) struct SegmentCounter {
 }
 
 impl SegmentCounter {
-    pub fn new(socket: OwnedFd) -> Self {
+    pub(super) fn new(socket: OwnedFd) -> Self {
         Self { socket, counts: [0; 2], read_time: Instant::now() }
     }
 
-    pub fn update_totals(&mut self) {
+    pub(super) fn update_totals(&mut self) {
         if self.read_time.elapsed() < HEARTBEAT_PERIOD {
             return;
         }
@@ -50,7 +50,7 @@ pub(crate) struct RetransmissionMeter {
 
 impl RetransmissionMeter {
     /// Returns the percentage in the last sample, or 0 if the kernel has no such counters.
-    pub fn measure_percent(&mut self) -> u32 {
+    pub(crate) fn measure_percent(&mut self) -> u32 {
         self.update_percent(TOTALS.each_ref().map(|total| total.load(Relaxed)))
     }
 

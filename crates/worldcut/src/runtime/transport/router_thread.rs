@@ -21,13 +21,13 @@ use crate::runtime::threads::{Task, block_on, count_cores};
 const INPUT_QUEUE_CAPACITY: usize = 2048;
 
 /// A running router, which stops when this value is dropped.
-pub struct RouterThread {
+pub(super) struct RouterThread {
     pub inputs: mpsc::Sender<Input>,
     _stop: oneshot::Sender<()>,
 }
 
 impl RouterThread {
-    pub fn spawn(shared: Arc<Shared>) -> Self {
+    pub(super) fn spawn(shared: Arc<Shared>) -> Self {
         let (inputs, receiver) = mpsc::channel(INPUT_QUEUE_CAPACITY);
         let (stop, stopped) = oneshot::channel();
         let sender = inputs.clone();
