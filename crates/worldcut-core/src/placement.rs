@@ -80,7 +80,7 @@ impl ReplicaGroup {
 /// 1. Each target loads snapshot `preload` in the background, while the source runs the shard.
 ///    If that took long, the manager commits a newer `preload`, and the targets catch up on it.
 /// 2. The manager commits `last_epoch`, an epoch that no server has cut, and announces that cut
-///    only when every member has this placement.
+///    only when every owner and target has this placement.
 /// 3. The source stops at that cut. When the snapshot is complete, the target loads the remaining
 ///    layers and the in-flight messages. The manager announces no cut until it has.
 /// 4. The manager commits the targets as owners and removes the handoff.

@@ -65,7 +65,7 @@ pub struct Rounds {
     has_changes: bool,
     /// The members that may still follow an earlier leader.
     unfenced: BTreeSet<NodeId>,
-    /// The members that do not know the handoff's last epoch.
+    /// The owners and targets that do not know the handoff's last epoch.
     unnotified: BTreeSet<NodeId>,
     /// The owners that have not reported their shards as loaded since this leader took over the
     /// generation, or since a handoff's last cut. Other cuts wait for no status.
@@ -130,7 +130,9 @@ impl Rounds {
         self.pacer.retain_servers(|server| placement.members.contains_key(server));
         self.placement = placement;
         let members = self.placement.members.keys().copied();
-        self.unnotified = members.filter(|_| self.get_last_epoch().is_some()).collect();
+        self.unnotified = members
+            .filter(|it| self.get_last_epoch().is_some() && self.is_essential(*it))
+            .collect();
     }
 
     /// Adopts the newest complete snapshot, which supersedes the open ones before it.

@@ -374,3 +374,13 @@ fn a_delay_that_follows_the_leadership_moves_it_rarely() -> Result {
     assert_eq!(leaders.len(), 3, "{leaders:?}");
     simulation.finish().map(drop)
 }
+
+#[test]
+fn a_handoff_does_not_wait_for_an_emptied_server() -> Result {
+    let mut simulation = start_cluster(build_plan(5, 5))?;
+    stall_server(&mut simulation, SERVERS[1], (milliseconds(1_470), milliseconds(1_500)), 6)?;
+    simulation.inject_fault(Fault::Pause(vec![SERVERS[1]]), milliseconds(1_470));
+    simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[2] });
+    assert!(wait_for_empty_servers(&mut simulation, &SERVERS[1..])? < seconds(1));
+    simulation.finish().map(drop)
+}
