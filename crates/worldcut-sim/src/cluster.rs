@@ -476,6 +476,9 @@ impl Cluster {
                     game::build_game(&self.plan, Arc::clone(&system_run_count), work_clock.clone());
                 let (mut server, clock) = (Server::new(config, Arc::new(game)), work_clock.clone());
                 server.set_clock(Arc::new(move || clock.get_time()));
+                if self.plan.limits_cut_rate {
+                    server.set_core_count(self.plan.core_count);
+                }
                 if let Some((_, reader)) = &self.origin {
                     server.set_origin_reader(Arc::clone(reader));
                 }

@@ -77,7 +77,7 @@ enum Command {
         #[arg(long, default_value_t = Level::INFO)]
         level: Level,
     },
-    /// Prints the duration and cost of a large cluster's snapshot rounds, as JSON.
+    /// Prints a large cluster's log, and then the duration and cost of its rounds as JSON.
     Scale(ScaleOptions),
 }
 
@@ -120,9 +120,13 @@ fn run_seeds(arguments: &Arguments, first: u64, count: u64, thread_count: usize)
     failure_count == 0
 }
 
-fn replay_plan(plan: Plan, level: Level) -> bool {
+fn start_logger(level: Level) {
     let logger = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
     logger.with_max_level(level).init();
+}
+
+fn replay_plan(plan: Plan, level: Level) -> bool {
+    start_logger(level);
     println!("{plan:?}");
     let result = run_plan(plan);
     println!("{result:?}");
@@ -138,7 +142,8 @@ fn main() -> anyhow::Result<ExitCode> {
         }
         Command::Replay { seed, level } => replay_plan(arguments.build_plan(seed), level),
         Command::Scale(options) => {
-            let report = measure_scale(options).context("too few snapshots in --duration-ms")?;
+            start_logger(Level::INFO);
+            let report = measure_scale(&options).context("too few snapshots in --duration-ms")?;
             println!("{}", serde_json::to_string(&report)?);
             true
         }

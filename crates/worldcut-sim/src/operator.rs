@@ -13,7 +13,7 @@ use worldcut_core::topology::Topology;
 use crate::cluster::Cluster;
 use crate::simulation::Event;
 
-const OPERATOR: NodeId = NodeId::new(Role::Tool, 0);
+pub(crate) const OPERATOR: NodeId = NodeId::new(Role::Tool, 0);
 const RETRY_PERIOD: Duration = Duration::from_millis(100);
 
 pub type RequestId = u64;

@@ -20,6 +20,7 @@ use crate::workload::OperationKind;
 pub struct Plan {
     pub seed: u64,
     pub machine_count: u32,
+    pub machines_per_rack: u32,
     pub server_count: u32,
     pub shards_per_server: u32,
     pub player_count: usize,
@@ -35,6 +36,8 @@ pub struct Plan {
     pub jobs: Latency,
     /// The cores of each machine, from which routers derive their periods. Each thread has its own.
     pub core_count: usize,
+    /// Whether `core_count` and the size of the cluster also bound the rate of cuts.
+    pub limits_cut_rate: bool,
     pub costs: CpuCosts,
     /// How long actions and faults go on after the first snapshot.
     pub load_duration: Duration,
@@ -67,6 +70,7 @@ impl Plan {
         Self {
             seed,
             machine_count: 3,
+            machines_per_rack: 1,
             server_count: 3,
             shards_per_server: 1,
             player_count: 4,
@@ -78,6 +82,7 @@ impl Plan {
             network: NetworkProfile::RELIABLE,
             jobs: Latency::without_outliers(milliseconds(1)),
             core_count: 4,
+            limits_cut_rate: false,
             costs: CpuCosts::default(),
             load_duration: milliseconds(1_000),
             mean_action_gap: milliseconds(10),
@@ -106,6 +111,7 @@ impl Plan {
         let plan = Self {
             seed,
             machine_count: random.choose_one(&[2, 3, 3, 3, 4, 4, 5]),
+            machines_per_rack: 1,
             server_count: random.choose_one(&[2, 2, 2, 3, 3, 3, 4, 5, 6]),
             shards_per_server: random.choose_one(&[1, 1, 1, 2, 2, 3]),
             player_count: random.choose_one(&[2, 3, 4, 6]),
@@ -117,6 +123,7 @@ impl Plan {
             network: draw_network(random),
             jobs: draw_latency(random),
             core_count: 4,
+            limits_cut_rate: false,
             costs: CpuCosts::default(),
             load_duration,
             mean_action_gap: load_duration / random.choose_one(&[10, 20, 40, 100]),
@@ -184,7 +191,7 @@ impl Plan {
     }
 
     pub(crate) fn build_topology(&self) -> Topology {
-        let build_machine = |rack| Machine { host: format!("host-{rack}"), rack };
+        let build_machine = |index| Machine { host: format!("host-{index}"), rack: index / self.machines_per_rack };
         let machines = (0..self.machine_count).map(build_machine).collect();
         Topology::with_voter_count(
             machines,

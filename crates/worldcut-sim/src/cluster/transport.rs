@@ -196,10 +196,26 @@ impl Cluster {
         self.schedule_router_poll(node, poll_time);
     }
 
-    /// Returns the [`CpuCosts`] that the threads of `node` and of its router have paid so far.
-    pub fn get_cpu_times(&self, node: NodeId) -> [Duration; 2] {
-        let process = self.hosts[&node].process.as_ref();
-        process.map(|process| [process.transport_time, process.router_time]).unwrap_or_default()
+    /// Returns the CPU time that `thread` has paid so far.
+    pub fn get_cpu_time(&self, thread: Endpoint) -> Duration {
+        match (&self.hosts[&thread.get_node()].process, thread) {
+            (Some(process), Endpoint::Node(_)) => process.transport_time,
+            (Some(process), Endpoint::Router(_)) => process.router_time,
+            (None, _) => Duration::ZERO,
+        }
+    }
+
+    /// Occupies `thread` for `cost`, if it is running.
+    pub fn spend_cpu_time(&mut self, thread: Endpoint, cost: Duration) {
+        let now = self.get_time();
+        match (&mut self.get_host(thread.get_node()).process, thread) {
+            (Some(process), Endpoint::Node(_)) => _ = process.spend_time(now, cost),
+            (Some(Process { transport, router_time, .. }), Endpoint::Router(_)) => {
+                *router_time += cost;
+                transport.router_busy_until = transport.router_busy_until.max(now) + cost;
+            }
+            (None, _) => {}
+        }
     }
 }
 

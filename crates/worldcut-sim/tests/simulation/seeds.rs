@@ -14,12 +14,16 @@ fn the_managers_messages_for_each_server_do_not_grow_with_the_cluster() {
             messages_per_s: 1_000,
             interval_ms: None,
             cores: 8,
+            manager_cores: None,
             link_delay_ms: 1.0,
             job_delay_ms: 1.5,
             packet_cost_us: 60,
+            cpu_factor: 0.0,
+            start_period_ms: 0,
+            event: None,
             duration_ms: 700,
         };
-        let report = worldcut_sim::measure_scale(options).expect("snapshots complete");
+        let report = worldcut_sim::measure_scale(&options).expect("snapshots complete");
         assert!(report.per_server["statuses"].message_count < 3.0, "{report:?}");
         report.manager.message_count / f64::from(servers)
     });

@@ -1,0 +1,196 @@
+//! Collects the durations, CPU times and message volumes of a measurement.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use serde::Serialize;
+use worldcut_core::codec;
+use worldcut_core::ids::{Epoch, NodeId, Role};
+use worldcut_core::node::Time;
+use worldcut_core::protocol::control::Directive;
+use worldcut_core::protocol::traffic::{Payload, Traffic};
+use worldcut_core::protocol::{Lane, Message};
+use worldcut_core::router::Endpoint;
+
+/// What [`super::measure_scale`] found. Volumes are means for one complete snapshot.
+#[derive(Debug, Serialize)]
+pub struct ScaleReport {
+    pub snapshot_count: usize,
+    pub rollback_count: u64,
+    pub placement_count: u64,
+    /// From the announcement of a cut until the last gateway knows that it is complete.
+    pub median_round_ms: f64,
+    /// The same from the cut before, which is the longest that a result waits for `durable`.
+    pub max_wait_ms: f64,
+    /// The longest time between two completions. It includes the detection of a failure.
+    pub max_pause_ms: f64,
+    /// The cores that the median and the busiest machine, and thread of each kind, used.
+    pub cores: BTreeMap<String, [f64; 2]>,
+    /// The longest time that a thread of each kind spent on one input.
+    pub max_step_ms: BTreeMap<String, f64>,
+    /// The connections that the median and the busiest machine have opened or accepted since they started.
+    pub connection_counts: [f64; 2],
+    /// What the managers sent and received.
+    pub manager: Volume,
+    /// What all nodes sent, divided by the number of servers.
+    pub per_server: BTreeMap<&'static str, Volume>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Volume {
+    pub message_count: f64,
+    pub byte_count: f64,
+}
+
+impl Volume {
+    fn add_message(&mut self, byte_count: usize) {
+        self.message_count += 1.0;
+        self.byte_count += byte_count as f64;
+    }
+
+    fn divide_by(self, divisor: f64) -> Self {
+        Self {
+            message_count: round_value(self.message_count / divisor),
+            byte_count: round_value(self.byte_count / divisor),
+        }
+    }
+}
+
+#[derive(Default)]
+struct ThreadUsage {
+    machine: usize,
+    total: Duration,
+    max_step: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Measurement {
+    first_directive: Option<Directive>,
+    last_directive: Directive,
+    cut_times: BTreeMap<Epoch, Time>,
+    /// When the first and the last gateway learned of each completion.
+    completion_times: BTreeMap<Epoch, [Time; 2]>,
+    gateway_epochs: HashMap<NodeId, Epoch>,
+    threads: HashMap<Endpoint, ThreadUsage>,
+    manager: Volume,
+    volumes: BTreeMap<&'static str, Volume>,
+    buffer: Vec<u8>,
+}
+
+impl Measurement {
+    pub fn record_step(&mut self, thread: Endpoint, machine: usize, cost: Duration) {
+        let usage = self.threads.entry(thread).or_default();
+        *usage =
+            ThreadUsage { machine, total: usage.total + cost, max_step: usage.max_step.max(cost) };
+    }
+
+    pub fn record_message(&mut self, now: Time, (from, to): (NodeId, NodeId), message: &Message) {
+        match message {
+            // Routers carry one copy or a difference, so its size for each receiver says nothing.
+            Message::Placement(_) => return,
+            Message::Directive(directive) => {
+                self.first_directive.get_or_insert(*directive);
+                self.last_directive = *directive;
+                self.cut_times.entry(directive.cut).or_insert(now);
+            }
+            _ => {}
+        }
+        self.buffer.clear();
+        codec::encode_into(message, &mut self.buffer);
+        self.volumes.entry(classify_message(message)).or_default().add_message(self.buffer.len());
+        if from.role == Role::Manager || to.role == Role::Manager {
+            self.manager.add_message(self.buffer.len());
+        }
+    }
+
+    pub fn record_completion(&mut self, now: Time, gateway: NodeId, complete: Epoch) {
+        let known = self.gateway_epochs.entry(gateway).or_insert(complete);
+        if complete > *known {
+            *known = complete;
+            self.completion_times.entry(complete).or_insert([now; 2])[1] = now;
+        }
+    }
+
+    /// Returns `None` if fewer than two snapshots have completed.
+    pub fn build_report(
+        self,
+        duration: Duration,
+        server_count: u32,
+        connection_counts: &[u32],
+    ) -> Option<ScaleReport> {
+        let measure_delay = |epoch: &Epoch, [_, time]: &[Time; 2]| {
+            Some(convert_to_ms(*time - *self.cut_times.get(epoch)?))
+        };
+        let completions = self.completion_times.iter();
+        let rounds = completions.clone().filter_map(|(epoch, times)| measure_delay(epoch, times));
+        let pairs = completions.clone().zip(completions.skip(1));
+        let waits = pairs.clone().filter_map(|((epoch, _), (_, times))| measure_delay(epoch, times));
+        let pauses = pairs.map(|((_, earlier), (_, later))| later[0].saturating_sub(earlier[0]));
+
+        let mut totals = BTreeMap::<String, Vec<Duration>>::new();
+        let mut machine_totals = vec![Duration::ZERO; connection_counts.len()];
+        let mut max_step_ms = BTreeMap::<String, f64>::new();
+        for (thread, usage) in &self.threads {
+            let kind = match thread {
+                Endpoint::Node(node) => format!("{:?}", node.role).to_lowercase(),
+                Endpoint::Router(_) => "router".into(),
+            };
+            machine_totals[usage.machine] += usage.total;
+            totals.entry(kind.clone()).or_default().push(usage.total);
+            let step_ms = max_step_ms.entry(kind).or_default();
+            *step_ms = step_ms.max(convert_to_ms(usage.max_step));
+        }
+        totals.insert("machine".into(), machine_totals);
+        let cores = totals.into_iter().map(|(kind, totals)| {
+            Some((kind, summarize_values(totals.iter().map(|it| it.div_duration_f64(duration)))?))
+        });
+
+        let (first, last) = (self.first_directive?, self.last_directive);
+        let snapshot_count = self.completion_times.len();
+        let divisor = snapshot_count as f64 * f64::from(server_count);
+        Some(ScaleReport {
+            snapshot_count,
+            rollback_count: u64::from(last.generation - first.generation),
+            placement_count: last.placement_version - first.placement_version,
+            median_round_ms: summarize_values(rounds)?[0],
+            max_wait_ms: summarize_values(waits)?[1],
+            max_pause_ms: convert_to_ms(pauses.max()?),
+            cores: cores.collect::<Option<_>>()?,
+            max_step_ms,
+            connection_counts: summarize_values(connection_counts.iter().copied().map(f64::from))?,
+            manager: self.manager.divide_by(snapshot_count as f64),
+            per_server: self.volumes.iter().map(|(k, v)| (*k, v.divide_by(divisor))).collect(),
+        })
+    }
+}
+
+fn round_value(value: f64) -> f64 {
+    (value * 100.0).round() / 100.0
+}
+
+fn convert_to_ms(duration: Duration) -> f64 {
+    round_value(duration.as_secs_f64() * 1e3)
+}
+
+/// Returns the median and the maximum.
+fn summarize_values(values: impl Iterator<Item = f64>) -> Option<[f64; 2]> {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    Some([*values.get(values.len() / 2)?, *values.last()?].map(round_value))
+}
+
+fn classify_message(message: &Message) -> &'static str {
+    match message {
+        Message::Traffic(Traffic { payload, .. }) => match payload {
+            Payload::Batch { is_retransmission: false, .. } => "batches",
+            Payload::Batch { .. } => "retransmissions",
+            _ => "acknowledgements",
+        },
+        Message::ServerStatus(_) => "statuses",
+        Message::BatchTotal(_) => "totals",
+        Message::Write(_) | Message::Written(_) => "archive",
+        _ if message.get_lane() == Lane::Control => "other_control",
+        _ => "other",
+    }
+}
