@@ -191,7 +191,8 @@ impl Plan {
     }
 
     pub(crate) fn build_topology(&self) -> Topology {
-        let build_machine = |index| Machine { host: format!("host-{index}"), rack: index / self.machines_per_rack };
+        let build_machine =
+            |index| Machine { host: format!("host-{index}"), rack: index / self.machines_per_rack };
         let machines = (0..self.machine_count).map(build_machine).collect();
         Topology::with_voter_count(
             machines,

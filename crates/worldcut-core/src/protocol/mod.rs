@@ -3,6 +3,7 @@
 pub mod admin;
 pub mod bulk;
 pub mod control;
+pub mod difference;
 pub mod marker;
 pub mod probe;
 pub mod session;
@@ -29,6 +30,8 @@ pub enum Message {
     Directive(control::Directive),
     /// Leader to a node that has an older placement, or is about to need this one.
     Placement(Arc<Placement>),
+    /// The form of a new `Placement` between two [ports](crate::router::Port).
+    PlacementDifference(Box<difference::PlacementDifference>),
     /// Leader to a server, on each heartbeat while another server is suspected.
     Preload(control::Preload),
     /// Leader to the server of a zone, until its load report shows the effect.

@@ -49,13 +49,9 @@ impl Authenticator {
         Self { secret, keys, requested_peers, sends }
     }
 
-    /// Returns `None`, and starts an exchange of shares, if there is no key for `receiver`.
-    pub(super) fn create_tag(&mut self, receiver: NodeId, digest: &blake3::Hash) -> Option<Tag> {
-        let tag = self.keys.get(&receiver).map(|keys| compute_tag(&keys.outgoing, digest));
-        if tag.is_none() {
-            self.request_share(receiver);
-        }
-        tag
+    /// Returns `None` if there is no key for `receiver`.
+    pub(super) fn create_tag(&self, receiver: NodeId, digest: &blake3::Hash) -> Option<Tag> {
+        self.keys.get(&receiver).map(|keys| compute_tag(&keys.outgoing, digest))
     }
 
     /// Returns whether `sender` made `tag` for `message`. If not, one of the two processes may have
@@ -88,6 +84,10 @@ impl Authenticator {
     /// that has no keys.
     pub(super) fn start_period(&mut self, peers: &[NodeId]) {
         self.requested_peers.clear();
+        self.request_missing_shares(peers);
+    }
+
+    pub(super) fn request_missing_shares(&mut self, peers: &[NodeId]) {
         for peer in peers {
             if !self.keys.contains_key(peer) {
                 self.request_share(*peer);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::Grid;
 use crate::ids::{NodeId, Role};
-use crate::settings::{TICK_PERIOD, TransportSettings};
+use crate::settings::{HEARTBEAT_PERIOD, TICK_PERIOD, TransportSettings};
 use crate::topology::Topology;
 
 /// The CPU time that one host spends on a write and a read, with their wake-ups.
@@ -30,6 +30,14 @@ const MAX_ROW_ROUTER_COUNT: usize = 12;
 const MAX_MESH_SERVER_COUNT: usize = 24;
 /// A host runs out of memory and CPU time while it opens more sockets (`journal/overload.md`).
 const MAX_HOST_SOCKET_COUNT: usize = 1 << 16;
+/// The messages that the leader and a server send each other in a heartbeat period.
+const CONTROL_WRITE_COUNT: u32 = 3;
+
+/// Returns how many nodes can exchange their control messages directly with a manager's host.
+pub(super) fn count_direct_peers(core_count: usize) -> usize {
+    let period = compute_period(WRITE_COST * CONTROL_WRITE_COUNT, core_count);
+    HEARTBEAT_PERIOD.div_duration_f64(period) as usize
+}
 
 /// Returns whether a router that has no route may connect to nodes outside its row and column.
 pub(super) fn is_bypass_affordable(router_count: usize) -> bool {

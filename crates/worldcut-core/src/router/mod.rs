@@ -6,10 +6,12 @@
 //! message reaches connects to the node itself.
 
 mod authenticator;
+mod copies;
 mod cost;
 mod frame;
 mod grid;
 mod markers;
+mod placements;
 mod port;
 mod queues;
 mod routes;

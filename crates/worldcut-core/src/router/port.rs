@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use serde::Serialize;
 use smallvec::SmallVec;
 
 use super::authenticator::{Authenticator, Tag, schedule_exchanges};
+use super::copies::Copies;
 use super::frame::{Header, Kind, Pong, split_frames};
+use super::placements::Placements;
 use super::uplink::Uplink;
 use super::{Grid, Periods, cost};
 use crate::codec::{self, DecodeError};
@@ -19,15 +20,11 @@ use crate::node::Time;
 use crate::protocol::control::BatchCounts;
 use crate::protocol::{Lane, Message};
 use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK, Settings};
-use crate::timeouts::MAX_CONTROL_SILENCE;
 use crate::topology::Topology;
 
 type Receivers = SmallVec<[(NodeId, Tag); 1]>;
 
 /// Decides which of a node's messages go through routers, and frames them.
-///
-/// Silence between the leader and a node would cause a rollback, so each also sends directly once
-/// it has not heard the other through the routers for a part of the failure timeout.
 pub struct Port {
     id: NodeId,
     uplink: Uplink,
@@ -39,11 +36,8 @@ pub struct Port {
     pub defects: Defects,
     is_mesh_possible: bool,
     is_control_routed: bool,
-    max_control_silence: Duration,
-    /// Until when the routers alone suffice for each peer's control messages.
-    routed_until: HashMap<NodeId, Time>,
-    /// Until when each node that has sent this manager a direct copy gets such copies too.
-    copied_until: HashMap<NodeId, Time>,
+    copies: Copies,
+    placements: Placements,
     queue_delay: Duration,
     /// Frames for the current router, and the time at which the first was added.
     frames: Vec<u8>,
@@ -72,9 +66,8 @@ impl Port {
             defects: Defects::default(),
             is_mesh_possible: cost::is_mesh_possible(topology),
             is_control_routed: settings.transport.relay_control.unwrap_or(true),
-            max_control_silence: MAX_CONTROL_SILENCE.min(settings.failure.get_timeout() / 4),
-            routed_until: HashMap::default(),
-            copied_until: HashMap::default(),
+            copies: Copies::new(id, core_count, topology.nodes.len(), &settings.failure),
+            placements: Placements::default(),
             queue_delay: Duration::ZERO,
             frames: Vec::new(),
             first_frame_time: Time::ZERO,
@@ -113,11 +106,16 @@ impl Port {
                 None => {}
             }
         }
-        sends.retain(|(to, message)| match self.select_kind(*to, message) {
-            Some(Kind::Message) => false,
-            Some(_) if self.defects.contains(Defect::SkipDirectCopies) => false,
-            Some(_) => self.needs_direct_copy(now, *to),
-            None => true,
+        sends.retain(|(to, message)| self.select_kind(*to, message) != Some(Kind::Message));
+        let control = sends.iter().filter(|(to, it)| self.select_kind(*to, it).is_some());
+        let mut receivers = Vec::from_iter(control.map(|(to, _)| *to));
+        self.copies.select_receivers(now, &mut receivers);
+        self.authenticator.request_missing_shares(&receivers);
+        if self.defects.contains(Defect::SkipDirectCopies) {
+            receivers.clear();
+        }
+        sends.retain(|(to, message)| {
+            self.select_kind(*to, message).is_none() || receivers.binary_search(to).is_ok()
         });
     }
 
@@ -127,11 +125,6 @@ impl Port {
             Lane::World => Some(Kind::Message),
             _ => (self.is_control_routed && message.is_routed_control()).then_some(Kind::Control),
         }
-    }
-
-    fn needs_direct_copy(&self, now: Time, peer: NodeId) -> bool {
-        self.routed_until.get(&peer).is_none_or(|time| *time <= now)
-            || self.copied_until.get(&peer).is_some_and(|time| now < *time)
     }
 
     /// Queues a server's counts for the markers of its own router.
@@ -144,7 +137,8 @@ impl Port {
     fn append_control(&mut self, now: Time, copies: &[(NodeId, Message)]) {
         let mut message = std::mem::take(&mut self.message_buffer);
         message.clear();
-        codec::encode_into(&copies[0].1, &mut message);
+        let compressed = self.placements.compress_message(&copies[0].1);
+        codec::encode_into(compressed.as_ref().unwrap_or(&copies[0].1), &mut message);
         let digest = blake3::hash(&message);
         let add_tag = |&(to, _): &_| Some((to, self.authenticator.create_tag(to, &digest)?));
         match &Receivers::from_iter(copies.iter().filter_map(add_tag))[..] {
@@ -203,8 +197,12 @@ impl Port {
                         _ => codec::decode_next::<Receivers>(&mut payload)?.first().map(|it| it.1),
                     };
                     if tag.is_some_and(|tag| self.authenticator.verify_tag(from, tag, payload)) {
-                        self.routed_until.insert(from, now + self.max_control_silence);
-                        deliver(from, codec::decode(payload)?);
+                        self.copies.record_routed_message(now, from);
+                        if let Some(message) =
+                            self.placements.expand_message(codec::decode(payload)?)
+                        {
+                            deliver(from, message);
+                        }
                     }
                 }
                 Kind::Pong => {
@@ -224,11 +222,11 @@ impl Port {
         if let Message::KeyShare(share) = message
             && self.authenticator.handle_share(from, share)
         {
-            self.routed_until.remove(&from);
+            self.copies.forget_peer(from);
         }
-        // If both ends answered copies with copies, they would never stop.
-        if self.id.role == Role::Manager && message.is_routed_control() {
-            self.copied_until.insert(from, now + self.max_control_silence / 2);
+        self.placements.record_message(message);
+        if message.is_routed_control() {
+            self.copies.record_copy(now, from);
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use super::*;
 use crate::ids::Role;
 use crate::manager::build_initial_placement;
+use crate::placement::Member;
 use crate::protocol::control::{BatchCounts, Directive};
 use crate::protocol::marker::ServerSet;
 use crate::protocol::session::SessionEvents;
@@ -199,6 +200,50 @@ fn a_single_broken_link_separates_nobody() {
         network.break_links(move |ends| link.iter().all(|end| ends.contains(end)));
         network.assert_connected(0..32);
     }
+}
+
+#[test]
+fn routers_use_only_the_links_of_the_grid_whatever_is_broken() {
+    let grid = Grid::new(&build_topology(16, 16, 32), &TransportSettings::default()).unwrap();
+    let mut network = Network::new(16);
+    network.break_links(move |ends| {
+        if let [Endpoint::Router(from), Endpoint::Router(to)] = ends {
+            assert!(grid.are_neighbors(from.index as usize, to.index as usize), "{ends:?}");
+        }
+        let is_link = |link: [u32; 2]| link.iter().all(|end| ends.contains(&to_router(*end)));
+        [[1, 1], [4, 4], [2, 10], [8, 10]].into_iter().any(is_link)
+    });
+    network.assert_connected([0, 5, 10]);
+}
+
+#[test]
+fn a_new_placement_travels_as_a_difference_and_its_repeat_travels_whole() {
+    let (mut network, receivers) = (Network::new(16), [1, 2].map(to_server));
+    network.send_directive(to_server(0), receivers);
+    let mut placement = build_initial_placement(&network.topology, &Settings::default());
+    let member = Member { incarnation: 1, joined_version: 1 };
+    placement.members.extend((0..31).map(|index| (to_server(index), member)));
+    let mut send_placement = |placement: &Placement, receivers: &[NodeId]| {
+        let message = Message::Placement(Arc::new(placement.clone()));
+        let sends = receivers.iter().map(|to| (*to, message.clone())).collect();
+        network.deliveries.clear();
+        network.route_messages(to_server(0), sends);
+        network.run_for(10 * STEP);
+        let is_equal = |it: &Message| matches!(it, Message::Placement(it) if **it == *placement);
+        assert!(network.deliveries.iter().all(|(_, message)| is_equal(message)));
+        network.deliveries.len()
+    };
+    let delivery_counts = [(3, 2), (4, 2), (5, 1), (6, 2)].map(|(index, receiver_count)| {
+        placement.version += 1;
+        placement.members.remove(&to_server(index));
+        placement.members.insert(to_server(index + 30), member);
+        placement.shards[index as usize].server = to_server(31);
+        placement.groups[index as usize].stores.pop();
+        send_placement(&placement, &receivers[..receiver_count])
+    });
+    // The second receiver has missed a placement, and so cannot use the next difference.
+    assert_eq!(delivery_counts, [2, 2, 1, 1]);
+    assert_eq!(send_placement(&placement, &receivers[1..]), 1);
 }
 
 #[test]

@@ -158,8 +158,8 @@ impl ScaleRun {
     /// Passes `event` to a thread of `node`, and charges its cost to that thread and its machine.
     fn run_step(&mut self, node: NodeId, event: HostEvent) {
         let now = self.cluster.get_time();
-        let _span = (node.role == Role::Manager)
-            .then(|| tracing::error_span!("at", time = ?now).entered());
+        let _span =
+            (node.role == Role::Manager).then(|| tracing::error_span!("at", time = ?now).entered());
         let thread = match &event {
             HostEvent::Packet(packet) => packet.to,
             HostEvent::Process(_, ProcessEvent::Router(_)) => Endpoint::Router(node),
@@ -172,6 +172,7 @@ impl ScaleRun {
             }
             _ => {}
         }
+        let is_poll = matches!(event, HostEvent::Process(_, ProcessEvent::Poll));
         let (mut outputs, paid_time) = (Outputs::default(), self.cluster.get_cpu_time(thread));
         let mut real_time = measure_call(|| self.cluster.handle_event(node, event, &mut outputs));
         if node.role == Role::Gateway && outputs.complete > 0 {
@@ -186,6 +187,9 @@ impl ScaleRun {
         if outputs.was_polled {
             self.cluster.spend_cpu_time(thread, real_time.mul_f64(self.cpu_factor));
             real_time = measure_call(|| self.cluster.send_messages(node, &mut outputs.sends));
+        } else if is_poll {
+            // The thread is busy, and a charge would postpone its poll again.
+            real_time = Duration::ZERO;
         }
         self.cluster.spend_cpu_time(thread, real_time.mul_f64(self.cpu_factor));
         let cost = self.cluster.get_cpu_time(thread) - paid_time;

@@ -125,7 +125,8 @@ impl Measurement {
         let completions = self.completion_times.iter();
         let rounds = completions.clone().filter_map(|(epoch, times)| measure_delay(epoch, times));
         let pairs = completions.clone().zip(completions.skip(1));
-        let waits = pairs.clone().filter_map(|((epoch, _), (_, times))| measure_delay(epoch, times));
+        let waits =
+            pairs.clone().filter_map(|((epoch, _), (_, times))| measure_delay(epoch, times));
         let pauses = pairs.map(|((_, earlier), (_, later))| later[0].saturating_sub(earlier[0]));
 
         let mut totals = BTreeMap::<String, Vec<Duration>>::new();

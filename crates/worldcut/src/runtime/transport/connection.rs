@@ -34,8 +34,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// then resumes sooner after a partition than TCP's exponential backoff would.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1_500);
 
-/// The idle time after which the kernel checks that the peer's machine still exists.
-const KEEPALIVE_PERIOD: Duration = Duration::from_secs(30);
+/// The idle time after which the kernel checks that the peer's machine still exists. Tunnels and
+/// firewalls commonly forget a peer after 30 s, and then delay its next packet.
+const KEEPALIVE_PERIOD: Duration = Duration::from_secs(20);
 
 /// Every client of a lost gateway arrives at once. The kernel may apply a lower limit.
 const LISTEN_BACKLOG: u32 = 16_384;
