@@ -177,9 +177,13 @@ fn count_recipients(role: Role, old: Directive, new: Directive, is_handoff: bool
     let Directive { sealed, complete, tick, min_interval_ms, send_time, .. } = new;
     let is_instruction =
         new != Directive { sealed, complete, tick, min_interval_ms, send_time, ..old };
+    let min_interval = Duration::from_millis(min_interval_ms.into());
     match role {
         Role::Gateway if is_completion || old.is_running != new.is_running => usize::MAX,
         Role::Server if is_instruction || is_handoff && is_completion => usize::MAX,
+        // Where completions are about as rare as heartbeats, a store that waited for the next
+        // heartbeat would acknowledge most writes.
+        Role::Store if is_completion && 2 * min_interval >= HEARTBEAT_PERIOD => usize::MAX,
         Role::Store if is_completion => NOTIFIED_STORE_COUNT,
         _ => 0,
     }

@@ -35,7 +35,7 @@ pub(super) struct Copies {
 }
 
 impl Copies {
-    pub fn new(
+    pub(super) fn new(
         id: NodeId,
         core_count: usize,
         node_count: usize,
@@ -50,21 +50,21 @@ impl Copies {
         }
     }
 
-    pub fn record_routed_message(&mut self, now: Time, from: NodeId) {
+    pub(super) fn record_routed_message(&mut self, now: Time, from: NodeId) {
         self.peers.entry(from).or_default().routed_until = now + self.max_silence;
     }
 
     /// The process of `peer` is a new one.
-    pub fn forget_peer(&mut self, peer: NodeId) {
+    pub(super) fn forget_peer(&mut self, peer: NodeId) {
         self.peers.remove(&peer);
     }
 
-    pub fn record_copy(&mut self, now: Time, from: NodeId) {
+    pub(super) fn record_copy(&mut self, now: Time, from: NodeId) {
         self.peers.entry(from).or_default().answered_until = now + self.max_silence / 2;
     }
 
     /// Leaves those of `receivers` that get copies now, in ascending order.
-    pub fn select_receivers(&self, now: Time, receivers: &mut Vec<NodeId>) {
+    pub(super) fn select_receivers(&self, now: Time, receivers: &mut Vec<NodeId>) {
         let get_peer = |id: &NodeId| self.peers.get(id).copied().unwrap_or_default();
         // If both ends answered copies with copies, they would never stop.
         let is_manager = self.id.role == Role::Manager;

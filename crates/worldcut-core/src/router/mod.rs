@@ -33,7 +33,7 @@ pub use self::frame::{find_sending_node, split_frames};
 pub use self::grid::{Grid, RouterIndex};
 use self::markers::{Combiner, Output, Stage};
 pub use self::port::Port;
-use self::queues::Queues;
+use self::queues::{Priority, Queues};
 use self::routes::Routes;
 use crate::codec::{self, DecodeError};
 use crate::defect::{Defect, Defects};
@@ -212,9 +212,12 @@ impl Router {
     #[inline]
     fn forward_frame(&mut self, header: Header, payload: &[u8]) {
         let (peer, hop_count) = self.find_next_hop(header.to, header.hop_count);
-        // Reports from every node converge on the leader's host, which a packet for each would saturate.
-        let is_urgent = header.kind.is_urgent() && header.to.role != Role::Manager;
-        let buffer = self.queues.get_buffer(peer, is_urgent);
+        let priority = match header.kind.is_urgent() {
+            true if header.to.role == Role::Manager => Priority::Report,
+            true => Priority::Urgent,
+            false => Priority::Normal,
+        };
+        let buffer = self.queues.get_buffer(peer, priority);
         Header { hop_count, ..header }.append_frame(buffer, |it| it.extend_from_slice(payload));
     }
 
@@ -225,7 +228,7 @@ impl Router {
         hops.sort_unstable();
         for share in hops.chunk_by(|a, b| a.0 == b.0) {
             let (peer, hop_count) = share[0].0;
-            let buffer = self.queues.get_buffer(peer, true);
+            let buffer = self.queues.get_buffer(peer, Priority::Urgent);
             Header { hop_count, ..header }.append_frame(buffer, |payload| {
                 codec::encode_into(&Vec::from_iter(share.iter().map(|it| &it.1)), payload);
                 payload.extend_from_slice(message);
@@ -272,7 +275,7 @@ impl Router {
     }
 
     fn send_value(&mut self, peer: Endpoint, kind: Kind, value: &impl Serialize) {
-        let buffer = self.queues.get_buffer(peer, false);
+        let buffer = self.queues.get_buffer(peer, Priority::Normal);
         Header::new(kind, self.id, peer.get_node()).append_value(buffer, value);
     }
 

@@ -17,14 +17,14 @@ pub(super) struct Placements {
 
 impl Placements {
     /// Returns a smaller message to send in place of `message`, if there is one.
-    pub fn compress_message(&mut self, message: &Message) -> Option<Message> {
+    pub(super) fn compress_message(&mut self, message: &Message) -> Option<Message> {
         let Message::Placement(new) = message else { return None };
         let old = self.last_sent.replace(new.clone()).filter(|old| old.version < new.version)?;
         Some(Message::PlacementDifference(Box::new(PlacementDifference::between(&old, new)?)))
     }
 
     /// Returns the message that its sender's state machine sent, if that can be rebuilt.
-    pub fn expand_message(&mut self, mut message: Message) -> Option<Message> {
+    pub(super) fn expand_message(&mut self, mut message: Message) -> Option<Message> {
         if let Message::PlacementDifference(difference) = message {
             let placement = difference.apply_to(self.last_received.as_ref()?)?;
             message = Message::Placement(Arc::new(placement));
@@ -33,7 +33,7 @@ impl Placements {
         Some(message)
     }
 
-    pub fn record_message(&mut self, message: &Message) {
+    pub(super) fn record_message(&mut self, message: &Message) {
         if let Message::Placement(placement) = message {
             self.last_received = Some(placement.clone());
         }

@@ -9,11 +9,25 @@ use super::{Endpoint, Periods};
 use crate::ids::{NodeId, Role};
 use crate::node::Time;
 
+/// A report waits for this fraction of a long linger.
+const REPORT_LINGER_DIVISOR: u32 = 4;
+const MIN_REPORT_PERIOD: Duration = Duration::from_millis(4);
+
+#[derive(Clone, Copy)]
+pub(super) enum Priority {
+    Normal,
+    /// For a manager. A router has one link toward the leader, which can afford a short period. But
+    /// a packet for each report would saturate the leader's host, on which all those links converge.
+    Report,
+    Urgent,
+}
+
 struct Queue {
     frames: Vec<u8>,
     period: Duration,
     /// The earliest time of the next write.
     due_time: Time,
+    write_time: Time,
 }
 
 pub(super) struct Queues {
@@ -35,20 +49,25 @@ impl Queues {
 
     /// Returns the buffer to which the caller appends a frame for `peer`.
     #[inline]
-    pub(super) fn get_buffer(&mut self, peer: Endpoint, is_urgent: bool) -> &mut Vec<u8> {
+    pub(super) fn get_buffer(&mut self, peer: Endpoint, priority: Priority) -> &mut Vec<u8> {
         let queue = self.queues.entry(peer).or_insert_with(|| {
             let period = match peer.get_node() {
                 node if !self.local_nodes.contains(&node) => self.periods.remote,
                 NodeId { role: Role::Server | Role::Store, .. } => self.periods.server,
                 _ => self.periods.step,
             };
-            Queue { frames: Vec::new(), period, due_time: Time::ZERO }
+            Queue { frames: Vec::new(), period, due_time: Time::ZERO, write_time: Time::ZERO }
         });
         if queue.frames.is_empty() {
             self.waiting_peers.push(peer);
         }
-        if is_urgent {
-            queue.due_time = Time::ZERO;
+        match priority {
+            Priority::Normal => {}
+            Priority::Report => {
+                let period = MIN_REPORT_PERIOD.max(queue.period / REPORT_LINGER_DIVISOR);
+                queue.due_time = queue.due_time.min(queue.write_time + period);
+            }
+            Priority::Urgent => queue.due_time = Time::ZERO,
         }
         &mut queue.frames
     }
@@ -61,7 +80,7 @@ impl Queues {
             if is_due {
                 write(*peer, &mut queue.frames);
                 queue.frames.clear();
-                queue.due_time = now + queue.period;
+                (queue.write_time, queue.due_time) = (now, now + queue.period);
             }
             !is_due
         });

@@ -5,6 +5,7 @@
 //! while markers do not arrive.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use crate::ids::{Epoch, NodeId};
 use crate::node::Time;
@@ -32,6 +33,8 @@ pub(super) struct BatchCounter {
     sealed: Epoch,
     /// Markers have been arriving, so the leader needs only overdue counts.
     pub has_markers: bool,
+    /// See [`crate::protocol::control::Directive::min_interval_ms`].
+    pub min_interval: Duration,
 }
 
 impl BatchCounter {
@@ -111,9 +114,12 @@ impl BatchCounter {
         term: u64,
         sealed_everywhere: Epoch,
     ) -> Vec<BatchCounts> {
+        // The global seal arrives with a later cut. In a large cluster that takes longer, and the
+        // counts of all its servers would be the leader's largest load.
+        let timeout = MARKER_TIMEOUT.max(3 * self.min_interval);
         let is_needed = |ended: &&EndedEpoch| {
             let is_overdue = ended.sent.epoch > sealed_everywhere
-                && ended.report_time.is_some_and(|time| now >= time + MARKER_TIMEOUT);
+                && ended.report_time.is_some_and(|time| now >= time + timeout);
             ended.answered_term != Some(term) && (is_overdue || !self.has_markers)
         };
         self.ended.iter().filter(is_needed).map(|ended| ended.sent.clone()).collect()

@@ -221,6 +221,7 @@ impl Server {
         // would overtake the others, they would adopt its tick, and world time would run fast.
         self.executor.tick = self.executor.tick.max(directive.tick.saturating_sub(MAX_LATE_TICKS));
         self.run.channels.min_interval = Duration::from_millis(directive.min_interval_ms.into());
+        self.run.cuts.counter.min_interval = self.run.channels.min_interval;
         self.request_rewrite(directive.rewrite_id);
         self.advance_epoch(directive.cut + 1, effects);
         self.run.cuts.acknowledge_batches(directive.sealed);

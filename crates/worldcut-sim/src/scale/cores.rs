@@ -25,14 +25,14 @@ pub(super) struct Cores<E> {
 }
 
 impl<E> Cores<E> {
-    pub fn new(core_counts: impl Iterator<Item = usize>) -> Self {
+    pub(super) fn new(core_counts: impl Iterator<Item = usize>) -> Self {
         let build_machine =
             |count| Machine { free_times: vec![Time::ZERO; count], waiting: VecDeque::new() };
         Self { machines: core_counts.map(build_machine).collect(), backlogs: BinaryHeap::new() }
     }
 
     /// Returns `event` if the machine at `index` can run it `now`, and otherwise queues it.
-    pub fn admit_event(&mut self, now: Time, index: usize, event: E) -> Option<E> {
+    pub(super) fn admit_event(&mut self, now: Time, index: usize, event: E) -> Option<E> {
         let machine = &mut self.machines[index];
         if machine.waiting.is_empty() {
             let free_time = *machine.find_first_core();
@@ -46,23 +46,23 @@ impl<E> Cores<E> {
     }
 
     /// Returns when [`Self::pop_event`] next has an event.
-    pub fn get_deadline(&self) -> Time {
+    pub(super) fn get_deadline(&self) -> Time {
         self.backlogs.peek().map_or(Time::MAX, |Reverse((time, _))| *time)
     }
 
     /// Takes the event that is due first. The caller must then call [`Self::finish_event`].
-    pub fn pop_event(&mut self) -> Option<E> {
+    pub(super) fn pop_event(&mut self) -> Option<E> {
         let Reverse((_, index)) = self.backlogs.pop()?;
         self.machines[index].waiting.pop_front()
     }
 
-    pub fn occupy_core(&mut self, now: Time, index: usize, cost: Duration) {
+    pub(super) fn occupy_core(&mut self, now: Time, index: usize, cost: Duration) {
         let free_time = self.machines[index].find_first_core();
         *free_time = now.max(*free_time) + cost;
     }
 
     /// Charges the `cost` of an event that started `now`, and schedules the next one.
-    pub fn finish_event(&mut self, now: Time, index: usize, cost: Duration) {
+    pub(super) fn finish_event(&mut self, now: Time, index: usize, cost: Duration) {
         self.occupy_core(now, index, cost);
         let machine = &mut self.machines[index];
         if !machine.waiting.is_empty() {

@@ -79,13 +79,18 @@ pub(super) struct Measurement {
 }
 
 impl Measurement {
-    pub fn record_step(&mut self, thread: Endpoint, machine: usize, cost: Duration) {
+    pub(super) fn record_step(&mut self, thread: Endpoint, machine: usize, cost: Duration) {
         let usage = self.threads.entry(thread).or_default();
         *usage =
             ThreadUsage { machine, total: usage.total + cost, max_step: usage.max_step.max(cost) };
     }
 
-    pub fn record_message(&mut self, now: Time, (from, to): (NodeId, NodeId), message: &Message) {
+    pub(super) fn record_message(
+        &mut self,
+        now: Time,
+        (from, to): (NodeId, NodeId),
+        message: &Message,
+    ) {
         match message {
             // Routers carry one copy or a difference, so its size for each receiver says nothing.
             Message::Placement(_) => return,
@@ -104,7 +109,7 @@ impl Measurement {
         }
     }
 
-    pub fn record_completion(&mut self, now: Time, gateway: NodeId, complete: Epoch) {
+    pub(super) fn record_completion(&mut self, now: Time, gateway: NodeId, complete: Epoch) {
         let known = self.gateway_epochs.entry(gateway).or_insert(complete);
         if complete > *known {
             *known = complete;
@@ -113,7 +118,7 @@ impl Measurement {
     }
 
     /// Returns `None` if fewer than two snapshots have completed.
-    pub fn build_report(
+    pub(super) fn build_report(
         self,
         duration: Duration,
         server_count: u32,
