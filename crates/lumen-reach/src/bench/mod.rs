@@ -157,7 +157,7 @@ async fn run_bench(options: &Options, arguments: &BenchArguments) -> Result<Exit
     let mut config = Config::load(&arguments.file)?;
     config.apply_overrides(&arguments.overrides)?;
     let workload = Workload::parse(config.get_parameters())?;
-    ensure!(workload.duration_s > 0.0, "`duration_s` must be above 0");
+    ensure!(workload.duration_s > 0.0, "`duration_s` must be above 0, not {}", workload.duration_s);
     for (index, _) in events::list_events(&workload) {
         events::find_restored_event(&workload, index)?;
     }

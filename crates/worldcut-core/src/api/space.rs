@@ -132,7 +132,8 @@ impl Context<'_> {
     pub(crate) fn stage_migration(&mut self, zone: ShardId, holder: ShardId) -> Result<()> {
         let target = Some(holder).filter(|holder| *holder != self.shard.id);
         if (zone, holder) != (self.shard.id, self.shard.id) && self.get_kind() == ZONE_KIND {
-            return Err(Error::new(Error::FORBIDDEN, "a zone object cannot migrate"));
+            let message = format!("zone object {} cannot migrate to zone {zone}", self.get_id());
+            return Err(Error::new(Error::FORBIDDEN, message));
         }
         if target.is_some() {
             self.check_capacity(holder)?;

@@ -16,9 +16,11 @@
 mod affinity;
 mod cluster_state;
 mod connection;
+mod context;
 mod outbox;
 mod resume;
 mod retry;
+mod session;
 #[cfg(test)]
 mod tests;
 mod tickets;
@@ -34,7 +36,8 @@ use worldcut_client::protocol::{Action, ErrorCode, GatewayError, GatewayFrame, H
 pub use self::affinity::format_gateway_url;
 use self::affinity::{Affinity, MAX_HINTS_PER_HEARTBEAT, MAX_SCANNED_PER_HEARTBEAT};
 use self::cluster_state::ClusterState;
-use self::connection::{Connection, Context};
+use self::connection::Connection;
+use self::context::Context;
 use self::outbox::Outbox;
 use self::retry::AnswerDelay;
 use self::tickets::TicketQueue;

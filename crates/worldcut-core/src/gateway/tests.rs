@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use serde_json::json;
 
-use super::connection::MAX_UNFLUSHED_RESULT_BYTES;
 use super::resume::encode_resume;
+use super::session::MAX_UNFLUSHED_RESULT_BYTES;
 use super::*;
 use crate::ids::{Epoch, Generation, Role, ShardId};
 use crate::placement::{Placement, ShardPlacement};
@@ -554,7 +554,7 @@ fn a_gateway_far_above_the_mean_connection_count_declines_moves_but_not_logins()
 fn actions_follow_a_departure_without_a_detour_through_the_home_shard() {
     let mut fixture = Fixture::with_actions(1);
     fixture.deliver_event(1, 5, 1, EventKind::Departed);
-    let attempts = (0..connection::DESTINATION_ATTEMPT_COUNT).map(|_| "1@5 action 1 ack 0");
+    let attempts = (0..session::DESTINATION_ATTEMPT_COUNT).map(|_| "1@5 action 1 ack 0");
     for expected in attempts.chain(["0@5 action 1 ack 0"]) {
         fixture.deliver_event(1, 5, 0, EventKind::Moved);
         fixture.advance_time(20);

@@ -15,7 +15,7 @@ pub(super) fn check_topology(
 ) -> Result<(), String> {
     let voter_count = settings.voter_count.unwrap_or(*VOTER_COUNTS.start());
     if new.map != current.map {
-        return Err("the world's map cannot change".into());
+        return Err(format!("the map cannot change from {:?} to {:?}", current.map, new.map));
     }
     for (role, min_count) in
         [(Role::Manager, voter_count), (Role::Server, 1), (Role::Store, 1), (Role::Gateway, 1)]

@@ -158,8 +158,8 @@ impl Store {
         // A hung disk returns no error, and the leader must not evict the servers that wait for it.
         let timeout = self.config.settings.failure.get_timeout();
         if self.log.is_overdue(now, timeout) {
-            let error = io::Error::other("a write is taking longer than failure.timeout_ms");
-            self.record_disk_error(&error);
+            let message = format!("a write is taking longer than failure.timeout_ms ({timeout:?})");
+            self.record_disk_error(&io::Error::other(message));
         }
         // An empty frame saves the watermark of an idle world, and probes a disk that has failed.
         let needs_frame = self.synced_watermark.0 < self.watermark || self.disk_error.is_some();

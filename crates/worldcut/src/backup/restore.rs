@@ -58,8 +58,12 @@ impl Backup {
         original: Option<&SnapshotReader>,
         progress: ProgressBar,
     ) -> Result<Verification> {
-        let has_same_map = original.is_none_or(|it| it.placement.topology.map == manifest.map);
-        ensure!(has_same_map, "the backup's map differs from the cluster's");
+        let map = original.map_or(manifest.map, |it| it.placement.topology.map);
+        ensure!(
+            map == manifest.map,
+            "the backup has {:?}, but the cluster has {map:?}",
+            manifest.map
+        );
         let recount_shard = async |shard| {
             let (mut image, mut recount) = (ShardImage::default(), Recount::default());
             let apply =

@@ -63,7 +63,8 @@ impl Backup {
             }
         }
         let blocks = reader.read_blocks(shard, origins).await?;
-        let layer = LayerId { to, ..blocks.first().context("a store sent no block")?.layer };
+        let first = blocks.first().with_context(|| format!("no block of shard {shard} arrived"))?;
+        let layer = LayerId { to, ..first.layer };
         ensure!(is_whole_path(&blocks, layer), "a store's blocks do not form {layer:?}");
         let bytes = codec::encode(&blocks);
         drop(blocks);

@@ -113,7 +113,11 @@ async fn issue_directories(
     arguments: IssueArguments,
 ) -> Result<()> {
     let lifetime = arguments.lifetime.map_or(DEFAULT_CERTIFICATE_LIFETIME, Into::into);
-    ensure!(!lifetime.is_zero() && lifetime <= MAX_LIFETIME, "--lifetime must be 1s to 100years");
+    ensure!(
+        !lifetime.is_zero() && lifetime <= MAX_LIFETIME,
+        "--lifetime must be 1s to 100years, not {}",
+        humantime::format_duration(lifetime)
+    );
     cluster.refresh_directory().await?;
     let mut rows = Vec::new();
     for (holder, role) in list_holders(cluster, &arguments)? {

@@ -183,14 +183,19 @@ impl Cluster {
     async fn take_final_snapshot(&self, admin: &AdminClient) -> Result<SnapshotInfo> {
         // Gateways may have been added from another machine's copy of the directory.
         self.refresh_topology(admin).await?;
-        // This one lets connected clients hear that their actions are durable.
+        // This one lets connected clients learn that their actions are durable.
         let first = admin.create_snapshot(false, false, None).await?;
         sleep(HEARTBEAT_PERIOD).await;
         self.stop_everywhere(admin, self.list_role(Role::Gateway)).await?;
         admin.create_snapshot(false, false, None).await?;
         // Stores record a completion with their next write. `manager recover` relies on that record.
         let last = admin.create_snapshot(false, false, None).await?;
-        ensure!(last.generation == first.generation, "the world rolled back during the shutdown");
+        ensure!(
+            last.generation == first.generation,
+            "the world rolled back during the shutdown, from generation {} to {}",
+            first.generation,
+            last.generation
+        );
         Ok(last)
     }
 

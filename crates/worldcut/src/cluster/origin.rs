@@ -33,7 +33,12 @@ impl Cluster {
         server_count: u32,
         (location, manifest, origin): (Location, Manifest, Origin),
     ) -> Result<Self> {
-        ensure!(config.get_shape().get_map() == manifest.map, "the backup has another map");
+        let map = config.get_shape().get_map();
+        ensure!(
+            map == manifest.map,
+            "the backup has {:?}, but [cluster] gives {map:?}",
+            manifest.map
+        );
         let source = serde_json::to_string(&Source { location, manifest })?;
         Self::create_with_files(directory, config, hosts, server_count, |directory| {
             write_durably(&directory.join(CREDENTIALS_DIRECTORY).join(SOURCE_FILE), &source)?;

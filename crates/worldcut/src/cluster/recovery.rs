@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail, ensure};
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::manager::check_recovery;
+use worldcut_core::names::join_names;
 use worldcut_core::protocol::admin::RecoveryChoice;
 
 use super::Cluster;
@@ -56,7 +57,11 @@ impl Cluster {
             );
         }
         let local: Vec<_> = survivors.iter().copied().filter(|node| self.is_local(*node)).collect();
-        ensure!(!local.is_empty(), "no surviving manager runs from this directory");
+        ensure!(
+            !local.is_empty(),
+            "none of the survivors ({}) runs from this directory",
+            join_names(survivors.iter())
+        );
         for manager in &local {
             ensure!(
                 !self.has_foreign_data(*manager)?,

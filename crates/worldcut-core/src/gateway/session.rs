@@ -1,0 +1,346 @@
+//! A client's session: forwards its actions, and turns the server's events into frames.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use worldcut_client::protocol::{
+    Action, ActionError, ActionResult, Durable, ErrorCode, GatewayError, GatewayFrame, Hello,
+    ResultFrame, SyncFrame,
+};
+
+use super::Identity;
+use super::affinity::HintTimer;
+use super::cluster_state::ClusterState;
+use super::context::Context;
+use super::outbox::Outbox;
+use super::resume::{decode_resume, encode_resume};
+use super::retry::RetryTimer;
+use super::view_relay::ViewRelay;
+use super::window::{Slot, Window};
+use crate::ids::{Epoch, ShardId};
+use crate::protocol::session::{
+    ConnectionId, EventKind, MAX_SESSION_ID_BYTES, MAX_UNACKNOWLEDGED_ACTIONS, Refusal,
+    RequestKind, Resume, SessionEvent, SessionRequest,
+};
+
+/// The most bytes of actions without a result, for one connection and for the whole gateway.
+const MAX_CONNECTION_ACTION_BYTES: usize = 4 << 20;
+
+const MAX_GATEWAY_ACTION_BYTES: usize = 256 << 20;
+
+/// After this many bytes of results, further ones wait until the socket has taken them. A
+/// `durable` or a `pong` therefore never queues behind much more than this.
+pub(super) const MAX_UNFLUSHED_RESULT_BYTES: usize = 128 << 10;
+
+/// An estimate of the size of a `result` frame without its value or error.
+const RESULT_OVERHEAD_BYTES: usize = 64;
+
+/// A slow action has no answer until it finishes. After this many timeouts a repeat therefore
+/// includes `Attach`, which a reachable server always answers.
+const PROBE_TIMEOUT_COUNT: u32 = 2;
+
+/// Added to twice the failure timeout, this is how long a server may leave a connection without
+/// an answer. The leader replaces a dead server sooner, so the fault is on this gateway's side.
+const UNREACHABLE_MARGIN: Duration = Duration::from_secs(3);
+
+/// After `Departed`, this many repeats go to the destination whatever a server suggests. Until the
+/// actor's home has learned of its arrival, every suggestion is older.
+pub(super) const DESTINATION_ATTEMPT_COUNT: u8 = 4;
+
+pub(super) struct Session {
+    identity: Identity,
+    name: String,
+    /// The newest value that the client sent or was sent.
+    pub resume: Option<Resume>,
+    /// The client's acknowledgement at the time when `window` became `None`.
+    pub ack_seq: u64,
+    /// The shard that is expected to hold the actor.
+    pub shard: ShardId,
+    /// What remains of [`DESTINATION_ATTEMPT_COUNT`].
+    pub destination_attempt_count: u8,
+    pub is_attach_due: bool,
+    /// Present once `sync` has been sent in the current generation.
+    pub window: Option<Window>,
+    /// The unacknowledged durable results of the last window, until the next `sync`. Nearly every
+    /// player has one, and querying them all would delay the first results after a rollback.
+    pub durable_results: Vec<(u64, ActionResult)>,
+    /// The bytes of results sent since the last [`super::Input::Flushed`].
+    pub unflushed_byte_count: usize,
+    pub timer: RetryTimer,
+    /// Present if the client asked for affinity hints.
+    pub hint_timer: Option<HintTimer>,
+    pub view_relay: ViewRelay,
+}
+
+impl Session {
+    pub(super) fn new(
+        identity: Identity,
+        hello: Hello,
+        cluster: &ClusterState,
+    ) -> Result<Self, GatewayError> {
+        let shard = identity.actor.get_home();
+        if !cluster.has_shard(shard) {
+            return Err(build_refusal_error(Refusal::UnknownActor, identity));
+        }
+        if !(1..=MAX_SESSION_ID_BYTES).contains(&hello.session.len()) {
+            let message = format!("`session` must have 1 to {MAX_SESSION_ID_BYTES} bytes");
+            return Err(build_malformed_error(message));
+        }
+        let resume = hello.resume.map(|text| {
+            decode_resume(&text)
+                .ok_or_else(|| build_malformed_error("`resume` is not from a `sync`"))
+        });
+        let hinted_shard = hello.location.map(ShardId).filter(|shard| cluster.has_shard(*shard));
+        Ok(Self {
+            identity,
+            name: hello.session,
+            resume: resume.transpose()?,
+            ack_seq: hello.ack_seq,
+            shard: hinted_shard.unwrap_or(shard),
+            destination_attempt_count: 0,
+            is_attach_due: false,
+            window: None,
+            durable_results: Vec::new(),
+            unflushed_byte_count: 0,
+            timer: RetryTimer::default(),
+            view_relay: ViewRelay::new(hello.binary_views),
+            hint_timer: hello.affinity.then(HintTimer::default),
+        })
+    }
+
+    pub(super) fn build_request(
+        &self,
+        connection: ConnectionId,
+        kind: RequestKind,
+    ) -> SessionRequest {
+        SessionRequest { shard: self.shard, actor: self.identity.actor, connection, kind }
+    }
+
+    pub(super) fn pop_request(&mut self) -> Option<RequestKind> {
+        if !std::mem::take(&mut self.is_attach_due) {
+            return self.window.as_mut()?.pop_request();
+        }
+        Some(RequestKind::Attach {
+            session: self.name.clone(),
+            ack_seq: self.window.as_ref().map_or(self.ack_seq, Window::get_ack_seq),
+            resume: self.resume,
+            principal: self.identity.principal,
+        })
+    }
+
+    pub(super) fn repeat_requests(&mut self, context: &Context) -> Result<(), GatewayError> {
+        if self.timer.postpone(context.now, context.estimate_answer_delay()) {
+            return Ok(());
+        }
+        let cluster = context.cluster;
+        self.timer.expire();
+        self.destination_attempt_count = self.destination_attempt_count.saturating_sub(1);
+        if cluster.is_leader_silent() {
+            self.timer.reset_timeout_count();
+        }
+        if self.timer.get_silent_duration() > cluster.get_failure_timeout() * 2 + UNREACHABLE_MARGIN
+        {
+            let message = "this gateway cannot reach the actor's server; use another one";
+            return Err(GatewayError::new(ErrorCode::Overloaded, message));
+        }
+        self.is_attach_due =
+            self.window.is_none() || self.timer.get_timeout_count() >= PROBE_TIMEOUT_COUNT;
+        self.window.as_mut().map(Window::rewind);
+        Ok(())
+    }
+
+    pub(super) fn handle_action(
+        &mut self,
+        action: Action,
+        context: &mut Context,
+    ) -> Result<(), GatewayError> {
+        let Action { generation, seq, ack_seq, action } = action;
+        // The `sync` that is on its way tells the client that a dropped action is lost.
+        let Some(window) = &mut self.window else { return Ok(()) };
+        let current_generation = context.cluster.get_generation();
+        if generation < current_generation {
+            return Ok(());
+        }
+        let next_seq = window.get_next_seq();
+        if generation > current_generation || seq == 0 || seq > next_seq {
+            return Err(build_malformed_error(format!(
+                "expected generation {current_generation} and seq {next_seq}, \
+                 found generation {generation} and seq {seq}"
+            )));
+        }
+        window.acknowledge(ack_seq);
+        if seq < next_seq {
+            repeat_result(window, seq, context);
+            return Ok(());
+        }
+        let json = action.into_bytes();
+        check_capacity(window, json.len(), context.outbox)?;
+        context.outbox.action_byte_count += json.len();
+        window.push_action(json);
+        Ok(())
+    }
+
+    pub(super) fn handle_event(
+        &mut self,
+        event: SessionEvent,
+        context: &mut Context,
+    ) -> Result<(), GatewayError> {
+        let is_new_shard = self.update_shard(&event);
+        match event.kind {
+            EventKind::Refused(refusal) => return Err(build_refusal_error(refusal, self.identity)),
+            EventKind::Departed => {
+                self.window.as_mut().map(Window::halve_limit);
+                self.timer.redirect(context.now, is_new_shard);
+            }
+            EventKind::Moved if self.destination_attempt_count == 0 => {
+                self.window.as_mut().map(Window::reset_limit);
+                self.timer.redirect(context.now, is_new_shard);
+            }
+            EventKind::Moved | EventKind::Expected { .. } => {
+                self.timer.redirect(context.now, is_new_shard)
+            }
+            EventKind::Attached { .. } if self.window.is_some() => self.timer.reset_timeout_count(),
+            EventKind::Attached { next_seq, ack_seq, resume, restored } => {
+                // After a restore, the client's acknowledgement is about a void session.
+                let client_ack_seq = if restored.is_some() { 0 } else { self.ack_seq };
+                let ack_seq = ack_seq.max(client_ack_seq).min(next_seq - 1);
+                self.window = Some(Window::new(ack_seq, next_seq));
+                (self.resume, self.is_attach_due) = (Some(resume), false);
+                self.timer.record_progress(context.now, context.answer_delay);
+                self.timer = RetryTimer::default();
+                context.send_frame(GatewayFrame::Sync(SyncFrame {
+                    generation: context.cluster.get_generation(),
+                    next_seq,
+                    actor: self.identity.actor.to_string(),
+                    resume: encode_resume(resume),
+                    restored,
+                }));
+                let results = std::mem::take(&mut self.durable_results);
+                for (seq, result) in results.into_iter().filter(|_| restored.is_none()) {
+                    self.handle_result(seq, result, context);
+                }
+            }
+            EventKind::Result { seq, epoch, is_ok, json } => {
+                self.handle_result(seq, decode_result(epoch, is_ok, &json), context);
+            }
+            EventKind::Update { json, .. } if self.window.is_some() => {
+                context.send_frame(GatewayFrame::Update(json));
+            }
+            EventKind::View { sequence, frame, .. } if self.window.is_some() => {
+                match self.view_relay.relay_frame(sequence, frame) {
+                    Some(frame) => context.send_frame(frame),
+                    // Each further difference repeats the request, so it needs no timer.
+                    None => {
+                        let request = self.build_request(event.connection, RequestKind::Keyframe);
+                        context.outbox.send_request(request);
+                    }
+                }
+            }
+            EventKind::Update { .. }
+            | EventKind::View { .. }
+            | EventKind::CheckConnection { .. } => {}
+        }
+        Ok(())
+    }
+
+    /// Returns whether `event` changes the shard for later requests.
+    fn update_shard(&mut self, event: &SessionEvent) -> bool {
+        self.destination_attempt_count = match event.kind {
+            EventKind::Moved if self.destination_attempt_count > 0 => return false,
+            EventKind::Departed => DESTINATION_ATTEMPT_COUNT,
+            _ => 0,
+        };
+        std::mem::replace(&mut self.shard, event.shard) != event.shard
+    }
+
+    /// A result that precedes `sync` is dropped here, and queried after it.
+    fn handle_result(&mut self, seq: u64, result: ActionResult, context: &mut Context) {
+        let Some(window) = &mut self.window else { return };
+        let is_oldest = window.get_oldest_unanswered() == Some(seq);
+        let Some(replaced) = window.set_result(seq, result) else { return };
+        context.outbox.action_byte_count -= replaced.get_byte_count();
+        // Later results must not postpone the repeat of an earlier one that was lost.
+        if is_oldest {
+            self.timer.record_progress(context.now, context.answer_delay);
+            match window.get_oldest_unanswered() {
+                Some(_) => self.timer.start(context.now, context.estimate_answer_delay()),
+                None => self.timer = RetryTimer::default(),
+            }
+        }
+        self.send_results(context);
+    }
+
+    pub(super) fn send_results(&mut self, context: &mut Context) {
+        while self.unflushed_byte_count < MAX_UNFLUSHED_RESULT_BYTES
+            && let Some(frame) = self.window.as_mut().and_then(Window::pop_unsent_result)
+        {
+            self.unflushed_byte_count += estimate_frame_bytes(&frame.result);
+            context.outbox.add_provisional(frame.result.epoch, context.socket, frame.seq);
+            context.send_frame(GatewayFrame::Result(frame));
+            if self.unflushed_byte_count >= MAX_UNFLUSHED_RESULT_BYTES {
+                context.outbox.flush_socket(context.socket);
+            }
+        }
+    }
+}
+
+fn estimate_frame_bytes(result: &ActionResult) -> usize {
+    match &result.value {
+        Ok(value) => RESULT_OVERHEAD_BYTES + value.as_str().len(),
+        Err(error) => RESULT_OVERHEAD_BYTES + error.code.len() + error.message.len(),
+    }
+}
+
+/// Answers a repeated action with what the client was told before, if anything.
+fn repeat_result(window: &Window, seq: u64, context: &mut Context) {
+    let slot = window.get_slot(seq);
+    if let Some(Slot::Provisional(result) | Slot::Durable(result)) = slot {
+        context.send_frame(GatewayFrame::Result(ResultFrame { seq, result: result.clone() }));
+    }
+    if let Some(Slot::Durable(result)) = slot {
+        let durable = Durable { snapshot: result.epoch, seqs: vec![seq] };
+        context.send_frame(GatewayFrame::Durable(durable));
+    }
+}
+
+fn check_capacity(window: &Window, byte_count: usize, outbox: &Outbox) -> Result<(), GatewayError> {
+    let message = if window.get_next_seq() - window.get_ack_seq() > MAX_UNACKNOWLEDGED_ACTIONS {
+        describe_unacknowledged_limit()
+    } else if window.get_byte_count() + byte_count > MAX_CONNECTION_ACTION_BYTES {
+        format!("the connection has {MAX_CONNECTION_ACTION_BYTES} bytes of actions without results")
+    } else if outbox.action_byte_count + byte_count > MAX_GATEWAY_ACTION_BYTES {
+        format!("the gateway has {MAX_GATEWAY_ACTION_BYTES} bytes of actions without results")
+    } else {
+        return Ok(());
+    };
+    Err(GatewayError::new(ErrorCode::Overloaded, message))
+}
+
+fn decode_result(epoch: Epoch, is_ok: bool, json: &Bytes) -> ActionResult {
+    let value = match is_ok {
+        true => serde_json::from_slice(json).map(Ok),
+        false => serde_json::from_slice::<ActionError>(json).map(Err),
+    };
+    ActionResult { epoch, value: value.expect("a server encodes each result as valid JSON") }
+}
+
+fn describe_unacknowledged_limit() -> String {
+    format!("the session has {MAX_UNACKNOWLEDGED_ACTIONS} actions above its `ack_seq`")
+}
+
+pub(super) fn build_malformed_error(message: impl std::fmt::Display) -> GatewayError {
+    GatewayError::new(ErrorCode::Malformed, message)
+}
+
+fn build_refusal_error(refusal: Refusal, Identity { actor, .. }: Identity) -> GatewayError {
+    let (code, message) = match refusal {
+        Refusal::UnknownActor => (ErrorCode::Unauthorized, format!("actor {actor} does not exist")),
+        Refusal::Replaced => (ErrorCode::Replaced, format!("actor {actor} has a newer connection")),
+        Refusal::SessionExpired => (
+            ErrorCode::SessionExpired,
+            "the session was evicted; the outcomes of actions above `ack_seq` are unknown".into(),
+        ),
+        Refusal::Overloaded => (ErrorCode::Overloaded, describe_unacknowledged_limit()),
+    };
+    GatewayError { code, message }
+}
