@@ -62,8 +62,10 @@ pub(crate) fn tune_process(id: NodeId, topology: &Topology) -> io::Result<()> {
     let node_count = topology.list_host_nodes(id).count();
     let system = rustix::system::sysinfo();
     let memory_bytes = system.totalram as u64 * u64::from(system.mem_unit);
-    if node_count as u64 * HUGE_PAGE_OVERHEAD_BYTES > memory_bytes / 4 {
-        rustix::thread::disable_transparent_huge_pages(true)?;
+    if node_count as u64 * HUGE_PAGE_OVERHEAD_BYTES > memory_bytes / 4
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
+        tracing::info!(%error, node_count, "cannot disable transparent huge pages");
     }
     // A manager or a router does work for many servers, so with an equal share of a busy host it
     // would be the first to fall behind.
