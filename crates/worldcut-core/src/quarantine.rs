@@ -1,9 +1,9 @@
 //! Keeps a handler that hangs or ends its process from doing so again after each rollback.
 //!
-//! The server publishes the running handler in a [`HandlerTracker`]. If the handler never returns, the
-//! driver has the managers add it to the placement, and only then ends the process: the rollback
-//! may find its timer or message in the snapshot. From then on it fails at once, as if it had
-//! returned an error. If no leader answers in time, the restarted server reports the handler.
+//! The server publishes the running handler in a [`HandlerTracker`]. If the handler never returns,
+//! the driver has the managers add it to the placement, and only then ends the process: the
+//! rollback may find its timer or message in the snapshot. From then on it fails at once, as if it
+//! had returned an error. If no leader answers in time, the restarted server reports the handler.
 //! If the process ends without notice, its supervisor reads the tracker instead.
 
 use std::collections::BTreeSet;
@@ -96,8 +96,8 @@ pub struct HandlerTracker {
     topology: Mutex<Option<Arc<Topology>>>,
 }
 
-/// The part of a [`HandlerTracker`] that can be in shared memory: a sequence number, which is odd while a
-/// handler runs, and then that handler's object, tag and tick.
+/// The part of a [`HandlerTracker`] that can be in shared memory: a sequence number, which is odd
+/// while a handler runs, and then that handler's object, tag and tick.
 pub type TrackerState = [AtomicU64; 4];
 
 /// Returns the running handler and its tick, given the values of a [`TrackerState`].

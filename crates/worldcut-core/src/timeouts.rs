@@ -94,7 +94,7 @@ assert_ascending!(
     to_ms(1, MIN_PEER_TIMEOUT),
     FAILURE_MS
 );
-// A store hears of a completion before it acknowledges, and does that before the server repeats its
+// A store learns of a completion before it acknowledges, and does that before the server repeats its
 // write. The repeat precedes a repair.
 assert_ascending!(
     to_ms(1, HEARTBEAT_PERIOD),
@@ -118,7 +118,8 @@ assert_ascending!(
     to_ms(SILENT_HEARTBEAT_COUNT as u64, HEARTBEAT_PERIOD),
     FAILURE_MS
 );
-// One lost heartbeat starts no preload, and a pause of a second causes no rollback, even at a takeover.
+// One lost heartbeat starts no preload, and a pause of a second causes no rollback, even at a
+// takeover.
 assert_ascending!(
     2 * HEARTBEAT_GAP_MS,
     FAILURE_MS / SUSPICION_DIVISOR as u64,

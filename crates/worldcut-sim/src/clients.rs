@@ -12,7 +12,7 @@ use worldcut_core::node::Time;
 use worldcut_core::protocol::session::Principal;
 
 use crate::check::{Checker, Origin, Violation};
-use crate::cluster::{Cluster, HostEvent, ProcessEvent};
+use crate::cluster::{Cluster, NodeEvent, ProcessEvent};
 use crate::game::{ActionIndex, Operation};
 use crate::plan::Plan;
 use crate::random::{Random, Stream};
@@ -246,8 +246,8 @@ impl Clients {
         }
         let input = socket.inputs.pop_front().expect("each input has one event");
         if let Some(incarnation) = socket.incarnation {
-            let event = HostEvent::Process(incarnation, ProcessEvent::Local(Box::new((id, input))));
-            cluster.queue.schedule_event(now, Event::Host(socket.origin.gateway, event));
+            let event = NodeEvent::Process(incarnation, ProcessEvent::Local(Box::new((id, input))));
+            cluster.queue.schedule_event(now, Event::Node(socket.origin.gateway, event));
         }
     }
 

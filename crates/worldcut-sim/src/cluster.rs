@@ -1,4 +1,4 @@
-//! Runs the nodes on simulated hosts: their clocks, jobs, disks, pauses and restarts.
+//! Runs the simulated nodes: their clocks, jobs, disks, pauses and restarts.
 
 mod transport;
 
@@ -39,12 +39,12 @@ const POLL_DURATION: Duration = Duration::from_micros(50);
 const BATCH_PROBABILITY: f64 = 0.2;
 /// The time between two attempts to start a node whose disk fails.
 const START_RETRY_PERIOD: Duration = Duration::from_millis(200);
-/// The longest extra time that a job takes on a slow host.
+/// The longest extra time that a job takes on a slow node.
 const SLOW_JOB_LIMIT: Duration = Duration::from_millis(400);
 const MAX_CLOCK_SKEW_MS: u64 = 10_000;
 
-/// Something that happens to a host.
-pub(crate) enum HostEvent {
+/// Something that happens to a node.
+pub(crate) enum NodeEvent {
     Start,
     Resume,
     Message {
@@ -84,7 +84,7 @@ struct Process {
     jobs: Slab<AnyJob>,
     next_poll: Time,
     resume_time: Time,
-    paused_events: Vec<HostEvent>,
+    paused_events: Vec<NodeEvent>,
     /// How often the game's system has run in this process.
     system_run_count: Arc<AtomicU64>,
     work_clock: game::WorkClock,
@@ -98,12 +98,13 @@ struct Process {
     router_time: Duration,
 }
 
-struct Host {
+/// The state of a node that outlives its processes.
+struct NodeSlot {
     process: Option<Process>,
     disk: Arc<MemoryDisk>,
     stop_mode: StopMode,
     start_time: Time,
-    /// Messages that were sent to or from this host before this time are lost.
+    /// Messages that were sent to or from this node before this time are lost.
     reset_time: Time,
     slow_until: Time,
 }
@@ -144,7 +145,7 @@ pub(crate) struct Cluster {
     pub origin: Option<(Origin, OriginReader)>,
     plan: Arc<Plan>,
     random: Random,
-    hosts: BTreeMap<NodeId, Host>,
+    slots: BTreeMap<NodeId, NodeSlot>,
 }
 
 impl Cluster {
@@ -158,7 +159,7 @@ impl Cluster {
             origin: None,
             random: Random::new(plan.seed, Stream::Cluster),
             plan,
-            hosts: BTreeMap::new(),
+            slots: BTreeMap::new(),
         };
         cluster.set_topology(Arc::clone(&cluster.topology));
         cluster
@@ -171,11 +172,11 @@ impl Cluster {
             self.stop_node(node, StopMode::Crash, Time::MAX);
         }
         for &node in topology.nodes.keys() {
-            self.hosts.entry(node).or_insert_with(|| {
+            self.slots.entry(node).or_insert_with(|| {
                 let delay = self.random.draw_duration(Duration::from_millis(20));
                 let start_time = self.queue.get_time() + delay;
-                self.queue.schedule_event(start_time, Event::Host(node, HostEvent::Start));
-                Host {
+                self.queue.schedule_event(start_time, Event::Node(node, NodeEvent::Start));
+                NodeSlot {
                     process: None,
                     disk: Arc::new(MemoryDisk::new(self.random.draw_u64())),
                     stop_mode: StopMode::Crash,
@@ -189,7 +190,7 @@ impl Cluster {
 
     /// Returns whether `node` will never start again.
     pub fn is_lost(&self, node: NodeId) -> bool {
-        self.hosts[&node].start_time == Time::MAX
+        self.slots[&node].start_time == Time::MAX
     }
 
     pub fn get_time(&self) -> Time {
@@ -197,7 +198,7 @@ impl Cluster {
     }
 
     pub fn get_disk(&self, node: NodeId) -> &Arc<MemoryDisk> {
-        &self.hosts[&node].disk
+        &self.slots[&node].disk
     }
 
     /// Returns what a power loss now would leave of the disk of `node`.
@@ -210,31 +211,31 @@ impl Cluster {
 
     /// Returns `None` if `node` is not running.
     pub fn get_incarnation(&self, node: NodeId) -> Option<Incarnation> {
-        Some(self.hosts.get(&node)?.process.as_ref()?.incarnation)
+        Some(self.slots.get(&node)?.process.as_ref()?.incarnation)
     }
 
-    fn get_host(&mut self, node: NodeId) -> &mut Host {
-        self.hosts.get_mut(&node).expect("the node is in the topology")
+    fn get_slot(&mut self, node: NodeId) -> &mut NodeSlot {
+        self.slots.get_mut(&node).expect("the node is in the topology")
     }
 
     /// Gives a stopped node another disk.
     pub fn replace_disk(&mut self, node: NodeId, disk: MemoryDisk) {
-        self.get_host(node).disk = Arc::new(disk);
+        self.get_slot(node).disk = Arc::new(disk);
     }
 
     pub fn reset_connections(&mut self, node: NodeId) {
-        self.get_host(node).reset_time = self.get_time();
+        self.get_slot(node).reset_time = self.get_time();
     }
 
     pub fn slow_jobs(&mut self, node: NodeId, end_time: Time) {
-        self.get_host(node).slow_until = end_time;
+        self.get_slot(node).slow_until = end_time;
     }
 
     /// Freezes the process and its jobs. Its clock keeps running.
     pub fn pause_node(&mut self, node: NodeId, resume_time: Time) {
-        if let Some(process) = &mut self.get_host(node).process {
+        if let Some(process) = &mut self.get_slot(node).process {
             process.resume_time = process.resume_time.max(resume_time);
-            self.queue.schedule_event(resume_time, Event::Host(node, HostEvent::Resume));
+            self.queue.schedule_event(resume_time, Event::Node(node, NodeEvent::Resume));
         }
     }
 
@@ -244,16 +245,16 @@ impl Cluster {
             return;
         }
         let write_count = self.random.draw_between(0, 4);
-        let host = self.get_host(node);
-        if let Some(mut process) = host.process.take() {
+        let slot = self.get_slot(node);
+        if let Some(mut process) = slot.process.take() {
             process.disk.interrupt_after(write_count);
             process.jobs.drain().for_each(|job| drop(job()));
         }
         if mode == StopMode::PowerLoss {
-            host.disk.lose_power();
+            slot.disk.lose_power();
         }
-        (host.stop_mode, host.start_time) = (mode, start_time);
-        self.queue.schedule_event(start_time, Event::Host(node, HostEvent::Start));
+        (slot.stop_mode, slot.start_time) = (mode, start_time);
+        self.queue.schedule_event(start_time, Event::Node(node, NodeEvent::Start));
     }
 
     /// Sends `message` over a direct connection.
@@ -267,7 +268,7 @@ impl Cluster {
             return;
         };
         let build_event =
-            |message| Event::Host(to, HostEvent::Message { from, send_time, message });
+            |message| Event::Node(to, NodeEvent::Message { from, send_time, message });
         if let Some(arrival) = self.network.draw_duplicate(arrival, &mut self.random) {
             self.queue.schedule_event(arrival, build_event(message.clone()));
         }
@@ -275,41 +276,41 @@ impl Cluster {
     }
 
     /// Applies `event`, and adds to `outputs` if the node was polled.
-    pub fn handle_event(&mut self, node: NodeId, event: HostEvent, outputs: &mut Outputs) {
+    pub fn handle_event(&mut self, node: NodeId, event: NodeEvent, outputs: &mut Outputs) {
         let now = self.get_time();
-        let Some(host) = self.hosts.get(&node) else { return };
+        let Some(slot) = self.slots.get(&node) else { return };
         let is_reset = |from, send_time| {
-            self.hosts.get(&from).into_iter().chain([host]).any(|host| send_time < host.reset_time)
+            self.slots.get(&from).into_iter().chain([slot]).any(|slot| send_time < slot.reset_time)
         };
-        match (event, &host.process) {
-            (HostEvent::Start, None) if now >= host.start_time => self.start_node(node),
-            (HostEvent::Resume, Some(process)) if now >= process.resume_time => {
+        match (event, &slot.process) {
+            (NodeEvent::Start, None) if now >= slot.start_time => self.start_node(node),
+            (NodeEvent::Resume, Some(process)) if now >= process.resume_time => {
                 self.resume_node(node);
             }
-            (HostEvent::Message { from, message, .. }, None) => {
-                if host.stop_mode == StopMode::Crash && message.get_lane() != Lane::World {
+            (NodeEvent::Message { from, message, .. }, None) => {
+                if slot.stop_mode == StopMode::Crash && message.get_lane() != Lane::World {
                     self.send_refusal(Endpoint::Node(node), Endpoint::Node(from));
                 }
             }
-            (HostEvent::Packet(packet), None) if host.stop_mode == StopMode::Crash => {
+            (NodeEvent::Packet(packet), None) if slot.stop_mode == StopMode::Crash => {
                 self.send_refusal(packet.to, packet.from);
             }
-            (HostEvent::Message { from, send_time, .. }, _) if is_reset(from, send_time) => {}
-            (HostEvent::Packet(it), _) if is_reset(it.from.get_node(), it.send_time) => {}
+            (NodeEvent::Message { from, send_time, .. }, _) if is_reset(from, send_time) => {}
+            (NodeEvent::Packet(it), _) if is_reset(it.from.get_node(), it.send_time) => {}
             (event, _) => self.run_process(node, event, outputs),
         }
     }
 
-    fn run_process(&mut self, node: NodeId, event: HostEvent, outputs: &mut Outputs) {
+    fn run_process(&mut self, node: NodeId, event: NodeEvent, outputs: &mut Outputs) {
         let now = self.get_time();
-        let host = self.hosts.get_mut(&node).expect("the node is in the topology");
-        let Some(process) = &mut host.process else { return };
+        let slot = self.slots.get_mut(&node).expect("the node is in the topology");
+        let Some(process) = &mut slot.process else { return };
         if now < process.resume_time {
             return process.paused_events.push(event);
         }
         let clock = process.read_clock(now);
         let may_batch = match event {
-            HostEvent::Message { from, message, .. } => {
+            NodeEvent::Message { from, message, .. } => {
                 if let Some(port) = &mut process.transport.port {
                     port.observe_direct_message(clock, from, &message);
                 }
@@ -318,10 +319,10 @@ impl Cluster {
                 process.receive_packet(now, delivery, self.plan.costs, outputs);
                 true
             }
-            HostEvent::Packet(packet @ Packet { to: Endpoint::Router(_), .. }) => {
+            NodeEvent::Packet(packet @ Packet { to: Endpoint::Router(_), .. }) => {
                 return self.run_router(node, RouterEvent::Packet(packet));
             }
-            HostEvent::Packet(packet) => {
+            NodeEvent::Packet(packet) => {
                 let Some(port) = &mut process.transport.port else { return };
                 let mut messages = Vec::new();
                 port.handle_packet(clock, &packet.bytes, |from, it| messages.push((from, it)))
@@ -329,7 +330,7 @@ impl Cluster {
                 process.receive_packet(now, messages, self.plan.costs, outputs);
                 true
             }
-            HostEvent::Process(incarnation, event) if incarnation == process.incarnation => {
+            NodeEvent::Process(incarnation, event) if incarnation == process.incarnation => {
                 match event {
                     ProcessEvent::Poll if now < process.next_poll => return,
                     ProcessEvent::Poll => process.next_poll = Time::MAX,
@@ -363,8 +364,8 @@ impl Cluster {
 
     fn poll_process(&mut self, node: NodeId, outputs: &mut Outputs) {
         let now = self.get_time();
-        let host = self.hosts.get_mut(&node).expect("the node is in the topology");
-        let Some(process) = &mut host.process else { return };
+        let slot = self.slots.get_mut(&node).expect("the node is in the topology");
+        let Some(process) = &mut slot.process else { return };
         if now < process.busy_until {
             return process.schedule_poll(&mut self.queue, node, process.busy_until);
         }
@@ -386,7 +387,7 @@ impl Cluster {
                 JobClass::Urgent => self.plan.jobs.draw_delay(&mut self.random),
                 JobClass::Background => self.plan.jobs.draw_delay(&mut self.random) * 4,
             };
-            if now < host.slow_until && class != JobClass::Inline {
+            if now < slot.slow_until && class != JobClass::Inline {
                 delay += self.random.draw_duration(SLOW_JOB_LIMIT);
             }
             let event = ProcessEvent::RunJob(process.jobs.insert(job));
@@ -396,17 +397,17 @@ impl Cluster {
 
     /// Delivers what arrived during the pause. The node may be polled before it sees any of it.
     fn resume_node(&mut self, node: NodeId) {
-        let Some(process) = &mut self.get_host(node).process else { return };
+        let Some(process) = &mut self.get_slot(node).process else { return };
         let mut events = std::mem::take(&mut process.paused_events);
         if self.random.draw_bool(0.5) {
             events.sort_by_key(|event| {
-                matches!(event, HostEvent::Message { .. } | HostEvent::Packet(_))
+                matches!(event, NodeEvent::Message { .. } | NodeEvent::Packet(_))
             });
         }
         let now = self.get_time();
         events
             .into_iter()
-            .for_each(|event| self.queue.schedule_event(now, Event::Host(node, event)));
+            .for_each(|event| self.queue.schedule_event(now, Event::Node(node, event)));
     }
 
     fn send_refusal(&mut self, refuser: Endpoint, caller: Endpoint) {
@@ -417,7 +418,7 @@ impl Cluster {
         };
         let (refuser, caller) = (refuser.get_node(), caller.get_node());
         let (now, link) = (self.get_time(), (refuser, caller, Lane::Control));
-        let process = self.hosts.get(&caller).and_then(|host| host.process.as_ref());
+        let process = self.slots.get(&caller).and_then(|slot| slot.process.as_ref());
         let arrival = self.network.draw_arrival(now, link, &mut self.random);
         // No connection exists that could buffer a refusal during an outage.
         let arrival = arrival.filter(|time| *time <= now + self.plan.network.latency.outlier_limit);
@@ -431,7 +432,7 @@ impl Cluster {
         match self.spawn_process(node) {
             Ok(mut process) => {
                 process.schedule_poll(&mut self.queue, node, now);
-                self.get_host(node).process = Some(process);
+                self.get_slot(node).process = Some(process);
                 self.schedule_router_poll(node, now);
             }
             Err(error) => {
@@ -549,7 +550,7 @@ impl Process {
         time: Time,
         event: ProcessEvent,
     ) {
-        queue.schedule_event(time, Event::Host(node, HostEvent::Process(self.incarnation, event)));
+        queue.schedule_event(time, Event::Node(node, NodeEvent::Process(self.incarnation, event)));
     }
 
     fn schedule_poll(&mut self, queue: &mut EventQueue<Event>, node: NodeId, time: Time) {

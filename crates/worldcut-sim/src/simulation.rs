@@ -17,7 +17,7 @@ use worldcut_core::protocol::admin::{AdminReply, AdminRequest, ClusterState, Clu
 
 use crate::check::{Check, Checker, Snapshot, Violation, ensure};
 use crate::clients::{ClientEvent, Clients};
-use crate::cluster::{Cluster, HostEvent, Outputs};
+use crate::cluster::{Cluster, NodeEvent, Outputs};
 use crate::faults::{Fault, FaultGenerator};
 use crate::game::{ActionIndex, Operation};
 use crate::operator::{Operator, RequestId};
@@ -37,7 +37,7 @@ const SPLIT_CHANGE_COUNT: usize = 3;
 const MANAGER_JOIN_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) enum Event {
-    Host(NodeId, HostEvent),
+    Node(NodeId, NodeEvent),
     Client(ClientEvent),
     AdminRetry(RequestId),
     ActionTimer,
@@ -387,7 +387,7 @@ impl Simulation {
         let _span = tracing::error_span!("at", time = ?self.get_time()).entered();
         self.statistics.event_count += 1;
         match event {
-            Event::Host(node, event) => self.handle_host_event(node, event)?,
+            Event::Node(node, event) => self.handle_node_event(node, event)?,
             Event::Client(event) => {
                 self.clients.handle_event(event, &mut self.cluster, &mut self.checker)?;
             }
@@ -413,13 +413,13 @@ impl Simulation {
         Ok(true)
     }
 
-    fn handle_host_event(&mut self, node: NodeId, event: HostEvent) -> Result<(), Violation> {
+    fn handle_node_event(&mut self, node: NodeId, event: NodeEvent) -> Result<(), Violation> {
         let _span = tracing::error_span!("on", %node).entered();
-        if let HostEvent::Message { from, message, .. } = &event {
+        if let NodeEvent::Message { from, message, .. } = &event {
             tracing::trace!(?message, "received from {from}");
         }
         match event {
-            HostEvent::Message { from, message, .. } if node.role == Role::Tool => {
+            NodeEvent::Message { from, message, .. } if node.role == Role::Tool => {
                 self.operator.handle_message(from, message, &mut self.cluster);
                 return Ok(());
             }

@@ -281,7 +281,8 @@ pub struct Usage {
     pub archive_write_bytes_per_s: f64,
     /// The part of the writes that replaces lost replicas.
     pub archive_repair_bytes_per_s: f64,
-    /// The longest that an otherwise idle thread of the coordinator overslept: a stall of the machine.
+    /// The longest that an otherwise idle thread of the coordinator overslept: a stall of the
+    /// machine.
     pub max_scheduling_delay_ms: f64,
 }
 

@@ -87,8 +87,8 @@ impl Context<'_> {
         visible.get_component(self.game, C::TAG, key.to_u64())?.decode().ok()
     }
 
-    /// Migrates this object to the zone of `shard` when the handler returns. An object with a position keeps
-    /// its offset within the zone.
+    /// Migrates this object to the zone of `shard` when the handler returns. An object with a
+    /// position keeps its offset within the zone.
     pub fn migrate_to(&mut self, shard: ShardId) -> Result<()> {
         if shard.to_index() >= self.executor.owners.len() {
             return Err(Error::new(Error::NOT_FOUND, format!("shard {shard} does not exist")));

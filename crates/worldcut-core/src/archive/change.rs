@@ -1,7 +1,8 @@
 //! One change to one row, and its encoding.
 //!
 //! The bytes are those that postcard would write. The codec is written out because stores decode
-//! every change of the world three times, and Serde's was a fifth slower to merge (`journal/archive.md`).
+//! every change of the world three times, and Serde's was a fifth slower to merge
+//! (`journal/archive.md`).
 
 use crate::codec::{DecodeError, Slice};
 use crate::columns::{Column, Word};

@@ -305,7 +305,8 @@ impl Fetch {
         }
     }
 
-    /// Returns the next event, with every block that is ready. After [`FetchEvent::Done`] there are no more.
+    /// Returns the next event, with every block that is ready. After [`FetchEvent::Done`] there are
+    /// no more.
     pub fn take_event(&mut self) -> Option<FetchEvent> {
         if std::mem::take(&mut self.needs_restart) {
             return Some(FetchEvent::Restart);

@@ -220,8 +220,8 @@ impl Layout {
                 && is_light(1)
     }
 
-    /// Gives each underfilled server an equal share of the shards. A restarted server gets its initial
-    /// shards back, whose zones are adjacent and whose first replica is on its machine.
+    /// Gives each underfilled server an equal share of the shards. A restarted server gets its
+    /// initial shards back, whose zones are adjacent and whose first replica is on its machine.
     fn fill_servers(&mut self) {
         // Servers that have only just joined count too, so that their share is left for them.
         let staying_count = self.servers.values().filter(|server| !server.is_leaving).count();

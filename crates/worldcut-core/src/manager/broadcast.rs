@@ -23,7 +23,8 @@ const SILENT_RESEND_DELAY: Duration = Duration::from_secs(2);
 /// The rest receive it with the next heartbeat.
 const NOTIFIED_STORE_COUNT: usize = 3;
 
-/// Repeats of a placement are 1 ms apart for every this many nodes. Those that ask meanwhile share one.
+/// Repeats of a placement are 1 ms apart for every this many nodes. Those that ask meanwhile share
+/// one.
 const NODES_PER_REPEAT_MS: u64 = 20;
 
 /// Gateways come first, since players wait for their notices.

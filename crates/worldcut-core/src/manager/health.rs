@@ -346,11 +346,13 @@ impl Health {
         group.stores.iter().filter(counts).count() >= group.get_quorum()
     }
 
-    /// Returns whether most of the nodes that have reported to this leader are now silent. The fault is
-    /// then more likely in the leader's own connectivity than in theirs.
+    /// Returns whether most of the nodes that have reported to this leader are now silent. The
+    /// fault is then more likely in the leader's own connectivity than in theirs.
     pub(super) fn is_isolated(&self) -> bool {
-        let heard = || self.contacts.keys().filter(|node| self.get_incarnation(**node).is_some());
-        let silent = heard().filter(|node| self.is_nearly_lost(**node) && !self.has_exited(**node));
-        2 * silent.count() > heard().count()
+        let reported =
+            || self.contacts.keys().filter(|node| self.get_incarnation(**node).is_some());
+        let silent =
+            reported().filter(|node| self.is_nearly_lost(**node) && !self.has_exited(**node));
+        2 * silent.count() > reported().count()
     }
 }

@@ -57,7 +57,8 @@ impl Quarantine {
                 replays.count() >= FATAL_INTERRUPTION_COUNT
             }
             HandlerFault::Stalled { .. } if health.is_timeout_extended() => false,
-            // When a handler blocks a shard's new owner, the previous owner has reported a second timeout.
+            // When a handler blocks a shard's new owner, the previous owner has reported a second
+            // timeout.
             HandlerFault::Stalled { timeout_count } => {
                 let expiry = health.clock + health.timeout * STALL_EXPIRY_FACTOR;
                 let last =

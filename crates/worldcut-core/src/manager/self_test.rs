@@ -32,7 +32,8 @@ pub(super) struct SelfTest {
     test: Option<Test>,
     test_count: usize,
     next_test_time: Time,
-    /// Which of the last tests have found the leader late, indexed by `test_count` modulo their number.
+    /// Which of the last tests have found the leader late, indexed by `test_count` modulo their
+    /// number.
     results: [bool; TARGET_COUNT],
 }
 

@@ -162,7 +162,8 @@ pub(super) fn plan_request(
     if zone.to_index() >= zone_count {
         return Err(format!("zone {zone} does not exist: the world has {zone_count} zones"));
     }
-    // Just after a generation's start, a server that has not reported its load may be the only target.
+    // Just after a generation's start, a server that has not reported its load may be the only
+    // target.
     let has_load = |server| {
         let load = context.health.servers.get(server).and_then(|record| record.load.as_ref());
         load.is_some_and(|it| {

@@ -62,7 +62,8 @@ impl Standbys {
     }
 }
 
-/// Returns a healthy machine without a manager, in a rack with the fewest, if too few managers remain.
+/// Returns a healthy machine without a manager, in a rack with the fewest, if too few managers
+/// remain.
 fn choose_machine(
     context: LeaderContext,
     allocator: &dyn NodeAllocator,

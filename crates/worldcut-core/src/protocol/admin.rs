@@ -67,7 +67,8 @@ pub enum AdminRequest {
     SetQuarantine { tag: u32, is_quarantined: bool },
     /// Ends a recovery that waits for an operator. Answered by `Done` once a generation has started.
     FinishRecovery(RecoveryChoice),
-    /// Reports that a backup has snapshot `id`, which completed at `unix_time_ms`. Answered by `Done`.
+    /// Reports that a backup has snapshot `id`, which completed at `unix_time_ms`. Answered by
+    /// `Done`.
     RecordBackup { id: Epoch, unix_time_ms: u64 },
 }
 
@@ -154,7 +155,7 @@ pub struct ClusterStatus {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub is_up: bool,
-    /// The leader has not heard from it for a second, which may be less than the failure timeout.
+    /// The leader has had no status of it for a second, which may be less than the failure timeout.
     pub is_silent: bool,
     /// An operator has drained this server, so it is given no shards.
     pub is_drained: bool,

@@ -1,8 +1,9 @@
 //! Decides which routed control messages also go over a direct connection.
 //!
 //! Silence between the leader and a node would cause a rollback, so each sends such copies while it
-//! does not hear the other through the routers. At a change of leader all nodes are silent at once,
-//! and their handshakes and packets would saturate its host. So in a large cluster they take turns.
+//! receives nothing from the other through the routers. At a change of leader all nodes are silent
+//! at once, and their handshakes and packets would saturate its host. So in a large cluster they
+//! take turns.
 
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ use crate::node::Time;
 use crate::settings::{FailureSettings, HEARTBEAT_PERIOD};
 use crate::timeouts::MAX_CONTROL_SILENCE;
 
-/// A node has a turn within this many heartbeats, well before it is banned for not hearing the leader.
+/// A node has a turn within this many heartbeats, well before it is banned for not hearing the
+/// leader.
 const MAX_TURN_COUNT: usize = 30;
 
 #[derive(Clone, Copy, Default)]

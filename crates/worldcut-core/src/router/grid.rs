@@ -1,6 +1,6 @@
 //! Which gateways route, where each is in the grid, and which router each node uses.
 //!
-//! It depends only on the topology, so all nodes agree on it and a failure moves nobody.
+//! It depends only on the topology, so all nodes agree on it and a failure moves no node.
 
 use std::collections::BTreeMap;
 

@@ -80,7 +80,8 @@ impl Port {
         self.uplink.has_router() || !self.is_mesh_possible
     }
 
-    /// Returns how long messages wait in the node's router. See [`crate::node::Node::set_transport_delay`].
+    /// Returns how long messages wait in the node's router. See
+    /// [`crate::node::Node::set_transport_delay`].
     pub fn get_queue_delay(&self) -> Duration {
         match self.is_routing() {
             true if self.uplink.is_searching() => HEARTBEAT_PERIOD,

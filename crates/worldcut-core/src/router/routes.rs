@@ -90,7 +90,7 @@ impl Routes {
     }
 
     /// Starts a heartbeat period, and returns the routers to ping. Periods are counted and not
-    /// timed, so that a router that was itself paused blames no one.
+    /// timed, so that a router that was itself paused suspects no peer.
     pub fn start_period(&mut self, grid: &Grid) -> Vec<RouterIndex> {
         let neighbors = Vec::from_iter(grid.list_neighbors(self.own_index));
         for router in &neighbors {

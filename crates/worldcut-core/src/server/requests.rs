@@ -68,7 +68,7 @@ impl Server {
         SessionRequests { generation, color, requests }: SessionRequests,
         effects: &mut Effects,
     ) {
-        // Two recoveries may start the same generation, if the second did not hear this gateway.
+        // Two recoveries may start the same generation, if the second had no status of this gateway.
         let is_sibling = color > self.executor.epoch + MAX_COLOR_LEAD;
         if !self.run.is_member || generation != self.executor.generation || is_sibling {
             return;

@@ -80,8 +80,9 @@ impl Upload {
             self.retransmit_at = now + self.get_stall(now).min(MAX_WRITE_TIMEOUT);
         }
         for (index, write) in self.writes.iter().enumerate().take(end).skip(first) {
-            // A store evaluates a layer when it gets the last block. If that one overtakes, a delta is
-            // only sent again, but a base is encoded again, so its last block waits for the others.
+            // A store evaluates a layer when it gets the last block. If that one overtakes, a delta
+            // is only sent again, but a base is encoded again, so its last block waits for the
+            // others.
             if index > 0 && write.is_bulk() && write.blocks.iter().any(|block| block.is_last) {
                 break;
             }

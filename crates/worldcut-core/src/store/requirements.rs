@@ -62,8 +62,8 @@ impl Requirements {
         }
     }
 
-    /// Returns whether the requirements are as new as every catalog state that the store has seen. An older
-    /// one may omit snapshots that are needed, so nothing is deleted or merged by it.
+    /// Returns whether the requirements are as new as every catalog state that the store has seen.
+    /// An older one may omit snapshots that are needed, so nothing is deleted or merged by it.
     pub(super) fn is_current(&self, newest_known: Watermark) -> bool {
         self.get_watermark() >= newest_known
     }

@@ -71,7 +71,8 @@ impl Space {
         self.get_unreserved_bytes() == 0
     }
 
-    /// Returns the free bytes that a new base may take. It frees nothing while a pin needs the old one.
+    /// Returns the free bytes that a new base may take. It frees nothing while a pin needs the old
+    /// one.
     pub(super) fn get_unreserved_bytes(&self) -> u64 {
         let reserved_bytes = SHARED_RESERVE_BYTES + self.get_compaction_reserve();
         self.free_bytes.load(Relaxed).saturating_sub(reserved_bytes)

@@ -8,8 +8,8 @@ use crate::split::{Layout, Split, SplitOrder, ZoneLoad};
 const MAX_CHANGE_TICKS: u64 = 10_000;
 
 impl TestWorld {
-    /// Starts to give `secondary` half of the objects in the fullest cell of `zone`, or of all of `zone`
-    /// if it is whole. They migrate during later ticks: see [`Self::finish_splits`].
+    /// Starts to give `secondary` half of the objects in the fullest cell of `zone`, or of all of
+    /// `zone` if it is whole. They migrate during later ticks: see [`Self::finish_splits`].
     ///
     /// # Panics
     /// If the game does not allow splits, or `secondary` has a cell of `zone` already.

@@ -286,7 +286,8 @@ fn list_surrounding_zones(map: WorldMap, zone: ShardId) -> impl Iterator<Item = 
 }
 
 impl Shard {
-    /// Returns the regions that each adjacent shard's objects can see, if they see as far as `radius`.
+    /// Returns the regions that each adjacent shard's objects can see, if they see as far as
+    /// `radius`.
     fn list_neighbors(&self, map: WorldMap, radius: f32) -> BTreeMap<ShardId, Vec<Region>> {
         let own_zones = self.list_own_splits().map(|split| split.zone).chain([self.id]);
         let zones = own_zones.flat_map(|zone| list_surrounding_zones(map, zone));
@@ -294,7 +295,8 @@ impl Shard {
         for zone in BTreeSet::from_iter(zones) {
             let split = self.table.indexes.splits.get(&zone);
             let cells = split.into_iter().flat_map(|split| split.list_cells(map));
-            // A zone's own shard sees all of it even if it is split, for the objects without a position.
+            // A zone's own shard sees all of it even if it is split, for the objects without a
+            // position.
             let areas = cells.filter(|(shard, _)| *shard != zone);
             let areas = areas.chain([(zone, map.get_zone_area(zone))]);
             for (shard, area) in areas.filter(|(shard, _)| *shard != self.id) {

@@ -69,7 +69,8 @@ pub struct Snapshot {
     pub splits: BTreeMap<ShardId, Split>,
     /// The objects that another shard than that of their zone holds.
     pub offloaded_count: u64,
-    /// Messages, calls, timers, chests and changes of splits: everything that must be gone in the end.
+    /// Messages, calls, timers, chests and changes of splits: everything that must be gone in the
+    /// end.
     pub unfinished_count: u64,
     pub(crate) actions: BTreeMap<ActionIndex, Trace>,
     /// The [`compute_digest`] of each shard.

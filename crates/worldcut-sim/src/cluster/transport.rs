@@ -11,7 +11,7 @@ use worldcut_core::protocol::{Lane, Message};
 use worldcut_core::router::{Authenticator, Endpoint, Port, Router, split_frames};
 use worldcut_core::topology::Topology;
 
-use super::{Cluster, HostEvent, Process, ProcessEvent};
+use super::{Cluster, NodeEvent, Process, ProcessEvent};
 use crate::plan::Plan;
 use crate::simulation::Event;
 
@@ -97,13 +97,13 @@ impl Transport {
 
 impl Cluster {
     fn get_process(&mut self, node: NodeId) -> &mut Process {
-        self.get_host(node).process.as_mut().expect("the node is running")
+        self.get_slot(node).process.as_mut().expect("the node is running")
     }
 
     /// Sends what the last poll of `node` produced, and leaves `sends` empty.
     pub fn send_messages(&mut self, node: NodeId, sends: &mut Vec<(NodeId, Message)>) {
         let (now, plan) = (self.get_time(), Arc::clone(&self.plan));
-        let process = self.hosts.get_mut(&node).and_then(|host| host.process.as_mut());
+        let process = self.slots.get_mut(&node).and_then(|slot| slot.process.as_mut());
         let process = process.expect("the node was just polled");
         let (clock, mut packets) = (process.read_clock(now), Vec::new());
         process.spend_time(now, plan.costs.message * sends.len() as u32);
@@ -146,13 +146,13 @@ impl Cluster {
         };
         let Some(arrival) = arrival else { return };
         if !is_local && let Some(time) = self.network.draw_duplicate(arrival, &mut self.random) {
-            self.queue.schedule_event(time, Event::Host(to, HostEvent::Packet(packet.clone())));
+            self.queue.schedule_event(time, Event::Node(to, NodeEvent::Packet(packet.clone())));
         }
-        self.queue.schedule_event(arrival, Event::Host(to, HostEvent::Packet(packet)));
+        self.queue.schedule_event(arrival, Event::Node(to, NodeEvent::Packet(packet)));
     }
 
     pub(super) fn schedule_router_poll(&mut self, node: NodeId, time: Time) {
-        let process = self.hosts.get_mut(&node).and_then(|host| host.process.as_mut());
+        let process = self.slots.get_mut(&node).and_then(|slot| slot.process.as_mut());
         let Some(process) = process.filter(|it| it.transport.router.is_some()) else { return };
         let time = time.max(process.transport.router_busy_until);
         if time < process.transport.next_router_poll {
@@ -198,7 +198,7 @@ impl Cluster {
 
     /// Returns the CPU time that `thread` has paid so far.
     pub fn get_cpu_time(&self, thread: Endpoint) -> Duration {
-        match (&self.hosts[&thread.get_node()].process, thread) {
+        match (&self.slots[&thread.get_node()].process, thread) {
             (Some(process), Endpoint::Node(_)) => process.transport_time,
             (Some(process), Endpoint::Router(_)) => process.router_time,
             (None, _) => Duration::ZERO,
@@ -208,7 +208,7 @@ impl Cluster {
     /// Occupies `thread` for `cost`, if it is running.
     pub fn spend_cpu_time(&mut self, thread: Endpoint, cost: Duration) {
         let now = self.get_time();
-        match (&mut self.get_host(thread.get_node()).process, thread) {
+        match (&mut self.get_slot(thread.get_node()).process, thread) {
             (Some(process), Endpoint::Node(_)) => _ = process.spend_time(now, cost),
             (Some(Process { transport, router_time, .. }), Endpoint::Router(_)) => {
                 *router_time += cost;

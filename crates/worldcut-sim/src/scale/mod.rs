@@ -22,7 +22,7 @@ use worldcut_core::topology::WorldMap;
 use self::cores::Cores;
 use self::report::Measurement;
 pub use self::report::{ScaleReport, Volume};
-use crate::cluster::{Cluster, CpuCosts, HostEvent, Outputs, ProcessEvent, StopMode};
+use crate::cluster::{Cluster, CpuCosts, NodeEvent, Outputs, ProcessEvent, StopMode};
 use crate::network::{NetworkProfile, Outage};
 use crate::operator::OPERATOR;
 use crate::plan::Plan;
@@ -81,7 +81,8 @@ pub struct ScaleOptions {
     /// The CPU time of each write to a socket, and of each read.
     #[arg(long, default_value_t = CpuCosts::TYPICAL.packet.as_micros() as u64)]
     pub packet_cost_us: u64,
-    /// The simulated CPU time for each unit that the real code takes here. With 0, a run repeats exactly.
+    /// The simulated CPU time for each unit that the real code takes here. With 0, a run repeats
+    /// exactly.
     #[arg(long, default_value_t = 1.0)]
     pub cpu_factor: f64,
     /// The machines start at random times within this period.
@@ -98,7 +99,7 @@ pub struct ScaleOptions {
 struct ScaleRun {
     cpu_factor: f64,
     cluster: Cluster,
-    cores: Cores<(NodeId, HostEvent)>,
+    cores: Cores<(NodeId, NodeEvent)>,
     connections: HashSet<(Endpoint, Endpoint, Lane)>,
     /// Indexed by machine.
     connection_counts: Vec<u32>,
@@ -142,7 +143,7 @@ impl ScaleRun {
     fn run_event(&mut self, deadline: Time) -> bool {
         let core_deadline = self.cores.get_deadline();
         let event = match self.cluster.queue.pop_event(deadline.min(core_deadline)) {
-            Some(Event::Host(node, event)) => self.find_machine(node).and_then(|machine| {
+            Some(Event::Node(node, event)) => self.find_machine(node).and_then(|machine| {
                 self.cores.admit_event(self.cluster.get_time(), machine, (node, event))
             }),
             Some(_) => None,
@@ -156,23 +157,23 @@ impl ScaleRun {
     }
 
     /// Passes `event` to a thread of `node`, and charges its cost to that thread and its machine.
-    fn run_step(&mut self, node: NodeId, event: HostEvent) {
+    fn run_step(&mut self, node: NodeId, event: NodeEvent) {
         let now = self.cluster.get_time();
         let _span =
             (node.role == Role::Manager).then(|| tracing::error_span!("at", time = ?now).entered());
         let thread = match &event {
-            HostEvent::Packet(packet) => packet.to,
-            HostEvent::Process(_, ProcessEvent::Router(_)) => Endpoint::Router(node),
+            NodeEvent::Packet(packet) => packet.to,
+            NodeEvent::Process(_, ProcessEvent::Router(_)) => Endpoint::Router(node),
             _ => Endpoint::Node(node),
         };
         match &event {
-            HostEvent::Packet(packet) => self.open_connection(packet.from, thread, Lane::World),
-            HostEvent::Message { from, message, .. } => {
+            NodeEvent::Packet(packet) => self.open_connection(packet.from, thread, Lane::World),
+            NodeEvent::Message { from, message, .. } => {
                 self.open_connection(Endpoint::Node(*from), thread, message.get_lane());
             }
             _ => {}
         }
-        let is_poll = matches!(event, HostEvent::Process(_, ProcessEvent::Poll));
+        let is_poll = matches!(event, NodeEvent::Process(_, ProcessEvent::Poll));
         let (mut outputs, paid_time) = (Outputs::default(), self.cluster.get_cpu_time(thread));
         let mut real_time = measure_call(|| self.cluster.handle_event(node, event, &mut outputs));
         if node.role == Role::Gateway && outputs.complete > 0 {

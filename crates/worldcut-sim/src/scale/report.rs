@@ -29,7 +29,8 @@ pub struct ScaleReport {
     pub cores: BTreeMap<String, [f64; 2]>,
     /// The longest time that a thread of each kind spent on one input.
     pub max_step_ms: BTreeMap<String, f64>,
-    /// The connections that the median and the busiest machine have opened or accepted since they started.
+    /// The connections that the median and the busiest machine have opened or accepted since they
+    /// started.
     pub connection_counts: [f64; 2],
     /// What the managers sent and received.
     pub manager: Volume,

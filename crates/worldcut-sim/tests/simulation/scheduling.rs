@@ -23,8 +23,8 @@ fn build_computation(cost_us: u64) -> Box<Work> {
     Work::Compute { cost_us }.into()
 }
 
-/// Makes payments to and from the unrelated player for `duration`. Each must succeed within `max_latency`,
-/// and snapshots must complete meanwhile.
+/// Makes payments to and from the unrelated player for `duration`. Each must succeed within
+/// `max_latency`, and snapshots must complete meanwhile.
 fn check_unrelated_player(
     simulation: &mut Simulation,
     duration: Duration,

@@ -16,7 +16,7 @@ impl SnapshotReader {
         };
         let mut found = self.search_shard(location, id).await?.0;
         if found.is_none() {
-            // The object was migrating at the cut, or its home had not heard of its arrival.
+            // The object was migrating at the cut, or its home had not learned of its arrival.
             let search = |reader: Self, shard| async move { reader.search_shard(shard, id).await };
             self.map_shards(search, |(record, _)| {
                 found = found.take().or(record);

@@ -28,7 +28,7 @@ const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
         |status| Some(status.placement.as_ref()?.generation.into())),
     Metric("warnings", Gauge, "The conditions in `status` that need an operator",
         |status| Some(status.warnings.len() as f64)),
-    Metric("gateways_up", Gauge, "The gateways that the leader hears from",
+    Metric("gateways_up", Gauge, "The gateways that report to the leader",
         |status| Some(count_gateways(status) as f64)),
     Metric("certificate_expiry_timestamp_seconds", Gauge, "When the first certificate of any node expires",
         |status| Some(list_expiries(status).map(|(.., time_s)| time_s).min()? as f64)),
@@ -60,7 +60,7 @@ const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
 
 #[rustfmt::skip]
 const NODE_METRICS: &[Metric<NodeStatus>] = &[
-    Metric("node_up", Gauge, "Whether the leader hears from the node",
+    Metric("node_up", Gauge, "Whether the node reports to the leader",
         |node| Some(node.is_up.into())),
     Metric("server_shards", Gauge, "The shards that the server owns",
         |node| Some(node.server.as_ref()?.shards.len() as f64)),

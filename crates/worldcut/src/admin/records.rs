@@ -15,23 +15,32 @@ use worldcut_core::rows::{Body, Cargo, Envelope, ItemRow, Meta, RowKey, tag, unp
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Record {
+    /// An object, in a shard or migrating.
     Object(ObjectRecord),
+    /// A message that was in flight at the cut.
     Message(MessageRecord),
+    /// The totals of the ledger.
     Ledger(LedgerRecord),
 }
 
+/// One object of a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ObjectRecord {
+    /// The object's id.
     pub id: ObjectId,
+    /// The kind with which the object was created.
     pub kind: String,
     /// For a migrating object, the destination.
     #[serde(serialize_with = "serialize_node")]
     pub server: NodeId,
+    /// The shard that holds it, on `server`.
     pub shard: ShardId,
+    /// Whether it was in flight between two shards at the cut.
     pub migrating: bool,
     /// All pockets, escrow included.
     #[serde(flatten)]
     pub assets: Assets,
+    /// Its components, if the read asked for them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payload: Option<Vec<ComponentRow>>,
     /// The part of `assets` that each escrow pocket holds. It is read together with `payload`.
@@ -42,12 +51,16 @@ pub struct ObjectRecord {
 /// One row of one of the game's components, as stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ComponentRow {
+    /// The tag of the component's type.
     pub tag: u32,
+    /// The row's key, in decimal.
     pub key: String,
+    /// The stored bytes, in Base64.
     pub base64: String,
 }
 
 impl ComponentRow {
+    /// Returns the stored bytes, for [`crate::decode_stored`].
     pub fn decode_bytes(&self) -> Vec<u8> {
         base64::engine::general_purpose::STANDARD.decode(&self.base64).expect("the row is base64")
     }
@@ -56,14 +69,19 @@ impl ComponentRow {
 /// A message that is in flight, or parked until its target arrives.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct MessageRecord {
+    /// The destination.
     pub to: ObjectId,
+    /// The assets that are attached to it.
     #[serde(flatten)]
     pub assets: Assets,
 }
 
+/// The currencies and items of an object or a message.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Assets {
+    /// The amount of [`Currency::GOLD`].
     pub gold: u128,
+    /// The unique items.
     pub items: Vec<ItemId>,
     /// Currencies other than gold.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
@@ -73,11 +91,17 @@ pub struct Assets {
 /// The totals of the whole world's ledger.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct LedgerRecord {
+    /// All gold ever minted.
     pub gold_minted: u128,
+    /// All gold ever destroyed.
     pub gold_destroyed: u128,
+    /// The number of items ever minted.
     pub items_minted: u128,
+    /// The number of items ever destroyed.
     pub items_destroyed: u128,
+    /// The number of objects ever created.
     pub objects_created: u128,
+    /// The number of objects ever destroyed.
     pub objects_destroyed: u128,
     /// Currencies other than gold.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]

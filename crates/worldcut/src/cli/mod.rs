@@ -48,6 +48,7 @@ pub struct Cli {
 enum NoCommand {}
 
 impl Cli {
+    /// Creates the command line of the game whose types and handlers `register` adds.
     pub fn new(register: fn(&mut Game)) -> Self {
         Self { register, validator: |_| Ok(()), default_workload: DEFAULT_WORKLOAD }
     }

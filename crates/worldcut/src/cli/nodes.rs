@@ -20,7 +20,7 @@ use crate::admin::AdminClient;
 use crate::cluster::{Cluster, NodeDetails, NodeReport, Status, format_machine};
 
 pub(super) const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(45);
-/// How long `node start` waits for the leader to hear from the node. There may be no leader.
+/// How long `node start` waits for the node to report to the leader. There may be no leader.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) async fn run_admin_command(

@@ -21,6 +21,7 @@ use crate::cluster::{Cluster, Config, Readiness, config_file, format_machine};
 pub struct UpOptions {
     /// `None` means all machines.
     pub machine: Option<MachineIndex>,
+    /// Whether a supervisor restarts the nodes that exit.
     pub restarts_nodes: bool,
 }
 
@@ -183,7 +184,7 @@ async fn run_detached(
 /// Every machine may pass `--restore`, also when it restarts. A second restore would revoke the
 /// actions that have become durable since the first.
 async fn restore_once(cluster: &Cluster, admin: &AdminClient, id: Epoch) -> Result<()> {
-    // The leader refuses a restore until it has heard from the servers and stores.
+    // The leader refuses a restore until the servers and stores have reported.
     cluster.wait_for_readiness(admin, cluster.compute_poll_period()).await?;
     let result = admin.with_progress(start_progress("restoring")).restore_snapshot_once(id).await;
     match result.with_context(|| format!("--restore {id} failed, and the nodes stay up"))? {

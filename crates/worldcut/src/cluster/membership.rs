@@ -147,7 +147,7 @@ impl Cluster {
         Ok(nodes)
     }
 
-    /// Waits until the leader has heard from each of `nodes`.
+    /// Waits until each of `nodes` has reported to the leader.
     pub async fn wait_until_up(&self, admin: &AdminClient, nodes: &[NodeId]) -> Result<()> {
         loop {
             self.processes.check_children()?;

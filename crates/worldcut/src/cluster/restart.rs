@@ -33,6 +33,7 @@ impl Cluster {
         Ok(())
     }
 
+    /// Returns the servers of `machine`.
     pub fn list_servers(&self, machine: MachineIndex) -> Result<Vec<NodeId>> {
         let nodes = self.list_nodes(Some(machine))?.into_iter();
         Ok(nodes.filter(|node| node.role == Role::Server).collect())

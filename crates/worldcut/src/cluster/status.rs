@@ -75,13 +75,13 @@ pub struct NodeReport {
     pub role: &'static str,
     /// The machine's name, such as `machine-3`.
     pub machine: String,
-    /// Its process runs on this machine, or the leader hears from it on another.
+    /// Its process runs on this machine, or reports to the leader from another.
     pub up: bool,
-    /// The leader has just heard from it, so it is not paused or cut off. Null without a leader.
+    /// It has just reported to the leader, so it is not paused or cut off. Null without a leader.
     pub responsive: Option<bool>,
     /// Known only on the node's own machine.
     pub pid: Option<u32>,
-    /// A hash of the node's executable, while the leader hears from it.
+    /// A hash of the node's executable, while it reports to the leader.
     pub build: Option<String>,
     /// The directory in which it keeps its data.
     #[schema(value_type = String)]

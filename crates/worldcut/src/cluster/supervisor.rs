@@ -96,7 +96,8 @@ impl Supervisor {
         let Some(report) = self.trackers.update_server(server, pid) else { return };
         tracing::warn!(node = %server, "ended while running {}", report.handler);
         let cluster = self.cluster.clone();
-        // The request fails unless the leader quarantines the handler, and it must not delay a restart.
+        // The request fails unless the leader quarantines the handler, and it must not delay a
+        // restart.
         _ = std::thread::Builder::new().name("handler-report".into()).spawn(move || {
             block_on(async { cluster.connect_admin().await?.report_handler(report).await })
         });

@@ -32,7 +32,7 @@ const BURST_FRAME_COUNT: usize = 256;
 
 /// Why a connection ends.
 enum Closure {
-    /// The client is gone, so there is nobody to tell.
+    /// The client is gone, so no error frame is sent.
     Disconnected,
     Error(GatewayError),
 }

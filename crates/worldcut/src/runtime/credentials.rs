@@ -142,7 +142,8 @@ impl Credentials {
         expected.is_some_and(|expected| expected.as_bytes().ct_eq(actual.as_bytes()).into())
     }
 
-    /// Writes to `directory` the files, none of them secret, with which a holder of `role` checks peers.
+    /// Writes to `directory` the files, none of them secret, with which a holder of `role` checks
+    /// peers.
     pub(crate) fn export_trust(&self, directory: &Path, role: CertificateRole) -> Result<()> {
         let files = &self.get_state().files;
         if role != CertificateRole::Operator {

@@ -70,7 +70,8 @@ impl Leader {
     ) {
         let known =
             (catalog.get_placement_version(), catalog.get_generation(), catalog.highest_epoch);
-        // The lineage accounts for the snapshots of earlier histories, which a recovery may not count.
+        // The lineage accounts for the snapshots of earlier histories, which a recovery may not
+        // count.
         let history = catalog.placement.as_ref().map(|it| it.lineage.get_current());
         let is_own = history.is_none_or(|history| complete >= history.first_epoch);
         let is_ahead = version > known.0 || generation > known.1 || is_own && complete > known.2;

@@ -1,4 +1,4 @@
-//! The failure detector blames no node for a fault of the leader, or for reordered messages.
+//! The failure detector suspects no node for a fault of the leader, or for reordered messages.
 
 use super::{SECOND, to_server};
 use crate::manager::health::Health;

@@ -18,7 +18,7 @@ use crate::world::mirrors::list_component_rows;
 use crate::world::prefetch::prefetch_value;
 use crate::world::{Shard, Value};
 
-/// Names an object in the frames of one zone. It is reused after a round in which nobody saw it.
+/// Names an object in the frames of one zone. It is reused after a round in which no player saw it.
 pub(super) type Handle = u32;
 
 /// An object's own player can see more of it than others do, and then has a record of its own.

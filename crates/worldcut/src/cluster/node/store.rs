@@ -60,8 +60,9 @@ impl NodeProcess {
         }
     }
 
-    /// Runs a `manager` that the leader has added to this machine, unless a supervisor starts it. It
-    /// would outlive nodes that are [tied to a process](crate::cluster::Cluster::tie_nodes_to_process), so those get none.
+    /// Runs a `manager` that the leader has added to this machine, unless a supervisor starts it.
+    /// It would outlive nodes that are [tied to a
+    /// process](crate::cluster::Cluster::tie_nodes_to_process), so those get none.
     fn run_added_manager(&self, manager: NodeId) {
         std::thread::sleep(CHECK_PERIOD * 5);
         if self.cluster.is_local(manager)

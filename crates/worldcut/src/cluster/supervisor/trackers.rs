@@ -1,7 +1,8 @@
 //! Finds the handler that was running when a server ended without notice, as by `_exit`, a
 //! segmentation fault or the out-of-memory killer.
 //!
-//! The server keeps its [`HandlerTracker`] in an anonymous file in memory, which its supervisor holds open.
+//! The server keeps its [`HandlerTracker`] in an anonymous file in memory, which its supervisor
+//! holds open.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
