@@ -24,12 +24,12 @@ use crate::protocol::admin::{RecoveryChoice, SnapshotInfo};
 use crate::protocol::probe::{Probe, ProbePath};
 
 /// How long a rollback waits for the failure of the other servers of a failed machine.
-pub const GATHER_DELAY: Duration = Duration::from_millis(15);
+pub(super) const GATHER_DELAY: Duration = Duration::from_millis(15);
 /// The same, while one of them does not answer. The world could not resume without it either.
 const MAX_GATHER_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub struct Recovery {
+pub(super) struct Recovery {
     pub evictions: Evictions,
     pub preloads: Preloads,
     pub quarantine: Quarantine,
@@ -46,12 +46,12 @@ pub struct Recovery {
 
 impl Recovery {
     /// Returns whether the current generation is about to end.
-    pub fn is_pending(&self) -> bool {
+    pub(super) fn is_pending(&self) -> bool {
         self.exit_check.is_some()
     }
 
     /// Returns the time after which a rollback may be due without any further input.
-    pub fn get_review_delay(&self, health: &Health) -> Duration {
+    pub(super) fn get_review_delay(&self, health: &Health) -> Duration {
         if self.is_gathering {
             return GATHER_DELAY;
         }
@@ -60,19 +60,24 @@ impl Recovery {
         delays.min().unwrap_or(Duration::MAX)
     }
 
-    pub fn send_probes<E>(&mut self, leader: NodeId, health: &Health, effects: &mut Effects<E>) {
+    pub(super) fn send_probes<E>(
+        &mut self,
+        leader: NodeId,
+        health: &Health,
+        effects: &mut Effects<E>,
+    ) {
         for (link, path) in self.due_probes.drain(..) {
             Probe::new(leader, link, path, health.clock).forward(effects);
         }
     }
 
     /// Takes a probe that has returned, and returns whether a rollback was waiting only for it.
-    pub fn handle_probe(&mut self, probe: &Probe, health: &Health) -> bool {
+    pub(super) fn handle_probe(&mut self, probe: &Probe, health: &Health) -> bool {
         self.evictions.handle_probe(probe, health);
         self.exit_check.as_mut().is_some_and(|check| check.handle_probe(probe))
     }
 
-    pub fn plan_changes(
+    pub(super) fn plan_changes(
         &mut self,
         observed: &Observations,
         catalog: &Catalog,
@@ -133,7 +138,7 @@ impl Recovery {
     }
 
     /// Returns the changes that start a generation from the older snapshot `base`.
-    pub fn plan_restore(
+    pub(super) fn plan_restore(
         &self,
         context: LeaderContext,
         base: &SnapshotInfo,

@@ -20,7 +20,7 @@ use crate::protocol::control::{BatchTotal, MAX_OPEN_SNAPSHOTS, ServerStatus, Sto
 use crate::settings::TICK_PERIOD;
 
 /// The most snapshots that are open while no server needs a cut. The rest are reserved for those.
-pub const USUAL_OPEN_SNAPSHOTS: u64 = MAX_OPEN_SNAPSHOTS - 4;
+pub(super) const USUAL_OPEN_SNAPSHOTS: u64 = MAX_OPEN_SNAPSHOTS - 4;
 /// The most that are open while no server has to repair a lost chain. Any other cut can wait for a
 /// completion, but then nothing completes before the cut.
 const URGENT_OPEN_SNAPSHOTS: u64 = MAX_OPEN_SNAPSHOTS - 2;
@@ -35,7 +35,7 @@ const IDLE_DELAY: Duration = TICK_PERIOD.saturating_mul(2);
 /// [`Catalog::id_count`] rises in steps of this size, so that few completions have to change it.
 const ID_COUNT_STEP: u64 = 1 << 24;
 
-pub struct Rounds {
+pub(super) struct Rounds {
     pub placement: Arc<Placement>,
     /// The servers that own shards up to the handoff's last epoch, and after it.
     owners: [Arc<Ownership>; 2],
@@ -85,7 +85,7 @@ pub struct Rounds {
 
 impl Rounds {
     /// `is_inherited` says that an earlier leader started the generation.
-    pub fn new(placement: Arc<Placement>, catalog: &Catalog, is_inherited: bool) -> Self {
+    pub(super) fn new(placement: Arc<Placement>, catalog: &Catalog, is_inherited: bool) -> Self {
         let start = catalog.newest.id.max(placement.first_epoch - 1);
         let members = placement.members.keys().copied();
         let mut rounds = Self {
@@ -124,7 +124,7 @@ impl Rounds {
     }
 
     /// Adopts another placement of the same generation.
-    pub fn set_placement(&mut self, placement: Arc<Placement>) {
+    pub(super) fn set_placement(&mut self, placement: Arc<Placement>) {
         self.owners = [0, Epoch::MAX].map(|epoch| Arc::new(Ownership::new(&placement, epoch)));
         self.unfenced.retain(|server| placement.members.contains_key(server));
         self.pacer.retain_servers(|server| placement.members.contains_key(server));
@@ -136,7 +136,7 @@ impl Rounds {
     }
 
     /// Adopts the newest complete snapshot, which supersedes the open ones before it.
-    pub fn set_complete(&mut self, epoch: Epoch) {
+    pub(super) fn set_complete(&mut self, epoch: Epoch) {
         if epoch > self.complete {
             self.complete = epoch;
             self.sealed = self.sealed.max(epoch);
@@ -149,7 +149,7 @@ impl Rounds {
         self.placement.handoff.as_ref().and_then(|handoff| handoff.last_epoch)
     }
 
-    pub fn get_owners(&self, epoch: Epoch) -> &BTreeSet<NodeId> {
+    pub(super) fn get_owners(&self, epoch: Epoch) -> &BTreeSet<NodeId> {
         &self.get_ownership(epoch).owners
     }
 
@@ -158,16 +158,16 @@ impl Rounds {
     }
 
     /// Returns whether the loss of `server` needs a rollback.
-    pub fn is_essential(&self, server: NodeId) -> bool {
+    pub(super) fn is_essential(&self, server: NodeId) -> bool {
         self.owners.iter().any(|ownership| ownership.owners.contains(&server))
     }
 
-    pub fn is_fenced(&self) -> bool {
+    pub(super) fn is_fenced(&self) -> bool {
         self.unfenced.is_empty()
     }
 
     /// `status` has this leader's term, and is the newest of a member in this generation.
-    pub fn handle_status(&mut self, now: Time, server: NodeId, status: &ServerStatus) {
+    pub(super) fn handle_status(&mut self, now: Time, server: NodeId, status: &ServerStatus) {
         if status.epoch > self.complete + MAX_OPEN_SNAPSHOTS + 1 {
             return;
         }
@@ -200,7 +200,7 @@ impl Rounds {
         }
     }
 
-    pub fn handle_store_report(
+    pub(super) fn handle_store_report(
         &mut self,
         now: Time,
         store: NodeId,
@@ -235,7 +235,7 @@ impl Rounds {
         }
     }
 
-    pub fn set_recorded(&mut self) {
+    pub(super) fn set_recorded(&mut self) {
         self.is_recorded = true;
         self.start_if_ready(&"the stores");
     }
@@ -249,7 +249,7 @@ impl Rounds {
     }
 
     /// Takes the totals that the leader of `term` has to send, with their receivers.
-    pub fn drain_totals(&mut self, term: u64) -> impl Iterator<Item = (NodeId, BatchTotal)> {
+    pub(super) fn drain_totals(&mut self, term: u64) -> impl Iterator<Item = (NodeId, BatchTotal)> {
         let (generation, sealed) = (self.placement.generation, self.sealed);
         self.due_totals.drain(..).map(move |(server, epoch, batch_count)| {
             (server, BatchTotal { term, generation, epoch, batch_count, sealed })
@@ -301,19 +301,23 @@ impl Rounds {
     }
 
     /// Returns the snapshot to commit as complete, if there is one.
-    pub fn take_audited(&mut self) -> Option<SnapshotInfo> {
+    pub(super) fn take_audited(&mut self) -> Option<SnapshotInfo> {
         self.audited.take().filter(|info| info.id > self.complete && self.fault.is_none())
     }
 
     /// Returns the change that makes [`Catalog::id_count`] cover the audited snapshots, if needed.
-    pub fn plan_id_count(&self, catalog: &Catalog) -> Option<Change> {
+    pub(super) fn plan_id_count(&self, catalog: &Catalog) -> Option<Change> {
         let is_exceeded = self.max_id_count > catalog.id_count;
         is_exceeded.then(|| Change::SetIdCount(self.max_id_count.next_multiple_of(ID_COUNT_STEP)))
     }
 
     /// Returns when the next cut is due, or `None` while it depends on a status or a commit.
     /// `requested_epoch` is the highest epoch that an admin request waits for.
-    pub fn get_next_cut_time(&self, interval: Duration, requested_epoch: Epoch) -> Option<Time> {
+    pub(super) fn get_next_cut_time(
+        &self,
+        interval: Duration,
+        requested_epoch: Epoch,
+    ) -> Option<Time> {
         let is_urgent = self.needs_cut || !self.is_cut_known;
         let max_open_count = match is_urgent {
             true if self.needs_repair_cut => MAX_OPEN_SNAPSHOTS,
@@ -344,7 +348,7 @@ impl Rounds {
         }
     }
 
-    pub fn announce_cut(&mut self, now: Time) {
+    pub(super) fn announce_cut(&mut self, now: Time) {
         self.open_snapshot(now);
         self.is_cut_known = true;
         self.last_cut_time = Some(now);

@@ -50,7 +50,7 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    pub fn new(grid: &Grid, own_index: RouterIndex) -> Self {
+    pub(super) fn new(grid: &Grid, own_index: RouterIndex) -> Self {
         let mut routes =
             Self { own_index, links: vec![Link::default(); grid.list_routers().len()] };
         grid.list_neighbors(own_index).for_each(|it| routes.links[it].is_neighbor = true);
@@ -60,7 +60,7 @@ impl Routes {
 
     /// A host without shards may have lost them for being slow. Between two retransmissions a lossy
     /// one has the best round trips of all, so it forwards only what has no other route.
-    pub fn set_placement(&mut self, grid: &Grid, placement: &Placement) {
+    pub(super) fn set_placement(&mut self, grid: &Grid, placement: &Placement) {
         self.links.iter_mut().for_each(|link| link.is_vacant = true);
         for index in ServerSet::from_owners(placement, Epoch::MAX).list_indices() {
             if let Some(home) = grid.find_home(NodeId::new(Role::Server, index)) {
@@ -73,7 +73,7 @@ impl Routes {
     /// Returns the next router toward `target` for a frame that has crossed `hop_count` links, or
     /// `None` if this router should connect to the receiving node itself.
     #[inline]
-    pub fn find_next_hop(&self, target: RouterIndex, hop_count: u8) -> Option<RouterIndex> {
+    pub(super) fn find_next_hop(&self, target: RouterIndex, hop_count: u8) -> Option<RouterIndex> {
         let link = &self.links[target];
         match hop_count {
             0 | 1 => link.next_hops[usize::from(hop_count)],
@@ -83,7 +83,7 @@ impl Routes {
     }
 
     /// Returns a neighbor that answers. `seed` spreads the choices.
-    pub fn find_live_neighbor(&self, grid: &Grid, seed: u32) -> Option<RouterIndex> {
+    pub(super) fn find_live_neighbor(&self, grid: &Grid, seed: u32) -> Option<RouterIndex> {
         let neighbors = grid.list_neighbors(self.own_index);
         let live = neighbors.filter(|router| self.links[*router].get_round_trip().is_some());
         live.min_by_key(|router| (router + seed as usize) % self.links.len())
@@ -91,7 +91,7 @@ impl Routes {
 
     /// Starts a heartbeat period, and returns the routers to ping. Periods are counted and not
     /// timed, so that a router that was itself paused suspects no peer.
-    pub fn start_period(&mut self, grid: &Grid) -> Vec<RouterIndex> {
+    pub(super) fn start_period(&mut self, grid: &Grid) -> Vec<RouterIndex> {
         let neighbors = Vec::from_iter(grid.list_neighbors(self.own_index));
         for router in &neighbors {
             let count = &mut self.links[*router].silent_period_count;
@@ -101,21 +101,21 @@ impl Routes {
         neighbors
     }
 
-    pub fn handle_pong(&mut self, now: Time, router: RouterIndex, pong: Pong) {
+    pub(super) fn handle_pong(&mut self, now: Time, router: RouterIndex, pong: Pong) {
         let link = &mut self.links[router];
         link.silent_period_count = 0;
         link.round_trip = now.saturating_sub(pong.ping_time).max(link.round_trip * 3 / 4);
         link.onward_round_trips_us = Some(pong.round_trips_us.into_iter().collect());
     }
 
-    pub fn handle_refusal(&mut self, grid: &Grid, router: RouterIndex) {
+    pub(super) fn handle_refusal(&mut self, grid: &Grid, router: RouterIndex) {
         if self.links[router].get_round_trip().is_some() {
             self.links[router].silent_period_count = MAX_SILENT_PERIOD_COUNT + 1;
             self.choose_next_hops(grid);
         }
     }
 
-    pub fn list_round_trips_us(&self, grid: &Grid) -> Vec<(u32, u32)> {
+    pub(super) fn list_round_trips_us(&self, grid: &Grid) -> Vec<(u32, u32)> {
         let measure = |router: RouterIndex| {
             let round_trip = self.links[router].get_round_trip()?;
             Some((grid.list_routers()[router].index, round_trip.as_micros() as u32))

@@ -64,57 +64,57 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
-    pub fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         !self.has_arrivals() && self.deferred.is_empty()
     }
 
-    pub fn has_arrivals(&self) -> bool {
+    pub(super) fn has_arrivals(&self) -> bool {
         self.arrival_count > 0
     }
 
     /// Returns the size of the backlog, for comparison with `server.max_queue_bytes`.
-    pub fn get_cost(&self) -> usize {
+    pub(super) fn get_cost(&self) -> usize {
         let byte_count = self.arrivals.len() - self.start + self.held.len();
         byte_count + self.arrival_count * MESSAGE_COST + self.deferred_cost
     }
 
     /// Returns the arrivals and the deferred messages as a batch.
-    pub fn copy_messages(&self) -> Vec<u8> {
+    pub(super) fn copy_messages(&self) -> Vec<u8> {
         let mut batch = self.arrivals[self.start..].to_vec();
         let deferred = self.deferred.list_backlogs().flat_map(|(_, messages)| messages);
         deferred.for_each(|message| push_message(&mut batch, &message.bytes));
         batch
     }
 
-    pub fn push_batch(&mut self, batch: &[u8]) {
+    pub(super) fn push_batch(&mut self, batch: &[u8]) {
         self.arrival_count += list_messages(batch).count();
         self.arrivals.extend_from_slice(batch);
     }
 
-    pub fn release_held(&mut self) {
+    pub(super) fn release_held(&mut self) {
         let held = std::mem::take(&mut self.held);
         self.push_batch(&held);
     }
 
     /// Drops the messages for shards that `is_kept` rejects.
-    pub fn retain_shards(&mut self, is_kept: impl Fn(ShardId) -> bool) {
+    pub(super) fn retain_shards(&mut self, is_kept: impl Fn(ShardId) -> bool) {
         let kept = filter_batch(&self.copy_messages(), is_kept);
         *self = Self { held: std::mem::take(&mut self.held), ..Self::default() };
         self.push_batch(&kept);
     }
 
     /// Returns how long arrivals wait.
-    pub fn get_delay(&self) -> Duration {
+    pub(super) fn get_delay(&self) -> Duration {
         self.previous_delay.max(self.time - self.timed_since)
     }
 
     /// Lists how long the oldest deferred message of each flow has waited.
-    pub fn list_flow_delays(&self) -> impl Iterator<Item = (Flow, Duration)> {
+    pub(super) fn list_flow_delays(&self) -> impl Iterator<Item = (Flow, Duration)> {
         self.deferred.list_backlogs().map(|(flow, messages)| (flow, self.time - messages[0].time))
     }
 
     /// Call this once in each poll, after its handlers.
-    pub fn update_delay(&mut self, now: Time) {
+    pub(super) fn update_delay(&mut self, now: Time) {
         self.time += (now - std::mem::replace(&mut self.last_poll, now)).min(TICK_PERIOD);
         if self.timed_count.is_none_or(|count| count == 0) {
             let delay = self.time - std::mem::replace(&mut self.timed_since, self.time);

@@ -48,7 +48,7 @@ pub(super) struct EncodedPart {
 impl OpenPart {
     /// A message costs as much as a change, and every part repeats the inbox's whole backlog. A tick
     /// thread that encoded those would have no time left to apply them (`journal/bursts.md`).
-    pub fn choose_job_class(&self) -> JobClass {
+    pub(super) fn choose_job_class(&self) -> JobClass {
         let journals = self.shards.iter().map(|cut| &cut.journal);
         let byte_count = journals.clone().map(|journal| journal.byte_count).sum::<usize>()
             + self.in_flight.len();
@@ -61,7 +61,7 @@ impl OpenPart {
     }
 
     /// `parents` has the tail of each shard's previous snapshot.
-    pub fn encode(self, parents: &[Arc<Tail>]) -> EncodedPart {
+    pub(super) fn encode(self, parents: &[Arc<Tail>]) -> EncodedPart {
         let capacity = 2 * self.in_flight.len() / self.shards.len().max(1);
         let mut logs =
             Vec::from_iter(self.shards.iter().map(|_| MessageLog::with_capacity(capacity)));

@@ -79,7 +79,7 @@ pub(super) struct Merger {
 }
 
 impl Merger {
-    pub fn new(output: LayerId) -> Self {
+    pub(super) fn new(output: LayerId) -> Self {
         Self {
             writer: LayerWriter::new(output),
             is_base: output.from == 0,
@@ -94,7 +94,7 @@ impl Merger {
     }
 
     /// Adds the verified block that precedes those added so far. Filled blocks go to `output`.
-    pub fn add_older_block(
+    pub(super) fn add_older_block(
         &mut self,
         block: &Block,
         output: &mut Vec<Block>,
@@ -160,7 +160,7 @@ impl Merger {
     }
 
     /// Writes the patches whose rows are older than every input, and the newest tail.
-    pub fn finish(mut self, output: &mut Vec<Block>) -> Result<(), ImageError> {
+    pub(super) fn finish(mut self, output: &mut Vec<Block>) -> Result<(), ImageError> {
         for PatchedRow { object, key, spans } in self.patched_rows {
             if self.is_base && !spans.is_empty() {
                 return Err(ImageError::InvalidPatch { object, key });

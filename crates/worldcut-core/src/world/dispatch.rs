@@ -22,12 +22,15 @@ pub(crate) struct Invocation {
 }
 
 impl Invocation {
-    pub fn new(slot: usize, sender: Sender, origin: Origin) -> Self {
+    pub(crate) fn new(slot: usize, sender: Sender, origin: Origin) -> Self {
         Self { slot, sender, origin, is_new_work: false }
     }
 
     /// Returns the invocation that a request from `envelope` causes, and the request's message.
-    pub fn from_request<'a>(slot: usize, envelope: &Envelope<'a>) -> Option<(Self, Typed<'a>)> {
+    pub(crate) fn from_request<'a>(
+        slot: usize,
+        envelope: &Envelope<'a>,
+    ) -> Option<(Self, Typed<'a>)> {
         let Body::Request { from, call, message } = envelope.body else { return None };
         let origin = match call {
             Some((shard, call_id)) => Origin::Caller { object: from, shard, call_id },

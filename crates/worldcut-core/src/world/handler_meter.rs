@@ -29,7 +29,7 @@ pub(crate) struct HandlerMeter {
 
 impl HandlerMeter {
     #[inline]
-    pub fn record_run(&mut self, handler: HandlerId) {
+    pub(crate) fn record_run(&mut self, handler: HandlerId) {
         if self.counters.get_index(self.recent_index).is_none_or(|(tag, _)| *tag != handler.tag) {
             let entry = self.counters.entry(handler.tag);
             self.recent_index = entry.index();
@@ -40,7 +40,7 @@ impl HandlerMeter {
     }
 
     /// Counts and logs a failure of the latest handler.
-    pub fn record_error(&mut self, game: &Game, tick: Tick, error: &Error) {
+    pub(crate) fn record_error(&mut self, game: &Game, tick: Tick, error: &Error) {
         let Some((_, HandlerId { object, tag })) = self.task_handlers else { return };
         let counters = self.counters.entry(tag).or_default();
         counters.error_count += 1;
@@ -53,7 +53,7 @@ impl HandlerMeter {
     }
 
     /// Returns true at most once per period for each `tag` and `code`.
-    pub fn admit_log_line(&mut self, tag: u32, code: &str, tick: Tick) -> bool {
+    pub(crate) fn admit_log_line(&mut self, tag: u32, code: &str, tick: Tick) -> bool {
         let key = (tag, xxh3_64(code.as_bytes()) as u8);
         // A rollback or a restore lowers the tick.
         let is_due = self
@@ -68,13 +68,13 @@ impl HandlerMeter {
 
     /// Takes the time of one action, message, timer, tick handler or system.
     #[inline]
-    pub fn finish_task(&mut self, cost: Duration) {
+    pub(crate) fn finish_task(&mut self, cost: Duration) {
         if let Some((index, _)) = self.task_handlers.take() {
             self.counters[index].busy_time += cost;
         }
     }
 
-    pub fn list_usage(&self, game: &Game) -> Vec<HandlerUsage> {
+    pub(crate) fn list_usage(&self, game: &Game) -> Vec<HandlerUsage> {
         Vec::from_iter(game.handler_names.iter().map(|(&tag, name)| {
             let counters = self.counters.get(&tag).copied().unwrap_or_default();
             HandlerUsage { tag, name: name.clone(), counters }

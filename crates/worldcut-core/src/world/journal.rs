@@ -73,16 +73,16 @@ pub(crate) struct Journal {
 
 impl Journal {
     /// Returns the entries of the rows that are in no column.
-    pub fn get_row_entries(&self) -> &[JournalEntry] {
+    pub(crate) fn get_row_entries(&self) -> &[JournalEntry] {
         &self.rows.entries
     }
 
-    pub fn get_column_entries(&self, column: Column) -> &[ColumnEntry] {
+    pub(crate) fn get_column_entries(&self, column: Column) -> &[ColumnEntry] {
         &self.columns[column as usize].entries
     }
 
     /// Lists the patches, each with its before- and after-image.
-    pub fn list_patches(
+    pub(crate) fn list_patches(
         &self,
     ) -> impl DoubleEndedIterator<Item = (&PatchEntry, [&[u8]; 2])> + ExactSizeIterator {
         self.patches.entries.iter().map(|entry| {
@@ -92,7 +92,7 @@ impl Journal {
     }
 
     /// Removes every entry, and keeps the allocations.
-    pub fn clear(&mut self) {
+    pub(crate) fn clear(&mut self) {
         self.rows.entries.clear();
         self.columns.iter_mut().for_each(|log| log.entries.clear());
         self.patches.entries.clear();

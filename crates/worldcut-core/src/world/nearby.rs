@@ -17,7 +17,7 @@ pub(crate) enum Visible<'a> {
 }
 
 impl<'a> Visible<'a> {
-    pub fn get_kind(self) -> &'a str {
+    pub(crate) fn get_kind(self) -> &'a str {
         match self {
             Self::Own(object) => object.get_meta().map_or("", |meta| meta.kind),
             Self::Mirror(mirror) => mirror.get_meta().kind,
@@ -25,7 +25,7 @@ impl<'a> Visible<'a> {
     }
 
     /// Returns a row of the component with `type_tag`, if that is visible.
-    pub fn get_component(self, game: &Game, type_tag: u32, key: u64) -> Option<Typed<'a>> {
+    pub(crate) fn get_component(self, game: &Game, type_tag: u32, key: u64) -> Option<Typed<'a>> {
         let row = match self {
             Self::Own(_) if !game.visible_tags.contains(&type_tag) => None,
             Self::Own(object) => object.get_row(RowKey::new(tag::FIRST_COMPONENT + type_tag, key)),
@@ -35,7 +35,7 @@ impl<'a> Visible<'a> {
     }
 
     /// Lists the key and value of each visible row, in order of type tag.
-    pub fn list_components(self, game: &'a Game) -> impl Iterator<Item = (u64, Typed<'a>)> {
+    pub(crate) fn list_components(self, game: &'a Game) -> impl Iterator<Item = (u64, Typed<'a>)> {
         let (own, copied) = match self {
             Self::Own(object) => {
                 (Some(list_component_rows(game.visible_tags.iter(), object)), None)
@@ -50,7 +50,7 @@ impl<'a> Visible<'a> {
 impl Shard {
     /// Lists each object in `circle` once.
     #[inline]
-    pub fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
+    pub(crate) fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
         // The zone from which an object came still reports it for a while.
         let copied = self.mirrors.store.grid.find_nearby(circle);
         let copied = copied.filter(|(id, _)| self.table.get_position(*id).is_none());
@@ -58,7 +58,7 @@ impl Shard {
     }
 
     /// Appends the result of [`Self::find_nearby`] to `found`, and overlaps its cache misses.
-    pub fn collect_nearby(&self, circle: Circle, found: &mut Vec<(ObjectId, Position)>) {
+    pub(crate) fn collect_nearby(&self, circle: Circle, found: &mut Vec<(ObjectId, Position)>) {
         let grids = [&self.mirrors.store.grid, &self.table.indexes.positions.grid];
         grids.iter().for_each(|grid| grid.prefetch_circle(circle));
         let (objects, start) = (self.table.get_objects(), found.len());
@@ -68,18 +68,18 @@ impl Shard {
     }
 
     /// Returns where a position or a visible component has changed since the previous call.
-    pub fn take_bucket_changes(&mut self) -> BucketChanges {
+    pub(crate) fn take_bucket_changes(&mut self) -> BucketChanges {
         let own = self.table.indexes.positions.grid.take_changes();
         own.unite_with(self.mirrors.store.grid.take_changes())
     }
 
     /// Returns the position of an object of this shard, or else that of its mirror.
-    pub fn get_visible_position(&self, id: ObjectId) -> Option<Position> {
+    pub(crate) fn get_visible_position(&self, id: ObjectId) -> Option<Position> {
         self.table.get_position(id).or_else(|| Some(self.mirrors.store.get_mirror(id)?.0))
     }
 
     /// Returns `None` exactly if [`Self::get_visible_position`] does.
-    pub fn get_visible(&self, id: ObjectId) -> Option<Visible<'_>> {
+    pub(crate) fn get_visible(&self, id: ObjectId) -> Option<Visible<'_>> {
         match self.table.get_object(id).filter(|object| object.get_position().is_some()) {
             Some(object) => Some(Visible::Own(object)),
             None => Some(Visible::Mirror(self.mirrors.store.get_mirror(id)?.1)),

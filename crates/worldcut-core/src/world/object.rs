@@ -70,7 +70,12 @@ pub(super) struct PocketIndex(SortedList<((PocketNumber, u64), ())>);
 impl PocketIndex {
     /// Accounts for a row that changes from `before` to `after`.
     #[inline]
-    pub fn update_row(&mut self, key: RowKey, before: Option<&Value>, after: Option<&Value>) {
+    pub(super) fn update_row(
+        &mut self,
+        key: RowKey,
+        before: Option<&Value>,
+        after: Option<&Value>,
+    ) {
         if key.tag == tag::ITEM {
             self.move_item(key.key, before.map(peek_pocket), after.map(peek_pocket));
         }
@@ -86,17 +91,17 @@ impl PocketIndex {
     }
 
     /// Returns the lowest id from `first` on of an item in `pocket`.
-    pub fn find_item(&self, pocket: PocketNumber, first: u64) -> Option<u64> {
+    pub(super) fn find_item(&self, pocket: PocketNumber, first: u64) -> Option<u64> {
         let ((found_pocket, item), ()) = self.0.find_from((pocket, first))?;
         (*found_pocket == pocket).then_some(*item)
     }
 
     /// Returns the lowest pocket that has an item.
-    pub fn get_first_pocket(&self) -> Option<PocketNumber> {
+    pub(super) fn get_first_pocket(&self) -> Option<PocketNumber> {
         self.0.get_first_leaf().first().map(|((pocket, _), ())| *pocket)
     }
 
-    pub fn clear(&mut self) {
+    pub(super) fn clear(&mut self) {
         self.0.clear();
     }
 }
@@ -162,12 +167,12 @@ impl Object {
     }
 
     #[inline]
-    pub fn get_word(&self, column: Column) -> Word {
+    pub(crate) fn get_word(&self, column: Column) -> Word {
         self.words[column as usize]
     }
 
     #[inline]
-    pub fn get_position(&self) -> Option<Position> {
+    pub(crate) fn get_position(&self) -> Option<Position> {
         self.get_word(Column::Position).to_position()
     }
 
@@ -183,24 +188,24 @@ impl Object {
 
     /// `key` must not be that of a [`Column`].
     #[inline]
-    pub fn get_row(&self, key: RowKey) -> Option<&Value> {
+    pub(crate) fn get_row(&self, key: RowKey) -> Option<&Value> {
         debug_assert_eq!(Column::from_key(key), None, "use `get_word` for {key:?}");
         self.rows.get(key).map(|row| &row.value)
     }
 
     /// Lists the rows from `first` on that are in no [`Column`], in key order.
-    pub fn list_rows(&self, first: RowKey) -> impl Iterator<Item = (RowKey, &Value)> {
+    pub(crate) fn list_rows(&self, first: RowKey) -> impl Iterator<Item = (RowKey, &Value)> {
         self.rows.list_from(first).map(|row| (row.get_key(), &row.value))
     }
 
     /// Returns every row: those of [`Self::list_rows`], and then those of the columns.
-    pub fn copy_rows(&self) -> impl Iterator<Item = (RowKey, Value)> {
+    pub(crate) fn copy_rows(&self) -> impl Iterator<Item = (RowKey, Value)> {
         let rows = self.list_rows(RowKey::META).map(|(key, value)| (key, value.clone()));
         rows.chain(self.encode_words())
     }
 
     /// Returns the rows of the columns.
-    pub fn encode_words(&self) -> impl Iterator<Item = (RowKey, Value)> {
+    pub(crate) fn encode_words(&self) -> impl Iterator<Item = (RowKey, Value)> {
         let encode_row =
             |column: Column| Some((column.get_key(), encode_word(column, self.get_word(column))?));
         Column::ALL.into_iter().filter_map(encode_row)
@@ -223,22 +228,22 @@ impl Object {
     }
 
     /// Returns `None` if the object itself is not in this shard.
-    pub fn get_meta(&self) -> Option<Meta<'_>> {
+    pub(crate) fn get_meta(&self) -> Option<Meta<'_>> {
         self.is_present().then(|| codec::decode(&self.rows.get_first_leaf()[0].value).ok())?
     }
 
-    pub fn get_byte_count(&self) -> usize {
+    pub(crate) fn get_byte_count(&self) -> usize {
         self.byte_count
     }
 
     /// Returns the size of the unacknowledged actions' rows, with [`RESULT_ROW_COST`] for each.
-    pub fn get_result_cost(&self) -> usize {
+    pub(crate) fn get_result_cost(&self) -> usize {
         self.result_cost as usize
     }
 
     /// Prefetches the meta row, the balances that follow it, and the components.
     #[inline]
-    pub fn prefetch_outer_rows(&self) {
+    pub(crate) fn prefetch_outer_rows(&self) {
         let leaf = self.rows.get_first_leaf();
         prefetch_value(&leaf[..leaf.len().min(NEAR_COUNT)]);
         self.prefetch_components();
@@ -246,7 +251,7 @@ impl Object {
 
     /// Prefetches the last rows, which are those of the components.
     #[inline]
-    pub fn prefetch_components(&self) {
+    pub(crate) fn prefetch_components(&self) {
         let leaf = self.rows.get_first_leaf();
         prefetch_value(&leaf[leaf.len().saturating_sub(NEAR_COUNT)..]);
     }

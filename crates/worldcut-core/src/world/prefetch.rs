@@ -40,7 +40,12 @@ pub(crate) struct RandomSlots {
 impl RandomSlots {
     /// Returns the slot of a uniformly chosen object of `table`, which is that of `shard`.
     #[inline]
-    pub fn take_slot(&mut self, shard: ShardId, table: &Table, random: &mut impl Rng) -> usize {
+    pub(crate) fn take_slot(
+        &mut self,
+        shard: ShardId,
+        table: &Table,
+        random: &mut impl Rng,
+    ) -> usize {
         if std::mem::replace(&mut self.shard, shard) != shard {
             self.slots.clear();
         }

@@ -58,7 +58,7 @@ impl StagedRows {
     }
 
     #[inline]
-    pub fn write_word(&mut self, column: Column, word: Word) {
+    pub(crate) fn write_word(&mut self, column: Column, word: Word) {
         self.words[column as usize] = Some(word);
     }
 
@@ -69,7 +69,7 @@ impl StagedRows {
 
     /// Reads a column of `object` as it would be after a commit.
     #[inline]
-    pub fn read_word(&self, object: &Object, column: Column) -> Word {
+    pub(crate) fn read_word(&self, object: &Object, column: Column) -> Word {
         self.get_written_word(column).unwrap_or(object.get_word(column))
     }
 
@@ -101,7 +101,7 @@ impl StagedRows {
     }
 
     #[inline(always)]
-    pub fn write_row(&mut self, key: RowKey, value: Value) {
+    pub(crate) fn write_row(&mut self, key: RowKey, value: Value) {
         debug_assert_eq!(Column::from_key(key), None, "use `write_word` for {key:?}");
         self.patch.take_if(|patch| patch.key == key);
         let (index, old) = self.writes.search_mut(key);
@@ -114,7 +114,7 @@ impl StagedRows {
         }
     }
 
-    pub fn remove_row(&mut self, object: &Object, key: RowKey) {
+    pub(crate) fn remove_row(&mut self, object: &Object, key: RowKey) {
         self.patch.take_if(|patch| patch.key == key);
         if let (index, Some((_, old))) = self.writes.search_mut(key) {
             self.pockets.update_row(key, Some(old), None);
@@ -128,7 +128,7 @@ impl StagedRows {
 
     /// Overwrites a range of a row of `object`. Returns `None` if the row lacks that range.
     /// A handler's first patch does not copy its row, and no row is copied more than twice.
-    pub fn patch_row(
+    pub(crate) fn patch_row(
         &mut self,
         object: &Object,
         key: RowKey,
@@ -149,7 +149,7 @@ impl StagedRows {
 
     /// Reads a row of `object` as it would be after a commit.
     #[inline]
-    pub fn read_row<'a>(&'a self, object: &'a Object, key: RowKey) -> Option<&'a [u8]> {
+    pub(crate) fn read_row<'a>(&'a self, object: &'a Object, key: RowKey) -> Option<&'a [u8]> {
         match self.writes.get(key) {
             Some((_, value)) => Some(value),
             None if self.removals.get(key).is_some() => None,
@@ -158,7 +158,7 @@ impl StagedRows {
     }
 
     /// Reads the first row with `tag` and a key above `after`, as it would be after a commit.
-    pub fn read_next_row<'a>(
+    pub(crate) fn read_next_row<'a>(
         &'a self,
         object: &'a Object,
         tag: u32,
@@ -173,7 +173,7 @@ impl StagedRows {
     }
 
     /// Returns the lowest id above `after` of an item in `pocket`, as it would be after a commit.
-    pub fn find_next_item(
+    pub(crate) fn find_next_item(
         &self,
         object: &Object,
         pocket: PocketNumber,
@@ -187,19 +187,19 @@ impl StagedRows {
     }
 
     /// Lists the rows from `first` on that the handler has written, in key order.
-    pub fn list_written_rows(&self, first: RowKey) -> impl Iterator<Item = (RowKey, &[u8])> {
+    pub(crate) fn list_written_rows(&self, first: RowKey) -> impl Iterator<Item = (RowKey, &[u8])> {
         self.writes.list_from(first).map(|(key, value)| (*key, &**value))
     }
 
     /// Lists the items in `pocket` whose rows the handler has written, in id order.
-    pub fn list_written_items(&self, pocket: PocketNumber) -> impl Iterator<Item = u64> {
+    pub(crate) fn list_written_items(&self, pocket: PocketNumber) -> impl Iterator<Item = u64> {
         let find_next = move |item: &u64| self.pockets.find_item(pocket, item.checked_add(1)?);
         std::iter::successors(self.pockets.find_item(pocket, 0), find_next)
     }
 
     /// Returns whether `object` would have an item in a pocket below `limit` after a commit. All
     /// of its committed items must be in such pockets.
-    pub fn has_item_below(&self, object: &Object, limit: PocketNumber) -> bool {
+    pub(crate) fn has_item_below(&self, object: &Object, limit: PocketNumber) -> bool {
         let find_stored = |first| object.find_row(tag::ITEM, first);
         self.pockets.get_first_pocket().is_some_and(|pocket| pocket < limit)
             || self.find_unstaged(Sequence::Tag(tag::ITEM), 0, find_stored).is_some()
@@ -207,7 +207,7 @@ impl StagedRows {
 
     /// Returns the size that `object` would have after a commit, if that is above `limit`.
     #[inline]
-    pub fn find_excess_size(&self, object: &Object, limit: usize) -> Option<usize> {
+    pub(crate) fn find_excess_size(&self, object: &Object, limit: usize) -> Option<usize> {
         let max_word_bytes = Column::ALL.map(|column| get_word_bytes(column, Word(u64::MAX)));
         let writes = self.writes.get_first_leaf().iter().map(|(_, row)| get_row_bytes(Some(row)));
         let max_added_bytes: usize = writes.sum::<usize>() + max_word_bytes.iter().sum::<usize>();

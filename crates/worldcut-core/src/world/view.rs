@@ -38,14 +38,14 @@ pub(crate) struct Views {
 
 impl Views {
     /// Makes the next frame of `player` a keyframe.
-    pub fn reset_stream(&mut self, player: ObjectId) {
+    pub(crate) fn reset_stream(&mut self, player: ObjectId) {
         self.streams.swap_remove(&player);
     }
 }
 
 impl Dispatcher<'_> {
     /// See [`crate::api::Zone::refresh_views`].
-    pub fn refresh_views(&mut self, radius: f32, max_object_count: usize) {
+    pub(crate) fn refresh_views(&mut self, radius: f32, max_object_count: usize) {
         let limits = Limits { radius: radius.clamp(0.0, MAX_VIEW_RADIUS), max_object_count };
         self.refresh_mirrors(limits.radius);
         // If game code panics, the half-updated state is dropped, and every stream restarts.

@@ -163,7 +163,7 @@ pub(super) struct RecordDecoder<'a, F> {
 }
 
 impl<F: FnMut(Record)> RecordDecoder<'_, F> {
-    pub fn decode_shard(&mut self, shard: ShardId, image: &ShardImage) -> Result<()> {
+    pub(super) fn decode_shard(&mut self, shard: ShardId, image: &ShardImage) -> Result<()> {
         let mut rows = image.rows.iter().peekable();
         while let Some(((id, _), _)) = rows.peek().copied() {
             let object_rows = std::iter::from_fn(|| rows.next_if(|((object, _), _)| object == id));

@@ -86,14 +86,14 @@ impl Row {
 
 impl Records {
     /// Requests every record in the order of memory. A round visits them all, in another order.
-    pub fn prefetch_records(&self) {
+    pub(super) fn prefetch_records(&self) {
         self.handles.keys().for_each(prefetch_value);
         self.objects.iter().for_each(|(_, object)| prefetch_value(object));
     }
 
     /// Refreshes an object that a search of `shard` has found. Its rows are read again only if it
     /// was or is in one of the `edited_buckets`.
-    pub fn refresh_visible_object(
+    pub(super) fn refresh_visible_object(
         &mut self,
         game: &Game,
         shard: &Shard,
@@ -109,7 +109,7 @@ impl Records {
     }
 
     /// Refreshes an object of `shard` as its own player sees it.
-    pub fn refresh_own_object(
+    pub(super) fn refresh_own_object(
         &mut self,
         game: &Game,
         shard: &Shard,
@@ -168,13 +168,13 @@ impl Records {
     }
 
     /// Returns the flags and the body of an object's changes in this round, if it has any.
-    pub fn get_difference(&self, handle: Handle) -> Option<(u32, &[u8])> {
+    pub(super) fn get_difference(&self, handle: Handle) -> Option<(u32, &[u8])> {
         let Record { flags, body } = self.objects[handle as usize].difference.clone()?;
         (flags != 0).then(|| (flags, &self.buffer[body]))
     }
 
     /// Returns the flags and the body of the record that adds an object to a view.
-    pub fn encode_entry(&mut self, handle: Handle) -> (u32, &[u8]) {
+    pub(super) fn encode_entry(&mut self, handle: Handle) -> (u32, &[u8]) {
         let (object, buffer) = (&mut self.objects[handle as usize], &mut self.buffer);
         let record = object.entry.get_or_insert_with(|| {
             let (start, mut flags) = (buffer.len(), FLAG_ENTERED | FLAG_MOVED);
@@ -192,12 +192,12 @@ impl Records {
         (record.flags, &buffer[record.body.clone()])
     }
 
-    pub fn mark_watched(&mut self, handle: Handle) {
+    pub(super) fn mark_watched(&mut self, handle: Handle) {
         self.objects[handle as usize].is_watched = true;
     }
 
     /// Forgets the objects that are in no view.
-    pub fn finish_round(&mut self) {
+    pub(super) fn finish_round(&mut self) {
         self.buffer.clear();
         self.objects.retain(|_, object| {
             (object.difference, object.entry) = (None, None);

@@ -36,7 +36,7 @@ pub(super) struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    pub fn new(
+    pub(super) fn new(
         game: &'a Game,
         shard: &'a Shard,
         map: WorldMap,
@@ -51,7 +51,7 @@ impl<'a> Search<'a> {
 
     /// Chooses the other objects that `player` sees from `center`. Returns the area outside which
     /// no change can affect the choice, if there is one.
-    pub fn choose_objects(&mut self, player: ObjectId, center: Position) -> Option<Circle> {
+    pub(super) fn choose_objects(&mut self, player: ObjectId, center: Position) -> Option<Circle> {
         let Some(policy) = &self.game.view_policy else {
             return Some(Circle::new(self.map, center, self.choose_nearest(player, center)));
         };
@@ -62,7 +62,7 @@ impl<'a> Search<'a> {
     }
 
     /// Lists the result of [`Search::choose_objects`], in no particular order.
-    pub fn list_chosen(&self) -> impl Iterator<Item = (ObjectId, Position)> {
+    pub(super) fn list_chosen(&self) -> impl Iterator<Item = (ObjectId, Position)> {
         self.ranks.iter().map(|rank| self.found[get_index(*rank)])
     }
 
