@@ -22,6 +22,7 @@ const BASELINE_WEIGHT: f64 = 1.0 / 16.0;
 /// Returns the delay that bulk work may add to the mean of `signal`.
 fn get_target(signal: Signal) -> Duration {
     Duration::from_millis(match signal {
+        Signal::RunQueue => 2,
         Signal::Tick | Signal::Link => 5,
         Signal::Log => 20,
         Signal::Snapshot => 25,

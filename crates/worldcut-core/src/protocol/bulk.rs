@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 pub enum Signal {
     /// From when a tick is due until it starts.
     Tick,
+    /// The tick thread's wait for a core during one tick period. It grows as soon as bulk work takes
+    /// more than idle CPU time, while ticks still start on time.
+    RunQueue,
     /// A message's wait in the transport's queues.
     Link,
     /// The write and sync of a log frame.

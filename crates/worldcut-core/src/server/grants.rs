@@ -11,6 +11,7 @@ use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::bulk::{BulkGrant, BulkReport, Signal};
+use crate::protocol::tick_gap::ThreadUsage;
 use crate::settings::MAX_REWRITE_DURATION;
 
 const MIN_BYTES_PER_S: f64 = MIB / 2.0;
@@ -34,6 +35,10 @@ impl Grants {
     pub(super) fn record_tick(&mut self, tick_delay: Duration, transport_delay: Duration) {
         self.samples.record_delay(Signal::Tick, tick_delay);
         self.samples.record_delay(Signal::Link, transport_delay);
+    }
+
+    pub(super) fn record_thread_usage(&mut self, usage: ThreadUsage) {
+        self.samples.record_delay(Signal::RunQueue, usage.run_queue_time);
     }
 
     pub(super) fn handle_grant(&mut self, now: Time, store: NodeId, grant: BulkGrant) {

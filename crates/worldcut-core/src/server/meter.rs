@@ -40,8 +40,9 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    /// `gap` is the time since the previous tick, unless a rollback lies between them.
-    pub(super) fn record_tick(&mut self, now: Time, gap: Option<Duration>) {
+    /// `gap` is the time since the previous tick, unless a rollback lies between them. Returns the
+    /// thread's usage in that gap.
+    pub(super) fn record_tick(&mut self, now: Time, gap: Option<Duration>) -> Option<ThreadUsage> {
         self.tick_count += 1;
         self.last_tick = now;
         let handler_time = std::mem::take(&mut self.handler_time);
@@ -58,6 +59,7 @@ impl Meter {
             *self.tick_gaps_ms.entry(gap_ms).or_default() += 1;
             self.max_tick_gap = self.max_tick_gap.max(gap);
         }
+        gap.and(thread)
     }
 
     pub(super) fn get_last_report(&self) -> Time {

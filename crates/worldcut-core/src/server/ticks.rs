@@ -131,7 +131,10 @@ impl Server {
         run.grants.record_tick(now - due, self.transport_delay);
         let ticker = &mut run.ticker;
         let ready_time = due.max(ticker.last_end).max(run.scheduler.slow_handler_end);
-        self.meter.record_tick(now, ticker.last_start.replace(now).map(|start| now - start));
+        let gap = ticker.last_start.replace(now).map(|start| now - start);
+        if let Some(usage) = self.meter.record_tick(now, gap) {
+            run.grants.record_thread_usage(usage);
+        }
         // A late tick shortens the next gap, which keeps the rate; a long delay is not made up.
         ticker.due = Some((due + TICK_PERIOD).max(now.saturating_sub(TICK_PERIOD)));
         ticker.pending_shards.extend(self.shards.keys().rev());
