@@ -37,8 +37,9 @@ impl WorkerPool {
             plan.workload.phases.iter().map(|it| plan.workload.get_load(it.at_s + it.ramp_s));
         let demand = loads.chain([plan.workload.load.clone()]).map(|load| estimate_workers(&load));
         let demand = demand.fold(0.0, f64::max) / f64::from(share.count);
-        // A cluster that the benchmark has started needs this machine's cores itself.
-        let core_count = if plan.is_attached { available_parallelism()?.get() } else { 1 };
+        // A cluster that the benchmark has started shares this machine's cores.
+        let core_count =
+            available_parallelism()?.get().div_ceil(if plan.is_attached { 1 } else { 2 });
         let worker_count =
             (demand * BACKLOG_FACTOR).clamp(1.0, core_count as f64).max(demand).ceil();
         let (mut output_paths, mut inputs, mut children) = (Vec::new(), Vec::new(), Vec::new());
