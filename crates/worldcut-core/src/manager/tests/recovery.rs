@@ -65,6 +65,17 @@ fn the_servers_of_one_machine_are_lost_in_one_rollback() {
 }
 
 #[test]
+fn a_rollback_follows_the_failure_timeout_without_waiting_for_a_review() {
+    for phase_ms in [0, 15, 30, 45] {
+        let mut cluster = Cluster::launch(3, 3);
+        cluster.run_for(Duration::from_millis(phase_ms));
+        cluster.paused.insert(to_server(1));
+        // The last status, an entry that is being committed and the rollback take seven messages.
+        cluster.run_until(Duration::from_millis(2_035), |cluster| cluster.newest.generation > 1);
+    }
+}
+
+#[test]
 fn one_rollback_covers_a_machine_whose_processes_exit_100_ms_apart() {
     let mut cluster = Cluster::launch(4, 12);
     let lost = [3, 7, 11].map(to_server);
