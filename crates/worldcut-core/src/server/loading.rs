@@ -5,18 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::cut::OwnedShard;
+use super::decoding::{DecodeQueue, DecodedStep, LoadStep};
 use super::{Effects, Event, JobResult, Server, free_value};
 use crate::api::Game;
-use crate::archive::{Block, Fetch, FetchEvent, Tail};
+use crate::archive::{BlockError, Fetch, Tail};
 use crate::compatibility::CompatibilityReport;
 use crate::ids::{Epoch, NodeId, ShardId};
 use crate::node::{JobClass, Time};
 use crate::placement::Placement;
 use crate::protocol::admin::INCOMPATIBLE_BUILD;
 use crate::protocol::storage::FetchReply;
-use crate::world::{Executor, Shard};
+use crate::world::{DecodedBlock, Executor, Shard};
 
 const MAX_CONCURRENT_FETCHES: usize = 24;
+/// A server's fetches share this many batches of blocks that are decoded ahead. Each gets at least one.
+const DECODED_BATCH_COUNT: usize = 4;
 /// The delay before another try at a shard whose stored bytes did not add up.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -29,11 +32,17 @@ pub(super) struct Loader {
     pub origin: Epoch,
     /// `None` while a job has it.
     image: Option<Box<Image>>,
-    fetch: Option<(Fetch, Epoch)>,
+    download: Option<Download>,
     failure_count: usize,
     retry_at: Time,
     /// The last failure, if no other replica can repair it.
     pub blockage: Option<String>,
+}
+
+struct Download {
+    fetch: Fetch,
+    goal: Epoch,
+    queue: DecodeQueue,
 }
 
 struct Image {
@@ -48,12 +57,15 @@ impl Image {
         Box::new(Self { shard: Shard::new(shard), tail: Tail::default(), epoch: None })
     }
 
-    fn apply_blocks(&mut self, blocks: &[Block]) -> Result<(), String> {
-        for block in blocks {
-            if (block.layer.from, block.index) == (0, 0) {
+    fn apply_blocks(
+        &mut self,
+        blocks: Result<Vec<DecodedBlock>, BlockError>,
+    ) -> Result<(), String> {
+        for block in blocks.map_err(|error| error.to_string())? {
+            if block.starts_base {
                 self.shard = Shard::new(self.shard.id);
             }
-            if let Some(tail) = self.shard.apply_block(block).map_err(|error| error.to_string())? {
+            if let Some(tail) = self.shard.apply_block(block) {
                 self.tail = tail;
             }
         }
@@ -110,7 +122,7 @@ impl Loader {
             id: 0,
             origin,
             image,
-            fetch: None,
+            download: None,
             failure_count: 0,
             retry_at: Time::ZERO,
             blockage: None,
@@ -119,16 +131,16 @@ impl Loader {
 
     /// Returns whether the loader holds the whole of `origin` or a later snapshot, and is fetching no other.
     pub(super) fn is_ready(&self) -> bool {
-        self.fetch.is_none() && self.get_epoch() >= Some(self.origin)
+        self.download.is_none() && self.get_epoch() >= Some(self.origin)
     }
 
     pub(super) fn is_missing(&self) -> bool {
         self.failure_count > 0
-            || self.fetch.as_ref().is_some_and(|(fetch, _)| fetch.is_unavailable())
+            || self.download.as_ref().is_some_and(|download| download.fetch.is_unavailable())
     }
 
     pub(super) fn handle_refusal(&mut self, now: Time, peer: NodeId) {
-        if let Some((fetch, _)) = &mut self.fetch {
+        if let Some(Download { fetch, .. }) = &mut self.download {
             fetch.handle_refusal(now, peer);
         }
     }
@@ -151,34 +163,46 @@ impl Loader {
         });
     }
 
-    /// Passes what the fetch has received to a job, unless one is running.
+    /// Passes what the fetch has received to up to `batch_count` decoding jobs, and their results
+    /// to one job at a time that applies them.
     fn poll_fetch(
         &mut self,
         now: Time,
         game: &Arc<Game>,
         class: JobClass,
+        batch_count: usize,
         effects: &mut Effects,
     ) -> Time {
-        let Some((fetch, goal)) = &mut self.fetch else { return Time::MAX };
-        let event = self.image.as_ref().and_then(|_| fetch.take_event());
-        let (deadline, goal) = (fetch.poll(now, &mut effects.sends), *goal);
-        match event {
-            None => {}
-            Some(FetchEvent::Blocks(blocks)) => {
-                self.spawn_job(class, effects, move |image| Ok(image.apply_blocks(&blocks)?));
+        let Some(Download { fetch, goal, queue }) = &mut self.download else { return Time::MAX };
+        let (loader_id, step) = (self.id, self.image.as_ref().and_then(|_| queue.pop_step()));
+        while queue.get_step_count() < batch_count
+            && let Some(event) = fetch.take_event()
+        {
+            if let Some(decode) = queue.push_event(event) {
+                effects
+                    .spawn(class, move || Event(JobResult::Decoded { loader_id, step: decode() }));
             }
-            Some(FetchEvent::Restart) => {
+        }
+        // A new step that needs no decoding causes no further poll.
+        let step = step.or_else(|| self.image.as_ref().and_then(|_| queue.pop_step()));
+        let (deadline, goal) = (fetch.poll(now, &mut effects.sends), *goal);
+        match step {
+            None => {}
+            Some(LoadStep::Blocks(blocks)) => {
+                self.spawn_job(class, effects, move |image| Ok(image.apply_blocks(blocks)?));
+            }
+            Some(LoadStep::Restart) => {
                 // Rows of an earlier snapshot have been overwritten too, so their fetch is void.
                 if self.get_epoch().is_some() {
-                    self.fetch = None;
+                    self.download = None;
                 }
                 self.spawn_job(class, effects, |image| {
                     *image = *Image::new(image.shard.id);
                     Ok(())
                 });
             }
-            Some(FetchEvent::Done) => {
-                self.fetch = None;
+            Some(LoadStep::Done) => {
+                self.download = None;
                 let game = game.clone();
                 self.spawn_job(class, effects, move |image| {
                     image.verify(goal)?;
@@ -192,10 +216,19 @@ impl Loader {
 
 impl Server {
     pub(super) fn handle_fetched(&mut self, now: Time, from: NodeId, reply: FetchReply) {
-        let loader = self.loaders.values_mut().find(|loader| loader.id == reply.fetch_id);
-        if let Some((fetch, _)) = loader.and_then(|loader| loader.fetch.as_mut()) {
-            fetch.handle_reply(now, from, reply);
+        if let Some(download) = self.find_download(reply.fetch_id) {
+            download.fetch.handle_reply(now, from, reply);
         }
+    }
+
+    pub(super) fn handle_decoded(&mut self, loader_id: u64, step: DecodedStep) {
+        if let Some(download) = self.find_download(loader_id) {
+            download.queue.handle_decoded(step);
+        }
+    }
+
+    fn find_download(&mut self, loader_id: u64) -> Option<&mut Download> {
+        self.loaders.values_mut().find(|loader| loader.id == loader_id)?.download.as_mut()
     }
 
     /// Returns `owned` to snapshot `base` in a job, and then activates it like a loaded shard.
@@ -257,6 +290,8 @@ impl Server {
         effects: &mut Effects,
     ) -> Time {
         let (mut deadline, mut fetch_count) = (Time::MAX, 0);
+        let downloads = self.loaders.values().filter(|loader| loader.download.is_some());
+        let batch_count = DECODED_BATCH_COUNT.div_ceil(downloads.count().max(1));
         for (shard, mut loader) in std::mem::take(&mut self.loaders) {
             let is_owned = self.executor.owns_shard(shard);
             // A handoff's target stays at the preload until the source's last snapshot is complete.
@@ -266,7 +301,7 @@ impl Server {
             let last = last.filter(|last| is_owned && *last <= self.executor.complete);
             let goal = last.unwrap_or(loader.origin);
 
-            let is_idle = loader.fetch.is_none() && loader.image.is_some();
+            let is_idle = loader.download.is_none() && loader.image.is_some();
             if is_idle && loader.get_epoch() == Some(goal) {
                 if let Some(image) = loader.image.take_if(|_| last.is_some()) {
                     self.include_in_rewrite(shard);
@@ -278,9 +313,10 @@ impl Server {
             } else if is_idle && fetch_count < MAX_CONCURRENT_FETCHES {
                 self.start_loading(&mut loader, shard, goal, placement, effects);
             }
-            fetch_count += usize::from(loader.fetch.is_some());
+            fetch_count += usize::from(loader.download.is_some());
             let class = if is_owned { JobClass::Urgent } else { JobClass::Background };
-            deadline = deadline.min(loader.poll_fetch(now, &self.game, class, effects));
+            deadline =
+                deadline.min(loader.poll_fetch(now, &self.game, class, batch_count, effects));
             self.loaders.insert(shard, loader);
         }
         deadline
@@ -299,14 +335,16 @@ impl Server {
             let stores = rank_stores(self.config.id, shard, loader.failure_count, placement);
             // Compaction or repair may have left a store with only a base that is past the preload.
             let origins = [0].into_iter().chain(loader.get_epoch()).collect();
-            loader.fetch =
-                Some((Fetch::from_origins(loader.id, shard, origins, goal, stores), goal));
+            let fetch = Fetch::from_origins(loader.id, shard, origins, goal, stores);
+            loader.download = Some(Download { fetch, goal, queue: DecodeQueue::default() });
             return;
         }
         let (game, owners) = (self.game.clone(), self.executor.owners.clone());
         if let Some(read_origin) = self.origin_reader.clone() {
             return loader.spawn_job(JobClass::Background, effects, move |image| {
-                let read = read_origin(shard, &mut |blocks| image.apply_blocks(blocks));
+                let read = read_origin(shard, &mut |blocks| {
+                    image.apply_blocks(blocks.iter().map(DecodedBlock::decode).collect())
+                });
                 read.and_then(|()| image.verify(0)).map_err(LoadError::Origin)?;
                 image.check_compatibility(&game)
             });

@@ -7,6 +7,7 @@ mod admission;
 mod channel;
 mod counter;
 mod cut;
+mod decoding;
 mod delivery;
 mod fair_queue;
 mod grants;
@@ -65,6 +66,10 @@ type Effects = crate::node::Effects<Event>;
 pub struct Event(JobResult);
 
 enum JobResult {
+    Decoded {
+        loader_id: u64,
+        step: decoding::DecodedStep,
+    },
     Loaded(loading::Loaded),
     /// `run_id` tells the results of an abandoned [`Run`] from those of the current one.
     PartEncoded {
@@ -255,6 +260,7 @@ impl Node for Server {
 
     fn handle_event(&mut self, now: Time, Event(result): Event, effects: &mut Effects) {
         match result {
+            JobResult::Decoded { loader_id, step } => self.handle_decoded(loader_id, step),
             JobResult::Loaded(loaded) => self.handle_loaded(now, loaded, effects),
             JobResult::PartEncoded { run_id, part } if run_id == self.run.id => {
                 self.handle_encoded_part(part, effects);

@@ -4,6 +4,7 @@
 //! at a time, journals each changed row, and leaves what it sends in the [`Executor`].
 
 mod cells;
+mod decoded_block;
 mod directory;
 mod dispatch;
 mod executor;
@@ -29,6 +30,7 @@ mod table;
 mod ticking;
 mod view;
 
+pub(crate) use decoded_block::DecodedBlock;
 pub(crate) use directory::Location;
 pub(crate) use dispatch::{Dispatcher, Invocation};
 pub(crate) use executor::Executor;

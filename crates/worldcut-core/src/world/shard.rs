@@ -3,11 +3,12 @@
 use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 
+use super::decoded_block::{DecodedBlock, OwnedOperation};
 use super::dispatch::Dispatcher;
 use super::table::Table;
 use super::{Executor, Mirrors, Value, Views, list_messages};
 use crate::api::{Game, ZONE_KIND};
-use crate::archive::{Block, BlockError, Change, MessageLog, Operation, Summary, Tail};
+use crate::archive::{MessageLog, Summary, Tail};
 use crate::audit::Totals;
 use crate::codec::DecodeError;
 use crate::columns::Column;
@@ -68,19 +69,16 @@ impl Shard {
     }
 
     /// Applies the next block of a path through the archive, and returns its tail, if it has one.
-    pub fn apply_block(&mut self, block: &Block) -> Result<Option<Tail>, BlockError> {
-        let contents = block.open()?;
+    pub fn apply_block(&mut self, block: DecodedBlock) -> Option<Tail> {
         let (mut object, mut rows) = (ObjectId(0), Vec::new());
-        for change in contents.list_changes() {
-            let Change { object: next_object, key, operation } = change?;
-            if next_object != object || matches!(operation, Operation::Patch { .. }) {
+        for (next_object, key, operation) in block.changes {
+            if next_object != object || matches!(operation, OwnedOperation::Patch { .. }) {
                 self.load_rows(std::mem::replace(&mut object, next_object), &mut rows);
             }
             let value = match operation {
-                Operation::Put(bytes) => Some(Value::from(bytes.0)),
-                Operation::Remove => None,
-                Operation::Patch { offset, bytes } => {
-                    self.table.patch_row(object, key, offset, bytes.0);
+                OwnedOperation::Write(value) => value,
+                OwnedOperation::Patch { offset, bytes } => {
+                    self.table.patch_row(object, key, offset, &bytes);
                     continue;
                 }
             };
@@ -91,7 +89,7 @@ impl Shard {
             }
         }
         self.load_rows(object, &mut rows);
-        Ok(contents.tail)
+        block.tail
     }
 
     /// Drains consecutive changes to one object into one write, which allocates a new object's
@@ -148,7 +146,7 @@ impl Shard {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::archive::{LayerId, LayerWriter};
+    use crate::archive::{Change, LayerId, LayerWriter, Operation};
     use crate::codec::Slice;
 
     #[test]
@@ -158,7 +156,7 @@ mod tests {
             assert_eq!(writer.push_word(Column::Gold, ObjectId(1), balance), None);
         }
         let mut shard = Shard::new(ShardId(0));
-        shard.apply_block(&writer.finish(&Tail::default())).unwrap();
+        shard.apply_block(DecodedBlock::decode(&writer.finish(&Tail::default())).unwrap());
         assert_eq!(shard.count_holdings().unwrap().get_amount(Currency::GOLD), 7);
     }
 
@@ -181,7 +179,7 @@ mod tests {
             assert_eq!(writer.push_change(&Change { object, key, operation }), None);
         }
         let mut shard = Shard::new(ShardId(0));
-        shard.apply_block(&writer.finish(&Tail::default())).unwrap();
+        shard.apply_block(DecodedBlock::decode(&writer.finish(&Tail::default())).unwrap());
         let rows = shard.table.list_rows().map(|(object, key, row)| (object.0, key.key, &row[..]));
         assert_eq!(Vec::from_iter(rows), [(1, 5, &b"kept"[..]), (1, 9, b"nXw")]);
         assert_eq!(shard.table.get_slot_count(), 1);

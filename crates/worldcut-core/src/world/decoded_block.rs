@@ -1,0 +1,42 @@
+//! The part of loading a block that needs no table, and so can run for several blocks at once.
+
+use super::Value;
+use crate::archive::{Block, BlockError, Change, Operation, Tail};
+use crate::ids::ObjectId;
+use crate::rows::RowKey;
+
+/// A verified block whose values are already in the allocations that the table will keep.
+pub(crate) struct DecodedBlock {
+    /// It is the first block of a base, which replaces all earlier rows.
+    pub starts_base: bool,
+    pub(super) changes: Vec<(ObjectId, RowKey, OwnedOperation)>,
+    pub(super) tail: Option<Tail>,
+}
+
+pub(super) enum OwnedOperation {
+    /// Sets or removes the row.
+    Write(Option<Value>),
+    Patch {
+        offset: usize,
+        bytes: Value,
+    },
+}
+
+impl DecodedBlock {
+    pub(crate) fn decode(block: &Block) -> Result<Self, BlockError> {
+        let (contents, mut changes) = (block.open()?, Vec::new());
+        for change in contents.list_changes() {
+            let Change { object, key, operation } = change?;
+            let operation = match operation {
+                Operation::Put(bytes) => OwnedOperation::Write(Some(bytes.0.into())),
+                Operation::Remove => OwnedOperation::Write(None),
+                Operation::Patch { offset, bytes } => {
+                    OwnedOperation::Patch { offset, bytes: bytes.0.into() }
+                }
+            };
+            changes.push((object, key, operation));
+        }
+        let starts_base = (block.layer.from, block.index) == (0, 0);
+        Ok(Self { starts_base, changes, tail: contents.tail })
+    }
+}
