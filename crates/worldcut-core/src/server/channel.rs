@@ -82,6 +82,8 @@ pub(super) struct Channels {
     /// See [`crate::protocol::control::Directive::min_interval_ms`].
     pub min_interval: Duration,
     pub is_transport_congested: bool,
+    /// This server has handed off its last shard, so no later batch will reveal a lost one.
+    pub has_stopped_sending: bool,
     pub failure_timeout: Duration,
     /// The periods of the last scans, as many as make up the time after which a peer is unreachable.
     scan_periods: VecDeque<Duration>,
@@ -261,7 +263,8 @@ impl Channels {
                 (false, true) => CONGESTION_BACKOFF,
                 (false, false) => 1,
             };
-            if self.count_silent_scans(batch).is_multiple_of(RETRANSMISSION_SCANS * backoff) {
+            let scan_count = if self.has_stopped_sending { 1 } else { RETRANSMISSION_SCANS };
+            if self.count_silent_scans(batch).is_multiple_of(scan_count * backoff) {
                 self.retransmit_batch(index, sends);
             }
         }
@@ -371,6 +374,18 @@ mod tests {
             sends.len()
         });
         assert_eq!(counts, [8, 4, 4, 2]);
+    }
+
+    #[test]
+    fn a_server_that_has_stopped_sending_repeats_its_last_batches_on_every_scan() {
+        let mut channels = build_channels(Duration::ZERO);
+        channels.send_batch(PEER, 1, Batch::encode(&0, &mut Vec::new()), &mut Vec::new());
+        channels.has_stopped_sending = true;
+        let mut sends = Vec::new();
+        (0..6).for_each(|index| {
+            _ = channels.poll(SCAN_PERIOD * index, (index / 3).into(), &mut sends)
+        });
+        assert_eq!(sends.len(), 3);
     }
 
     #[test]

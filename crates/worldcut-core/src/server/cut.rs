@@ -154,6 +154,8 @@ impl Server {
         if cuts.has_given_away_shards {
             self.run.inbox.retain_shards(|shard| self.executor.owns_shard(shard));
         }
+        self.run.channels.has_stopped_sending = cuts.has_given_away_shards
+            && !part.shards.iter().any(|cut| self.executor.owns_shard(cut.shard));
         cuts.has_sent_messages = false;
         cuts.needs_first_delta = part.shards.iter().any(|cut| cut.parent == 0);
         if !part.shards.is_empty() {
