@@ -40,6 +40,10 @@ const WINDOW: Duration = Duration::from_secs(20);
 /// a constant delay, or a few stalls.
 const SHARE_TOLERANCE: f64 = 0.06;
 
+/// It must also account for this part of the time in which any owner is late. Where lateness moves
+/// from machine to machine, emptying one would gain little.
+const MIN_CONTRIBUTION: f64 = 1.0 / 3.0;
+
 /// The share of the time in which something was late.
 #[derive(Clone, Copy, Default)]
 struct LateShare(f64);
@@ -67,6 +71,7 @@ pub(super) struct Lateness {
     servers: BTreeMap<NodeId, ServerLag>,
     /// A machine is late while any of its servers is.
     machines: BTreeMap<u32, LateShare>,
+    any_owner: LateShare,
     pub median_lag: Duration,
     /// On [`Health::clock`].
     sample_time: Duration,
@@ -97,6 +102,7 @@ impl Lateness {
         leader: NodeId,
         placement: &Placement,
         health: &Health,
+        is_owner: impl Fn(NodeId) -> bool,
     ) {
         if health.clock < self.sample_time + SAMPLE_PERIOD {
             return;
@@ -108,7 +114,7 @@ impl Lateness {
             let stall = health.get_silence(*server).saturating_sub(HEARTBEAT_GAP);
             let has_loss = lag.gap.take_if(|(_, time)| now >= *time + REORDERING_TIME).is_some();
             let machine = placement.topology.get_machine(*server)?;
-            let sample = (lag.round_trip.max(stall), has_loss, machine, lag);
+            let sample = (lag.round_trip.max(stall), has_loss, *server, machine, lag);
             (stall < MAX_STALL && !health.has_exited(*server)).then_some(sample)
         }));
         self.median_lag = find_median(lags.iter().map(|(lag, ..)| *lag), Ord::cmp);
@@ -117,7 +123,8 @@ impl Lateness {
         let leader_machine = placement.topology.get_machine(leader);
         let is_lag_valid = leader_machine.is_none_or(|it| !lossy_machines.contains(&it));
         let mut machines = BTreeMap::<u32, bool>::new();
-        for (lag, has_loss, machine, server) in lags {
+        let mut is_any_owner_late = false;
+        for (lag, has_loss, id, machine, server) in lags {
             let has_lag = is_lag_valid && lag > 2 * self.median_lag + TOLERANCE;
             if has_lag || has_loss || lossy_machines.contains(&machine) {
                 server.late_until = health.clock + HEARTBEAT_GAP;
@@ -125,7 +132,9 @@ impl Lateness {
             let is_late = health.clock < server.late_until;
             server.share.add_sample(is_late, duration);
             *machines.entry(machine).or_default() |= is_late;
+            is_any_owner_late |= is_late && is_owner(id);
         }
+        self.any_owner.add_sample(is_any_owner_late, duration);
         for (machine, is_late) in machines {
             self.machines.entry(machine).or_default().add_sample(is_late, duration);
         }
@@ -157,7 +166,7 @@ impl Lateness {
 
     fn compute_limit(&self) -> f64 {
         let median = find_median(self.machines.values().map(|share| share.0), f64::total_cmp);
-        2.0 * median + SHARE_TOLERANCE
+        (2.0 * median + SHARE_TOLERANCE).max(self.any_owner.0 * MIN_CONTRIBUTION)
     }
 
     /// `time` is on [`Health::clock`].
@@ -219,7 +228,7 @@ mod tests {
                 lateness.record_status(now, NodeId::new(Role::Server, index), &status);
                 health.record_server(NodeId::new(Role::Server, index), status);
             }
-            lateness.take_sample(now, NodeId::new(Role::Manager, 0), &placement, &health);
+            lateness.take_sample(now, NodeId::new(Role::Manager, 0), &placement, &health, |_| true);
         }
         lateness.list_slow_machines()
     }

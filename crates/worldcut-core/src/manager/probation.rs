@@ -61,7 +61,8 @@ impl Probations {
         if !context.rounds.is_running {
             return;
         }
-        self.lateness.take_sample(now, leader, context.placement, context.health);
+        let is_owner = |server| context.rounds.is_essential(server);
+        self.lateness.take_sample(now, leader, context.placement, context.health, is_owner);
         self.self_test.send_probes(now, (leader, context), self.lateness.median_lag, effects);
     }
 
