@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::catalog::{Change, edit_placement};
 use super::observations::LeaderContext;
+use super::probation::is_on_slow_machine;
 use crate::ids::{Epoch, NodeId, Role};
 use crate::placement::{ReplicaGroup, ShardPlacement};
 use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
@@ -97,6 +98,7 @@ impl GroupMaintenance {
         for (index, group) in groups.iter_mut().enumerate() {
             planner.replace_failed_stores(group, index);
             planner.fill_group(group);
+            planner.restore_fast_quorum(group);
             if is_settled && context.rounds.is_idle && !has_holder(context, group, index) {
                 self.awaited_epoch = context.rounds.cut + 1;
             }
@@ -149,6 +151,10 @@ impl<'a> Planner<'a> {
         topology.machines[&topology.nodes[&store].machine].rack
     }
 
+    fn is_slow(&self, store: NodeId) -> bool {
+        is_on_slow_machine(self.context.catalog, store)
+    }
+
     fn shares_rack(&self, store: NodeId, stores: &[NodeId]) -> bool {
         stores.iter().any(|other| *other != store && self.get_rack(*other) == self.get_rack(store))
     }
@@ -162,7 +168,13 @@ impl<'a> Planner<'a> {
         let candidates =
             candidates.filter(|(store, _)| !machines.contains(&topology.get_machine(**store)));
         let best = candidates.min_by_key(|(store, load)| {
-            (self.shares_rack(**store, stores), !retiring.contains(store), **load, Reverse(**store))
+            (
+                self.shares_rack(**store, stores),
+                self.is_slow(**store),
+                !retiring.contains(store),
+                **load,
+                Reverse(**store),
+            )
         });
         best.map(|(store, _)| *store)
     }
@@ -171,7 +183,7 @@ impl<'a> Planner<'a> {
     fn choose_surplus(&self, stores: &[NodeId]) -> NodeId {
         let surplus = stores.iter().max_by_key(|store| {
             let load = self.loads.get(store);
-            (load.is_none(), self.shares_rack(**store, stores), load)
+            (load.is_none(), self.shares_rack(**store, stores), self.is_slow(**store), load)
         });
         *surplus.expect("a group has a store")
     }
@@ -224,6 +236,18 @@ impl<'a> Planner<'a> {
         let staying: Vec<_> = staying.copied().collect();
         if staying.len() < self.group_size
             && let Some(store) = self.choose_store(&staying, &group.retiring)
+        {
+            self.add_store(group, store);
+        }
+    }
+
+    /// A quorum hides one slow store. Of two, one gets a successor.
+    fn restore_fast_quorum(&mut self, group: &mut ReplicaGroup) {
+        let fast_count = group.stores.iter().filter(|store| !self.is_slow(**store)).count();
+        if fast_count < group.get_quorum()
+            && let Some(store) = self.choose_store(&group.stores, &group.retiring)
+            && !self.is_slow(store)
+            && self.is_slow(self.choose_surplus(&[group.stores.as_slice(), &[store]].concat()))
         {
             self.add_store(group, store);
         }

@@ -119,10 +119,13 @@ impl Handoffs {
     fn finish_preload(&mut self, context: LeaderContext, handoff: &Handoff) -> Option<Change> {
         let LeaderContext { placement, health, rounds, .. } = context;
         if health.clock > self.start_time + health.timeout * PRELOAD_TIMEOUTS
+            || !handoff.targets.values().all(|target| context.catalog.is_assignable(*target))
             || context.catalog.newest.id > handoff.preload
                 && health.list_unavailable_snapshots().contains(&handoff.preload)
         {
-            tracing::warn!("cancelling a handoff whose targets have not preloaded");
+            tracing::warn!(
+                "cancelling a handoff whose targets have not preloaded, or are being emptied"
+            );
             return Some(edit_placement(placement, |next| next.handoff = None));
         }
         // The moved shards stop from the last epoch until its snapshot completes, and the loss of a

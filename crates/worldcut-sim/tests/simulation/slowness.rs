@@ -250,6 +250,35 @@ fn several_machines_are_emptied_at_once_up_to_an_eighth_of_all() -> Result {
 }
 
 #[test]
+fn a_replica_group_with_two_slow_stores_replaces_one() -> Result {
+    let mut simulation = start_loaded_cluster(build_plan(9, 9))?;
+    for machine in [6, 7] {
+        slow_down_machine(&mut simulation, machine, Slowness::Sending, seconds(9));
+    }
+    let servers = list_servers(&simulation, &[6, 7]);
+    wait_for_empty_servers(&mut simulation, &servers)?;
+    assert_fast_snapshots(&mut simulation)?;
+    assert_eq!(simulation.finish()?.rollback_count, 0);
+    assert!(simulation.get_placement().groups.iter().all(|group| group.stores.len() == 3));
+    Ok(())
+}
+
+#[test]
+fn a_handoff_is_cancelled_if_its_target_turns_slow_during_the_preload() -> Result {
+    let mut simulation = start_cluster(build_plan(5, 5))?;
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Fetched(_)));
+    simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[2] });
+    simulation.run_for(milliseconds(200))?;
+    let handoff = simulation.get_placement().handoff.clone().expect("the drain has started");
+    assert!(handoff.targets.values().eq(&SERVERS[..1]));
+    slow_down_machine(&mut simulation, 0, Slowness::Sending, seconds(4));
+    simulation.run_for(seconds(3))?;
+    assert_eq!(simulation.finish()?.handoff_count, 1);
+    assert_eq!(list_empty_servers(&simulation), [SERVERS[0], SERVERS[2]]);
+    Ok(())
+}
+
+#[test]
 fn nothing_moves_while_most_machines_are_slow() -> Result {
     for healthy_offset in [0, 1] {
         let mut simulation = start_loaded_cluster(build_plan(5, 5))?;
@@ -382,5 +411,19 @@ fn a_handoff_does_not_wait_for_an_emptied_server() -> Result {
     simulation.inject_fault(Fault::Pause(vec![SERVERS[1]]), milliseconds(1_470));
     simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[2] });
     assert!(wait_for_empty_servers(&mut simulation, &SERVERS[1..])? < seconds(1));
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn stalls_that_move_among_many_machines_empty_none_and_do_not_hide_a_slow_one() -> Result {
+    let mut simulation = start_cluster(build_plan(12, 12))?;
+    for index in 0..50 {
+        let server = NodeId::new(Role::Server, 7 + index % 5);
+        stall_server(&mut simulation, server, (milliseconds(400), milliseconds(600)), 1)?;
+    }
+    assert_eq!(simulation.get_statistics().handoff_count, 0);
+    slow_down_machine(&mut simulation, 6, Slowness::Sending, seconds(8));
+    let servers = list_servers(&simulation, &[6]);
+    assert!(wait_for_empty_servers(&mut simulation, &servers)? < seconds(7));
     simulation.finish().map(drop)
 }
