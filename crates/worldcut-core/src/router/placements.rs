@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use crate::ids::{NodeId, Role};
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::difference::PlacementDifference;
@@ -24,17 +25,18 @@ impl Placements {
     }
 
     /// Returns the message that its sender's state machine sent, if that can be rebuilt.
-    pub(super) fn expand_message(&mut self, mut message: Message) -> Option<Message> {
+    pub(super) fn expand_message(&mut self, from: NodeId, mut message: Message) -> Option<Message> {
         if let Message::PlacementDifference(difference) = message {
             let placement = difference.apply_to(self.last_received.as_ref()?)?;
             message = Message::Placement(Arc::new(placement));
         }
-        self.record_message(&message);
+        self.record_message(from, &message);
         Some(message)
     }
 
-    pub(super) fn record_message(&mut self, message: &Message) {
-        if let Message::Placement(placement) = message {
+    /// Another node's placement would become part of the leader's next one, so only a manager's counts.
+    pub(super) fn record_message(&mut self, from: NodeId, message: &Message) {
+        if let (Role::Manager, Message::Placement(placement)) = (from.role, message) {
             self.last_received = Some(placement.clone());
         }
     }

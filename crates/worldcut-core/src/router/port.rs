@@ -200,7 +200,7 @@ impl Port {
                     if tag.is_some_and(|tag| self.authenticator.verify_tag(from, tag, payload)) {
                         self.copies.record_routed_message(now, from);
                         if let Some(message) =
-                            self.placements.expand_message(codec::decode(payload)?)
+                            self.placements.expand_message(from, codec::decode(payload)?)
                         {
                             deliver(from, message);
                         }
@@ -225,7 +225,7 @@ impl Port {
         {
             self.copies.forget_peer(from);
         }
-        self.placements.record_message(message);
+        self.placements.record_message(from, message);
         if message.is_routed_control() {
             self.copies.record_copy(now, from);
         }

@@ -219,7 +219,9 @@ fn routers_use_only_the_links_of_the_grid_whatever_is_broken() {
 #[test]
 fn a_new_placement_travels_as_a_difference_and_its_repeat_travels_whole() {
     let (mut network, receivers) = (Network::new(16), [1, 2].map(to_server));
-    network.send_directive(to_server(0), receivers);
+    let leader = NodeId::new(Role::Manager, 0);
+    network.ports.insert(leader, build_port(leader, &network.topology));
+    network.send_directive(leader, receivers);
     let mut placement = build_initial_placement(&network.topology, &Settings::default());
     let member = Member { incarnation: 1, joined_version: 1 };
     placement.members.extend((0..31).map(|index| (to_server(index), member)));
@@ -227,7 +229,7 @@ fn a_new_placement_travels_as_a_difference_and_its_repeat_travels_whole() {
         let message = Message::Placement(Arc::new(placement.clone()));
         let sends = receivers.iter().map(|to| (*to, message.clone())).collect();
         network.deliveries.clear();
-        network.route_messages(to_server(0), sends);
+        network.route_messages(leader, sends);
         network.run_for(10 * STEP);
         let is_equal = |it: &Message| matches!(it, Message::Placement(it) if **it == *placement);
         assert!(network.deliveries.iter().all(|(_, message)| is_equal(message)));
@@ -244,6 +246,40 @@ fn a_new_placement_travels_as_a_difference_and_its_repeat_travels_whole() {
     // The second receiver has missed a placement, and so cannot use the next difference.
     assert_eq!(delivery_counts, [2, 2, 1, 1]);
     assert_eq!(send_placement(&placement, &receivers[1..]), 1);
+}
+
+#[test]
+fn a_difference_is_never_applied_to_a_placement_from_a_server() {
+    let (mut network, leader) = (Network::new(3), NodeId::new(Role::Manager, 0));
+    let [forger, receiver] = [0, 1].map(to_server);
+    network.ports.insert(leader, build_port(leader, &network.topology));
+    let first = build_initial_placement(&network.topology, &Settings::default());
+    let expected = Placement { version: first.version + 1, ..first.clone() };
+    let mut forged = first.clone();
+    forged.groups[0].stores.clear();
+    for (from, placement) in [(leader, first), (forger, forged), (leader, expected.clone())] {
+        network.send_directive(from, [receiver]);
+        network.route_messages(from, vec![(receiver, Message::Placement(placement.into()))]);
+        network.run_for(10 * STEP);
+    }
+    assert!(
+        matches!(network.deliveries.last(), Some((_, Message::Placement(it))) if **it == expected)
+    );
+}
+
+#[test]
+fn a_control_message_without_a_tag_is_dropped() {
+    let (leader, receiver) = (NodeId::new(Role::Manager, 0), to_server(0));
+    let mut packet = Vec::new();
+    for message in
+        [Message::Directive(Directive::default()), Message::Consensus(Default::default())]
+    {
+        for kind in [Kind::Message, Kind::Urgent] {
+            Header::new(kind, leader, receiver).append_value(&mut packet, &message);
+        }
+    }
+    let mut port = build_port(receiver, &build_topology(3, 3, 3));
+    port.handle_packet(SECOND, &packet, |_, message| panic!("delivered {message:?}")).unwrap();
 }
 
 #[test]
