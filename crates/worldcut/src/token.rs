@@ -52,7 +52,7 @@ impl TokenKey {
     pub fn load(directory: &Path) -> Result<Self> {
         let path = directory.join(SECRET_FILE);
         let secret = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let secret = secret.trim_ascii();
+        let secret = secret.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&secret).trim_ascii();
         ensure!(
             secret.len() >= MIN_SECRET_BYTES,
             "{} has fewer than {MIN_SECRET_BYTES} bytes",
@@ -107,6 +107,17 @@ mod tests {
         assert_eq!(key.verify_token(&token, SystemTime::now()).unwrap(), identity);
         let error = key.verify_token(&token, SystemTime::now() + LIFETIME).unwrap_err();
         assert!(error.to_string().contains("expired"), "{error}");
+    }
+
+    #[test]
+    fn a_byte_order_mark_and_a_line_ending_are_not_part_of_the_secret() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let (key, path) =
+            (TokenKey::generate(directory.path())?, directory.path().join(SECRET_FILE));
+        let token = key.issue_token(ObjectId(7), Principal::Player, LIFETIME);
+        fs::write(&path, format!("\u{feff}{}\r\n", fs::read_to_string(&path)?))?;
+        assert!(TokenKey::load(directory.path())?.verify_token(&token, SystemTime::now()).is_ok());
+        Ok(())
     }
 
     #[test]
