@@ -77,6 +77,11 @@ test("a server that is paused now and then heads the machines that snapshots wai
   await Promise.all([pauseRepeatedly(), waitForText("#awaited tbody", pattern).finally(() => (isFinished = true))]);
 });
 
+test("no figure's text is cut off", async () => {
+  const listOverflowing = (figures) => figures.filter((it) => it.scrollWidth > it.clientWidth).map((it) => it.innerText);
+  await forEachPage(async (page) => assert.deepEqual(await page.$$eval(".figure", listOverflowing), []));
+});
+
 test("a header sorts its table in both directions", async () => {
   for (const expected of [/^server-3/, /^server-0/]) {
     await pressInEachPage("#servers th button");
