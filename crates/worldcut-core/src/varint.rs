@@ -18,10 +18,10 @@ pub(crate) fn push_varint(buffer: &mut Vec<u8>, value: u64) {
 }
 
 /// Like [`push_varint`], but up to eight bytes take no branch that depends on their number.
-#[inline]
+#[inline(always)]
 pub(crate) fn push_long_varint(buffer: &mut Vec<u8>, value: u64) {
     if value >> 56 != 0 {
-        return codec::encode_into(&value, buffer);
+        return push_longest_varint(buffer, value);
     }
     // Each step separates adjacent groups of bits: 56 to 28, 14 and 7.
     let groups = value & 0x0fff_ffff | value >> 28 << 32;
@@ -30,6 +30,11 @@ pub(crate) fn push_long_varint(buffer: &mut Vec<u8>, value: u64) {
     let (start, length) = (buffer.len(), measure_varint(value));
     buffer.extend_from_slice(&(groups | CONTINUATION_BITS >> 8 >> (64 - 8 * length)).to_le_bytes());
     buffer.truncate(start + length);
+}
+
+#[inline(never)]
+fn push_longest_varint(buffer: &mut Vec<u8>, value: u64) {
+    codec::encode_into(&value, buffer);
 }
 
 /// Appends the length of `bytes`, and then `bytes`.

@@ -75,7 +75,7 @@ impl Shard {
         let area = split.layout.find_area(map.get_zone_area(split.zone), self.id);
         let step = object_count.div_ceil(SAMPLE_COUNT).max(1);
         let sample = match is_unfiltered {
-            true => Vec::from_iter(index.list_positions().step_by(step)),
+            true => Vec::from_iter(index.grid.sample_positions(step)),
             false => Vec::from_iter(positions().step_by(step)),
         };
         let sample = sample

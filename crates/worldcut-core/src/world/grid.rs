@@ -3,6 +3,9 @@
 //! The map is tiled with copies of one small grid, so distant points can share a bucket, and a
 //! search checks each distance. Bit masks let it skip the empty buckets.
 
+use wide::f32x8;
+
+use super::bucket::{Bucket, Group, LANE_COUNT, get_object};
 use super::id_map::IdMap;
 use super::prefetch::prefetch_value;
 use crate::ids::ObjectId;
@@ -73,7 +76,7 @@ pub(super) trait Located {
 #[derive(Default)]
 pub(super) struct Grid {
     /// Row by row. It is allocated with the first object.
-    buckets: Vec<Vec<(ObjectId, Position)>>,
+    buckets: Vec<Bucket>,
     /// The buckets of each row that are not empty.
     occupied: [Mask; SIDE_COUNT],
     object_count: usize,
@@ -85,8 +88,17 @@ impl Grid {
         self.object_count
     }
 
-    pub fn list_positions(&self) -> impl Iterator<Item = (ObjectId, Position)> {
-        self.list_buckets(Mask::MAX, Mask::MAX).flatten().copied()
+    /// Lists one object in every `step`, and visits no others.
+    pub fn sample_positions(&self, step: usize) -> impl Iterator<Item = (ObjectId, Position)> {
+        let mut buckets = self.list_buckets(Mask::MAX, Mask::MAX);
+        let (mut bucket, mut index) = (buckets.next(), 0);
+        std::iter::from_fn(move || {
+            while index >= bucket?.len() {
+                (index, bucket) = (index - bucket?.len(), buckets.next());
+            }
+            index += step;
+            Some(get_object(bucket?.get_groups(), index - step))
+        })
     }
 
     /// Accounts for the object at `index`, whose position was `before`.
@@ -100,7 +112,8 @@ impl Grid {
         if let (Some(before), Some(after)) = (before, objects[index].get_position())
             && find_bucket(before) == find_bucket(after)
         {
-            self.buckets[find_bucket(after)][objects[index].get_index_in_bucket()].1 = after;
+            self.buckets[find_bucket(after)]
+                .set_position(objects[index].get_index_in_bucket(), after);
             return self.changes.changed.insert_bucket(find_bucket(after));
         }
         self.change_bucket(objects, index, before);
@@ -139,15 +152,13 @@ impl Grid {
             Some((&self.buckets[find_bucket(object.get_position()?)], object.get_index_in_bucket()))
         });
         entries.clone().for_each(|(bucket, _)| prefetch_value(bucket));
-        entries.for_each(|(bucket, index)| prefetch_value(&bucket[index]));
+        entries.for_each(|(bucket, index)| bucket.prefetch_position(index));
     }
 
     /// Prefetches the buckets that a search of `circle` reads.
     pub fn prefetch_circle(&self, circle: Circle) {
         self.list_buckets(circle.rows, circle.columns).for_each(prefetch_value);
-        for bucket in self.list_buckets(circle.rows, circle.columns) {
-            prefetch_value(&bucket[..bucket.len().min(Mask::BITS as usize)]);
-        }
+        self.list_buckets(circle.rows, circle.columns).for_each(Bucket::prefetch_groups);
     }
 
     /// Lists the objects in `circle`.
@@ -155,18 +166,22 @@ impl Grid {
     pub fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
         let mut buckets = self.list_buckets(circle.rows, circle.columns);
         let (mut bucket, mut chunk, mut matches): (&[_], &[_], Mask) = (&[], &[], 0);
-        std::iter::from_fn(move || {
-            while matches == 0 {
-                if bucket.is_empty() {
-                    bucket = buckets.next()?;
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                while matches == 0 {
+                    if bucket.is_empty() {
+                        bucket = buckets.next()?.get_groups();
+                    }
+                    // A branch on each distance would be mispredicted half of the time.
+                    (chunk, bucket) =
+                        bucket.split_at(bucket.len().min(Mask::BITS as usize / LANE_COUNT));
+                    let tests = chunk.iter().rev().map(|group| circle.test_group(group));
+                    matches = tests.fold(0, |mask, lanes| mask << LANE_COUNT | lanes);
                 }
-                // A branch on each distance would be mispredicted half of the time.
-                (chunk, bucket) = bucket.split_at(bucket.len().min(Mask::BITS as usize));
-                let tests = chunk.iter().rev().map(|(_, position)| circle.contains(*position));
-                matches = tests.fold(0, |mask, is_inside| mask << 1 | Mask::from(is_inside));
-            }
-            Some(chunk[pop_lowest_bit(&mut matches)?])
-        })
+                Some(get_object(chunk, pop_lowest_bit(&mut matches)?))
+            },
+        )
     }
 
     /// Returns the changes since the previous call. A move to the same position counts.
@@ -176,11 +191,7 @@ impl Grid {
 
     /// Lists the buckets in `rows` and `columns` that are not empty.
     #[inline]
-    fn list_buckets(
-        &self,
-        mut rows: Mask,
-        columns: Mask,
-    ) -> impl Iterator<Item = &Vec<(ObjectId, Position)>> {
+    fn list_buckets(&self, mut rows: Mask, columns: Mask) -> impl Iterator<Item = &Bucket> {
         let (mut row, mut remaining_columns) = (0, 0);
         std::iter::from_fn(move || {
             while remaining_columns == 0 {
@@ -193,12 +204,11 @@ impl Grid {
 
     fn push_to_bucket(&mut self, id: ObjectId, position: Position) -> usize {
         let bucket = find_bucket(position);
-        self.buckets.resize_with(SIDE_COUNT * SIDE_COUNT, Vec::new);
+        self.buckets.resize_with(SIDE_COUNT * SIDE_COUNT, Bucket::default);
         self.occupied[bucket / SIDE_COUNT] |= 1 << (bucket % SIDE_COUNT);
         self.changes.record_edit(bucket);
         self.object_count += 1;
-        self.buckets[bucket].push((id, position));
-        self.buckets[bucket].len() - 1
+        self.buckets[bucket].push_object(id, position)
     }
 
     /// Returns the object that takes over `index` in the bucket of `position`.
@@ -206,16 +216,10 @@ impl Grid {
         let bucket = find_bucket(position);
         self.changes.record_edit(bucket);
         self.object_count -= 1;
-        let objects = &mut self.buckets[bucket];
-        objects.swap_remove(index);
-        if objects.is_empty() {
+        if self.buckets[bucket].len() == 1 {
             self.occupied[bucket / SIDE_COUNT] &= !(1 << (bucket % SIDE_COUNT));
         }
-        // A crowd would otherwise leave its capacity in each bucket that it passes.
-        if objects.capacity() > 4 * (objects.len() + 4) {
-            objects.shrink_to(2 * objects.len());
-        }
-        Some(objects.get(index)?.0)
+        self.buckets[bucket].swap_remove(index)
     }
 }
 
@@ -245,9 +249,16 @@ impl Circle {
         x * x + y * y
     }
 
+    /// Returns the lanes whose [`Self::measure_squared_distance`] is within the radius.
     #[inline]
-    fn contains(&self, position: Position) -> bool {
-        self.measure_squared_distance(position) <= self.squared_radius
+    fn test_group(&self, group: &Group) -> Mask {
+        let measure_axis = |coordinates: f32x8, center: f32, size: f32| {
+            let direct = (coordinates - center).abs();
+            direct.fast_min(size - direct)
+        };
+        let x = measure_axis(group.xs, self.center.x, self.map_size.x);
+        let y = measure_axis(group.ys, self.center.y, self.map_size.y);
+        (x * x + y * y).simd_le(self.squared_radius).to_bitmask()
     }
 }
 
@@ -326,6 +337,12 @@ mod tests {
                 model.extend(after.map(|position| (id, position)));
                 objects[id.0 as usize].0 = after;
                 grid.update_object(&mut objects, id.0 as usize, before);
+                let all = Vec::from_iter(grid.sample_positions(1));
+                assert_eq!(
+                    (all.len(), &BTreeMap::from_iter(all.clone())),
+                    (grid.get_count(), &model)
+                );
+                assert!(grid.sample_positions(7).eq(all.into_iter().step_by(7)));
                 let radius = [0.0, 2.5, 30.0, 92.0][random.random_range(0..4)];
                 let mut found =
                     Vec::from_iter(grid.find_nearby(Circle::new(map, position, radius)));

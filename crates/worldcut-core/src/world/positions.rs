@@ -37,7 +37,7 @@ impl Positions {
     }
 
     pub fn list_positions(&self) -> impl Iterator<Item = (ObjectId, Position)> {
-        self.grid.list_positions()
+        self.grid.sample_positions(1)
     }
 
     /// Prefetches what [`Self::record_move`] touches for each of `objects`.

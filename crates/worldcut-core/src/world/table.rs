@@ -4,7 +4,6 @@
 //! one cut, a few at a time.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 
 use foldhash::fast::FixedState;
 use indexmap::IndexSet;
@@ -13,6 +12,7 @@ use super::id_map::IdMap;
 use super::indexes::Indexes;
 use super::object::{copy_with_patch, encode_word, get_row_bytes};
 use super::scan::Scan;
+use super::sorted_list::SortedList;
 use super::{ColumnEntry, Journal, Object, RowImage, Value};
 use crate::codec;
 use crate::columns::{Column, Word};
@@ -32,7 +32,7 @@ pub(crate) struct Table {
     /// See [`Object::kind_index`].
     kinds: IndexSet<Box<str>, FixedState>,
     /// Those for which [`Object::is_ticking`] is set, by slot: a tick visits memory in this order.
-    ticking_objects: BTreeMap<u32, ObjectId>,
+    ticking_objects: SortedList<(usize, ObjectId)>,
     /// `None` while the table is being loaded.
     journal: Option<Journal>,
     scan: Option<Scan>,
@@ -96,7 +96,7 @@ impl Table {
 
     /// Lists the id and the slot of each object whose tick handler runs.
     pub(super) fn list_ticking(&self) -> impl Iterator<Item = (ObjectId, usize)> {
-        self.ticking_objects.iter().map(|(slot, id)| (*id, *slot as usize))
+        self.ticking_objects.list_from(0).map(|(slot, id)| (*id, *slot))
     }
 
     #[cfg(test)]
@@ -327,19 +327,19 @@ impl Table {
 }
 
 fn index_ticking(
-    index: &mut BTreeMap<u32, ObjectId>,
+    index: &mut SortedList<(usize, ObjectId)>,
     slot: usize,
     (id, object): (ObjectId, &mut Object),
 ) {
     match object.is_ticking {
-        true => index.insert(slot as u32, id),
-        false => index.remove(&(slot as u32)),
-    };
+        true => index.insert((slot, id)),
+        false => index.remove(slot),
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use rand::{RngExt, SeedableRng};
     use rand_pcg::Pcg64Mcg;

@@ -90,12 +90,8 @@ impl Dispatcher<'_> {
                     prefetch_last_chunk(&self.shard.table, ticking_objects);
                 }
                 Phase::TickHandlers => {
-                    if let Some((id, slot)) = ticking_objects.pop() {
-                        if ticking_objects.len().is_multiple_of(PREFETCH_COUNT) {
-                            prefetch_last_chunk(&self.shard.table, ticking_objects);
-                        }
-                        self.shard.table.suggest_slot(slot);
-                        return Some(TickTask::TickHandler(id));
+                    if !ticking_objects.is_empty() {
+                        return self.take_tick_handler(progress);
                     }
                     *phase = Phase::Systems;
                     tasks.extend((0..self.game.systems.len()).map(TickTask::System));
@@ -108,6 +104,17 @@ impl Dispatcher<'_> {
             tasks.reverse();
         }
         tasks.pop()
+    }
+
+    /// Returns the next task if that is a tick handler, and not the tick's first one.
+    #[inline]
+    pub(crate) fn take_tick_handler(&self, progress: &mut TickProgress) -> Option<TickTask> {
+        let (id, slot) = progress.ticking_objects.pop()?;
+        if progress.ticking_objects.len().is_multiple_of(PREFETCH_COUNT) {
+            prefetch_last_chunk(&self.shard.table, &progress.ticking_objects);
+        }
+        self.shard.table.suggest_slot(slot);
+        Some(TickTask::TickHandler(id))
     }
 
     /// Returns a number that tasks with the same game code share: the tag of a timer's message, or
