@@ -24,6 +24,8 @@
 //! [`Session`] is the same logic without I/O, for callers that bring their own sockets, and
 //! [`protocol`] has the frames.
 
+#![warn(missing_docs, unreachable_pub)]
+
 #[cfg(feature = "async")]
 mod client;
 pub mod protocol;

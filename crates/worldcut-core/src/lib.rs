@@ -2,7 +2,11 @@
 //!
 //! Nothing here reads a clock, opens a socket or starts a thread. Each role implements
 //! [`node::Node`]; the `worldcut` crate drives it with real I/O, and `worldcut-sim` with fake I/O.
+//!
+//! Games use only [`api`] and [`testing`], through `worldcut`. The other modules are public for
+//! those two crates, and may change in any release.
 
+#[warn(missing_docs)]
 pub mod api;
 pub mod archive;
 pub mod audit;
@@ -30,6 +34,7 @@ pub mod settings;
 mod small_bytes;
 pub mod split;
 pub mod store;
+#[warn(missing_docs)]
 pub mod testing;
 mod timeouts;
 pub mod topology;

@@ -13,6 +13,8 @@
 //! | `reply = Type` | `Message` | Default `()`. |
 //! | `crate = path` | all | Default `::worldcut`: the module that has the traits. |
 
+#![warn(missing_docs, unreachable_pub)]
+
 mod options;
 
 use heck::ToSnakeCase;

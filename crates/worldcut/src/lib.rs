@@ -27,6 +27,8 @@
 //! assert_eq!(world.run_action(miner, serde_json::json!({"kind": "dig"})).unwrap(), 3);
 //! ```
 
+#![warn(missing_docs)]
+
 pub mod admin;
 mod backup;
 pub mod cli;
