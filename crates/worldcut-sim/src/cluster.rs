@@ -477,6 +477,11 @@ impl Cluster {
                     game::build_game(&self.plan, Arc::clone(&system_run_count), work_clock.clone());
                 let (mut server, clock) = (Server::new(config, Arc::new(game)), work_clock.clone());
                 server.set_clock(Arc::new(move || clock.get_time()));
+                // Linux advances its coarse clock every 4 ms by default.
+                let clock = work_clock.clone();
+                server.set_coarse_clock(Arc::new(move || {
+                    Duration::from_millis(clock.get_time().as_millis() as u64 / 4 * 4)
+                }));
                 if self.plan.limits_cut_rate {
                     server.set_core_count(self.plan.core_count);
                 }

@@ -60,8 +60,8 @@ pub struct Game {
     /// By message tag, then by kind; `None` matches every kind.
     handlers: Map<u32, Vec<(Option<&'static str>, MessageHandler)>>,
     continuations: Map<u32, Continuation>,
-    /// By kind, each with its [`HandlerId::tag`].
-    tick_handlers: Map<&'static str, (u32, TickHandler)>,
+    /// By [`HandlerId::tag`].
+    tick_handlers: Map<u32, TickHandler>,
     pub(crate) systems: Vec<System>,
     /// What operators call each handler, by its [`HandlerId::tag`].
     pub(crate) handler_names: BTreeMap<u32, String>,
@@ -227,9 +227,10 @@ impl Game {
         handler: impl Fn(&mut Context) -> Result<()> + Send + Sync + 'static,
     ) {
         let tag = HandlerId::compute_tick_tag(kind);
-        self.handler_names.insert(tag, format!("tick:{kind}"));
-        let is_new = self.tick_handlers.insert(kind, (tag, Box::new(handler))).is_none();
-        assert!(is_new, "the tick handler of {kind} is registered twice");
+        if let Some(other) = self.handler_names.insert(tag, format!("tick:{kind}")) {
+            panic!("the tick handler of {kind} is registered twice: {other} has its tag {tag}");
+        }
+        self.tick_handlers.insert(tag, Box::new(handler));
     }
 
     /// Registers a function that runs once per tick in every zone. The server serves the network
@@ -426,8 +427,8 @@ impl Game {
     }
 
     pub(crate) fn run_tick_handler(&self, context: &mut Context) -> Result<()> {
-        let handler = self.tick_handlers.get(context.get_kind());
-        handler.map_or(Ok(()), |(tag, handler)| context.call_game(*tag, handler))
+        let tag = context.shard.table.get_tick_tag(context.object);
+        self.tick_handlers.get(&tag).map_or(Ok(()), |handler| context.call_game(tag, handler))
     }
 
     pub(crate) fn convert_to_json(&self, value: Typed) -> Result<Vec<u8>> {

@@ -132,7 +132,10 @@ impl Zone<'_> {
 
     /// Lists the objects in this zone that have a client connected.
     pub fn list_players(&self) -> impl Iterator<Item = ObjectId> {
-        let connections = self.dispatcher.shard.table.indexes.connections.iter();
+        // The caller is about to look each one up.
+        let table = &self.dispatcher.shard.table;
+        _ = table.get_objects().prefetch_entries(table.indexes.connections.keys().copied());
+        let connections = table.indexes.connections.iter();
         let generation = self.dispatcher.executor.generation;
         connections.filter(move |(_, row)| row.generation == generation).map(|(id, _)| *id)
     }

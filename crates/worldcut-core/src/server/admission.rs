@@ -42,6 +42,11 @@ impl Admission {
         self.limit.map_or(u32::MAX, |limit| (limit as u32).saturating_sub(get_sent_count()))
     }
 
+    /// Returns the number of messages that the current tick has sent.
+    pub(super) fn count_sends(&self) -> usize {
+        self.sent_counts.values().map(|count| *count as usize).sum()
+    }
+
     pub(super) fn record_sends(&mut self, shard: ShardId, count: u32) {
         if count > 0 {
             *self.sent_counts.entry(shard).or_default() += count;

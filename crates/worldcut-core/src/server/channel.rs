@@ -128,6 +128,10 @@ impl Channels {
         reported.chain(self.flow_pressures.iter().copied())
     }
 
+    pub(super) fn prefetch_channels(&self) {
+        crate::world::prefetch_value(&self.channels[..]);
+    }
+
     pub(super) fn send_batch(
         &mut self,
         to: NodeId,

@@ -95,6 +95,7 @@ pub struct Server {
     meter: Meter,
     reporter: Reporter,
     clock: Clock,
+    coarse_clock: Option<Clock>,
     transport_delay: Duration,
     fatal_handler: Option<HandlerId>,
     origin_reader: Option<OriginReader>,
@@ -143,6 +144,7 @@ impl Server {
             meter: Meter::default(),
             reporter: Reporter::default(),
             clock: Arc::new(|| Duration::ZERO),
+            coarse_clock: None,
             transport_delay: Duration::ZERO,
             fatal_handler: None,
             origin_reader: None,
@@ -153,6 +155,12 @@ impl Server {
     /// Sets the clock that times handlers. Without one, they all count as equally cheap.
     pub fn set_clock(&mut self, clock: Clock) {
         self.clock = clock;
+    }
+
+    /// Sets a clock that is faster to read, and may advance only every few milliseconds. It shows
+    /// which of several tick handlers that are timed together was slow.
+    pub fn set_coarse_clock(&mut self, clock: Clock) {
+        self.coarse_clock = Some(clock);
     }
 
     /// Returns the tracker through which a watchdog sees the running handler.

@@ -24,6 +24,7 @@ pub(super) struct TickQueue {
 
 impl TickQueue {
     /// Returns false if the tick should run `task` itself.
+    #[inline]
     pub(super) fn defer_task(
         &mut self,
         dispatcher: &Dispatcher,
@@ -67,7 +68,9 @@ impl TickQueue {
 impl Server {
     pub(super) fn run_deferred_task(&mut self, flow: Flow, step: &mut Step) {
         let cost = match self.run.tick_queue.pop_task(flow) {
-            Some((shard, task)) if self.runs_shard(shard) => self.run_tick_task(shard, task, step),
+            Some((shard, task)) if self.runs_shard(shard) => {
+                self.run_tick_work(shard, step, |dispatcher| dispatcher.run_tick_task(task))
+            }
             _ => step.measure_cost(),
         };
         self.run.tick_queue.deferred.charge_flow(flow, cost);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Server;
 use super::scheduler::MAX_UNPLANNED_COST;
-use super::step::{STEP_TIME, Step};
+use super::step::{Clock, STEP_TIME, Step};
 use crate::ids::ShardId;
 use crate::node::Time;
 use crate::protocol::traffic::Flow;
@@ -24,6 +24,14 @@ const TICK_MARGIN: Duration = Duration::from_millis(10);
 /// A tick defers its remaining timers and tick handlers once those have taken this long.
 const HANDLER_BUDGET: Duration = Duration::from_millis(20);
 
+/// Tick handlers are timed together for about this long. A reading of the clock takes a fifth of
+/// the time of a simple one.
+const BATCH_TIME: Duration = Duration::from_micros(20);
+const MAX_BATCH_LENGTH: f32 = 64.0;
+
+/// Reading the routes of this many shards in order takes as long as one message's cache misses there.
+const SHARDS_PER_MISS: usize = 128;
+
 /// The longest tick gap that the scheduler plans for. Estimates can be low, and the promise is 100 ms.
 const MAX_PLANNED_GAP: Duration = Duration::from_millis(75);
 
@@ -40,6 +48,8 @@ pub(super) struct Ticker {
     work_time: Duration,
     handler_time: Duration,
     previous_work_time: Duration,
+    /// How many tick handlers like the last ones fit in [`BATCH_TIME`].
+    max_batch_length: u32,
     /// The time that queued work has taken since the tick started.
     pub queued_work_time: Duration,
     /// The memory that journals held at the start of the tick.
@@ -104,12 +114,13 @@ impl Server {
             }
             self.start_tick(start, due);
         }
+        let coarse_clock = self.coarse_clock.as_ref().unwrap_or(&self.clock).clone();
         while step.has_time()
             && let Some(&shard) = self.run.ticker.pending_shards.last()
         {
             let mut progress = std::mem::take(self.run.ticker.progress.entry(shard).or_default());
             while step.has_time() {
-                if self.continue_shard_tick(shard, &mut progress, step).is_none() {
+                if self.continue_shard_tick(shard, &mut progress, &coarse_clock, step).is_none() {
                     self.run.ticker.pending_shards.pop();
                     break;
                 }
@@ -146,31 +157,65 @@ impl Server {
         run.tick_queue.deferred.decay_costs();
         self.run.ticker.journal_bytes = self.sum_journal_bytes();
         self.executor.tick += 1;
+        if self.run.admission.count_sends() * SHARDS_PER_MISS > self.executor.owners.len() {
+            self.executor.prefetch_routes();
+            self.run.channels.prefetch_channels();
+        }
         self.update_admission(now.saturating_sub(ready_time));
     }
 
-    /// Runs or defers the next task of `shard`. Returns `None` if its tick has ended.
+    /// Runs or defers the next task of `shard`, or a batch of its tick handlers. Returns `None` if
+    /// its tick has ended.
     fn continue_shard_tick(
         &mut self,
         shard: ShardId,
         progress: &mut TickProgress,
+        coarse_clock: &Clock,
         step: &mut Step,
     ) -> Option<()> {
         let owned = self.shards.get_mut(&shard).filter(|_| self.executor.owns_shard(shard))?;
         let (game, executor, run) = (&*self.game, &mut self.executor, &mut self.run);
         let mut dispatcher = Dispatcher { game, shard: &mut owned.shard, executor };
-        let task = dispatcher.take_tick_task(progress)?;
-        if run.tick_queue.defer_task(&dispatcher, task, run.ticker.handler_time > HANDLER_BUDGET) {
+        let mut task = dispatcher.take_tick_task(progress)?;
+        let is_over_budget = run.ticker.handler_time > HANDLER_BUDGET;
+        if run.tick_queue.defer_task(&dispatcher, task, is_over_budget) {
             owned.usage.busy_time += step.measure_cost();
             return Some(());
         }
         // A timer's row is gone once it has run. A tick handler's type is needed only if it was slow.
         let timer_type =
             matches!(task, TickTask::Timer(..)).then(|| dispatcher.find_task_type(task));
-        let cost = self.run_tick_task(shard, task, step);
+        let is_tick_handler = matches!(task, TickTask::TickHandler(_));
+        let max_length = if is_tick_handler { run.ticker.max_batch_length } else { 0 };
+        let mut queue = std::mem::take(&mut run.tick_queue);
+        let (start, mut length, mut has_clock_advanced) = (coarse_clock(), 1, false);
+        let cost = self.run_tick_work(shard, step, |dispatcher| {
+            dispatcher.run_tick_task(task);
+            loop {
+                has_clock_advanced = coarse_clock() != start;
+                let has_room = !has_clock_advanced && length < max_length;
+                let Some(next) = has_room.then(|| dispatcher.take_tick_handler(progress)).flatten()
+                else {
+                    break;
+                };
+                length += 1;
+                if !queue.defer_task(dispatcher, next, is_over_budget) {
+                    // The last handler is charged the whole batch, since a slow one ends it.
+                    dispatcher.executor.process.handler_meter.finish_task(Duration::ZERO);
+                    task = next;
+                    dispatcher.run_tick_task(task);
+                }
+            }
+        });
+        self.run.tick_queue = queue;
+        if is_tick_handler {
+            self.run.ticker.max_batch_length =
+                (BATCH_TIME * length).div_duration_f32(cost).min(MAX_BATCH_LENGTH) as u32;
+        }
         let Some(object) = task.get_object() else { return Some(()) };
         self.run.ticker.handler_time += cost;
-        if cost > STEP_TIME {
+        // If neither holds, the slow handler is unknown. It took less than the clock's resolution.
+        if cost > STEP_TIME && (length == 1 || has_clock_advanced) {
             let owned = self.shards.get_mut(&shard)?;
             let dispatcher = Dispatcher {
                 game: &self.game,
@@ -185,16 +230,16 @@ impl Server {
         Some(())
     }
 
-    /// Runs `task` within the shard's allowance of sends, and returns its cost.
-    pub(super) fn run_tick_task(
+    /// Runs `work` within the shard's allowance of sends, and returns its cost.
+    pub(super) fn run_tick_work(
         &mut self,
         shard: ShardId,
-        task: TickTask,
         step: &mut Step,
+        work: impl FnOnce(&mut Dispatcher),
     ) -> Duration {
         let allowance = self.run.admission.get_allowance(shard);
         self.executor.send_allowance = Some(allowance);
-        let cost = self.run_metered(shard, step, |dispatcher| dispatcher.run_tick_task(task));
+        let cost = self.run_metered(shard, step, work);
         let remaining = self.executor.send_allowance.take().unwrap_or_default();
         self.run.admission.record_sends(shard, allowance - remaining);
         cost

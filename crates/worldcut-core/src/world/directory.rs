@@ -53,6 +53,10 @@ impl Hints {
         }
     }
 
+    pub(super) fn prefetch_fingerprints(&self) {
+        super::prefetch_value(&self.fingerprints[..]);
+    }
+
     pub(crate) fn record_shard(&mut self, object: ObjectId, shard: ShardId) {
         // An object at home needs no entry, and must not evict one.
         if self.guess_shard(object) != shard {

@@ -10,7 +10,7 @@ use super::BorderSet;
 use super::directory::Hints;
 use super::handler_meter::HandlerMeter;
 use super::outbox::Outbox;
-use super::prefetch::RandomSlots;
+use super::prefetch::{RandomSlots, prefetch_value};
 use super::staging::Staging;
 use crate::api::{Error, Game, Result};
 use crate::defect::Defects;
@@ -146,6 +146,13 @@ impl Executor {
         if let Some(error) = error {
             self.process.handler_meter.record_error(game, self.tick, error);
         }
+    }
+
+    /// Requests the tables in which each message looks up its destination.
+    pub fn prefetch_routes(&self) {
+        prefetch_value(&self.owners[..]);
+        self.process.hints.prefetch_fingerprints();
+        self.outbox.prefetch_batches();
     }
 
     /// Queues an encoded envelope for the owner of `shard`. The caller has counted it as sent.

@@ -104,6 +104,8 @@ struct Subscriber {
     version: Option<Version>,
     full_version: Version,
     object_count: usize,
+    /// That of the last delta, which the next one is likely to have too.
+    operation_count: usize,
 }
 
 struct Departure {
@@ -140,6 +142,7 @@ impl Subscriber {
     fn build_delta(&mut self, changes: impl Iterator<Item = PositionChange>) -> Delta {
         let is_near = |at: &Position| self.regions.iter().any(|region| region.contains(*at));
         let mut delta = Delta::default();
+        delta.operations.reserve(self.operation_count + self.operation_count / 8);
         for PositionChange { id, before, after, has_new_rows } in changes {
             let operation = match (before.filter(is_near), after.filter(is_near)) {
                 (None, None) => continue,
@@ -156,6 +159,7 @@ impl Subscriber {
             };
             delta.operations.push((id, operation));
         }
+        self.operation_count = delta.operations.len();
         delta
     }
 }

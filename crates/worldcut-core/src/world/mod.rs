@@ -42,7 +42,7 @@ pub(crate) use object::Object;
 pub(crate) use outbox::{
     list_messages, peek_credit, peek_destination, peek_shard, push_message, split_message,
 };
-pub(crate) use prefetch::PREFETCH_COUNT;
+pub(crate) use prefetch::{PREFETCH_COUNT, prefetch_value};
 pub(crate) use scan::RowImage;
 pub(crate) use shard::Shard;
 #[cfg(test)]

@@ -111,6 +111,10 @@ impl Outbox {
         batch.extend_from_slice(message);
     }
 
+    pub(super) fn prefetch_batches(&self) {
+        super::prefetch_value(&self.batches[..]);
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.destinations.is_empty()
     }

@@ -19,7 +19,7 @@ const RANDOM_SLOT_COUNT: usize = 8;
 
 /// Requests the cache lines of `value`.
 #[inline(always)]
-pub(super) fn prefetch_value<T: ?Sized>(value: &T) {
+pub(crate) fn prefetch_value<T: ?Sized>(value: &T) {
     // `prefetch_index` takes any offset from a slice, and reads nothing.
     let origin: &[u8] = &[];
     let start = std::ptr::from_ref(value).addr().wrapping_sub(origin.as_ptr().addr());

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 
 use foldhash::fast::FixedState;
-use indexmap::IndexSet;
+use indexmap::IndexMap;
 
 use super::id_map::IdMap;
 use super::indexes::Indexes;
@@ -17,6 +17,7 @@ use super::{ColumnEntry, Journal, Object, RowImage, Value};
 use crate::codec;
 use crate::columns::{Column, Word};
 use crate::ids::ObjectId;
+use crate::quarantine::HandlerId;
 use crate::rows::{Meta, RowKey, tag};
 use crate::topology::Position;
 
@@ -29,8 +30,8 @@ pub(crate) struct Table {
     /// The slot of the object that was last found or picked, which is nearly always the next one
     /// to be looked up. That spares a handler the cache misses of the hash index.
     recent_slot: Cell<usize>,
-    /// See [`Object::kind_index`].
-    kinds: IndexSet<Box<str>, FixedState>,
+    /// Each kind and the tag of its tick handler. See [`Object::kind_index`].
+    kinds: IndexMap<Box<str>, u32, FixedState>,
     /// Those for which [`Object::is_ticking`] is set, by slot: a tick visits memory in this order.
     ticking_objects: SortedList<(usize, ObjectId)>,
     /// `None` while the table is being loaded.
@@ -79,7 +80,13 @@ impl Table {
     /// Returns the kind of one of this table's objects, or `None` if the object itself is not here.
     #[inline]
     pub fn get_kind(&self, object: &Object) -> Option<&str> {
-        self.kinds.get_index(object.kind_index as usize).map(|kind| &**kind)
+        self.kinds.get_index(object.kind_index as usize).map(|(kind, _)| &**kind)
+    }
+
+    /// Returns [`HandlerId::compute_tick_tag`] of the kind of an object that is here.
+    #[inline]
+    pub(crate) fn get_tick_tag(&self, object: &Object) -> u32 {
+        self.kinds[object.kind_index as usize]
     }
 
     #[inline]
@@ -211,8 +218,9 @@ impl Table {
             (tag::META, Some(row)) => {
                 let kind = codec::decode(row).map_or("", |meta: Meta| meta.kind);
                 let index = self.kinds.get_index_of(kind);
-                object.kind_index =
-                    index.unwrap_or_else(|| self.kinds.insert_full(kind.into()).0) as u32;
+                object.kind_index = index.unwrap_or_else(|| {
+                    self.kinds.insert_full(kind.into(), HandlerId::compute_tick_tag(kind)).0
+                }) as u32;
             }
             (tag::TICKING, _) => {
                 object.is_ticking = after.is_some();

@@ -74,6 +74,19 @@ fn slow_timers_requests_and_tick_handlers_of_many_objects_delay_no_other() -> Re
 }
 
 #[test]
+fn slow_tick_handlers_among_cheap_ones_do_not_stretch_a_tick() -> Result {
+    let mut simulation = start_idle_cluster()?;
+    for (worker_count, cost_us) in [(40, 0), (20, 14_000)] {
+        let worker = Work::Spawn(Work::Tick(30, build_computation(cost_us)).into());
+        simulation
+            .submit_action(BUSY_PLAYER, Operation::Work(Work::Repeat(worker_count, worker.into())));
+        simulation.run_for(milliseconds(100))?;
+    }
+    check_unrelated_player(&mut simulation, milliseconds(1_000), milliseconds(60))?;
+    simulation.finish().map(drop)
+}
+
+#[test]
 fn many_short_timers_do_not_stretch_a_tick() -> Result {
     check_backlog(1, Work::Repeat(2_000, Work::Delay(1, build_computation(900)).into()), 60)
 }

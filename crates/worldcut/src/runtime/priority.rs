@@ -48,6 +48,10 @@ pub(crate) fn run_server(
 ) -> Result<()> {
     let origin = Instant::now();
     server.set_clock(Arc::new(move || origin.elapsed()));
+    server.set_coarse_clock(Arc::new(|| {
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::MonotonicCoarse);
+        time.try_into().expect("monotonic time is not negative")
+    }));
     server.set_core_count(super::count_cores());
     let timer = Arc::new(MeasuredTimer::new());
     match StallMonitor::for_current_thread(timer.clone()) {
