@@ -35,6 +35,12 @@ Both processes contribute to a key. With the sender's alone, a restarted receive
 the leader would accept the old status of a store that has since lost its disk. The first version exchanged keys on first use, so a new
 leader would have waited for a handshake with every node. They are now also exchanged ahead, spread over 10 s.
 
+With 64 nearly idle servers at 49 cuts/s, in a `dev` build, hashing and tag checks had 2.4% of the leader's `perf` samples, or 0.003 cores.
+That is one run of 10 s. Latency and larger clusters were not measured.
+
+Placement differences reopened the hole for a few commits. A port kept any sender's placement as the base of the next difference,
+before the role check dropped that message. Only a manager's counts now.
+
 The price: a node needs its direct link to a manager once for each start of either. The test that they never need one was replaced.
 
 ## Left open
