@@ -31,6 +31,7 @@ use crate::simulation::{Event, LIVENESS_TIMEOUT};
 
 /// The time from the world's start until the measurement's, and from there until the event.
 const WARMUP_DURATION: Duration = Duration::from_millis(400);
+const KEY_EXCHANGE_DURATION: Duration = Duration::from_secs(10);
 const PARTITION_DURATION: Duration = Duration::from_secs(3);
 const MACHINES_PER_RACK: u32 = 10;
 /// The CPU time of a TCP and a TLS handshake, at each end.
@@ -123,6 +124,11 @@ impl ScaleRun {
             }
             let start_time = start_times[machine] + random.draw_duration(TICK_PERIOD);
             cluster.stop_node(*node, StopMode::Crash, start_time);
+        }
+        if matches!(options.event, Some(ScaleEvent::KillLeader | ScaleEvent::LoseLeader)) {
+            // The world waits for this server, and meanwhile every manager gets the nodes' keys.
+            let start_time = start_period + KEY_EXCHANGE_DURATION;
+            cluster.stop_node(NodeId::new(Role::Server, 0), StopMode::Crash, start_time);
         }
         Self {
             cpu_factor: options.cpu_factor,
