@@ -19,6 +19,8 @@ struct Candidate {
     incarnation: Incarnation,
     start_time: Duration,
     next_send_time: Duration,
+    /// The peers that have had a probe, which may still be on its way.
+    probed: BTreeSet<NodeId>,
     reached: BTreeSet<NodeId>,
     /// The required peers that were not in `reached` at the last review.
     missing: Vec<NodeId>,
@@ -45,17 +47,25 @@ impl Admissions {
                 incarnation,
                 start_time: clock,
                 next_send_time: clock,
+                probed: BTreeSet::new(),
                 reached: BTreeSet::new(),
                 missing: Vec::new(),
             });
             let missing = list_peers(server).filter(|(peer, _)| !candidate.reached.contains(peer));
             let missing: Vec<_> = missing.collect();
             if clock >= candidate.next_send_time {
-                // The period grows with the wait, so that a lasting partition costs few messages.
-                let period = (clock - candidate.start_time) / 4;
+                let is_new = |(peer, _): &&(NodeId, Lane)| !candidate.probed.contains(peer);
+                let (new, repeated): (Vec<&_>, _) = missing.iter().partition(is_new);
+                // Once every peer has had a probe, the period grows with the wait, so that a lasting
+                // partition costs few messages.
+                let period = match new.len() > MAX_PROBE_COUNT {
+                    true => Duration::ZERO,
+                    false => (clock - candidate.start_time) / 4,
+                };
                 candidate.next_send_time =
                     clock + period.clamp(health.get_probe_period(), health.timeout / 2);
-                let peers = missing.iter().take(MAX_PROBE_COUNT);
+                let peers = new.into_iter().chain(repeated).take(MAX_PROBE_COUNT);
+                candidate.probed.extend(peers.clone().map(|(peer, _)| peer));
                 due.extend(peers.map(|(peer, lane)| ((server, *peer), ProbePath::Link(*lane))));
             }
             candidate.missing = missing.into_iter().map(|(peer, _)| peer).collect();
@@ -81,5 +91,29 @@ impl Admissions {
     pub(super) fn list_unreached(&self, server: NodeId, health: &Health) -> &[NodeId] {
         let is_overdue = |it: &&Candidate| health.clock > it.start_time + health.timeout;
         self.candidates.get(&server).filter(is_overdue).map_or(&[], |it| &it.missing)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::Role;
+    use crate::node::Time;
+
+    #[test]
+    fn a_thousand_links_are_all_probed_within_the_failure_timeout() {
+        let (mut admissions, mut health) =
+            (Admissions::default(), Health::new(Time::ZERO, &Default::default()));
+        let list_peers =
+            |_| (1..=1_000).map(|index| (NodeId::new(Role::Server, index), Lane::World));
+        let mut links = BTreeSet::new();
+        while health.clock < health.timeout {
+            let newcomers = [(NodeId::new(Role::Server, 0), 1)].into_iter();
+            let probes = admissions.review(newcomers, list_peers, &health);
+            assert!(probes.len() <= MAX_PROBE_COUNT);
+            links.extend(probes.into_iter().map(|(link, _)| link));
+            health.clock += health.get_probe_period();
+        }
+        assert_eq!(links.len(), 1_000);
     }
 }

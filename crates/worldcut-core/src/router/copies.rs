@@ -52,6 +52,10 @@ impl Copies {
         }
     }
 
+    pub(super) fn inherit_peers(&mut self, previous: Self) {
+        self.peers = previous.peers;
+    }
+
     pub(super) fn record_routed_message(&mut self, now: Time, from: NodeId) {
         self.peers.entry(from).or_default().routed_until = now + self.max_silence;
     }

@@ -28,8 +28,7 @@ type Receivers = SmallVec<[(NodeId, Tag); 1]>;
 pub struct Port {
     id: NodeId,
     uplink: Uplink,
-    /// A port for a new topology takes it over.
-    pub authenticator: Authenticator,
+    authenticator: Authenticator,
     /// The first entry is for the next heartbeat period.
     exchange_schedule: VecDeque<Vec<NodeId>>,
     pub periods: Periods,
@@ -74,6 +73,12 @@ impl Port {
             message_buffer: Vec::new(),
             next_heartbeat: Time::ZERO,
         })
+    }
+
+    /// Continues the exchanges of `previous`, which was the port for another topology.
+    pub fn inherit_peers(&mut self, previous: Self) {
+        (self.authenticator, self.placements) = (previous.authenticator, previous.placements);
+        self.copies.inherit_peers(previous.copies);
     }
 
     fn is_routing(&self) -> bool {

@@ -229,6 +229,10 @@ fn a_new_placement_travels_as_a_difference_and_its_repeat_travels_whole() {
         let message = Message::Placement(Arc::new(placement.clone()));
         let sends = receivers.iter().map(|to| (*to, message.clone())).collect();
         network.deliveries.clear();
+        // A change of the topology replaces the port.
+        let mut port = build_port(receivers[0], &network.topology);
+        port.inherit_peers(network.ports.remove(&receivers[0]).unwrap());
+        network.ports.insert(receivers[0], port);
         network.route_messages(leader, sends);
         network.run_for(10 * STEP);
         let is_equal = |it: &Message| matches!(it, Message::Placement(it) if **it == *placement);

@@ -89,7 +89,7 @@ impl Transport {
     fn set_topology(&mut self, topology: Arc<Topology>, plan: &Plan) {
         let old = std::mem::replace(self, Self::new(self.id, self.incarnation, topology, plan));
         if let (Some(port), Some(old_port)) = (&mut self.port, old.port) {
-            port.authenticator = old_port.authenticator;
+            port.inherit_peers(old_port);
         }
         old.placement.inspect(|placement| self.observe_placement(placement));
     }

@@ -164,10 +164,13 @@ impl Transport {
     pub(super) fn set_topology(&mut self, topology: Arc<Topology>) {
         if topology != *self.shared.topology.borrow() {
             self.flush_port(false);
-            let authenticator =
-                self.port.take().map_or_else(create_authenticator, |it| it.authenticator);
             let Shared { id, settings, .. } = &*self.shared;
-            self.port = Port::new(*id, count_cores(), &topology, settings, authenticator);
+            let port = Port::new(*id, count_cores(), &topology, settings, create_authenticator());
+            if let (Some(previous), Some(port)) =
+                (std::mem::replace(&mut self.port, port), &mut self.port)
+            {
+                port.inherit_peers(previous);
+            }
             self.shared.topology.send_replace(topology);
         }
     }
