@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::catalog::Catalog;
 use super::observations::LeaderContext;
 use super::{Event, join_names};
-use crate::ids::{NodeId, ShardId};
+use crate::ids::{NodeId, Role, ShardId};
 use crate::node::Effects;
 use crate::placement::{Placement, ShardPlacement};
 use crate::protocol::Message;
@@ -123,6 +123,11 @@ pub(super) fn assign_lost_shards(
             unassigned.push(shard);
         }
     }
+    // A shard that must cross the network goes to a machine that neither supplies others nor runs
+    // the recovery.
+    let sources = unassigned.iter().flat_map(|shard| groups[shard.group as usize].stores.clone());
+    let busy_nodes = sources.chain(topology.list_nodes(Role::Manager));
+    let busy_machines = BTreeSet::from_iter(busy_nodes.map(|node| topology.get_machine(node)));
     for shard in unassigned {
         let stores = &groups[shard.group as usize].stores;
         let machines: Vec<_> = stores.iter().map(|store| topology.get_machine(*store)).collect();
@@ -138,6 +143,7 @@ pub(super) fn assign_lost_shards(
                 load,
                 !machines.contains(&machine),
                 *kept_count,
+                busy_machines.contains(&machine),
             )
         });
         let (server, (assigned_count, _)) = best.expect("a generation has a member");

@@ -65,6 +65,23 @@ fn the_servers_of_one_machine_are_lost_in_one_rollback() {
 }
 
 #[test]
+fn a_lost_shard_without_a_local_replica_avoids_the_machines_of_managers() {
+    let mut cluster = Cluster::launch(24, 72);
+    let (lost, before) = ([7, 31, 55].map(to_server), cluster.get_placement());
+    lost.into_iter().for_each(|server| cluster.kill_node(server));
+    cluster.run_until(SECOND, |cluster| cluster.newest.generation > 1);
+    cluster.expect_progress(SECOND);
+    let (after, topology) = (cluster.get_placement(), &before.topology);
+    let moved =
+        before.shards.iter().zip(&after.shards).filter(|(old, _)| lost.contains(&old.server));
+    let machines = BTreeSet::from_iter(moved.map(|(_, new)| topology.get_machine(new.server)));
+    // At most ten of them have a replica, and none of those has a manager.
+    assert_eq!(machines.len(), 12);
+    let mut managers = topology.list_nodes(Role::Manager);
+    assert!(managers.all(|manager| !machines.contains(&topology.get_machine(manager))));
+}
+
+#[test]
 fn a_rollback_follows_the_failure_timeout_without_waiting_for_a_review() {
     for phase_ms in [0, 15, 30, 45] {
         let mut cluster = Cluster::launch(3, 3);
