@@ -7,8 +7,10 @@ use super::{Block, LayerId};
 use crate::ids::{Epoch, NodeId, ShardId};
 use crate::node::Time;
 use crate::protocol::Message;
-use crate::protocol::storage::{FETCH_WINDOW, FetchReply, FetchReplyBody, FetchRequest};
+use crate::protocol::storage::{FetchReply, FetchReplyBody, FetchRequest, MAX_FETCH_WINDOW};
 
+/// The default window in chunks, which is also the most in a first request and in one event.
+const MIN_WINDOW: u32 = 4;
 /// The longest time between two requests, and how long a store has before the next one is asked.
 const PROBE_PERIOD: Duration = Duration::from_millis(100);
 /// The unanswered probes after which another store may take over a stream. Counting probes rather
@@ -42,6 +44,8 @@ pub struct Fetch {
     next_probe: Time,
     /// Doubles with each takeover, so that a slow network cannot restart a fetch forever.
     probe_limit: u32,
+    /// The most chunks that are requested and not yet taken.
+    window: u32,
     stream: Option<Stream>,
     streams_to_close: BTreeSet<NodeId>,
     needs_restart: bool,
@@ -75,8 +79,8 @@ struct Stream {
 
 impl Stream {
     /// Marks the window's missing chunks as requested by request `sequence`, and returns them.
-    fn request_chunks(&mut self, sequence: u64) -> Vec<u32> {
-        let end = self.chunk_count.min(self.next_index.saturating_add(FETCH_WINDOW));
+    fn request_chunks(&mut self, sequence: u64, window: u32) -> Vec<u32> {
+        let end = self.chunk_count.min(self.next_index.saturating_add(window));
         let is_missing =
             |index: &u32| !self.received.contains_key(index) && !self.requested.contains_key(index);
         let chunks: Vec<_> = (self.next_index..end).filter(is_missing).collect();
@@ -126,11 +130,18 @@ impl Fetch {
             sequence: 0,
             next_probe: Time::ZERO,
             probe_limit: INITIAL_PROBE_LIMIT,
+            window: MIN_WINDOW,
             stream: None,
             streams_to_close: BTreeSet::new(),
             needs_restart: false,
             is_done: false,
         }
+    }
+
+    /// Widens the window to an equal share of [`MAX_FETCH_WINDOW`] among `fetch_count` fetches. That
+    /// hides long round trips, and lengthens the network's queues for other traffic.
+    pub fn share_max_window(&mut self, fetch_count: usize) {
+        self.window = (MAX_FETCH_WINDOW / fetch_count.max(1) as u32).max(MIN_WINDOW);
     }
 
     /// Returns whether every store was tried and none can serve. The fetch keeps retrying.
@@ -179,12 +190,13 @@ impl Fetch {
             let store = self.stores[self.next_store_index].id;
             self.next_store_index = (self.next_store_index + 1) % self.stores.len();
             if Some(store) != active_store {
-                self.send_request(store, Some((0..FETCH_WINDOW).collect()), sends);
+                self.send_request(store, Some((0..MIN_WINDOW).collect()), sends);
                 probed_stores.push(store);
             }
         }
         if let Some(stream) = &mut self.stream {
-            let (store, chunks) = (stream.store, stream.request_chunks(self.sequence + 1));
+            let (store, chunks) =
+                (stream.store, stream.request_chunks(self.sequence + 1, self.window));
             if is_probe_due || !chunks.is_empty() {
                 self.send_request(store, Some(chunks), sends);
             }
@@ -263,7 +275,7 @@ impl Fetch {
             chunk_count: chunk_count.max(1),
             next_index: 0,
             received: BTreeMap::new(),
-            requested: (0..FETCH_WINDOW.min(chunk_count)).map(|index| (index, sequence)).collect(),
+            requested: (0..MIN_WINDOW.min(chunk_count)).map(|index| (index, sequence)).collect(),
             position: None,
         });
     }
@@ -272,7 +284,7 @@ impl Fetch {
         let stream = self.stream.as_mut().filter(|s| s.store == store && s.id == stream_id);
         let Some(stream) = stream else { return };
         let offset = index.checked_sub(stream.next_index);
-        if index >= stream.chunk_count || offset.is_none_or(|offset| offset >= FETCH_WINDOW) {
+        if index >= stream.chunk_count || offset.is_none_or(|offset| offset >= MAX_FETCH_WINDOW) {
             return;
         }
         if blocks.iter().any(|block| block.layer.shard != self.shard || block.verify().is_err()) {
@@ -300,12 +312,16 @@ impl Fetch {
 
     fn drop_stream(&mut self) {
         if let Some(stream) = self.stream.take() {
-            self.needs_restart |= stream.next_index > 0;
+            if stream.next_index > 0 {
+                let Stream { store, next_index, chunk_count, .. } = stream;
+                tracing::info!(shard = %self.shard, %store, next_index, chunk_count, "a fetch restarts");
+                self.needs_restart = true;
+            }
             self.streams_to_close.insert(stream.store);
         }
     }
 
-    /// Returns the next event, with every block that is ready. After [`FetchEvent::Done`] there are
+    /// Returns the next event. After [`FetchEvent::Done`] there are
     /// no more.
     pub fn take_event(&mut self) -> Option<FetchEvent> {
         if std::mem::take(&mut self.needs_restart) {
@@ -315,8 +331,10 @@ impl Fetch {
             return (!std::mem::replace(&mut self.is_done, true)).then_some(FetchEvent::Done);
         }
         let stream = self.stream.as_mut()?;
-        let mut blocks = Vec::new();
-        while let Some(chunk) = stream.received.remove(&stream.next_index) {
+        let (mut blocks, first_index) = (Vec::new(), stream.next_index);
+        while stream.next_index - first_index < MIN_WINDOW
+            && let Some(chunk) = stream.received.remove(&stream.next_index)
+        {
             let is_continuous =
                 chunk.iter().all(|block| stream.advance_position(block, &self.origins));
             let has_ended =

@@ -35,7 +35,7 @@ pub struct Written {
 }
 
 /// The most chunks that one [`FetchRequest`] names, and that a store reads at once for one fetch.
-pub const FETCH_WINDOW: u32 = 4;
+pub const MAX_FETCH_WINDOW: u32 = 16;
 
 /// Asks for a path that leads `shard` from one of `origins` to snapshot `to`.
 ///

@@ -291,7 +291,8 @@ impl Server {
     ) -> Time {
         let (mut deadline, mut fetch_count) = (Time::MAX, 0);
         let downloads = self.loaders.values().filter(|loader| loader.download.is_some());
-        let batch_count = DECODED_BATCH_COUNT.div_ceil(downloads.count().max(1));
+        let download_count = downloads.count().max(1);
+        let batch_count = DECODED_BATCH_COUNT.div_ceil(download_count);
         for (shard, mut loader) in std::mem::take(&mut self.loaders) {
             let is_owned = self.executor.owns_shard(shard);
             // A handoff's target stays at the preload until the source's last snapshot is complete.
@@ -314,6 +315,12 @@ impl Server {
                 self.start_loading(&mut loader, shard, goal, placement, effects);
             }
             fetch_count += usize::from(loader.download.is_some());
+            // Only during a handoff's preload do snapshots complete, and so need short queues.
+            if let Some(download) =
+                loader.download.as_mut().filter(|_| last.is_some() || handoff.is_none())
+            {
+                download.fetch.share_max_window(download_count);
+            }
             let class = if is_owned { JobClass::Urgent } else { JobClass::Background };
             deadline =
                 deadline.min(loader.poll_fetch(now, &self.game, class, batch_count, effects));

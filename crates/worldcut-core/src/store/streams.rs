@@ -12,7 +12,7 @@ use crate::bulk::{Budget, Work};
 use crate::ids::{Epoch, NodeId, ShardId};
 use crate::node::{Effects, JobClass, Time};
 use crate::protocol::Message;
-use crate::protocol::storage::{FETCH_WINDOW, FetchReply, FetchReplyBody, FetchRequest};
+use crate::protocol::storage::{FetchReply, FetchReplyBody, FetchRequest, MAX_FETCH_WINDOW};
 
 /// A chunk ends with the block that takes it past this size.
 const TARGET_CHUNK_BYTES: u64 = 512 << 10;
@@ -133,7 +133,7 @@ impl Streams {
             self.queues.entry(class).or_default().extend(moved);
         }
         for index in indices.iter().copied().filter(|index| *index < chunk_count) {
-            if stream.pending.len() < FETCH_WINDOW as usize && stream.pending.insert(index) {
+            if stream.pending.len() < MAX_FETCH_WINDOW as usize && stream.pending.insert(index) {
                 self.queues.entry(class).or_default().push_back(ChunkId { key, stream_id, index });
             }
         }

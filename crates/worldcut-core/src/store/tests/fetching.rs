@@ -2,8 +2,12 @@
 
 use super::SECOND;
 use super::cluster::{Cluster, SHARDS};
-use crate::archive::{FetchEvent, LayerId};
+use crate::archive::{Fetch, FetchEvent, LayerId};
 use crate::disk::Disk;
+use crate::ids::{NodeId, Role};
+use crate::node::Time;
+use crate::protocol::Message;
+use crate::protocol::storage::{FetchReply, FetchReplyBody};
 
 const BASE: LayerId = LayerId { shard: SHARDS[0], from: 0, to: 1 };
 
@@ -62,4 +66,23 @@ fn a_slow_reader_keeps_a_snapshot_that_has_been_superseded() {
     assert!(image.as_ref() == Some(&cluster.snapshots[&1][0]));
     cluster.run_for(SECOND);
     assert!(cluster.get_status(0).disk_bytes < 100_000);
+}
+
+#[test]
+fn urgent_fetches_share_the_widest_window() {
+    for (fetch_count, expected_window) in [(1, 16), (2, 8), (24, 4)] {
+        let (store, mut sends) = (NodeId::new(Role::Store, 0), Vec::new());
+        let mut fetch = Fetch::new(1, BASE.shard, BASE.from, BASE.to, vec![store]);
+        fetch.share_max_window(fetch_count);
+        fetch.poll(Time::ZERO, &mut sends);
+        let pending = vec![0, 1, 2, 3];
+        let body = FetchReplyBody::Open { sequence: 1, stream_id: 1, chunk_count: 100, pending };
+        fetch.handle_reply(Time::ZERO, store, FetchReply { fetch_id: 1, body });
+        fetch.poll(Time::ZERO, &mut sends);
+        let requests = sends.into_iter().filter_map(|(_, message)| match message {
+            Message::Fetch(request) => request.chunks,
+            _ => None,
+        });
+        assert!(requests.flatten().eq(0..expected_window), "{fetch_count} fetches");
+    }
 }
