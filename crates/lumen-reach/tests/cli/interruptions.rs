@@ -59,3 +59,14 @@ fn repeats_of_an_interrupted_replacement_leave_one_successor() {
     assert_eq!(cluster.run_json("machine replace machine-0")["name"], "machine-3");
     assert_eq!(list_machines(&cluster), [1, 2, 3]);
 }
+
+/// `down` can end a supervisor whose new child has not acquired its lock yet.
+#[test]
+fn a_node_whose_start_overlaps_down_exits() {
+    let cluster = TestCluster::start("--set cluster.machines=1");
+    cluster.run_command("down");
+    let mut child =
+        cluster.build_command("node run server-1").stderr(Stdio::null()).spawn().unwrap();
+    wait_until(|| child.try_wait().unwrap().is_some());
+    assert!(child.wait().unwrap().success());
+}

@@ -63,9 +63,16 @@ impl NodeProcess {
     ) -> Result<()> {
         let id = options.name;
         cluster.check_node_exists(id)?;
-        if !cluster.directory.get_lock(id).acquire()? {
+        let stop_marker = cluster.directory.get_stop_marker(id);
+        if !stop_marker.exists() && !cluster.directory.get_lock(id).acquire()? {
             // A supervisor and an operator's command may start the same node at once.
             tracing::info!(node = %id, "already running");
+            return Ok(());
+        }
+        // A stop writes the marker and then kills the lock's holder. So if it has missed this
+        // process, the marker exists by now.
+        if stop_marker.exists() {
+            tracing::info!(node = %id, "stopped while starting");
             return Ok(());
         }
         #[cfg(target_os = "linux")]

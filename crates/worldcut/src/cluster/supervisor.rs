@@ -120,9 +120,7 @@ impl Supervisor {
         self.backoffs.insert(node, (Instant::now(), delay.min(MAX_RESTART_DELAY)));
         tracing::warn!(%node, "restarting node");
         let child = self.cluster.processes.spawn_node(node, &[])?;
-        self.cluster.processes.wait_for_locks(vec![(node.to_string(), child)])?;
-        // A stop during the start has found no process to kill.
-        if self.is_stopped(node) { self.cluster.kill_nodes(&[node]) } else { Ok(()) }
+        self.cluster.processes.wait_for_locks(vec![(node.to_string(), child)])
     }
 }
 
