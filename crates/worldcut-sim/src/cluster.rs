@@ -1,9 +1,9 @@
-//! Runs the simulated nodes: their clocks, jobs, disks, pauses and restarts.
+//! Runs the simulated nodes: delivers their messages, and schedules their polls and jobs.
 
+mod lifecycle;
 mod transport;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -12,23 +12,19 @@ use slab::Slab;
 use worldcut_core::disk::MemoryDisk;
 use worldcut_core::gateway::{self, Gateway, SocketId};
 use worldcut_core::ids::{Epoch, Incarnation, NodeId, Role};
-use worldcut_core::manager::{Manager, ManagerOptions};
-use worldcut_core::node::{JobClass, NodeConfig, Time};
+use worldcut_core::node::{JobClass, Time};
 use worldcut_core::origin::{Origin, OriginReader};
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::{Lane, Message};
 use worldcut_core::router::Endpoint;
-use worldcut_core::server::Server;
-use worldcut_core::store::Store;
 use worldcut_core::topology::Topology;
 
 pub use self::transport::CpuCosts;
 use self::transport::{Packet, RouterEvent, Transport};
-use crate::faults::SequentialAllocator;
 use crate::game;
 use crate::network::Network;
 use crate::plan::Plan;
-use crate::process::{AnyEvent, AnyJob, InterruptibleDisk, Program, build_program};
+use crate::process::{AnyEvent, AnyJob, InterruptibleDisk, Program};
 use crate::queue::EventQueue;
 use crate::random::{Random, Stream};
 use crate::simulation::Event;
@@ -37,11 +33,8 @@ use crate::simulation::Event;
 const POLL_DURATION: Duration = Duration::from_micros(50);
 /// How often inputs are batched instead of being followed by a poll at once.
 const BATCH_PROBABILITY: f64 = 0.2;
-/// The time between two attempts to start a node whose disk fails.
-const START_RETRY_PERIOD: Duration = Duration::from_millis(200);
 /// The longest extra time that a job takes on a slow node.
 const SLOW_JOB_LIMIT: Duration = Duration::from_millis(400);
-const MAX_CLOCK_SKEW_MS: u64 = 10_000;
 
 /// Something that happens to a node.
 pub(crate) enum NodeEvent {
@@ -218,45 +211,6 @@ impl Cluster {
         self.slots.get_mut(&node).expect("the node is in the topology")
     }
 
-    /// Gives a stopped node another disk.
-    pub fn replace_disk(&mut self, node: NodeId, disk: MemoryDisk) {
-        self.get_slot(node).disk = Arc::new(disk);
-    }
-
-    pub fn reset_connections(&mut self, node: NodeId) {
-        self.get_slot(node).reset_time = self.get_time();
-    }
-
-    pub fn slow_jobs(&mut self, node: NodeId, end_time: Time) {
-        self.get_slot(node).slow_until = end_time;
-    }
-
-    /// Freezes the process and its jobs. Its clock keeps running.
-    pub fn pause_node(&mut self, node: NodeId, resume_time: Time) {
-        if let Some(process) = &mut self.get_slot(node).process {
-            process.resume_time = process.resume_time.max(resume_time);
-            self.queue.schedule_event(resume_time, Event::Node(node, NodeEvent::Resume));
-        }
-    }
-
-    /// Stops `node` in the middle of its jobs, and starts it again at `start_time`.
-    pub fn stop_node(&mut self, node: NodeId, mode: StopMode, start_time: Time) {
-        if self.is_lost(node) {
-            return;
-        }
-        let write_count = self.random.draw_between(0, 4);
-        let slot = self.get_slot(node);
-        if let Some(mut process) = slot.process.take() {
-            process.disk.interrupt_after(write_count);
-            process.jobs.drain().for_each(|job| drop(job()));
-        }
-        if mode == StopMode::PowerLoss {
-            slot.disk.lose_power();
-        }
-        (slot.stop_mode, slot.start_time) = (mode, start_time);
-        self.queue.schedule_event(start_time, Event::Node(node, NodeEvent::Start));
-    }
-
     /// Sends `message` over a direct connection.
     pub fn send_message(&mut self, from: NodeId, to: NodeId, message: Message) {
         self.send_message_at(self.get_time(), from, to, message);
@@ -395,21 +349,6 @@ impl Cluster {
         }
     }
 
-    /// Delivers what arrived during the pause. The node may be polled before it sees any of it.
-    fn resume_node(&mut self, node: NodeId) {
-        let Some(process) = &mut self.get_slot(node).process else { return };
-        let mut events = std::mem::take(&mut process.paused_events);
-        if self.random.draw_bool(0.5) {
-            events.sort_by_key(|event| {
-                matches!(event, NodeEvent::Message { .. } | NodeEvent::Packet(_))
-            });
-        }
-        let now = self.get_time();
-        events
-            .into_iter()
-            .for_each(|event| self.queue.schedule_event(now, Event::Node(node, event)));
-    }
-
     fn send_refusal(&mut self, refuser: Endpoint, caller: Endpoint) {
         let event = match (caller, refuser) {
             (Endpoint::Node(_), _) => ProcessEvent::Refusal(refuser),
@@ -425,93 +364,6 @@ impl Cluster {
         if let (Some(process), Some(arrival)) = (process, arrival) {
             process.schedule_event(&mut self.queue, caller, arrival, event);
         }
-    }
-
-    fn start_node(&mut self, node: NodeId) {
-        let now = self.get_time();
-        match self.spawn_process(node) {
-            Ok(mut process) => {
-                process.schedule_poll(&mut self.queue, node, now);
-                self.get_slot(node).process = Some(process);
-                self.schedule_router_poll(node, now);
-            }
-            Err(error) => {
-                tracing::warn!(%node, %error, "the node failed to start");
-                self.stop_node(node, StopMode::Crash, now + START_RETRY_PERIOD);
-            }
-        }
-    }
-
-    fn spawn_process(&mut self, node: NodeId) -> io::Result<Process> {
-        let (now, incarnation) = (self.get_time(), self.random.draw_u64());
-        let config = NodeConfig {
-            id: node,
-            incarnation,
-            topology: Arc::clone(&self.topology),
-            settings: self.plan.settings.clone(),
-            defects: self.plan.defects,
-        };
-        let disk = Arc::new(InterruptibleDisk::new(Arc::clone(self.get_disk(node))));
-        let (system_run_count, work_clock) = (Arc::default(), game::WorkClock::default());
-        let program = match node.role {
-            Role::Manager => {
-                // A recovery takes its term from the wall clock, which must not have gone back.
-                let skew_ms = self.random.draw_between(0, MAX_CLOCK_SKEW_MS);
-                let is_recovery = self.forced_voters.contains_key(&node);
-                let skew_ms = if is_recovery { MAX_CLOCK_SKEW_MS } else { skew_ms };
-                let options = ManagerOptions {
-                    has_new_hosts: false,
-                    may_create_world: self.may_create_world,
-                    unix_time_ms: skew_ms + now.as_millis() as u64,
-                    forced_voters: self.forced_voters.remove(&node),
-                    origin: self.origin.as_ref().map(|(origin, _)| origin.clone()),
-                    node_allocator: self
-                        .plan
-                        .has_machine_losses
-                        .then(|| Arc::new(SequentialAllocator) as _),
-                };
-                build_program(Manager::open(config, disk.clone(), options)?)
-            }
-            Role::Server => {
-                let game =
-                    game::build_game(&self.plan, Arc::clone(&system_run_count), work_clock.clone());
-                let (mut server, clock) = (Server::new(config, Arc::new(game)), work_clock.clone());
-                server.set_clock(Arc::new(move || clock.get_time()));
-                // Linux advances its coarse clock every 4 ms by default.
-                let clock = work_clock.clone();
-                server.set_coarse_clock(Arc::new(move || {
-                    Duration::from_millis(clock.get_time().as_millis() as u64 / 4 * 4)
-                }));
-                if self.plan.limits_cut_rate {
-                    server.set_core_count(self.plan.core_count);
-                }
-                if let Some((_, reader)) = &self.origin {
-                    server.set_origin_reader(Arc::clone(reader));
-                }
-                build_program(server)
-            }
-            Role::Store => build_program(Store::open(config, disk.clone())?),
-            Role::Gateway => build_program(Gateway::new(config)),
-            Role::Tool => unreachable!("a topology has no tools"),
-        };
-        Ok(Process {
-            program,
-            incarnation,
-            start_time: now,
-            clock_origin: self.random.choose_one(&[Time::ZERO, Time::from_secs(86_400)]),
-            disk,
-            jobs: Slab::new(),
-            next_poll: Time::MAX,
-            resume_time: Time::ZERO,
-            paused_events: Vec::new(),
-            system_run_count,
-            work_clock,
-            busy_until: Time::ZERO,
-            is_busy: false,
-            transport: Transport::new(node, incarnation, Arc::clone(&self.topology), &self.plan),
-            transport_time: Duration::ZERO,
-            router_time: Duration::ZERO,
-        })
     }
 }
 

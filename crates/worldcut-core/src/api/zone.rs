@@ -11,7 +11,7 @@ use crate::world::{Circle, Dispatcher, PREFETCH_COUNT};
 
 /// Access to the objects of one zone, for systems and for world creation.
 ///
-/// In a game that calls [`Game::allow_zone_splits`], "the objects of this zone" are those that its
+/// In a game that calls [`super::Game::allow_zone_splits`], "the objects of this zone" are those that its
 /// shard holds: it can lack some of its own, and have some of a crowded zone elsewhere.
 pub struct Zone<'a> {
     pub(crate) dispatcher: Dispatcher<'a>,
