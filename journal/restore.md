@@ -119,6 +119,23 @@ is longest. The next commit, "Load every row eagerly again", removes it.
   as one sorted write (development build, one run).
 - A loader took one chunk for each round trip through the tick thread, and now takes all that have arrived. Not timed alone.
 
+## Shards of 260 MB
+
+A tenth of `customer.toml` on 13 virtual machines of 4 cores lost two servers, and resumed after 3.6 s. Shards with a local replica loaded in 0.8 to 1.9 s,
+and the others in 2.1 to 3.0 s, where the timeout leaves 1.6 s. Every host had at least one idle core over those 5 s. With memory that the hypervisor has
+already backed, such a load takes 0.8 s of CPU time in server and store together. Fresh memory adds about 1.3 s, all on one thread.
+
+| Change | Evidence |
+|---|---|
+| Up to four jobs decompress blocks and allocate their rows, and one inserts them in order | The slower of two loads, on a busy machine: 1.54, at least 1.56, and 0.54 s before; 0.56, 0.89 and 1.04 s after, alternating. The noise is as large as the gain. |
+| A recovery's fetches share a window of 16 chunks, instead of 4 each | Not measured. Four chunks are about 2.5 MB, which is 60 MB/s if a request's round trip takes 40 ms. A handoff's preload keeps 4, since snapshots share its queues. |
+| A load across the network avoids the machines of managers and of source stores | Not measured. Five of the six slowest loads of that run were on managers' machines, two of them on the leader's. |
+
+Not built: a reserve of touched memory, which would cost an eighth of each server's size, and twice the shards, which would double each cut's layers.
+
+That cluster's cold restart took 22 s. All but four shards were loaded after 16.5 s, and those four, on one host, 5 s later, while the cores were mostly
+idle. A fetch that started again would explain that, so each restart is now logged. Three servers of 2 GB on 2 cores each took 4.8 s on one machine.
+
 ## Memory
 
 The benchmark reports the peak, 1.34 to 1.37 times the live bytes on `slice`. I guessed that the memory which survivors

@@ -38,6 +38,24 @@ A backlog of 60 actions includes moves, and a player at a border crosses it seve
 | `Departed` | 322 / 149 / 172 |
 | And a window of 64 after a crossing (fixed in this experiment) | 144 / 147 / 59 |
 
+## The rest was mostly the load generator
+
+`peak-250` on 64 machines then resumed after 2,688 ms, with a median `sync` at 2,246. I suspected the gateways' first retry, since the slowest `sync`
+came 170 ms later. Sixteen hosts on loopback showed the same pattern, and temporary logs had no such retry: the gateways were ready 34 ms after the
+leader's decision, and 99% of the sessions attached after 108. The clients' repeated actions came hundreds of milliseconds later. A benchmark worker was
+sized for half a core in steady state, and then had to repeat two seconds of actions at once.
+
+- Up to four times the workers now run, where cores are free. **That is a gain of the measurement, not of the engine.**
+- The leader saw a timeout only at its next review, up to 50 ms later, and then waited 15 ms for further exits. It now decides at the timeout.
+
+| One run each; the changes were not timed apart | Before | After |
+|---|---|---|
+| 16 hosts on loopback, 2,560 players: median `sync`, `resume_ms` | 2,219, 2,549 | 2,013, 2,163 |
+| A quarter of `peak-250` on 16 virtual machines: `resume_ms` | | 2,439 |
+
+A shortened `peak-64` still took 3,241, 2,723 and 2,649 ms, on a machine with a load average of 85 to 150 from other work. In the last run the
+generation ran 49 ms after the decision, and nine of ten sessions were attached after 129. I did not trace the rest.
+
 ## Not built
 
 - **A gateway that holds and repeats actions.** It saves one frame and one round trip to the client for each backlog, and none of the servers' work.
