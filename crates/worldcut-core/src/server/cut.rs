@@ -37,7 +37,7 @@ struct Checkpoint {
 
 impl OwnedShard {
     /// Takes a shard whose rows are those of snapshot `epoch`.
-    pub fn new(mut shard: Shard, epoch: Epoch, tail: Tail) -> Self {
+    pub(super) fn new(mut shard: Shard, epoch: Epoch, tail: Tail) -> Self {
         shard.summary = tail.summary.clone();
         shard.table.rotate_journal();
         let checkpoint = Checkpoint { epoch, journal: None, tail: Some(Arc::new(tail)) };
@@ -45,19 +45,19 @@ impl OwnedShard {
         Self { shard, checkpoints, spare_journals: Vec::new(), usage: Usage::default() }
     }
 
-    pub fn get_tail(&self, epoch: Epoch) -> Option<Arc<Tail>> {
+    pub(super) fn get_tail(&self, epoch: Epoch) -> Option<Arc<Tail>> {
         self.checkpoints.iter().find(|checkpoint| checkpoint.epoch == epoch)?.tail.clone()
     }
 
     /// Returns the memory that the current journal and the checkpoints' journals hold.
-    pub fn get_journal_bytes(&self) -> usize {
+    pub(super) fn get_journal_bytes(&self) -> usize {
         let journals = self.checkpoints.iter().flat_map(|checkpoint| &checkpoint.journal);
         self.shard.table.get_journal_bytes() + journals.map(|it| it.byte_count).sum::<usize>()
     }
 
     /// Undoes everything after snapshot `base`, and returns its tail. It takes time in proportion
     /// to [`Self::get_journal_bytes`].
-    pub fn roll_back(&mut self, base: Epoch, defects: Defects) -> Arc<Tail> {
+    pub(super) fn roll_back(&mut self, base: Epoch, defects: Defects) -> Arc<Tail> {
         let tail = self.get_tail(base).expect("the caller has found `base` in the history");
         let kept_count = self.checkpoints.partition_point(|checkpoint| checkpoint.epoch <= base);
         let undone = self.checkpoints.split_off(kept_count);
@@ -107,7 +107,7 @@ pub(super) struct Cuts {
 }
 
 impl Cuts {
-    pub fn acknowledge_batches(&mut self, sealed: Epoch) {
+    pub(super) fn acknowledge_batches(&mut self, sealed: Epoch) {
         self.sealed_everywhere = self.sealed_everywhere.max(sealed);
     }
 }

@@ -39,23 +39,23 @@ pub(super) struct Bucket {
 }
 
 impl Bucket {
-    pub fn len(&self) -> usize {
+    pub(super) fn len(&self) -> usize {
         self.object_count
     }
 
     #[inline]
-    pub fn get_groups(&self) -> &[Group] {
+    pub(super) fn get_groups(&self) -> &[Group] {
         &self.groups
     }
 
     #[inline]
-    pub fn set_position(&mut self, index: usize, Position { x, y }: Position) {
+    pub(super) fn set_position(&mut self, index: usize, Position { x, y }: Position) {
         let (group, lane) = (&mut self.groups[index / LANE_COUNT], index % LANE_COUNT);
         (group.xs.as_mut_array()[lane], group.ys.as_mut_array()[lane]) = (x, y);
     }
 
     /// Returns the index of the new object.
-    pub fn push_object(&mut self, id: ObjectId, position: Position) -> usize {
+    pub(super) fn push_object(&mut self, id: ObjectId, position: Position) -> usize {
         let index = self.object_count;
         if index.is_multiple_of(LANE_COUNT) {
             // A `Vec` would start with room for four groups, and most buckets need one.
@@ -70,7 +70,7 @@ impl Bucket {
     }
 
     /// Removes the object at `index`, and returns the one that takes over that index.
-    pub fn swap_remove(&mut self, index: usize) -> Option<ObjectId> {
+    pub(super) fn swap_remove(&mut self, index: usize) -> Option<ObjectId> {
         self.object_count -= 1;
         let last = get_object(&self.groups, self.object_count);
         self.set_object(index, last);
@@ -84,11 +84,11 @@ impl Bucket {
     }
 
     #[inline]
-    pub fn prefetch_position(&self, index: usize) {
+    pub(super) fn prefetch_position(&self, index: usize) {
         prefetch_value(&self.groups[index / LANE_COUNT].xs.as_array()[index % LANE_COUNT]);
     }
 
-    pub fn prefetch_groups(&self) {
+    pub(super) fn prefetch_groups(&self) {
         prefetch_value(&self.groups[..self.groups.len().min(PREFETCHED_GROUP_COUNT)]);
     }
 

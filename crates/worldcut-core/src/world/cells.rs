@@ -27,29 +27,34 @@ fn get_split_key(zone: ShardId) -> RowKey {
 
 impl Shard {
     /// Returns the zone that an object of this shard is in.
-    pub fn get_zone(&self, object: ObjectId) -> ShardId {
+    pub(crate) fn get_zone(&self, object: ObjectId) -> ShardId {
         self.table.indexes.offloaded_objects.get(&object).copied().unwrap_or(self.id)
     }
 
     /// Returns this shard's copy of the split of `zone`, unless that zone was never split.
-    pub fn read_split(&self, zone: ShardId) -> Option<Split> {
+    pub(crate) fn read_split(&self, zone: ShardId) -> Option<Split> {
         let row = self.table.get_row(ObjectId::from_zone(self.id), get_split_key(zone))?;
         Some(codec::decode(row).expect("only the engine writes split rows"))
     }
 
     /// Lists the splits in which this shard has a cell.
-    pub fn list_own_splits(&self) -> impl Iterator<Item = &Split> {
+    pub(crate) fn list_own_splits(&self) -> impl Iterator<Item = &Split> {
         self.table.indexes.splits.values().filter(|split| split.involves_shard(self.id))
     }
 
     /// Returns whether this shard holds all of its own zone, and no part of another.
     #[inline]
-    pub fn is_whole_zone(&self) -> bool {
+    pub(crate) fn is_whole_zone(&self) -> bool {
         self.list_own_splits().next().is_none() && self.table.indexes.offloaded_objects.is_empty()
     }
 
     /// Returns whether this shard gets every mirror that `object` can see from `position`.
-    pub fn covers_object(&self, map: WorldMap, object: ObjectId, position: Position) -> bool {
+    pub(crate) fn covers_object(
+        &self,
+        map: WorldMap,
+        object: ObjectId,
+        position: Position,
+    ) -> bool {
         let zone = self.get_zone(object);
         match self.table.indexes.splits.get(&zone) {
             Some(split) => split.covers_position(map, self.id, position),
@@ -58,7 +63,7 @@ impl Shard {
     }
 
     /// Measures this shard's cell of its own zone, and its cells of other zones.
-    pub fn measure_cells(&self, map: WorldMap, tick: Tick) -> Vec<CellLoad> {
+    pub(crate) fn measure_cells(&self, map: WorldMap, tick: Tick) -> Vec<CellLoad> {
         let own = self.read_split(self.id).unwrap_or_else(|| Split::new(self.id));
         let secondary = self.list_own_splits().filter(|split| split.zone != self.id);
         let splits = std::iter::once(&own).chain(secondary);

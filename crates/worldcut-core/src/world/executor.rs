@@ -149,7 +149,7 @@ impl Executor {
     }
 
     /// Requests the tables in which each message looks up its destination.
-    pub fn prefetch_routes(&self) {
+    pub(crate) fn prefetch_routes(&self) {
         prefetch_value(&self.owners[..]);
         self.process.hints.prefetch_fingerprints();
         self.outbox.prefetch_batches();

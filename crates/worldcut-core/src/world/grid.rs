@@ -24,11 +24,11 @@ pub(crate) struct BucketSet([Mask; SIDE_COUNT]);
 
 impl BucketSet {
     /// Returns true if a point of `circle` is in one of the buckets.
-    pub fn overlaps(&self, Circle { mut rows, columns, .. }: Circle) -> bool {
+    pub(crate) fn overlaps(&self, Circle { mut rows, columns, .. }: Circle) -> bool {
         std::iter::from_fn(|| pop_lowest_bit(&mut rows)).any(|row| self.0[row] & columns != 0)
     }
 
-    pub fn contains_point(&self, position: Position) -> bool {
+    pub(crate) fn contains_point(&self, position: Position) -> bool {
         let bucket = find_bucket(position);
         self.0[bucket / SIDE_COUNT] & 1 << (bucket % SIDE_COUNT) != 0
     }
@@ -52,7 +52,7 @@ pub(crate) struct BucketChanges {
 }
 
 impl BucketChanges {
-    pub fn unite_with(self, other: Self) -> Self {
+    pub(crate) fn unite_with(self, other: Self) -> Self {
         let changed = self.changed.unite_with(other.changed);
         Self { changed, edited: self.edited.unite_with(other.edited) }
     }
@@ -84,12 +84,15 @@ pub(super) struct Grid {
 }
 
 impl Grid {
-    pub fn get_count(&self) -> usize {
+    pub(super) fn get_count(&self) -> usize {
         self.object_count
     }
 
     /// Lists one object in every `step`, and visits no others.
-    pub fn sample_positions(&self, step: usize) -> impl Iterator<Item = (ObjectId, Position)> {
+    pub(super) fn sample_positions(
+        &self,
+        step: usize,
+    ) -> impl Iterator<Item = (ObjectId, Position)> {
         let mut buckets = self.list_buckets(Mask::MAX, Mask::MAX);
         let (mut bucket, mut index) = (buckets.next(), 0);
         std::iter::from_fn(move || {
@@ -103,7 +106,7 @@ impl Grid {
 
     /// Accounts for the object at `index`, whose position was `before`.
     #[inline(always)]
-    pub fn update_object<T: Located>(
+    pub(super) fn update_object<T: Located>(
         &mut self,
         objects: &mut IdMap<T>,
         index: usize,
@@ -138,13 +141,13 @@ impl Grid {
     }
 
     /// Accounts for new visible rows of an object at `position`.
-    pub fn record_edit(&mut self, position: Position) {
+    pub(super) fn record_edit(&mut self, position: Position) {
         self.changes.record_edit(find_bucket(position));
     }
 
     /// Prefetches what [`Self::update_object`] touches for each of `objects`.
     #[inline]
-    pub fn prefetch_objects<'a, T: Located + 'a>(
+    pub(super) fn prefetch_objects<'a, T: Located + 'a>(
         &self,
         objects: impl Iterator<Item = &'a T> + Clone,
     ) {
@@ -156,14 +159,14 @@ impl Grid {
     }
 
     /// Prefetches the buckets that a search of `circle` reads.
-    pub fn prefetch_circle(&self, circle: Circle) {
+    pub(super) fn prefetch_circle(&self, circle: Circle) {
         self.list_buckets(circle.rows, circle.columns).for_each(prefetch_value);
         self.list_buckets(circle.rows, circle.columns).for_each(Bucket::prefetch_groups);
     }
 
     /// Lists the objects in `circle`.
     #[inline]
-    pub fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
+    pub(super) fn find_nearby(&self, circle: Circle) -> impl Iterator<Item = (ObjectId, Position)> {
         let mut buckets = self.list_buckets(circle.rows, circle.columns);
         let (mut bucket, mut chunk, mut matches): (&[_], &[_], Mask) = (&[], &[], 0);
         std::iter::from_fn(
@@ -185,7 +188,7 @@ impl Grid {
     }
 
     /// Returns the changes since the previous call. A move to the same position counts.
-    pub fn take_changes(&mut self) -> BucketChanges {
+    pub(super) fn take_changes(&mut self) -> BucketChanges {
         std::mem::take(&mut self.changes)
     }
 
@@ -235,7 +238,7 @@ pub(crate) struct Circle {
 
 impl Circle {
     #[inline]
-    pub fn new(map: WorldMap, center: Position, radius: f32) -> Self {
+    pub(crate) fn new(map: WorldMap, center: Position, radius: f32) -> Self {
         let map_size = map.get_size();
         let columns = build_mask(center.x, radius, map_size.x);
         let rows = build_mask(center.y, radius, map_size.y);
@@ -243,7 +246,7 @@ impl Circle {
     }
 
     #[inline]
-    pub fn measure_squared_distance(&self, position: Position) -> f32 {
+    pub(crate) fn measure_squared_distance(&self, position: Position) -> f32 {
         let x = measure_separation(position.x, self.center.x, self.map_size.x);
         let y = measure_separation(position.y, self.center.y, self.map_size.y);
         x * x + y * y

@@ -32,17 +32,17 @@ pub(crate) struct Positions {
 }
 
 impl Positions {
-    pub fn get_count(&self) -> usize {
+    pub(crate) fn get_count(&self) -> usize {
         self.grid.get_count()
     }
 
-    pub fn list_positions(&self) -> impl Iterator<Item = (ObjectId, Position)> {
+    pub(crate) fn list_positions(&self) -> impl Iterator<Item = (ObjectId, Position)> {
         self.grid.sample_positions(1)
     }
 
     /// Prefetches what [`Self::record_move`] touches for each of `objects`.
     #[inline]
-    pub fn prefetch_moves<'a>(&self, objects: impl Iterator<Item = &'a Object> + Clone) {
+    pub(crate) fn prefetch_moves<'a>(&self, objects: impl Iterator<Item = &'a Object> + Clone) {
         self.grid.prefetch_objects(objects);
     }
 

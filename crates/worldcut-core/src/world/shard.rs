@@ -33,7 +33,7 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
-    pub fn new(id: ShardId) -> Self {
+    pub(crate) fn new(id: ShardId) -> Self {
         Self {
             id,
             table: Table::default(),
@@ -48,7 +48,7 @@ impl Shard {
     }
 
     /// Runs the game's world creation for one shard. What it sends is in flight in the tail.
-    pub fn create(id: ShardId, game: &Game, mut executor: Executor) -> (Self, Tail) {
+    pub(crate) fn create(id: ShardId, game: &Game, mut executor: Executor) -> (Self, Tail) {
         let mut shard = Self::new(id);
         let zone_object = ObjectId::from_zone(id);
         let meta = Value::encode(&Meta { kind: ZONE_KIND, migration_count: 0 }, &mut Vec::new());
@@ -69,7 +69,7 @@ impl Shard {
     }
 
     /// Applies the next block of a path through the archive, and returns its tail, if it has one.
-    pub fn apply_block(&mut self, block: DecodedBlock) -> Option<Tail> {
+    pub(crate) fn apply_block(&mut self, block: DecodedBlock) -> Option<Tail> {
         let (mut object, mut rows) = (ObjectId(0), Vec::new());
         for (next_object, key, operation) in block.changes {
             if next_object != object || matches!(operation, OwnedOperation::Patch { .. }) {
@@ -101,7 +101,7 @@ impl Shard {
     }
 
     /// Returns the [`BUILD_KEY`] row for `game`, unless the shard already has it.
-    pub fn find_new_build(&self, game: &Game) -> Option<Value> {
+    pub(crate) fn find_new_build(&self, game: &Game) -> Option<Value> {
         let row = Value::encode(&game.get_build()?, &mut Vec::new());
         let stored = self.table.get_row(ObjectId::from_zone(self.id), BUILD_KEY);
         stored.is_none_or(|stored| stored[..] != row[..]).then_some(row)
@@ -109,7 +109,7 @@ impl Shard {
 
     /// Records that `game` runs this shard, in the same epoch as anything that it writes.
     /// Returns whether that is a change.
-    pub fn record_build(&mut self, game: &Game) -> bool {
+    pub(crate) fn record_build(&mut self, game: &Game) -> bool {
         let Some(row) = self.find_new_build(game) else { return false };
         self.table.write_row(ObjectId::from_zone(self.id), BUILD_KEY, Some(row));
         record_layouts(self, game);
@@ -118,7 +118,7 @@ impl Shard {
 
     /// Returns the number of unique ids from before the current `epoch`. It must be called before
     /// each one is generated.
-    pub fn count_ids_before(&self, epoch: Epoch) -> u64 {
+    pub(crate) fn count_ids_before(&self, epoch: Epoch) -> u64 {
         if self.epoch_id_count.get().0 != epoch {
             self.epoch_id_count.set((epoch, self.summary.counters.count_unique_ids()));
         }
@@ -126,13 +126,13 @@ impl Shard {
     }
 
     #[inline]
-    pub fn is_in_own_zone(&self, map: WorldMap, Position { x, y }: Position) -> bool {
+    pub(crate) fn is_in_own_zone(&self, map: WorldMap, Position { x, y }: Position) -> bool {
         let Area { min, max } = self.zone_area.get_or_init(|| map.get_zone_area(self.id));
         (min.x..max.x).contains(&x) && (min.y..max.y).contains(&y)
     }
 
     /// Counts the objects and assets in every row.
-    pub fn count_holdings(&self) -> Result<Totals, DecodeError> {
+    pub(crate) fn count_holdings(&self) -> Result<Totals, DecodeError> {
         let mut totals = Totals::default();
         for (object, key, value) in self.table.list_rows() {
             visit_row_holdings(object, key, value, &mut |holding| totals.add_holding(holding))?;

@@ -46,7 +46,7 @@ impl Table {
     /// Returns the slot of `id` if the object itself is here. A slot is valid until the next call
     /// of [`Self::write_rows`].
     #[inline]
-    pub fn find_object(&self, id: ObjectId) -> Option<usize> {
+    pub(crate) fn find_object(&self, id: ObjectId) -> Option<usize> {
         self.find_slot(id).filter(|slot| *slot < self.indexes.object_count)
     }
 
@@ -60,26 +60,26 @@ impl Table {
 
     /// Makes the next lookup try `slot` first. Any value is safe.
     #[inline]
-    pub fn suggest_slot(&self, slot: usize) {
+    pub(crate) fn suggest_slot(&self, slot: usize) {
         self.recent_slot.set(slot);
     }
 
-    pub fn get_object(&self, id: ObjectId) -> Option<&Object> {
+    pub(crate) fn get_object(&self, id: ObjectId) -> Option<&Object> {
         self.objects.get(id)
     }
 
-    pub fn get_row(&self, id: ObjectId, key: RowKey) -> Option<&Value> {
+    pub(crate) fn get_row(&self, id: ObjectId, key: RowKey) -> Option<&Value> {
         self.objects.get(id)?.get_row(key)
     }
 
     #[inline]
-    pub fn get_position(&self, id: ObjectId) -> Option<Position> {
+    pub(crate) fn get_position(&self, id: ObjectId) -> Option<Position> {
         self.objects.get(id)?.get_position()
     }
 
     /// Returns the kind of one of this table's objects, or `None` if the object itself is not here.
     #[inline]
-    pub fn get_kind(&self, object: &Object) -> Option<&str> {
+    pub(crate) fn get_kind(&self, object: &Object) -> Option<&str> {
         self.kinds.get_index(object.kind_index as usize).map(|(kind, _)| &**kind)
     }
 
@@ -90,14 +90,14 @@ impl Table {
     }
 
     #[inline]
-    pub fn get_slot(&self, slot: usize) -> (ObjectId, &Object) {
+    pub(crate) fn get_slot(&self, slot: usize) -> (ObjectId, &Object) {
         self.recent_slot.set(slot);
         (self.objects.get_id(slot).expect("the slot is in use"), &self.objects[slot])
     }
 
     /// Returns the objects, for a loop that prefetches them.
     #[inline]
-    pub fn get_objects(&self) -> &Objects {
+    pub(crate) fn get_objects(&self) -> &Objects {
         &self.objects
     }
 
@@ -111,24 +111,24 @@ impl Table {
         self.objects.len()
     }
 
-    pub fn get_byte_count(&self) -> usize {
+    pub(crate) fn get_byte_count(&self) -> usize {
         self.byte_count
     }
 
     /// Lists the rows that are in no [`Column`].
-    pub fn list_rows(&self) -> impl Iterator<Item = (ObjectId, RowKey, &Value)> {
+    pub(crate) fn list_rows(&self) -> impl Iterator<Item = (ObjectId, RowKey, &Value)> {
         self.objects.iter().flat_map(|(id, object)| {
             object.list_rows(RowKey::META).map(move |(key, value)| (id, key, value))
         })
     }
 
     /// Sets or removes one row.
-    pub fn write_row(&mut self, id: ObjectId, key: RowKey, value: Option<Value>) {
+    pub(crate) fn write_row(&mut self, id: ObjectId, key: RowKey, value: Option<Value>) {
         self.write_rows(id, [(key, value)]);
     }
 
     /// Like [`Self::write_row`], and faster for a short row that keeps its length.
-    pub fn set_row(&mut self, id: ObjectId, key: RowKey, value: &Value) {
+    pub(crate) fn set_row(&mut self, id: ObjectId, key: RowKey, value: &Value) {
         if let (None, Some(slot), Some(journal)) =
             (&self.scan, self.find_slot(id), &mut self.journal)
             && let Some(row) = self.objects[slot].find_overwritable_row(key, value)
@@ -143,7 +143,7 @@ impl Table {
 
     /// Overwrites a range of a component's row, which must exist. The first write to the row in an
     /// epoch copies only that range. Later ones share one entry for the whole row.
-    pub fn write_patch(&mut self, slot: usize, key: RowKey, offset: usize, bytes: &[u8]) {
+    pub(crate) fn write_patch(&mut self, slot: usize, key: RowKey, offset: usize, bytes: &[u8]) {
         let (id, object) = self.objects.get_entry_mut(slot);
         let row = object.get_row_mut(key).expect("the handler has found the row");
         if let (None, Some(journal)) = (&self.scan, &mut self.journal)
@@ -160,7 +160,7 @@ impl Table {
 
     /// Sets or removes the row of `column` in the object at `slot`.
     #[inline(always)]
-    pub fn write_word(&mut self, slot: usize, column: Column, after: Word) {
+    pub(crate) fn write_word(&mut self, slot: usize, column: Column, after: Word) {
         let (id, object) = self.objects.get_entry_mut(slot);
         if let Some(scan) = &mut self.scan {
             scan.capture_object(id, object);
@@ -177,7 +177,7 @@ impl Table {
     }
 
     /// Sets or removes rows of one object.
-    pub fn write_rows(
+    pub(crate) fn write_rows(
         &mut self,
         id: ObjectId,
         rows: impl IntoIterator<Item = (RowKey, Option<Value>)>,
@@ -263,7 +263,7 @@ impl Table {
 
     /// Overwrites part of a component's row during a load or an undo. A merged layer can
     /// repeat a patch whose row a later change replaces, so a range that does not exist is skipped.
-    pub fn patch_row(&mut self, id: ObjectId, key: RowKey, offset: usize, bytes: &[u8]) {
+    pub(crate) fn patch_row(&mut self, id: ObjectId, key: RowKey, offset: usize, bytes: &[u8]) {
         debug_assert!(self.journal.is_none() && self.scan.is_none());
         if let Some(slot) = self.objects.find_index(id)
             && let Some(rest) = self.objects[slot]
@@ -276,25 +276,25 @@ impl Table {
     }
 
     /// Starts a new journal, and returns the one that ends here.
-    pub fn rotate_journal(&mut self) -> Journal {
+    pub(crate) fn rotate_journal(&mut self) -> Journal {
         let mut ended = Journal::default();
         self.swap_journal(&mut ended);
         ended
     }
 
     /// Like [`Self::rotate_journal`], but reuses the allocations of an empty `journal`.
-    pub fn swap_journal(&mut self, journal: &mut Journal) {
+    pub(crate) fn swap_journal(&mut self, journal: &mut Journal) {
         let current = self.journal.get_or_insert_default();
         journal.continue_numbers(current);
         std::mem::swap(current, journal);
     }
 
-    pub fn get_journal_bytes(&self) -> usize {
+    pub(crate) fn get_journal_bytes(&self) -> usize {
         self.journal.as_ref().map_or(0, |journal| journal.byte_count)
     }
 
     /// Reverts the current epoch and then each of `earlier`, which are ordered newest first.
-    pub fn undo_journals<'a>(&mut self, earlier: impl Iterator<Item = &'a Journal>) {
+    pub(crate) fn undo_journals<'a>(&mut self, earlier: impl Iterator<Item = &'a Journal>) {
         self.scan = None;
         let current = self.journal.take().unwrap_or_default();
         self.undo_journal(&current);
@@ -319,13 +319,13 @@ impl Table {
     }
 
     /// Starts a scan of the table as it is now, in constant time.
-    pub fn start_scan(&mut self) {
+    pub(crate) fn start_scan(&mut self) {
         self.scan_id += 1;
         self.scan = Some(Scan::new(self.scan_id, self.objects.len()));
     }
 
     /// Returns up to about `row_limit` more rows of the scan, or `None` when it has ended.
-    pub fn continue_scan(&mut self, row_limit: usize) -> Option<Vec<RowImage>> {
+    pub(crate) fn continue_scan(&mut self, row_limit: usize) -> Option<Vec<RowImage>> {
         let images = self.scan.as_mut()?.take_images(&mut self.objects, row_limit);
         if images.is_empty() {
             self.scan = None;

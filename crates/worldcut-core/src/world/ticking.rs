@@ -28,7 +28,7 @@ pub(crate) enum TickTask {
 }
 
 impl TickTask {
-    pub fn get_object(self) -> Option<ObjectId> {
+    pub(crate) fn get_object(self) -> Option<ObjectId> {
         match self {
             Self::Timer(object, _) | Self::TickHandler(object) => Some(object),
             Self::System(_) => None,
