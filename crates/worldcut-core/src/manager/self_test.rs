@@ -32,14 +32,13 @@ pub(super) struct SelfTest {
     test: Option<Test>,
     test_count: usize,
     next_test_time: Time,
-    /// Which of the last tests have found the leader late, indexed by `test_count` modulo their
-    /// number.
-    results: [bool; TARGET_COUNT],
+    /// How many tests in a row have found the leader late.
+    late_count: usize,
 }
 
 impl SelfTest {
     pub(super) fn is_leader_late(&self) -> bool {
-        2 * self.results.iter().filter(|is_late| **is_late).count() > TARGET_COUNT
+        2 * self.late_count > TARGET_COUNT
     }
 
     /// Starts a test if one is due, while `median_lag` is above the tolerance.
@@ -51,12 +50,14 @@ impl SelfTest {
         effects: &mut Effects<E>,
     ) {
         if median_lag <= TOLERANCE {
-            (self.test, self.results) = Default::default();
+            (self.test, self.late_count) = Default::default();
         }
         if median_lag <= TOLERANCE || now < self.next_test_time {
             return;
         }
-        self.results[self.test_count % TARGET_COUNT] &= self.test.take().is_none();
+        if self.test.take().is_some() {
+            self.late_count = 0;
+        }
         (self.next_test_time, self.test_count) = (now + PROBE_TIMEOUT, self.test_count + 1);
         let topology = &context.placement.topology;
         let servers =
@@ -82,8 +83,8 @@ impl SelfTest {
         let round_trip = now - test.start_time;
         let echo = *test.echo_round_trip.get_or_insert(round_trip);
         if probe.path == RELAYED_PATH {
-            self.results[self.test_count % TARGET_COUNT] =
-                echo > 2 * (round_trip - echo) + TOLERANCE;
+            let is_late = echo > 2 * (round_trip - echo) + TOLERANCE;
+            self.late_count = if is_late { self.late_count + 1 } else { 0 };
             self.next_test_time = test.start_time + HEARTBEAT_PERIOD;
             self.test = None;
         }

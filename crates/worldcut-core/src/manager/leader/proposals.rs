@@ -73,9 +73,10 @@ impl Leader {
         }
         let is_slow = |manager| is_on_slow_machine(&raft_node.catalog, manager);
         let is_better = |voter| !is_slow(voter) && raft_node.is_in_contact(now, voter);
-        // If the leader's own load makes it late, every successor is late too.
-        let is_late =
-            self.probations.self_test.is_leader_late() && !raft_node.are_elections_frequent(now);
+        // If its own load or a general lack of CPU time makes the leader late, every successor is late too.
+        let is_late = self.probations.self_test.is_leader_late()
+            && !raft_node.are_elections_frequent(now)
+            && !health.is_timeout_extended();
         if now >= self.next_resignation_time
             && (is_slow(self.observed.config.id) || is_late)
             && raft_node.list_voters().into_iter().any(is_better)
