@@ -6,6 +6,8 @@
 //! Games use only [`api`] and [`testing`], through `worldcut`. The other modules are public for
 //! those two crates, and may change in any release.
 
+#![warn(unreachable_pub)]
+
 #[warn(missing_docs)]
 pub mod api;
 pub mod archive;

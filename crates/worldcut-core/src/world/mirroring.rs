@@ -179,7 +179,7 @@ impl Delta {
 
 #[cfg(test)]
 impl BorderSet {
-    pub fn count_operations(&self) -> usize {
+    pub(crate) fn count_operations(&self) -> usize {
         let Content::Update { delta, .. } = &self.content else { return 0 };
         delta.operations.len()
     }

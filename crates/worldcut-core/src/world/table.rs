@@ -107,7 +107,7 @@ impl Table {
     }
 
     #[cfg(test)]
-    pub fn get_slot_count(&self) -> usize {
+    pub(crate) fn get_slot_count(&self) -> usize {
         self.objects.len()
     }
 

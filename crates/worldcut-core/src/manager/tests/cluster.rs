@@ -37,7 +37,7 @@ struct ManagerProcess {
 /// What a store keeps across restarts: its watermark and its placement.
 type StoreMemory = ((Generation, Epoch), Option<Arc<Placement>>);
 
-pub struct Cluster {
+pub(super) struct Cluster {
     pub now: Time,
     pub rng: Pcg64Mcg,
     pub topology: Arc<Topology>,
@@ -67,7 +67,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Returns a stopped cluster with two machines in each rack and four shards on each server.
-    pub fn new(seed: u64, machine_count: u32, server_count: u32) -> Self {
+    pub(super) fn new(seed: u64, machine_count: u32, server_count: u32) -> Self {
         let machines =
             (0..machine_count).map(|index| Machine { host: String::new(), rack: index / 2 });
         let topology = Topology::new(machines.collect(), WorldMap::new(server_count, 4), |_| 0);
@@ -100,11 +100,11 @@ impl Cluster {
     }
 
     /// Returns a cluster whose world is running.
-    pub fn launch(machine_count: u32, server_count: u32) -> Self {
+    pub(super) fn launch(machine_count: u32, server_count: u32) -> Self {
         Self::new(1, machine_count, server_count).create_world()
     }
 
-    pub fn with_voter_count(mut self, voter_count: usize) -> Self {
+    pub(super) fn with_voter_count(mut self, voter_count: usize) -> Self {
         let machines = self.topology.machines.values().cloned().collect();
         self.topology =
             Arc::new(Topology::with_voter_count(machines, self.topology.map, voter_count, |_| 0));
@@ -112,7 +112,7 @@ impl Cluster {
         self
     }
 
-    pub fn create_world(mut self) -> Self {
+    pub(super) fn create_world(mut self) -> Self {
         self.start_all();
         self.run_for(2 * SECOND);
         self.expect_progress(SECOND);
@@ -120,12 +120,12 @@ impl Cluster {
         self
     }
 
-    pub fn list_all(&self) -> Vec<NodeId> {
+    pub(super) fn list_all(&self) -> Vec<NodeId> {
         self.topology.nodes.keys().copied().collect()
     }
 
     /// Starts every node that is not running.
-    pub fn start_all(&mut self) {
+    pub(super) fn start_all(&mut self) {
         for id in self.list_all() {
             if !self.is_running(id) {
                 self.start_node(id);
@@ -133,7 +133,7 @@ impl Cluster {
         }
     }
 
-    pub fn kill_all(&mut self) {
+    pub(super) fn kill_all(&mut self) {
         self.list_all().into_iter().for_each(|id| self.kill_node(id));
     }
 
@@ -141,7 +141,7 @@ impl Cluster {
         self.managers.contains_key(&id) || self.nodes.contains_key(&id)
     }
 
-    pub fn start_node(&mut self, id: NodeId) {
+    pub(super) fn start_node(&mut self, id: NodeId) {
         self.kill_node(id);
         let incarnation = self.rng.random();
         if id.role != Role::Manager {
@@ -160,7 +160,7 @@ impl Cluster {
         self.managers.insert(id, ManagerProcess { manager, jobs: Vec::new() });
     }
 
-    pub fn kill_node(&mut self, id: NodeId) {
+    pub(super) fn kill_node(&mut self, id: NodeId) {
         self.managers.remove(&id);
         self.store_memory
             .extend(self.nodes.remove(&id).map(|node| (id, (node.newest_known, node.placement))));
@@ -168,18 +168,22 @@ impl Cluster {
         self.paused.remove(&id);
     }
 
-    pub fn copy_disk(&self, id: NodeId) -> Arc<MemoryDisk> {
+    pub(super) fn copy_disk(&self, id: NodeId) -> Arc<MemoryDisk> {
         Arc::new(MemoryDisk::clone(&self.disks[&id]))
     }
 
     /// Breaks the links between `id` and every node that `is_peer` accepts, in both directions.
-    pub fn disconnect(&mut self, id: NodeId, is_peer: impl Fn(NodeId) -> bool) {
+    pub(super) fn disconnect(&mut self, id: NodeId, is_peer: impl Fn(NodeId) -> bool) {
         for peer in self.list_all().into_iter().filter(|peer| is_peer(*peer)) {
             self.broken_links.extend([(id, peer), (peer, id)]);
         }
     }
 
-    pub fn edit_server_status(&mut self, id: NodeId, edit: impl Fn(&mut ServerStatus) + 'static) {
+    pub(super) fn edit_server_status(
+        &mut self,
+        id: NodeId,
+        edit: impl Fn(&mut ServerStatus) + 'static,
+    ) {
         let edit = move |message: &mut Message| {
             if let Message::ServerStatus(status) = message {
                 edit(status);
@@ -188,7 +192,11 @@ impl Cluster {
         self.status_edits.insert(id, Box::new(edit));
     }
 
-    pub fn edit_store_status(&mut self, id: NodeId, edit: impl Fn(&mut StoreStatus) + 'static) {
+    pub(super) fn edit_store_status(
+        &mut self,
+        id: NodeId,
+        edit: impl Fn(&mut StoreStatus) + 'static,
+    ) {
         let edit = move |message: &mut Message| {
             if let Message::StoreStatus(status) = message {
                 edit(status);
@@ -197,23 +205,23 @@ impl Cluster {
         self.status_edits.insert(id, Box::new(edit));
     }
 
-    pub fn get_leader(&self) -> NodeId {
+    pub(super) fn get_leader(&self) -> NodeId {
         self.leaders[&self.newest.term]
     }
 
-    pub fn list_followers(&self) -> Vec<NodeId> {
+    pub(super) fn list_followers(&self) -> Vec<NodeId> {
         (0..3).map(super::to_manager).filter(|id| *id != self.get_leader()).collect()
     }
 
-    pub fn get_placement(&self) -> Arc<Placement> {
+    pub(super) fn get_placement(&self) -> Arc<Placement> {
         self.placements.values().next_back().unwrap().clone()
     }
 
-    pub fn count_shards(&self, server: NodeId) -> usize {
+    pub(super) fn count_shards(&self, server: NodeId) -> usize {
         self.get_placement().shards.iter().filter(|shard| shard.server == server).count()
     }
 
-    pub fn run_for(&mut self, duration: Duration) {
+    pub(super) fn run_for(&mut self, duration: Duration) {
         let end_time = self.now + duration;
         while self.now < end_time {
             self.run_step();
@@ -221,7 +229,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    pub fn run_until(&mut self, timeout: Duration, is_done: impl Fn(&Self) -> bool) {
+    pub(super) fn run_until(&mut self, timeout: Duration, is_done: impl Fn(&Self) -> bool) {
         let end_time = self.now + timeout;
         while !is_done(self) {
             assert!(self.now < end_time, "timed out after {timeout:?} at {:?}", self.newest);
@@ -231,20 +239,20 @@ impl Cluster {
 
     /// Runs until a snapshot that is cut from now on completes.
     #[track_caller]
-    pub fn expect_progress(&mut self, timeout: Duration) {
+    pub(super) fn expect_progress(&mut self, timeout: Duration) {
         let cut = self.newest.cut;
         self.run_until(timeout, |cluster| cluster.newest.complete > cut);
     }
 
     #[track_caller]
-    pub fn expect_no_progress(&mut self, duration: Duration) {
+    pub(super) fn expect_no_progress(&mut self, duration: Duration) {
         self.run_for(SECOND / 5);
         let complete = self.newest.complete;
         self.run_for(duration);
         assert_eq!(self.newest.complete, complete);
     }
 
-    pub fn send_message(&mut self, from: NodeId, to: NodeId, message: Message) {
+    pub(super) fn send_message(&mut self, from: NodeId, to: NodeId, message: Message) {
         if self.broken_links.contains(&(from, to)) || self.rng.random_bool(self.loss_probability) {
             return;
         }
@@ -255,20 +263,24 @@ impl Cluster {
         }
     }
 
-    pub fn report_refusal(&mut self, manager: NodeId, peer: NodeId) {
+    pub(super) fn report_refusal(&mut self, manager: NodeId, peer: NodeId) {
         if let Some(process) = self.managers.get_mut(&manager) {
             process.manager.handle_refusal(self.now, peer);
         }
     }
 
     /// Stops checking new leaders against the terms that have been used so far.
-    pub fn forget_terms(&mut self) {
+    pub(super) fn forget_terms(&mut self) {
         self.leaders.clear();
         self.newest.term = 0;
     }
 
     /// Sends a request to every manager once, and returns the replies that follow soon.
-    pub fn ask_managers(&mut self, request_id: u64, request: &AdminRequest) -> Vec<AdminReply> {
+    pub(super) fn ask_managers(
+        &mut self,
+        request_id: u64,
+        request: &AdminRequest,
+    ) -> Vec<AdminReply> {
         for manager in self.managers.keys().copied().collect::<Vec<_>>() {
             self.send_message(
                 TOOL,
@@ -287,7 +299,7 @@ impl Cluster {
 
     /// Repeats a request as a tool does, and returns its final reply.
     #[track_caller]
-    pub fn finish_request(&mut self, request_id: u64, request: AdminRequest) -> AdminReply {
+    pub(super) fn finish_request(&mut self, request_id: u64, request: AdminRequest) -> AdminReply {
         let is_final = |reply: &AdminReply| {
             !matches!(reply, AdminReply::NotLeader { .. } | AdminReply::Pending { .. })
         };
@@ -297,13 +309,13 @@ impl Cluster {
     }
 
     #[track_caller]
-    pub fn run_request(&mut self, request: AdminRequest) -> AdminReply {
+    pub(super) fn run_request(&mut self, request: AdminRequest) -> AdminReply {
         let request_id = self.rng.random();
         self.finish_request(request_id, request)
     }
 
     #[track_caller]
-    pub fn get_status(&mut self) -> ClusterStatus {
+    pub(super) fn get_status(&mut self) -> ClusterStatus {
         match self.run_request(AdminRequest::GetStatus) {
             AdminReply::Status(status) => *status,
             reply => panic!("unexpected {reply:?}"),
@@ -312,7 +324,7 @@ impl Cluster {
 
     /// Checks that the cluster is blocked, or has no leader, for a reason that contains `text`.
     #[track_caller]
-    pub fn expect_blocked(&mut self, text: &str) {
+    pub(super) fn expect_blocked(&mut self, text: &str) {
         let replies = self.ask_managers(0, &AdminRequest::GetStatus);
         let reasons = replies.iter().filter_map(|reply| match reply {
             AdminReply::NotLeader { reason, .. } => Some(reason),

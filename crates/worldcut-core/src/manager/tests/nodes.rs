@@ -14,7 +14,7 @@ use crate::protocol::control::{
 };
 use crate::split::SplitOrder;
 
-pub struct FakeNode {
+pub(super) struct FakeNode {
     id: NodeId,
     incarnation: Incarnation,
     sequence: u64,
@@ -31,7 +31,11 @@ pub struct FakeNode {
 }
 
 impl FakeNode {
-    pub fn new(id: NodeId, incarnation: Incarnation, newest_known: (Generation, Epoch)) -> Self {
+    pub(super) fn new(
+        id: NodeId,
+        incarnation: Incarnation,
+        newest_known: (Generation, Epoch),
+    ) -> Self {
         let directive = Directive::default();
         Self {
             split_orders: Vec::new(),
@@ -47,7 +51,7 @@ impl FakeNode {
         }
     }
 
-    pub fn handle_message(&mut self, from: NodeId, message: Message) {
+    pub(super) fn handle_message(&mut self, from: NodeId, message: Message) {
         let current =
             self.placement.as_ref().map_or((0, 0), |current| (current.generation, current.version));
         match message {
@@ -81,7 +85,7 @@ impl FakeNode {
     }
 
     /// `busy_fractions` is indexed by shard.
-    pub fn build_status(&mut self, busy_fractions: &[f32]) -> Message {
+    pub(super) fn build_status(&mut self, busy_fractions: &[f32]) -> Message {
         let incarnation = self.incarnation;
         let placement_version = self.placement.as_ref().map_or(0, |placement| placement.version);
         match self.id.role {

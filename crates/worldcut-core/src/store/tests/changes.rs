@@ -10,7 +10,7 @@ use crate::rows::{RowKey, tag};
 use crate::store::merge::Merger;
 
 /// Builds a layer of puts, removals and overlapping patches, and applies it to `image`.
-pub fn build_random_layer(
+pub(super) fn build_random_layer(
     random: &mut Pcg64Mcg,
     layer: LayerId,
     image: &mut ShardImage,
@@ -41,7 +41,7 @@ pub fn build_random_layer(
     blocks
 }
 
-pub fn merge_blocks(blocks: &[Block]) -> Result<Vec<Block>, ImageError> {
+pub(super) fn merge_blocks(blocks: &[Block]) -> Result<Vec<Block>, ImageError> {
     let output = LayerId { to: blocks[blocks.len() - 1].layer.to, ..blocks[0].layer };
     let (mut merger, mut merged) = (Merger::new(output), Vec::new());
     for block in blocks.iter().rev() {

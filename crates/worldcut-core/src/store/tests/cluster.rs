@@ -23,14 +23,14 @@ use crate::settings::{Settings, StoreSettings};
 use crate::store::{Store, StoreEvent};
 use crate::topology::{Machine, Topology, WorldMap};
 
-pub const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
+pub(super) const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
 /// Store 3 starts as a spare.
-pub const STORE_COUNT: usize = 4;
+pub(super) const STORE_COUNT: usize = 4;
 const STEP: Duration = Duration::from_millis(5);
 /// The sender of every write, directive and fetch.
 const DRIVER: NodeId = NodeId::new(Role::Server, 0);
 
-pub fn get_store_id(index: usize) -> NodeId {
+pub(super) fn get_store_id(index: usize) -> NodeId {
     NodeId::new(Role::Store, index as u32)
 }
 
@@ -40,7 +40,7 @@ struct Process {
     events: Vec<StoreEvent>,
 }
 
-pub struct Cluster {
+pub(super) struct Cluster {
     pub random: Pcg64Mcg,
     pub disks: Vec<Arc<MemoryDisk>>,
     pub defects: Defects,
@@ -70,7 +70,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Starts the stores, with no data.
-    pub fn new(seed: u64) -> Self {
+    pub(super) fn new(seed: u64) -> Self {
         let machines = vec![Machine { host: "localhost".into(), rack: 0 }; STORE_COUNT];
         let stores = (0..3).map(get_store_id).collect();
         let placement = Placement {
@@ -119,7 +119,7 @@ impl Cluster {
         cluster
     }
 
-    pub fn build_config(&mut self, index: usize) -> NodeConfig {
+    pub(super) fn build_config(&mut self, index: usize) -> NodeConfig {
         NodeConfig {
             id: get_store_id(index),
             incarnation: self.random.random(),
@@ -130,35 +130,35 @@ impl Cluster {
     }
 
     /// Starts a store, after killing it if it runs.
-    pub fn start_store(&mut self, index: usize) {
+    pub(super) fn start_store(&mut self, index: usize) {
         let store = Store::open(self.build_config(index), self.disks[index].clone()).unwrap();
         self.processes[index] = Some(Process { store, jobs: Vec::new(), events: Vec::new() });
     }
 
-    pub fn kill_store(&mut self, index: usize) {
+    pub(super) fn kill_store(&mut self, index: usize) {
         self.processes[index] = None;
     }
 
-    pub fn get_status(&self, index: usize) -> StoreStatus {
+    pub(super) fn get_status(&self, index: usize) -> StoreStatus {
         self.processes[index].as_ref().expect("the store runs").store.build_status()
     }
 
-    pub fn list_assigned_stores(&self) -> Vec<usize> {
+    pub(super) fn list_assigned_stores(&self) -> Vec<usize> {
         self.placement.groups[0].stores.iter().map(|id| id.index as usize).collect()
     }
 
-    pub fn change_placement(&mut self, change: impl FnOnce(&mut Placement)) {
+    pub(super) fn change_placement(&mut self, change: impl FnOnce(&mut Placement)) {
         self.placement.version += 1;
         change(&mut self.placement);
     }
 
-    pub fn pin_snapshot(&mut self) -> Epoch {
+    pub(super) fn pin_snapshot(&mut self) -> Epoch {
         let pin = self.complete;
         self.change_placement(|placement| placement.pinned.extend([pin]));
         pin
     }
 
-    pub fn start_generation(&mut self, base: Epoch) {
+    pub(super) fn start_generation(&mut self, base: Epoch) {
         let first_epoch = self.get_next_epoch() + MAX_OPEN_SNAPSHOTS;
         self.complete = base;
         self.change_placement(|placement| {
@@ -237,7 +237,7 @@ impl Cluster {
         }
     }
 
-    pub fn run_for(&mut self, duration: Duration) {
+    pub(super) fn run_for(&mut self, duration: Duration) {
         let deadline = self.now + duration;
         while self.now < deadline {
             self.run_step();
@@ -245,7 +245,7 @@ impl Cluster {
     }
 
     /// Produces the next epoch's layers, as bases if `is_full`.
-    pub fn build_snapshot(&mut self, is_full: bool) -> Vec<Block> {
+    pub(super) fn build_snapshot(&mut self, is_full: bool) -> Vec<Block> {
         let (from, to) = (if is_full { 0 } else { self.complete }, self.get_next_epoch());
         let mut images = self.snapshots[&from].clone();
         let mut blocks = Vec::new();
@@ -259,7 +259,7 @@ impl Cluster {
     }
 
     /// Sends `blocks` to `stores` once, and returns the `write_id`.
-    pub fn post_write(&mut self, stores: &[usize], blocks: &[Block]) -> u64 {
+    pub(super) fn post_write(&mut self, stores: &[usize], blocks: &[Block]) -> u64 {
         self.next_id += 1;
         let generation = self.placement.generation;
         let write = Write { generation, write_id: self.next_id, blocks: blocks.to_vec() };
@@ -271,7 +271,11 @@ impl Cluster {
 
     /// Posts a write, and returns the replies that arrive within 100 ms. A report of its
     /// snapshot to the leader counts as one.
-    pub fn send_write(&mut self, stores: &[usize], blocks: &[Block]) -> BTreeMap<usize, Written> {
+    pub(super) fn send_write(
+        &mut self,
+        stores: &[usize],
+        blocks: &[Block],
+    ) -> BTreeMap<usize, Written> {
         let write_id = self.post_write(stores, blocks);
         let (mut replies, deadline) = (BTreeMap::new(), self.now + Duration::from_millis(100));
         while self.now < deadline && replies.len() < stores.len() {
@@ -298,7 +302,7 @@ impl Cluster {
     }
 
     /// Writes a snapshot until two stores count as its replicas, and announces it as complete.
-    pub fn complete_snapshot(&mut self, is_full: bool) {
+    pub(super) fn complete_snapshot(&mut self, is_full: bool) {
         let blocks = self.build_snapshot(is_full);
         let mut remaining = self.list_assigned_stores();
         for _ in 0..300 {
@@ -312,13 +316,13 @@ impl Cluster {
         panic!("{:?} did not reach a quorum", blocks[0].layer);
     }
 
-    pub fn complete_snapshots(&mut self, count: usize) {
+    pub(super) fn complete_snapshots(&mut self, count: usize) {
         (0..count).for_each(|_| self.complete_snapshot(false));
     }
 
     /// Applies a fetch from `stores` to snapshot `from`, and calls `intervene` after each event.
     /// Returns `None` if the fetch is unavailable for two seconds.
-    pub fn fetch_image(
+    pub(super) fn fetch_image(
         &mut self,
         stores: &[usize],
         LayerId { shard, from, to }: LayerId,
@@ -357,7 +361,7 @@ impl Cluster {
     }
 
     /// Returns whether `stores` can supply every shard of snapshot `to`. Panics on wrong contents.
-    pub fn can_restore(&mut self, stores: &[usize], to: Epoch) -> bool {
+    pub(super) fn can_restore(&mut self, stores: &[usize], to: Epoch) -> bool {
         SHARDS.into_iter().all(|shard| {
             let image = self.fetch_image(stores, LayerId { shard, from: 0, to }, |_, _| {});
             let expected = &self.snapshots[&to][shard.to_index()];
@@ -366,7 +370,7 @@ impl Cluster {
     }
 
     /// Asserts that each assigned store becomes whole, and alone supplies every kept snapshot.
-    pub fn assert_replicas_converge(&mut self) {
+    pub(super) fn assert_replicas_converge(&mut self) {
         self.run_for(Duration::from_secs(4));
         for store in self.list_assigned_stores() {
             assert_eq!(self.get_status(store).whole_groups, [0], "store {store}");
