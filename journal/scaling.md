@@ -1,8 +1,61 @@
-# Scaling with relays
+# Scaling
+
+The problem: there was budget for one run on 1,000 one-core machines, and nothing above 64 had run with routers.
+So I read every path that touches all nodes, and gave the simulator shared cores, handshakes, the measured CPU time of the
+real code, and faults. [docs/scaling.md](../docs/scaling.md) has the results. Every figure is one run on a machine with a load of 50 to 200,
+which inflates CPU times. The factor of 0.6 that offsets this is a guess.
+
+## What broke at 1,000 machines
+
+The code as it was did not create the world. In 10.5 simulated seconds two leaders were elected and deposed.
+The first three repairs went in together, and the world was then created after 0.6 s.
+
+| Fault | Found by | Repair |
+|---|---|---|
+| A router pinged every router to which it had no route. At a start that is a full mesh, and a host that pauses is dialed by all. | Reading | Only neighbors are pinged. A detour takes a third link of the grid. |
+| A new leader sent direct copies to all 3,000 nodes, and gateways to all six managers. | Reading | Nodes take turns, 34 for each core and heartbeat. Requests for keys follow the same turns. |
+| Placements were never multicast, because a directive came between each two copies. The simulator sorts sends, which hid it. | Reading | All copies are consecutive, and the ports turn them into differences. |
+| A report waited for two lingers of 50 ms. The seal then missed the marker timeout, so servers sent their counts to the leader, and stores acknowledged most writes. | Simulator | See below. |
+| After a partition of ten machines ended, none had rejoined 5 s later. The probes backed off before all 990 links had had one. | Simulator | The backoff starts after the first pass. |
+| A change of the topology replaced each port, which then dropped the next difference. | Reading | The new port inherits the last placement. |
+| Each `up` asked for three statuses at once, and every store for one when a standby was added. The leader answers 16 a second. | Reading | Random delays, one request fewer, and `up --no-wait`. |
+
+Reports now wait a quarter of the linger, the marker timeout is at least three intervals, and stores hear of each completion if those are
+50 ms apart or more. These were not measured apart, and the later run also has message tags, so only the counts compare well.
+
+| 1,000 messages/s for each server | Before | After |
+|---|---|---|
+| Median round; longest wait, ms | 247; 406 | 152; 222 |
+| For each server and snapshot: statuses; their bytes | 2.95; 888 | 1.06; 195 |
+| Totals from the leader | 0.8 | 0 |
+| Writes and their acknowledgements | 35 | 13 |
+| Acknowledgements of batches | 32 | 4 |
+
+## Where differences are computed
+
+| Option | Verdict |
+|---|---|
+| In the leader and in each role's state machine | Three more handlers, and the checkers and the router would have to follow. Not built. |
+| In the ports, with a checksum of the result | Built. No state machine changed, and a lost difference is repaired as a lost placement is. |
+| In the Raft log and the stores' copies too | It changes stored formats, for a cost that is linear for each node. Not built. |
+
+## Wrong guesses
+
+- I expected the leader's reviews, failover planning and the balancer to matter. Its longest step was 40 ms, in the run that lost a rack.
+  The scan of channels and the review of links were no longer quadratic.
+- The first model showed the leader at 0.96 cores. It charged a busy thread for each poll that it postponed, which postponed it again.
+  The "before" column has that error.
+- The simulator did not apply the interval that follows the cluster's size, and cut every 23 ms. Machines were then 59% busy.
+- A leader that was killed 5 s after the start had no working successor 1.6 s later, since half of the keys were not exchanged yet. That is the
+  price of the turns, in a manager's first 10 s. With all keys the pause is 214 ms.
+
+## Not measured
+
+`local-1000` with routers. In the one attempt, compilers had about three quarters of the machine, and the players could not log in.
+
+## From 8 to 1,000 servers, with relays
 
 These runs predate the routers and the 15 ms interval. They have not been repeated.
-
-## From 8 to 1,000 servers
 
 Each server has the load of one in `local-1000`: 16 players, 32 actions/s and 1,000 messages/s, with 500 objects.
 All nodes share one idle 32-core AMD EPYC virtual machine. Each size ran three times for 10 s, without faults, at
