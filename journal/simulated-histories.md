@@ -44,4 +44,9 @@ second store.
 
 - A late store that alone knows of recoveries which saved nothing blocks the cluster until `manager recover` runs again.
 - A recovery takes its term from the wall clock. The simulator gives it a correct one, because running nodes ignore a lower term.
-- In 1 of 3,000 stale cold starts, the leader found the same fork again right after the choice. The cause is not traced.
+- In 1 of 3,000 stale cold starts, the leader found the same fork again right after the choice. That seed, 10731, passes
+  at `7e35637`, `71e3a0f` and `0984666`, and over 8,000 further seeds did not repeat it, so the cause is not traced. By reading, it happens
+  when the store that proved the fork is down at the instant of the choice, or a repeated old status hides its inventory. The
+  choice then does not give up that store's branch, and blocking again loses nothing.
+- Two of those further seeds failed a check that was wrong: it allowed for a restore before the fork only if no cold start had followed it.
+  The check now allows that, and also requires the fork to continue the chosen history or the restored snapshot.

@@ -13,7 +13,7 @@ No fault of routers or markers showed in 1,500 routed seeds, 200 with 56 servers
 
 ## What the costs show
 
-[docs/scaling.md](../docs/scaling.md) has the table. With 60 µs for each read and write, the median router is over 80% busy at every size.
+These runs did not lengthen the interval with the cluster; [scaling.md](scaling.md) has later ones. With 60 µs for each read and write, the median router is over 80% busy at every size.
 The cost model budgets a share of a host's cores, but a router is one thread, and urgent frames wait for no linger. With 250 servers on
 63 hosts, the median round took 48 ms with the periods for 4 cores, and 41 ms with those for 2. At 20 µs for each packet it took 30 ms,
 and the busiest router was 43% busy. Each figure is one run.

@@ -184,10 +184,13 @@ impl Simulation {
         let lineage = &self.get_placement().lineage;
         let fork = lineage.list_histories().iter().rfind(|history| history.cause == Cause::Fork);
         let is_kept = fork.is_some_and(|it| lineage.is_ancestor(lineage.locate(epoch), it.base));
-        let is_restored = lineage
-            .list_histories()
-            .iter()
-            .any(|it| it.cause == Cause::Restore && it.first_epoch > epoch && it.id == id);
+        // A restore may have abandoned `epoch`, and cold starts may have followed it.
+        let is_restored = lineage.find_history(id).zip(fork).is_some_and(|(chosen, fork)| {
+            let mut restores =
+                lineage.list_histories().iter().filter(|it| it.cause == Cause::Restore);
+            restores.any(|it| (epoch + 1..=chosen.first_epoch).contains(&it.first_epoch))
+                && (fork.base.history == id || fork.base == chosen.base)
+        });
         ensure!(is_kept || is_restored, Catalog, "{fork:?} lacks snapshot {epoch} of history {id}");
         Ok(Ok(()))
     }
