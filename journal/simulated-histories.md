@@ -31,6 +31,7 @@ The first three rows and the last but one were found by reading, and then reprod
 | A backup from just after a restore could make the new cluster's managers panic. | The origin drops histories above its first epoch. |
 | A recovery from an old catalog ignored the stores that were added since. | It extends its topology from the stores. |
 | A client that missed both branches of a fork was told that lost actions had survived. | Merged lineages keep the later end. |
+| An action that was under way on the old disks finished again, and its client, which had its durable result, was told nothing. | The session expires unless every result that the client acknowledges is from its own history. |
 | A damaged `pins` file, or two recoveries that adopted different epochs, looked like forks. | Neither is a branch. |
 
 ## Wrong guess

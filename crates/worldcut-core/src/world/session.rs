@@ -208,9 +208,8 @@ impl Context<'_> {
             {
                 return Ok(EventKind::Refused(Refusal::Replaced));
             }
-            // The client saw actions become durable that a cold start from old disks has lost.
-            Some((_, session))
-                if ack_seq >= session.next_seq && resume.is_some_and(|r| r.history != history) =>
+            Some((number, session))
+                if restored.is_none() && self.has_lost_results(*number, session, &hello)? =>
             {
                 return Ok(EventKind::Refused(Refusal::SessionExpired));
             }
@@ -259,6 +258,26 @@ impl Context<'_> {
             },
             restored,
         })
+    }
+
+    /// Returns whether the client acknowledges results that a cold start from old disks has lost. An
+    /// action that was under way on those disks finishes again, and may have another result.
+    fn has_lost_results(&self, number: u64, session: &SessionRow, hello: &Hello) -> Result<bool> {
+        let lineage = &self.executor.lineage;
+        let is_earlier = |resume: &Resume| resume.history != Some(lineage.get_current().id);
+        let Some(resume) = hello.resume.filter(is_earlier) else { return Ok(false) };
+        if hello.ack_seq >= session.next_seq {
+            return Ok(true);
+        }
+        let end = resume.history.and_then(|id| lineage.find_history(id)?.end);
+        let Some((_, last_epoch)) = end else { return Ok(false) };
+        for seq in session.ack_seq + 1..=hello.ack_seq {
+            let result = self.read_result(get_action_key(number, seq))?;
+            if result.is_none_or(|(epoch, ..)| epoch > last_epoch) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Lowers `restored` to the end of the client's history, unless the world has all that the client

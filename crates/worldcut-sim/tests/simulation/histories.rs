@@ -136,6 +136,25 @@ fn a_client_that_misses_a_stale_cold_start_and_a_restore_learns_of_its_loss() ->
     simulation.finish().map(drop)
 }
 
+#[test]
+fn a_client_learns_that_a_stale_cold_start_has_lost_the_second_half_of_its_action() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Traffic(_)));
+    let payment = submit_payment(&mut simulation, 0, 2);
+    wait_for_held_message(&mut simulation)?;
+    simulation.run_for(milliseconds(20))?;
+    let request = cut_servers(&mut simulation, &SERVERS)?;
+    simulation.release_messages();
+    wait_for_snapshot(&mut simulation, request)?;
+    wait_for_result(&mut simulation, payment)?;
+    let images = simulation.copy_disks();
+    take_snapshot(&mut simulation)?;
+    assert!(matches!(wait_for_outcome(&mut simulation, payment)?, Outcome::Durable(_)));
+    simulation.start_from_stale_disks(&images, &[])?;
+    simulation.connect_player(0, GATEWAYS[1])?;
+    simulation.finish().map(drop)
+}
+
 fn restart_cluster(simulation: &mut Simulation) -> Result {
     let nodes = simulation.list_nodes();
     simulation.inject_fault(Fault::Stop(nodes, StopMode::Crash), milliseconds(10));
