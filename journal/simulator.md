@@ -34,9 +34,9 @@ window and were rewritten, and the third showed that its fix had become redundan
 |---|---|---|---|
 | `SkipFsync` | 200 | `KeepMessageCounts` | 34 |
 | `EarlyDurable` | 198 | `CoalesceUndo` | 23 |
-| `CountBrokenChain` | 149 | `KeepReplicas` | 14 |
+| `CountBrokenChain` | 149 | `KeepMirrors` | 14 |
 | `SkipInFlightLog` | 126 | `AcceptStaleHello` | 8 |
-| `SkipLateMessages` | 123 | `SkipReplicaColor` | 0 |
+| `SkipLateMessages` | 123 | `SkipMirrorColor` | 0 |
 | `ParkStaleBounce` | 64 | `SkipActionColor` | 0 |
 | `SkipColorCheck` | 38 | `SkipRestartRule` | 0 |
 

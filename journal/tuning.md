@@ -32,13 +32,13 @@ The relays' rules went with the relays, and the five bulk pacers with the bulk b
 | Slow rounds space the cuts | `cuts_wait_for_no_status_and_grow_further_apart_while_none_completes` |
 | Elections back off | `leaders_that_keep_stalling_are_replaced_less_and_less_often` |
 | A ban lasts | `only_a_link_that_also_fails_probes_removes_a_server_and_only_once` |
-| A stalled server is banned | `a_server_is_blamed_for_a_missing_part_only_if_working_stores_do_not_answer_it` |
+| A stalled server is banned | `a_server_is_removed_for_a_missing_part_only_if_working_stores_do_not_answer_it` |
 | A false suspicion backs off | `repeated_short_pauses_cause_one_preload` |
 | Preload before the timeout | `survivors_load_a_silent_servers_shards_before_the_rollback` |
 | A store gets time to restart | `a_dead_store_retires_until_its_successors_are_whole_and_is_used_again_when_it_returns` |
 | Handoffs in batches | `a_server_is_refilled_with_large_shards_in_batches` |
 | A new leader inherits silence | `an_election_does_not_delay_detecting_the_loss_of_the_leaders_machine` |
-| Starvation extends the timeout | `stalls_blame_no_handler_while_most_servers_are_starved` |
+| Starvation extends the timeout | `stalls_quarantine_no_handler_while_most_servers_are_starved` |
 | Reference probes | `only_a_link_that_also_fails_probes_removes_a_server_and_only_once` |
 | A link that only carries probes | `a_link_that_carries_only_probes_counts_as_broken_after_a_long_timeout` |
 | Paced status queries | `a_tool_that_floods_the_leader_with_queries_gets_few_answers_and_delays_no_other` |

@@ -44,7 +44,7 @@ fn a_stalled_handler_is_quarantined_only_while_it_stalls_two_servers() {
 }
 
 #[test]
-fn stalls_blame_no_handler_while_most_servers_are_starved() {
+fn stalls_quarantine_no_handler_while_most_servers_are_starved() {
     let mut cluster = Cluster::launch(3, 3);
     for index in 0..3 {
         cluster.edit_server_status(to_server(index), |status| status.heartbeat_delay_ms = 50);
