@@ -74,5 +74,5 @@ A tick of 16 zones took 24 µs with 120,000 motionless objects, and 20 µs with 
 
 One full run of `living-slice` at `dda2375` was valid: a main number of 49 ms, a resume after 259 ms, and a longest tick gap of 93 ms, which leaves little margin.
 Each server took 0.86 cores, so 0.46 beside the game's 0.4, against a target of 0.3. In the profile of `d5ea146` a walker's step took about 1 µs on a real server,
-with its component, the scheduler and cold caches. A position is still a row, and each epoch journals and encodes it as one.
-Columns for positions and hot components, with deltas of their own, were not built.
+with its component, the scheduler and cold caches. A position was still a row, and each epoch journaled and encoded it as one.
+[columns.md](columns.md) continues from here.
