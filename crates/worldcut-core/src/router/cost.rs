@@ -114,6 +114,14 @@ impl Periods {
         }
         Self { remote, server, step: MIN_STEP.max(server / 4).max(remote / 8) }
     }
+
+    /// Returns the shortest time between two wake-ups of a node with `role` by its host's router.
+    pub fn get_local_period(&self, role: Role) -> Duration {
+        match role {
+            Role::Server | Role::Store => self.server,
+            _ => self.step,
+        }
+    }
 }
 
 #[cfg(test)]

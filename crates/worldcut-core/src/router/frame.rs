@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::queues::Priority;
 use crate::codec;
 use crate::ids::{NodeId, Role};
 use crate::node::Time;
@@ -86,6 +87,15 @@ impl Header {
         Self { kind, hop_count: 0, from, to }
     }
 
+    pub(super) fn get_priority(self) -> Priority {
+        match self.kind {
+            Kind::Multicast => Priority::Urgent,
+            kind if !kind.is_urgent() => Priority::Normal,
+            _ if self.to.role == Role::Manager => Priority::Report,
+            _ => Priority::Urgent,
+        }
+    }
+
     /// Appends a frame with the payload that `write_payload` appends.
     #[inline]
     pub(super) fn append_frame(
@@ -122,6 +132,12 @@ impl Header {
 pub fn find_sending_node(body: &[u8]) -> Option<NodeId> {
     let (Header { kind, from, .. }, _) = Header::parse(body)?;
     matches!(kind, Kind::Message | Kind::Urgent | Kind::Control | Kind::Multicast).then_some(from)
+}
+
+/// Returns whether `packet` should wake a node that would otherwise read it at the end of its period.
+pub fn has_urgent_frame(packet: &[u8]) -> bool {
+    let mut frames = split_frames(packet).filter_map(Header::parse);
+    frames.any(|(header, _)| matches!(header.get_priority(), Priority::Urgent))
 }
 
 /// Lists the frames of `packet`, each without its length.

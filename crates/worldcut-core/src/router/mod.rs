@@ -29,7 +29,7 @@ pub use self::authenticator::Authenticator;
 use self::authenticator::Tag;
 pub use self::cost::{Periods, compute_cut_interval};
 use self::frame::{Header, Kind, Pong};
-pub use self::frame::{find_sending_node, split_frames};
+pub use self::frame::{find_sending_node, has_urgent_frame, split_frames};
 pub use self::grid::{Grid, RouterIndex};
 use self::markers::{Combiner, Output, Stage};
 pub use self::port::Port;
@@ -37,7 +37,7 @@ use self::queues::{Priority, Queues};
 use self::routes::Routes;
 use crate::codec::{self, DecodeError};
 use crate::defect::{Defect, Defects};
-use crate::ids::{NodeId, Role};
+use crate::ids::NodeId;
 use crate::node::Time;
 use crate::placement::Placement;
 use crate::protocol::Message;
@@ -212,12 +212,7 @@ impl Router {
     #[inline]
     fn forward_frame(&mut self, header: Header, payload: &[u8]) {
         let (peer, hop_count) = self.find_next_hop(header.to, header.hop_count);
-        let priority = match header.kind.is_urgent() {
-            true if header.to.role == Role::Manager => Priority::Report,
-            true => Priority::Urgent,
-            false => Priority::Normal,
-        };
-        let buffer = self.queues.get_buffer(peer, priority);
+        let buffer = self.queues.get_buffer(peer, header.get_priority());
         Header { hop_count, ..header }.append_frame(buffer, |it| it.extend_from_slice(payload));
     }
 
@@ -296,6 +291,12 @@ impl Router {
     /// Otherwise it lets packets accumulate until the deadline, so that no sender pays for a wake-up.
     pub fn is_idle(&self) -> bool {
         self.step_time.is_none()
+    }
+
+    /// Offers the frames that [`Router::poll`] has left waiting. A link on which a write costs
+    /// nothing takes them, and its reader keeps to the period instead.
+    pub fn offer_waiting_frames(&mut self, take: impl FnMut(Endpoint, &mut Vec<u8>)) {
+        self.queues.offer_frames(take);
     }
 
     /// Passes each packet that is due to `write`, and returns the time of the next call.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 use super::{Endpoint, Periods};
-use crate::ids::{NodeId, Role};
+use crate::ids::NodeId;
 use crate::node::Time;
 
 /// A report waits for this fraction of a long linger.
@@ -53,8 +53,7 @@ impl Queues {
         let queue = self.queues.entry(peer).or_insert_with(|| {
             let period = match peer.get_node() {
                 node if !self.local_nodes.contains(&node) => self.periods.remote,
-                NodeId { role: Role::Server | Role::Store, .. } => self.periods.server,
-                _ => self.periods.step,
+                node => self.periods.get_local_period(node.role),
             };
             Queue { frames: Vec::new(), period, due_time: Time::ZERO, write_time: Time::ZERO }
         });
@@ -70,6 +69,15 @@ impl Queues {
             Priority::Urgent => queue.due_time = Time::ZERO,
         }
         &mut queue.frames
+    }
+
+    /// Passes each waiting peer's frames to `take`, which removes all of them or none.
+    pub(super) fn offer_frames(&mut self, mut take: impl FnMut(Endpoint, &mut Vec<u8>)) {
+        self.waiting_peers.retain(|peer| {
+            let queue = self.queues.get_mut(peer).expect("a waiting peer has a queue");
+            take(*peer, &mut queue.frames);
+            !queue.frames.is_empty()
+        });
     }
 
     /// Passes each due peer's frames to `write`, and starts its next period.

@@ -116,6 +116,7 @@ impl<N: Node> Driver<N> {
             }
             let deadline =
                 self.start.checked_add(next_poll).into_iter().chain(transport_deadline).min();
+            let deadline = self.transport.prepare_wait(deadline);
             if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
                 timer.as_mut().reset(deadline);
             }

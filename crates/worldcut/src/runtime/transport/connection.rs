@@ -14,7 +14,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use worldcut_core::codec;
-use worldcut_core::ids::NodeId;
+use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::lineage::WorldId;
 use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole};
 use worldcut_core::protocol::{Lane, PROTOCOL_VERSION};
@@ -23,6 +23,7 @@ use worldcut_core::topology::Topology;
 use super::access::may_act_as;
 use super::link::{Endpoint, LinkId};
 use super::local::{LocalStream, end_encryption, is_same_user};
+use super::ring::RingPair;
 use crate::runtime::credentials::authority::parse_certificate;
 use crate::runtime::credentials::files::TokenProof;
 use crate::runtime::credentials::{Credentials, MEMBER_NAME};
@@ -51,6 +52,7 @@ pub(super) type ActiveStream = Box<dyn Socket>;
 pub(super) struct Stream {
     socket: IdleSocket,
     pub peer: Peer,
+    pub rings: Option<RingPair>,
 }
 
 /// What the other end of a connection has proved.
@@ -68,6 +70,15 @@ enum IdleSocket {
 }
 
 impl Stream {
+    async fn from_local(
+        stream: TlsStream<UnixStream>,
+        peer: Peer,
+        needs_rings: bool,
+    ) -> io::Result<Self> {
+        let (socket, rings) = end_encryption(stream, needs_rings).await?;
+        Ok(Self { socket: IdleSocket::Local(socket), peer, rings })
+    }
+
     /// Fails unless the peer's certificate allows it to be `endpoint`.
     pub(super) fn check_claim(self, endpoint: Endpoint, topology: &Topology) -> io::Result<Self> {
         match may_act_as(&self.peer.certificate, endpoint, topology) {
@@ -192,7 +203,7 @@ pub(super) async fn connect_link(
 ) -> io::Result<Stream> {
     let handshake = send_hello(configure_socket(socket)?, credentials, from, link);
     let (peer, stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-    Ok(Stream { socket: IdleSocket::Tls(Box::new(stream)), peer })
+    Ok(Stream { socket: IdleSocket::Tls(Box::new(stream)), peer, rings: None })
 }
 
 pub(super) async fn connect_local_link(
@@ -203,7 +214,7 @@ pub(super) async fn connect_local_link(
 ) -> io::Result<Stream> {
     let handshake = async {
         let (peer, stream) = send_hello(socket, credentials, from, link).await?;
-        Ok(Stream { socket: IdleSocket::Local(end_encryption(stream).await?), peer })
+        Stream::from_local(stream, peer, false).await
     };
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
@@ -215,7 +226,7 @@ pub(super) async fn accept_link(
 ) -> io::Result<(Hello, Stream)> {
     let handshake = receive_hello(configure_socket(socket)?, credentials, node);
     let (hello, peer, stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-    Ok((hello, Stream { socket: IdleSocket::Tls(Box::new(stream)), peer }))
+    Ok((hello, Stream { socket: IdleSocket::Tls(Box::new(stream)), peer, rings: None }))
 }
 
 pub(super) async fn accept_local_link(
@@ -228,7 +239,9 @@ pub(super) async fn accept_local_link(
     }
     let handshake = async {
         let (hello, peer, stream) = receive_hello(socket, credentials, node).await?;
-        Ok((hello, Stream { socket: IdleSocket::Local(end_encryption(stream).await?), peer }))
+        let needs_rings =
+            matches!(hello.to, Endpoint::Router(_)) && hello.from.get_node().role != Role::Tool;
+        Ok((hello, Stream::from_local(stream, peer, needs_rings).await?))
     };
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use futures_util::future::OptionFuture;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use worldcut_core::codec;
 use worldcut_core::ids::{NodeId, Role};
@@ -26,6 +27,8 @@ use super::dialer::SYSTEM_DIALER;
 use super::frame::{FrameReader, Frames, append_frame};
 use super::outbox::{Batch, Outbox};
 use super::retransmissions::SegmentCounter;
+use super::ring::{RingPair, WakeOn};
+use super::ring_links::{RingLinks, RingStream};
 use super::{Shared, access, decode_message, local};
 use crate::runtime::threads::{Task, get_io_runtime, run_on_io_thread};
 
@@ -59,10 +62,6 @@ pub(super) struct LinkId {
 }
 
 impl LinkId {
-    pub(super) fn from_router(gateway: NodeId) -> Self {
-        Self { peer: Endpoint::Router(gateway), lane: Lane::World }
-    }
-
     /// Returns the sizes of the link's outbox and read buffer.
     fn get_buffer_bytes(self) -> (usize, usize) {
         match self.lane {
@@ -84,6 +83,8 @@ pub(super) enum Input {
     ForeignPeer(ForeignPeer),
     /// The listener accepted a connection. Pass it to [`Links::add_stream`].
     Accepted(LinkId, Stream),
+    /// A connection has shared rings. Pass them to [`Links::add_rings`].
+    Rings(Endpoint, RingStream),
     /// A link to a peer without an address closed. Pass it to [`Links::remove_link`].
     Closed(LinkId),
 }
@@ -96,6 +97,7 @@ pub(super) struct Links {
     runtime: Handle,
     inputs: mpsc::Sender<Input>,
     links: HashMap<LinkId, Link>,
+    rings: RingLinks,
 }
 
 struct Link {
@@ -111,7 +113,14 @@ impl Links {
         endpoint: Endpoint,
         inputs: mpsc::Sender<Input>,
     ) -> Self {
-        Self { shared, endpoint, runtime: Handle::current(), inputs, links: HashMap::default() }
+        Self {
+            shared,
+            endpoint,
+            runtime: Handle::current(),
+            inputs,
+            links: HashMap::default(),
+            rings: RingLinks::default(),
+        }
     }
 
     pub(super) fn send_message(&mut self, to: NodeId, message: Message) {
@@ -122,7 +131,48 @@ impl Links {
         }
     }
 
-    pub(super) fn get_outbox(&mut self, id: LinkId) -> &Outbox {
+    /// Sends the whole `frames` to or from a router, and leaves it empty.
+    pub(super) fn send_frames(&mut self, peer: Endpoint, frames: &mut Vec<u8>, is_urgent: bool) {
+        self.write_ring(peer, frames, is_urgent);
+        if !frames.is_empty() {
+            self.get_outbox(LinkId { peer, lane: Lane::World }).push_frames(frames);
+        }
+    }
+
+    /// Takes the whole `frames` if `peer` has a ring, and otherwise leaves them.
+    pub(super) fn write_ring(&mut self, peer: Endpoint, frames: &mut Vec<u8>, is_urgent: bool) {
+        if !frames.is_empty() && !self.shared.is_partitioned_from(peer.get_node()) {
+            self.rings.write_frames(peer, frames, is_urgent);
+            self.wake_peers();
+        }
+    }
+
+    /// Passes the whole frames that have arrived in rings to `deliver`.
+    pub(super) fn poll_rings(&mut self, mut deliver: impl FnMut(Endpoint, &[u8])) {
+        self.rings.poll(|peer, frames| {
+            if !self.shared.is_partitioned_from(peer.get_node()) {
+                deliver(peer, frames);
+            }
+        });
+        self.wake_peers();
+    }
+
+    /// See [`RingLinks::request_wake_up`].
+    pub(super) fn request_wake_up(&self, wake_on: WakeOn) -> bool {
+        self.rings.request_wake_up(wake_on)
+    }
+
+    fn wake_peers(&mut self) {
+        while let Some(peer) = self.rings.pop_sleeping_peer() {
+            self.get_outbox(LinkId { peer, lane: Lane::World }).push_frame(&());
+        }
+    }
+
+    pub(super) fn add_rings(&mut self, peer: Endpoint, stream: RingStream) {
+        self.rings.add_stream(peer, stream);
+    }
+
+    fn get_outbox(&mut self, id: LinkId) -> &Outbox {
         &self.get_link(id).outbox
     }
 
@@ -220,9 +270,9 @@ impl Worker {
 
     fn start_reader(
         &self,
-        stream: Stream,
+        mut stream: Stream,
     ) -> io::Result<(Task, WriteHalf<ActiveStream>, Option<SegmentCounter>)> {
-        let peer = stream.peer.clone();
+        let (peer, rings) = (stream.peer.clone(), stream.rings.take());
         // A gateway reports for its whole machine.
         let is_gateway = self.endpoint.get_node().role == Role::Gateway;
         let segments =
@@ -230,7 +280,7 @@ impl Worker {
         let stream = stream.activate(self.id.get_buffer_bytes().1)?;
         let (reader, writer) = tokio::io::split(stream);
         Ok((
-            Task::spawn(&Handle::current(), self.clone().read_stream(reader, peer)),
+            Task::spawn(&Handle::current(), self.clone().read_stream(reader, peer, rings)),
             writer,
             segments,
         ))
@@ -240,6 +290,7 @@ impl Worker {
         self,
         reader: ReadHalf<ActiveStream>,
         Peer { certificate, is_operator }: Peer,
+        rings: Option<RingPair>,
     ) {
         let LinkId { peer, lane } = self.id;
         let mut reader = FrameReader::new(reader, self.id.get_buffer_bytes().1);
@@ -247,11 +298,18 @@ impl Worker {
         let mut exclusion = pin!(identity.wait_until_foreign(peer.get_node()));
         let mut revocation = pin!(self.shared.credentials.wait_until_revoked(&certificate));
         let is_restricted = peer.get_node().role == Role::Tool && !is_operator;
+        let mut ring_closure = OptionFuture::default();
+        if let Some(rings) = rings {
+            let (sender, receiver) = oneshot::channel();
+            ring_closure = Some(receiver).into();
+            _ = self.inputs.send(Input::Rings(peer, RingStream::new(rings, sender))).await;
+        }
         loop {
             let result = tokio::select! {
                 biased;
                 () = &mut exclusion => return,
                 () = &mut revocation => return,
+                Some(_) = &mut ring_closure => return,
                 result = reader.read_frames() => result,
             };
             let input = match result {

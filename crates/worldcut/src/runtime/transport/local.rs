@@ -3,15 +3,24 @@
 //! They are authenticated like any link, by a TLS handshake, and then carry frames unencrypted.
 //! Both ends must run as one user, who could read the other's memory anyway.
 
-use std::io::{self, Read, Write};
+use std::fs::File;
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::UnixListener;
 use tokio_rustls::TlsStream;
+
+use super::ring::RingPair;
 
 /// Returns the name, in Linux's abstract namespace, that stands for a TCP address.
 fn format_name((host, port): &(String, u16)) -> String {
@@ -32,22 +41,53 @@ pub(super) fn is_same_user(socket: &tokio::net::UnixStream) -> bool {
 }
 
 /// Ends TLS. The dialer's last record and the listener's first plain byte each prove that the
-/// other end's TLS reader, which reads ahead, will take no more.
+/// other end's TLS reader, which reads ahead, will take no more. If the link `needs_rings` and the
+/// system supports them, their file comes with that byte.
 pub(super) async fn end_encryption(
-    mut stream: TlsStream<tokio::net::UnixStream>,
-) -> io::Result<UnixStream> {
-    if let TlsStream::Client(_) = stream {
-        stream.write_u8(0).await?;
-        stream.flush().await?;
-        stream.get_mut().0.read_u8().await?;
-    } else {
-        stream.read_u8().await?;
-        stream.get_mut().0.write_u8(0).await?;
-    }
+    stream: TlsStream<tokio::net::UnixStream>,
+    needs_rings: bool,
+) -> io::Result<(UnixStream, Option<RingPair>)> {
     match stream {
-        TlsStream::Client(stream) => stream.into_inner().0.into_std(),
-        TlsStream::Server(stream) => stream.into_inner().0.into_std(),
+        TlsStream::Client(mut stream) => {
+            stream.write_u8(0).await?;
+            stream.flush().await?;
+            let socket = stream.into_inner().0;
+            let file = socket.async_io(Interest::READABLE, || receive_file(&socket)).await?;
+            Ok((socket.into_std()?, file.as_ref().map(RingPair::open).transpose()?))
+        }
+        TlsStream::Server(mut stream) => {
+            stream.read_u8().await?;
+            let socket = stream.into_inner().0;
+            let (rings, file) = needs_rings.then(RingPair::create).and_then(Result::ok).unzip();
+            socket.async_io(Interest::WRITABLE, || send_file(&socket, file.as_ref())).await?;
+            Ok((socket.into_std()?, rings))
+        }
     }
+}
+
+fn send_file(socket: impl AsFd, file: Option<&File>) -> io::Result<usize> {
+    let descriptor = file.map(File::as_fd);
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    if descriptor.is_some() {
+        control.push(SendAncillaryMessage::ScmRights(descriptor.as_slice()));
+    }
+    Ok(sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::empty())?)
+}
+
+fn receive_file(socket: impl AsFd) -> io::Result<Option<File>> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let received =
+        recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::empty())?;
+    // A process without a free descriptor would otherwise ignore the ring that its peer writes to.
+    if received.bytes == 0 || received.flags.contains(ReturnFlags::CTRUNC) {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    Ok(control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next().map(File::from),
+        _ => None,
+    }))
 }
 
 /// Tokio's own stream watches for writability all the time, so every read of the peer would wake

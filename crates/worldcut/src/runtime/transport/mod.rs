@@ -11,7 +11,10 @@ mod link;
 mod listener;
 mod local;
 mod outbox;
+mod read_schedule;
 mod retransmissions;
+mod ring;
+mod ring_links;
 mod router_thread;
 #[cfg(test)]
 mod tests;
@@ -35,8 +38,10 @@ use worldcut_core::settings::Settings;
 use worldcut_core::topology::Topology;
 
 pub(crate) use self::dialer::wait_for_manager_addresses;
-use self::link::{Endpoint, Input, LinkId, Links};
+use self::link::{Endpoint, Input, Links};
+use self::read_schedule::schedule_read;
 pub(crate) use self::retransmissions::RetransmissionMeter;
+use self::ring::WakeOn;
 use super::faults::convert_delay;
 use super::threads::{Task, count_cores, get_io_runtime, run_on_io_thread};
 use super::{Credentials, FaultHooks};
@@ -92,6 +97,24 @@ impl Shared {
         is_admitted
     }
 
+    fn deliver_packet(
+        &self,
+        port: &mut Port,
+        now: Time,
+        router: Endpoint,
+        frames: &[u8],
+        deliver: &mut impl FnMut(Delivery),
+    ) {
+        let result = port.handle_packet(now, frames, |from, message| {
+            if !self.is_partitioned_from(from) {
+                deliver(Delivery::Message { from, message });
+            }
+        });
+        if let Err(error) = result {
+            tracing::error!("dropping frames from {router}: {error}");
+        }
+    }
+
     fn is_partitioned_from(&self, peer: NodeId) -> bool {
         peer != self.id && self.hooks.is_partitioned_from(peer)
     }
@@ -112,6 +135,9 @@ pub(super) struct Transport {
     /// Present if the cluster has routers. Its times count from `start`.
     port: Option<Port>,
     start: Instant,
+    /// When a ring last had frames, and whether one has frames that will cause no wake-up.
+    last_ring_input: Time,
+    has_ring_input: bool,
     listener: Option<Task>,
 }
 
@@ -143,6 +169,8 @@ impl Transport {
             delayed: VecDeque::new(),
             port: Port::new(id, count_cores(), &topology, settings, create_authenticator()),
             start: Instant::now(),
+            last_ring_input: Time::ZERO,
+            has_ring_input: false,
             listener: None,
         }
     }
@@ -218,7 +246,7 @@ impl Transport {
     /// needs a call of this and of [`Transport::send_messages`].
     pub(super) fn flush_port(&mut self, is_busy: bool) -> Option<Instant> {
         let write = |router, frames: &mut Vec<u8>| {
-            self.links.get_outbox(LinkId::from_router(router)).push_frames(frames);
+            self.links.send_frames(Endpoint::Router(router), frames, false);
         };
         let time = self.port.as_mut().map(|port| port.poll(self.start.elapsed(), is_busy, write));
         let delayed = self.delayed.front().map(|(due, ..)| *due);
@@ -229,9 +257,21 @@ impl Transport {
         self.port.as_ref().map_or(Duration::ZERO, Port::get_queue_delay)
     }
 
+    /// Call this before [`Transport::wait_for_input`], with the `deadline` of that wait. Returns the
+    /// deadline to use instead, at which frames may have arrived without a wake-up.
+    pub(super) fn prepare_wait(&mut self, deadline: Option<Instant>) -> Option<Instant> {
+        let (Some(port), Some(deadline)) = (&self.port, deadline) else { return deadline };
+        let period = port.periods.get_local_period(self.shared.id.role);
+        let (now, deadline) = (self.start.elapsed(), deadline - self.start);
+        let read_time = schedule_read(now, deadline, self.last_ring_input, period);
+        let wake_on = if read_time.is_some() { WakeOn::UrgentWrite } else { WakeOn::AnyWrite };
+        self.has_ring_input = self.links.request_wake_up(wake_on);
+        Some(self.start + read_time.unwrap_or(deadline))
+    }
+
     /// Waits until [`Transport::receive_all`] has input. Cancelling the call loses nothing.
     pub(super) async fn wait_for_input(&mut self) {
-        if self.loopback.is_empty() {
+        if self.loopback.is_empty() && !self.has_ring_input {
             self.input_receiver.recv_many(&mut self.inputs, INPUT_QUEUE_CAPACITY).await;
         } else {
             tokio::task::yield_now().await;
@@ -258,6 +298,12 @@ impl Transport {
             self.handle_input(now - self.start, input, &mut deliver);
         }
         self.inputs = inputs;
+        self.links.poll_rings(|router, frames| {
+            self.last_ring_input = now - self.start;
+            if let Some(port) = &mut self.port {
+                shared.deliver_packet(port, self.last_ring_input, router, frames, &mut deliver);
+            }
+        });
     }
 
     fn handle_input(&mut self, now: Time, input: Input, deliver: &mut impl FnMut(Delivery)) {
@@ -272,14 +318,7 @@ impl Transport {
             }
             Input::Frames(router @ Endpoint::Router(_), frames) => {
                 let Some(port) = &mut self.port else { return };
-                let result = port.handle_packet(now, &frames, |from, message| {
-                    if !self.shared.is_partitioned_from(from) {
-                        deliver(Delivery::Message { from, message });
-                    }
-                });
-                if let Err(error) = result {
-                    tracing::error!("dropping frames from {router}: {error}");
-                }
+                self.shared.deliver_packet(port, now, router, &frames, deliver);
             }
             Input::Messages(from, messages) => {
                 for message in messages {
@@ -294,6 +333,7 @@ impl Transport {
             }
             Input::ForeignPeer(peer) => deliver(Delivery::ForeignPeer(peer)),
             Input::Accepted(link, stream) => self.links.add_stream(link, stream),
+            Input::Rings(peer, stream) => self.links.add_rings(peer, stream),
             Input::Closed(link) => self.links.remove_link(link),
         }
     }

@@ -8,11 +8,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
 use worldcut_core::node::Time;
-use worldcut_core::protocol::Lane;
-use worldcut_core::router::{Router, find_sending_node, split_frames};
+use worldcut_core::router::{Router, find_sending_node, has_urgent_frame, split_frames};
 use worldcut_core::settings::HEARTBEAT_PERIOD;
 
-use super::link::{Endpoint, Input, LinkId, Links};
+use super::link::{Endpoint, Input, Links};
+use super::ring::WakeOn;
 use super::{MAX_DELAYED_MESSAGE_COUNT, Shared};
 use crate::runtime::faults::{SlowNet, convert_delay};
 use crate::runtime::threads::{Task, block_on, count_cores};
@@ -72,14 +72,17 @@ async fn run_router(shared: Arc<Shared>, mut links: Links, mut inputs: mpsc::Rec
                     router.handle_refusal(peer);
                 }
                 (Input::Accepted(link, stream), _) => links.add_stream(link, stream),
+                (Input::Rings(peer, stream), _) => links.add_rings(peer, stream),
                 (Input::Closed(link), _) => links.remove_link(link),
                 _ => {}
             }
         }
+        links.poll_rings(|peer, frames| {
+            router.iter_mut().for_each(|router| router.handle_packet(now, peer, frames));
+        });
         let mut send = |peer, frames: &mut Vec<u8>| {
-            if !frames.is_empty() {
-                links.get_outbox(LinkId { peer, lane: Lane::World }).push_frames(frames);
-            }
+            let is_urgent = matches!(peer, Endpoint::Node(_)) && has_urgent_frame(frames);
+            links.send_frames(peer, frames, is_urgent);
         };
         while let Some((_, peer, mut frames)) = delayed.pop_front_if(|(due, ..)| *due <= now) {
             send(peer, &mut frames);
@@ -96,9 +99,15 @@ async fn run_router(shared: Arc<Shared>, mut links: Links, mut inputs: mpsc::Rec
         };
         let deadline = router.as_mut().map_or(now + HEARTBEAT_PERIOD, |it| it.poll(now, write));
         let deadline = delayed.front().map_or(deadline, |(due, ..)| deadline.min(*due));
+        if let Some(router) = &mut router {
+            router.offer_waiting_frames(|peer, frames| links.write_ring(peer, frames, false));
+        }
         if router.as_ref().is_none_or(Router::is_idle) {
-            first_input = timeout_at(start + deadline, inputs.recv()).await.ok().flatten();
+            if !links.request_wake_up(WakeOn::AnyWrite) {
+                first_input = timeout_at(start + deadline, inputs.recv()).await.ok().flatten();
+            }
         } else {
+            links.request_wake_up(WakeOn::Nothing);
             // This runs the writers.
             yield_now().await;
             std::thread::sleep(deadline.saturating_sub(start.elapsed()));
