@@ -278,6 +278,31 @@ async fn a_flood_that_is_never_acknowledged_is_overloaded() {
 }
 
 #[tokio::test]
+async fn websocket_pings_and_the_close_are_answered_between_whole_frames() {
+    let world = World::start().await;
+    let mut socket = world.log_in(get_character(0)).await;
+    let mut expected = Vec::new();
+    for index in 0..100 {
+        socket.submit_action(json!({"kind": "inspect"})).await;
+        socket.stream.send(Message::Ping(vec![index].into())).await.unwrap();
+        expected.push(Message::Pong(vec![index].into()));
+    }
+    let mut pongs = Vec::new();
+    loop {
+        let message = tokio::time::timeout(TIMEOUT, socket.stream.next()).await.unwrap();
+        match message.expect("the close is answered").unwrap() {
+            Message::Text(text) => _ = serde_json::from_str::<Value>(&text).unwrap(),
+            Message::Close(_) => return assert_eq!(pongs, expected),
+            pong => {
+                if Some(&*pongs.push_mut(pong)) == expected.last() {
+                    socket.stream.close(None).await.unwrap();
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_client_that_stops_reading_is_dropped_while_others_are_served() {
     let world = World::start().await;
     let mut stalled = world.log_in(get_character(0)).await;

@@ -24,34 +24,31 @@ use worldcut_client::tcp::shorten_retransmission_timeout;
 use worldcut_core::gateway::{Input, SocketId};
 
 use super::Shared;
-use super::mailbox::{MAX_SOCKET_BYTES, Mailbox};
+use super::mailbox::Mailbox;
+use super::stream::Stream;
 
 /// Longer than an election, and shorter than the timeout of the whole handshake.
 const TICKET_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 /// The library's default of 128 KiB would take 5 GB for 40,000 sockets.
 const READ_BUFFER_BYTES: usize = 2 << 10;
-const WRITE_BUFFER_BYTES: usize = 16 << 10;
 
-pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin {}
-impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
-
-pub(super) type WebSocket = WebSocketStream<Box<dyn Stream>>;
+pub(super) type WebSocket<'a> = WebSocketStream<&'a Mailbox>;
 
 /// Answers one request. Returns `None` if the response was not an upgrade.
-pub(super) async fn accept_websocket(
+pub(super) async fn accept_websocket<'a>(
     socket: SocketId,
     tcp: TcpStream,
-    mailbox: &Mailbox,
+    mailbox: &'a Mailbox,
     shared: &Shared,
-) -> Result<Option<WebSocket>> {
+) -> Result<Option<WebSocket<'a>>> {
     shorten_retransmission_timeout(&tcp);
     let is_peer_allowed = shared.tls.is_some()
         || shared.settings.allow_plain_ws
         || is_private_peer(tcp.peer_addr()?.ip(), tcp.local_addr()?.ip());
-    let stream: Box<dyn Stream> = match &shared.tls {
-        Some(acceptor) => Box::new(acceptor.accept(tcp).await?),
-        None => Box::new(tcp),
+    let stream = match &shared.tls {
+        Some(acceptor) => Stream::Right(Box::new(acceptor.accept(tcp).await?)),
+        None => Stream::Left(tcp),
     };
     let handshake = &Handshake { socket, mailbox, shared, is_peer_allowed };
     let is_upgraded = &Cell::new(false);
@@ -74,17 +71,16 @@ pub(super) async fn accept_websocket(
     }
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
-        .write_buffer_size(WRITE_BUFFER_BYTES)
-        .max_write_buffer_size(MAX_SOCKET_BYTES)
         .max_frame_size(Some(shared.settings.max_frame_bytes))
         .max_message_size(Some(shared.settings.max_frame_bytes));
     let unread = read_buf.to_vec();
-    Ok(Some(WebSocket::from_partially_read(stream, unread, Role::Server, Some(config)).await))
+    mailbox.set_stream(stream);
+    Ok(Some(WebSocket::from_partially_read(mailbox, unread, Role::Server, Some(config)).await))
 }
 
 /// Discards input until the client closes: closing with unread input would reset the connection,
 /// and the client might never see the last output.
-pub(super) async fn close_stream(mut stream: impl Stream) -> Result<()> {
+pub(super) async fn close_stream(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
     stream.shutdown().await?;
     tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?;
     Ok(())

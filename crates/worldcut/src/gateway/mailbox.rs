@@ -1,34 +1,52 @@
-//! The bounded queues between the state machine and the socket tasks. Delivery never waits, so a
-//! client that stops reading affects no other.
+//! Passes the state machine's outputs to the client sockets.
+//!
+//! All the frames of one poll for one socket share a write, which involves the socket's task only
+//! if bytes remain. Delivery never waits, so a client that stops reading affects no other.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
+use std::io;
+use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use futures_util::task::AtomicWaker;
-use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 use worldcut_client::protocol::{ErrorCode, GatewayError, GatewayFrame};
 use worldcut_client::view::is_keyframe;
-use worldcut_core::gateway::{Input, Output, SocketId};
+use worldcut_core::gateway::{Output, SocketId};
+
+use super::stream::{BufferedStream, Stream};
 
 /// A socket with this many unsent bytes is lagging, and its updates are dropped.
 const LAGGING_BYTES: usize = 256 << 10;
 /// A socket with this many unsent bytes is closed. First results are flow-controlled, so this
 /// applies to a client that keeps sending pings or repeated actions without reading.
-pub(super) const MAX_SOCKET_BYTES: usize = 16 << 20;
+const MAX_SOCKET_BYTES: usize = 16 << 20;
 /// While all sockets together have this many unsent bytes, lagging ones are closed.
 const MAX_TOTAL_BYTES: usize = 256 << 20;
 
-#[derive(Default)]
-pub(super) struct Mailboxes {
-    by_socket: RefCell<HashMap<SocketId, Rc<Mailbox>, foldhash::fast::RandomState>>,
+pub(super) struct Mailboxes<S = Stream> {
+    by_socket: RefCell<HashMap<SocketId, Rc<Mailbox<S>>, foldhash::fast::RandomState>>,
     total_byte_count: Rc<Cell<usize>>,
+    /// Shared by all sockets, so that it stays in the cache.
+    encoder: RefCell<Encoder>,
 }
 
-impl Mailboxes {
-    pub fn add_mailbox(&self, socket: SocketId) -> Rc<Mailbox> {
+impl<S: AsyncWrite + Unpin> Mailboxes<S> {
+    pub(super) fn new() -> Self {
+        Self {
+            by_socket: RefCell::default(),
+            total_byte_count: Rc::default(),
+            encoder: RefCell::default(),
+        }
+    }
+
+    pub(super) fn add_mailbox(&self, socket: SocketId) -> Rc<Mailbox<S>> {
         let mailbox = Rc::new(Mailbox {
+            stream: RefCell::new(BufferedStream::new()),
             state: RefCell::default(),
             waker: AtomicWaker::new(),
             total_byte_count: Rc::clone(&self.total_byte_count),
@@ -37,121 +55,233 @@ impl Mailboxes {
         mailbox
     }
 
-    pub fn remove_mailbox(&self, socket: SocketId) {
+    pub(super) fn remove_mailbox(&self, socket: SocketId) {
         self.by_socket.borrow_mut().remove(&socket);
     }
 
-    /// Returns [`Input::ViewDropped`] if the socket needs a keyframe.
-    pub fn deliver_output(&self, socket: SocketId, output: Output) -> Option<Input> {
-        self.by_socket.borrow().get(&socket)?.deliver_output(output)
+    /// Calls `request_keyframe` for each socket that has dropped a view and has space again.
+    pub(super) fn deliver_outputs(
+        &self,
+        outputs: &mut [(SocketId, Output)],
+        mut request_keyframe: impl FnMut(SocketId),
+    ) {
+        outputs.sort_by_key(|(socket, _)| *socket);
+        let (by_socket, encoder) = (self.by_socket.borrow(), &mut *self.encoder.borrow_mut());
+        for outputs in outputs.chunk_by(|a, b| a.0 == b.0) {
+            let Some(mailbox) = by_socket.get(&outputs[0].0) else { continue };
+            for (socket, output) in outputs {
+                mailbox.handle_output(output, encoder, || request_keyframe(*socket));
+            }
+            mailbox.write_bytes(encoder.frames.drain(..).as_slice());
+        }
     }
+}
+
+/// Builds WebSocket frames.
+#[derive(Default)]
+struct Encoder {
+    frames: Vec<u8>,
+    json: Vec<u8>,
+}
+
+impl Encoder {
+    fn encode_frame(&mut self, frame: &GatewayFrame) {
+        let (kind, payload) = match frame {
+            GatewayFrame::View(bytes) => (Data::Binary, &bytes[..]),
+            GatewayFrame::Update(json) => (Data::Text, &json[..]),
+            _ => {
+                self.json.clear();
+                serde_json::to_writer(&mut self.json, frame).expect("a frame is valid JSON");
+                (Data::Text, &self.json[..])
+            }
+        };
+        append_frame(&mut self.frames, OpCode::Data(kind), payload);
+    }
+}
+
+fn append_frame(frames: &mut Vec<u8>, opcode: OpCode, payload: &[u8]) {
+    let header = FrameHeader { opcode, ..FrameHeader::default() };
+    header.format(payload.len() as u64, frames).expect("a Vec takes every write");
+    frames.extend_from_slice(payload);
 }
 
 #[derive(Default)]
 struct State {
     is_accepted: bool,
-    messages: VecDeque<Message>,
-    byte_count: usize,
-    /// The number of `messages` that precede an unanswered [`Output::Flush`].
-    unflushed_count: Option<usize>,
+    /// The number of unsent bytes that precede an unanswered [`Output::Flush`].
+    unflushed_byte_count: Option<usize>,
     /// Whether the last view frame was dropped, so that no difference applies.
     has_dropped_view: bool,
-    /// The last frame of the connection. Nothing is queued after it is set.
-    error: Option<GatewayError>,
+    /// The last frame of the connection. No output is sent after it is set.
+    error: Option<Box<GatewayError>>,
 }
 
-pub(super) struct Mailbox {
+pub(super) struct Mailbox<S = Stream> {
+    stream: RefCell<BufferedStream<S>>,
     state: RefCell<State>,
     waker: AtomicWaker,
     total_byte_count: Rc<Cell<usize>>,
 }
 
-impl Mailbox {
-    fn deliver_output(&self, output: Output) -> Option<Input> {
-        let byte_count = self.state.borrow().byte_count;
+impl<S: AsyncWrite + Unpin> Mailbox<S> {
+    /// `encoder` has the socket's earlier frames of this poll.
+    fn handle_output(
+        &self,
+        output: &Output,
+        encoder: &mut Encoder,
+        request_keyframe: impl FnOnce(),
+    ) {
+        let byte_count = self.stream.borrow().count_unsent_bytes() + encoder.frames.len();
         let is_lagging = byte_count >= LAGGING_BYTES;
-        let is_full = byte_count >= MAX_SOCKET_BYTES
-            || is_lagging && self.total_byte_count.get() >= MAX_TOTAL_BYTES;
-        if let Output::Frame(GatewayFrame::View(frame)) = &output {
+        if let Output::Frame(GatewayFrame::View(frame)) = output {
             let has_dropped_view = &mut self.state.borrow_mut().has_dropped_view;
             *has_dropped_view = is_lagging || *has_dropped_view && !is_keyframe(frame);
-            if *has_dropped_view {
-                return (!is_lagging).then_some(Input::ViewDropped);
+            match (*has_dropped_view, is_lagging) {
+                (true, false) => return request_keyframe(),
+                (true, true) => return,
+                (false, _) => {}
             }
         }
         match output {
-            Output::Accept => self.state.borrow_mut().is_accepted = true,
+            Output::Accept => self.update_state(|state| state.is_accepted = true),
             Output::Flush => {
-                let mut state = self.state.borrow_mut();
-                state.unflushed_count = Some(state.messages.len());
+                self.update_state(|state| state.unflushed_byte_count = Some(byte_count))
             }
-            Output::Frame(GatewayFrame::Error(error)) => self.set_error(error),
-            Output::Frame(GatewayFrame::Update(_)) if is_lagging => return None,
-            Output::Frame(_) if is_full => {
-                let message = format!("the client has left {byte_count} bytes unread");
-                self.set_error(GatewayError::new(ErrorCode::Overloaded, message));
+            Output::Frame(GatewayFrame::Error(error)) => self.set_error(error.clone()),
+            Output::Frame(GatewayFrame::Update(_)) if is_lagging => {}
+            Output::Frame(frame) => {
+                self.enforce_limits(byte_count);
+                if self.state.borrow().error.is_none() {
+                    encoder.encode_frame(frame);
+                }
             }
-            Output::Frame(frame) => self.push_message(encode_frame(&frame)),
         }
-        self.waker.wake();
-        None
+    }
+
+    /// Closes the connection if `byte_count` unsent bytes are too many.
+    fn enforce_limits(&self, byte_count: usize) {
+        if byte_count >= MAX_SOCKET_BYTES
+            || byte_count >= LAGGING_BYTES && self.total_byte_count.get() >= MAX_TOTAL_BYTES
+        {
+            let message = format!("the client has left {byte_count} bytes unread");
+            self.set_error(GatewayError::new(ErrorCode::Overloaded, message));
+        }
     }
 
     fn set_error(&self, error: GatewayError) {
-        self.state.borrow_mut().error.get_or_insert(error);
+        self.update_state(|state| _ = state.error.get_or_insert(Box::new(error)));
     }
 
-    pub fn push_message(&self, message: Message) {
-        let mut state = self.state.borrow_mut();
-        if state.error.is_none() {
-            state.byte_count += message.len();
-            self.total_byte_count.update(|total| total + message.len());
-            state.messages.push_back(message);
+    fn update_state(&self, update: impl FnOnce(&mut State)) {
+        update(&mut self.state.borrow_mut());
+        self.waker.wake();
+    }
+
+    /// Takes whole frames only, since the state machine and the socket's task both write.
+    fn write_bytes(&self, frames: &[u8]) {
+        if !frames.is_empty()
+            && !self.count_write(frames.len(), |stream| stream.write_bytes(frames))
+        {
+            self.waker.wake();
         }
     }
 
-    pub fn pop_message(&self) -> Option<Message> {
-        let mut state = self.state.borrow_mut();
-        let message = state.messages.pop_front()?;
-        state.byte_count -= message.len();
-        state.unflushed_count = state.unflushed_count.map(|count| count.saturating_sub(1));
-        self.total_byte_count.update(|total| total - message.len());
-        Some(message)
+    /// Runs `write`, which adds `new_count` bytes, and updates the counts of unsent bytes.
+    fn count_write<T>(
+        &self,
+        new_count: usize,
+        write: impl FnOnce(&mut BufferedStream<S>) -> T,
+    ) -> T {
+        let mut stream = self.stream.borrow_mut();
+        let old_count = stream.count_unsent_bytes();
+        let result = write(&mut stream);
+        let sent_count = old_count + new_count - stream.count_unsent_bytes();
+        self.total_byte_count.update(|total| total + new_count - sent_count);
+        if let Some(count) = &mut self.state.borrow_mut().unflushed_byte_count {
+            *count = count.saturating_sub(sent_count);
+        }
+        result
+    }
+
+    pub(super) fn send_ping(&self) {
+        let mut frame = Vec::new();
+        append_frame(&mut frame, OpCode::Control(Control::Ping), &[]);
+        self.write_bytes(&frame);
+    }
+
+    /// Sets the stream, once its handshake has finished.
+    pub(super) fn set_stream(&self, stream: S) {
+        self.stream.borrow_mut().stream = Some(stream);
+    }
+
+    /// Sends the bytes that the stream did not take at once.
+    pub(super) fn poll_backlog(&self, context: &mut Context) -> Poll<io::Result<()>> {
+        self.count_write(0, |stream| stream.poll_backlog(context))
     }
 
     /// Is ready once the handshake may finish.
-    pub fn poll_accepted(&self, context: &mut Context) -> Poll<()> {
+    pub(super) fn poll_accepted(&self, context: &mut Context) -> Poll<()> {
         self.waker.register(context.waker());
         if self.state.borrow().is_accepted { Poll::Ready(()) } else { Poll::Pending }
     }
 
-    /// Is ready once for each [`Output::Flush`]. Poll it after [`Mailbox::pop_message`].
-    pub fn poll_flushed(&self, context: &mut Context) -> Poll<()> {
+    /// Is ready once for each [`Output::Flush`]. Poll it after [`Mailbox::poll_backlog`].
+    pub(super) fn poll_flushed(&self, context: &mut Context) -> Poll<()> {
         self.waker.register(context.waker());
-        match self.state.borrow_mut().unflushed_count.take_if(|count| *count == 0) {
+        match self.state.borrow_mut().unflushed_byte_count.take_if(|count| *count == 0) {
             Some(_) => Poll::Ready(()),
             None => Poll::Pending,
         }
     }
 
-    /// Is ready once the connection must close. Until then, every delivery wakes the task.
-    pub fn poll_error(&self, context: &mut Context) -> Poll<GatewayError> {
+    /// Is ready once the connection must close. Until then, a new backlog wakes the task.
+    pub(super) fn poll_error(&self, context: &mut Context) -> Poll<GatewayError> {
         self.waker.register(context.waker());
-        self.state.borrow().error.clone().map_or(Poll::Pending, Poll::Ready)
+        self.state.borrow().error.as_deref().cloned().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    fn poll_stream(
+        &self,
+        poll: impl FnOnce(Pin<&mut S>) -> Poll<io::Result<()>>,
+    ) -> Poll<io::Result<()>> {
+        poll(Pin::new(self.stream.borrow_mut().stream.as_mut().ok_or(io::ErrorKind::NotConnected)?))
     }
 }
 
-impl Drop for Mailbox {
+impl AsyncRead for &Mailbox {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.poll_stream(|stream| stream.poll_read(context, buffer))
+    }
+}
+
+/// For the frames that the WebSocket library sends: pongs and the closing ones. It passes its whole
+/// buffer, and so whole frames.
+impl AsyncWrite for &Mailbox {
+    fn poll_write(self: Pin<&mut Self>, _: &mut Context, frames: &[u8]) -> Poll<io::Result<usize>> {
+        self.write_bytes(frames);
+        self.enforce_limits(self.stream.borrow().count_unsent_bytes());
+        Poll::Ready(Ok(frames.len()))
+    }
+
+    /// The socket's task sends the backlog in any case, and so does the shutdown.
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.poll_backlog(context))?;
+        self.poll_stream(|stream| stream.poll_shutdown(context))
+    }
+}
+
+impl<S> Drop for Mailbox<S> {
     fn drop(&mut self) {
-        let byte_count = self.state.get_mut().byte_count;
+        let byte_count = self.stream.get_mut().count_unsent_bytes();
         self.total_byte_count.update(|total| total - byte_count);
-    }
-}
-
-pub(super) fn encode_frame(frame: &GatewayFrame) -> Message {
-    match frame {
-        GatewayFrame::View(bytes) => Message::Binary(bytes.clone()),
-        _ => Message::Text(Utf8Bytes::try_from(frame.encode()).expect("JSON is UTF-8")),
     }
 }
 
@@ -163,40 +293,69 @@ mod tests {
 
     use super::*;
 
+    const LONG_HEADER_BYTES: usize = 10;
+
+    /// Gives `mailbox` a stream for as long as it takes to send the backlog, and returns that.
+    fn read_backlog(mailbox: &Mailbox<Vec<u8>>) -> Vec<u8> {
+        mailbox.set_stream(Vec::new());
+        assert!(mailbox.poll_backlog(&mut Context::from_waker(Waker::noop())).is_ready());
+        mailbox.stream.borrow_mut().stream.take().unwrap()
+    }
+
+    /// Returns whether the socket needs a keyframe.
+    fn deliver_frame(mailboxes: &Mailboxes<Vec<u8>>, frame: GatewayFrame) -> bool {
+        let mut needs_keyframe = false;
+        let outputs = &mut [(SocketId(0), Output::Frame(frame))];
+        mailboxes.deliver_outputs(outputs, |_| needs_keyframe = true);
+        needs_keyframe
+    }
+
     #[test]
     fn after_a_dropped_view_a_socket_takes_no_difference_until_a_keyframe() {
-        let mailboxes = Mailboxes::default();
+        let mailboxes = Mailboxes::new();
         let mailbox = mailboxes.add_mailbox(SocketId(0));
-        let deliver_view = |frame: Vec<u8>| {
-            let output = Output::Frame(GatewayFrame::View(frame.into()));
-            mailboxes.deliver_output(SocketId(0), output)
-        };
-        assert!(deliver_view(vec![0; LAGGING_BYTES]).is_none());
-        assert!(deliver_view(vec![1, 1]).is_none());
-        assert_eq!(mailbox.pop_message().unwrap().len(), LAGGING_BYTES);
-        assert!(matches!(deliver_view(vec![1, 2]), Some(Input::ViewDropped)));
-        assert!(deliver_view(vec![0, 3]).is_none() && deliver_view(vec![1, 4]).is_none());
-        let messages = Vec::from_iter(std::iter::from_fn(|| mailbox.pop_message()));
-        assert_eq!(messages, [vec![0, 3], vec![1, 4]].map(Message::binary));
+        let deliver_view =
+            |frame: Vec<u8>| deliver_frame(&mailboxes, GatewayFrame::View(frame.into()));
+        assert!(!deliver_view(vec![0; LAGGING_BYTES]));
+        assert!(!deliver_view(vec![1, 1]));
+        assert_eq!(read_backlog(&mailbox).len(), LONG_HEADER_BYTES + LAGGING_BYTES);
+        assert!(deliver_view(vec![1, 2]));
+        assert!(!deliver_view(vec![0, 3]) && !deliver_view(vec![1, 4]));
+        assert_eq!(read_backlog(&mailbox), [0x82, 2, 0, 3, 0x82, 2, 1, 4]);
+    }
+
+    #[test]
+    fn a_flush_is_answered_once_the_earlier_frames_of_its_poll_are_sent() {
+        for has_space in [false, true] {
+            let mailboxes = Mailboxes::new();
+            let mailbox = mailboxes.add_mailbox(SocketId(0));
+            let is_flushed =
+                || mailbox.poll_flushed(&mut Context::from_waker(Waker::noop())).is_ready();
+            mailbox.stream.borrow_mut().stream = has_space.then(Vec::new);
+            let outputs = [Output::Frame(GatewayFrame::Pong), Output::Flush];
+            mailboxes.deliver_outputs(&mut outputs.map(|output| (SocketId(0), output)), |_| {});
+            assert_eq!(is_flushed(), has_space);
+            read_backlog(&mailbox);
+            assert_eq!(is_flushed(), !has_space);
+        }
     }
 
     #[test]
     fn a_lagging_socket_loses_updates_first_and_is_closed_when_full() {
-        let mailboxes = Mailboxes::default();
+        let mailboxes = Mailboxes::new();
         let mailbox = mailboxes.add_mailbox(SocketId(0));
         let get_error = || mailbox.poll_error(&mut Context::from_waker(Waker::noop()));
-        let deliver_frame = |frame| mailboxes.deliver_output(SocketId(0), Output::Frame(frame));
 
         for _ in 0..1_000 {
-            deliver_frame(GatewayFrame::Update(vec![b' '; LAGGING_BYTES / 4].into()));
+            deliver_frame(&mailboxes, GatewayFrame::Update(vec![b' '; LAGGING_BYTES / 4].into()));
         }
-        assert_eq!(mailboxes.total_byte_count.get(), LAGGING_BYTES);
+        assert_eq!(mailboxes.total_byte_count.get(), 4 * LONG_HEADER_BYTES + LAGGING_BYTES);
         let durable = GatewayFrame::Durable(Durable { snapshot: 1, seqs: vec![u64::MAX; 10_000] });
         while mailboxes.total_byte_count.get() < MAX_SOCKET_BYTES {
             assert!(get_error().is_pending());
-            deliver_frame(durable.clone());
+            deliver_frame(&mailboxes, durable.clone());
         }
-        deliver_frame(durable);
+        deliver_frame(&mailboxes, durable);
         assert_eq!(get_error().map(|error| error.code), Poll::Ready(ErrorCode::Overloaded));
 
         mailboxes.remove_mailbox(SocketId(0));

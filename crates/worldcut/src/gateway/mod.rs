@@ -4,6 +4,7 @@ mod handshake;
 mod mailbox;
 mod pacer;
 mod socket;
+mod stream;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -60,21 +61,22 @@ pub(crate) fn run_gateway(
             hooks: hooks.clone(),
             tls,
             inputs: driver.get_event_sender(),
-            mailboxes: Mailboxes::default(),
+            mailboxes: Mailboxes::new(),
             is_ready: Cell::new(false),
         });
         spawn_local(accept_sockets(listener, Rc::clone(&shared)));
         let mut retransmissions = RetransmissionMeter::default();
+        let mut outputs = Vec::new();
         let deliver_outputs = move |gateway: &mut Gateway| {
             gateway.retransmission_percent = retransmissions.measure_percent();
             pacer.set_connection_count(gateway.get_connection_count());
             shared.is_ready.set(gateway.is_ready());
-            for (socket, output) in gateway.drain_outputs() {
-                if let Some(input) = shared.mailboxes.deliver_output(socket, output) {
-                    // If the queue is full, the next view repeats the input.
-                    _ = shared.inputs.try_send((socket, input));
-                }
-            }
+            outputs.extend(gateway.drain_outputs());
+            shared.mailboxes.deliver_outputs(&mut outputs, |socket| {
+                // If the queue is full, the next view repeats the input.
+                _ = shared.inputs.try_send((socket, Input::ViewDropped));
+            });
+            outputs.clear();
         };
         Ok(spawn_local(driver.run(deliver_outputs)).await?)
     })

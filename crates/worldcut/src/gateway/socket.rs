@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -17,7 +17,7 @@ use worldcut_core::gateway::{Input, SocketId};
 
 use super::Shared;
 use super::handshake::{WebSocket, accept_websocket, close_stream};
-use super::mailbox::{Mailbox, encode_frame};
+use super::mailbox::Mailbox;
 use crate::runtime::ConnectionPermit;
 
 /// The time for the ticket and the TLS and WebSocket handshakes together.
@@ -96,8 +96,7 @@ struct Connection<'a> {
     shared: &'a Shared,
     permit: &'a ConnectionPermit,
     mailbox: &'a Mailbox,
-    /// The reader and the writer each borrow it for one poll at a time.
-    websocket: RefCell<WebSocket>,
+    websocket: RefCell<WebSocket<'a>>,
     /// Set by a `hello` with a valid token.
     authentication: SetOnce<()>,
     /// The ping periods that have begun since the last frame from the client.
@@ -180,9 +179,7 @@ impl Connection<'_> {
             sleep(PING_PERIOD).await;
             match self.silent_period_count.get() {
                 0 => {}
-                1..=MAX_UNANSWERED_PINGS => {
-                    self.mailbox.push_message(Message::Ping(Default::default()))
-                }
+                1..=MAX_UNANSWERED_PINGS => self.mailbox.send_ping(),
                 _ => return Closure::Disconnected,
             }
         }
@@ -192,29 +189,16 @@ impl Connection<'_> {
         if let Poll::Ready(error) = self.mailbox.poll_error(context) {
             return Poll::Ready(Closure::Error(error));
         }
-        match self.poll_send_messages(context) {
-            Poll::Ready(Err(error)) => Poll::Ready(error.into()),
+        match self.mailbox.poll_backlog(context) {
+            Poll::Ready(Err(_)) => Poll::Ready(Closure::Disconnected),
             _ => Poll::Pending,
-        }
-    }
-
-    /// Writes the whole mailbox, in one system call if it fits the write buffer.
-    fn poll_send_messages(&self, context: &mut Context) -> Poll<tungstenite::Result<()>> {
-        let mut websocket = self.websocket.borrow_mut();
-        loop {
-            ready!(websocket.poll_ready_unpin(context))?;
-            match self.mailbox.pop_message() {
-                Some(message) => websocket.start_send_unpin(message)?,
-                None => return websocket.poll_flush_unpin(context),
-            }
         }
     }
 
     /// Sends the queued frames, and then `error`.
     async fn close_with_error(self, error: GatewayError) -> Result<()> {
-        poll_fn(|context| self.poll_send_messages(context)).await?;
         let mut websocket = self.websocket.into_inner();
-        websocket.feed(encode_frame(&GatewayFrame::Error(error))).await?;
+        websocket.feed(Message::Text(GatewayFrame::Error(error).encode().try_into()?)).await?;
         websocket.close(None).await?;
         close_stream(websocket.into_inner()).await
     }
