@@ -409,7 +409,9 @@ impl Worker {
     }
 
     async fn connect(&self, address: (String, u16), limit: Duration) -> io::Result<Stream> {
-        let stream = if matches!(self.id.peer, Endpoint::Router(_))
+        let is_same_host =
+            self.shared.find_address(self.shared.id).is_some_and(|own| own.0 == address.0);
+        let stream = if (matches!(self.id.peer, Endpoint::Router(_)) || is_same_host)
             && let Some(socket) = local::connect_socket(&address).await
         {
             connect_local_link(socket, &self.shared.credentials, self.endpoint, self.id).await?

@@ -8,7 +8,6 @@ use std::time::Duration;
 use futures_util::future::OptionFuture;
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::sync::mpsc;
-use worldcut_core::ids::Role;
 
 use super::connection::{accept_link, accept_local_link};
 use super::link::{Endpoint, Input, LinkId};
@@ -38,7 +37,7 @@ pub(super) async fn run_listener(
     node_inputs: mpsc::Sender<Input>,
 ) {
     // Without a Unix socket, as on other systems than Linux, local nodes use TCP.
-    let address = shared.find_address(shared.id).filter(|_| shared.id.role == Role::Gateway);
+    let address = shared.find_address(shared.id);
     let local_listener = address.and_then(|address| local::bind_listener(&address).ok());
     let acceptor = Arc::new(Acceptor { shared, node_inputs, router: OnceLock::new() });
     let mut handshakes = Vec::<Task>::new();

@@ -1,4 +1,4 @@
-//! Unix sockets between a node and a router of its own host.
+//! Unix sockets between the nodes and routers of one host.
 //!
 //! They are authenticated like any link, by a TLS handshake, and then carry frames unencrypted.
 //! Both ends must run as one user, who could read the other's memory anyway.
