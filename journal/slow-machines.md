@@ -18,12 +18,13 @@ Three cases need more than that round trip:
 
 - **A slow leader** sees every other machine late. Resigning on that alone would rotate the leadership under any overload, so two
   probes compare its own link with a link between two other machines. One test was not enough: with three of five machines slow,
-  a healthy pair of witnesses blamed the leader. Three of the last five tests must agree.
+  a healthy pair of witnesses blamed the leader. Three in a row must agree; three of five happened by chance on a starved host.
 - **Lost messages** show as gaps in the statuses' sequence numbers. A late status fills its gap, so reordering does not count.
-- **Lost packets** are mostly repaired by TCP within a round trip. Gateways report their host's retransmission rate. This kernel has no
-  `netem`, so that signal has unit tests only.
+- **Lost packets** are mostly repaired by TCP within a round trip. Gateways report their retransmission rate.
 
-Two moving averages of "is late", over 5 s and 30 s, work like the two windows of a burn-rate alert.
+The first version had two moving averages of "is late", over 5 s and 30 s, a third limit for recovery, and a penalty for a lost status. One
+average over 20 s and a hold time of 150 ms replace them. That made 100 one-core hosts with steal time start a probation every 4 s, so a machine must
+now also cause a third of all lateness. That rule has run only in the simulator.
 
 ## The remedy
 
@@ -34,7 +35,7 @@ Load that makes a server late moves with its shards. A limit on busy time would 
 watches the moved shards instead: their new owner is excused until it has been punctual with them, or the old one is late without them.
 The first version forgot the shard when it moved home after the probation, and then emptied the server that it had just left.
 
-## Measurements
+## The first version, on one host
 
 Real processes: 9 machines and 27 servers on one host, 4,000 players, 3,000 actions/s, 200,000 objects, the dev profile. The host's load
 average was 35 to 75 on 32 cores, and undisturbed windows were at 30 to 230 ms. One run each; no rollback in any.
@@ -56,6 +57,55 @@ average was 35 to 75 on 32 cores, and undisturbed windows were at 30 to 230 ms. 
 - A new leader waited 1 s before it trusted any target's uptime. Removing that shortened the evacuation, but did not lower the p99.
 - A lost `MsgTimeoutNow` blocked proposals for 400 ms and delayed the transfer by 2 s. It is now repeated; the gain was not measured.
 - A server that was killed whenever it had shards caused rollbacks at 0.2, 2.5 and 13.4 s of 40.
+
+## What still waited for an emptied host
+
+On 64 machines of 4 cores, with steady windows of 230 to 275 ms, a late host cost 695, 305 and 318 ms, and a lossy one 602, 571, 493 and, after its loss
+had ended, 834. I suspected its clients, its store and the markers. The logs and the trace showed other causes:
+
+| Finding | Change |
+|---|---|
+| The seals of the lossy host's column were up to 456 ms late, so routes had kept returning to it. | A host without shards forwards only what has no other route. Routers have the placement, so it needs no message. |
+| Its probation ended 4 s after its loss, not 20. The host's retransmission counters include acknowledgements and other programs. | A gateway reads `TCP_INFO` of its own links. |
+| The 834 had the handoff back to the late host: a paced preload of 15 s, and then 415 epochs of layers to load while cuts stood still. | Further preload passes, as in a live migration. |
+| 305 and 318 were no worse than the 314 after the delay had ended. | None |
+
+A late leader took its own delay for saturation, and raised the cut interval to 300 ms. It then committed its own probation through its slow link before it
+resigned. Queue delay now counts only after a second, and the leader resigns at once. Together that took the first window from 790–850 ms to 650–660 in the simulator, on 16 machines.
+
+These changes ran together, once, on 16 machines of 4 cores with a quarter of the same load, so their gains are not known apart:
+
+| Fault | p99 to `durable` in each window of 10 s, ms | In the window after it |
+|---|---|---|
+| None | 196, 200, 228 | |
+| The leader's machine sends 150 ms late | **892**, 234, **287** | 210 |
+| Another machine loses 15% of its packets | 387, 247, 190 | 231 |
+
+The 247 includes a handoff back. The 287 was not traced. The 892 misses the target of 750. Until the leader has resigned, a round crosses its link four times in the simulator: for the sum of
+its row's markers, the previous commit, its own commit, and the notice. Pipelined commits, and sums that avoid the leader's host, would each save one. Neither is built.
+
+Later changes each have a test that fails without them, and no gain that could be measured on the busy host:
+
+- Two slow machines that share a replica group left it no fast quorum: 280 ms for everyone after both had been emptied. One store now gets a successor.
+- A second slow machine got shards from the first, and lost them a second later. Such a handoff is now cancelled.
+- The last cut of a handoff waited for servers without shards, and so for a starved one.
+- An emptied server sends no further batch that would reveal a lost one, so it repeats its last ones on every scan.
+
+The cluster of the first table with 2,000 players, at a load average of 20 to 190; one figure for each run, and no rollback but those of the crashes:
+
+| Fault | First 10 s, ms | Next 10 s |
+|---|---|---|
+| A machine sends 150 ms late; the leader's does | 636; 790 | 43; 109 |
+| A machine receives 150 ms late | 651, 682 | 216, 383 |
+| A machine loses 15% of its messages; the leader's does | 779, 834; 738 | 36, 272; 52 |
+| One late and one lossy machine | 1,172, 1,040 | 71, 393 |
+| Two late machines in one replica group | 987, 993 | 280, 232 |
+| A server runs 30 ms in each 1.5 s | 2,683 | 57 |
+| A machine stops 400 ms in each 2 s; one whose router other machines share | 453; 567 | 214; 589 |
+| A machine stops 20 ms in each 100; all do | 287; 331 | 157; 275 |
+| A server is killed every 2.5 s for 40 s | 2 rollbacks | |
+
+Nodes do not leave a shared router that stalls, and in that run a healthy machine was emptied too.
 
 ## The failure timeout stays at 2 s
 
