@@ -27,7 +27,7 @@
 //! assert_eq!(world.run_action(miner, serde_json::json!({"kind": "dig"})).unwrap(), 3);
 //! ```
 
-#![warn(missing_docs)]
+#![warn(missing_docs, unreachable_pub)]
 
 pub mod admin;
 mod backup;

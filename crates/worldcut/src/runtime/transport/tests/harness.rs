@@ -17,12 +17,12 @@ use worldcut_core::topology::{Machine, Topology, WorldMap};
 use crate::runtime::{Credentials, Delivery, Driver, FaultHooks, Faults, Partition, block_on};
 
 /// Only a failing test waits this long.
-pub const TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(30);
 
 const RESEND_PERIOD: Duration = Duration::from_millis(20);
 
 /// The events of a [`ScriptedNode`] are closures that produce its effects.
-pub struct Command(pub Box<ProduceEffects>);
+pub(crate) struct Command(pub Box<ProduceEffects>);
 
 type ProduceEffects = dyn FnOnce(&mut Effects<Command>) + Send;
 
@@ -63,7 +63,7 @@ fn allocate_host() -> String {
 }
 
 #[derive(Clone)]
-pub struct TestCluster {
+pub(crate) struct TestCluster {
     pub topology: Arc<Topology>,
     pub credentials: Credentials,
     pub settings: Settings,
@@ -71,7 +71,7 @@ pub struct TestCluster {
 
 impl TestCluster {
     /// Lays out a server and a gateway on each machine. In relay mode every gateway routes.
-    pub fn new(machine_count: u32, mode: TransportMode) -> Self {
+    pub(crate) fn new(machine_count: u32, mode: TransportMode) -> Self {
         // With an address of its own, no other test can take a port while its node is stopped.
         let host = allocate_host();
         let machines = (0..machine_count).map(|rack| Machine { host: host.clone(), rack });
@@ -86,21 +86,21 @@ impl TestCluster {
         Self { topology: Arc::new(topology), credentials: generate_credentials(), settings }
     }
 
-    pub fn with_separate_hosts(mut self) -> Self {
+    pub(crate) fn with_separate_hosts(mut self) -> Self {
         let machines = Arc::make_mut(&mut self.topology).machines.values_mut();
         machines.for_each(|machine| machine.host = allocate_host());
         self
     }
 
-    pub fn get_address(&self, id: NodeId) -> (String, u16) {
+    pub(crate) fn get_address(&self, id: NodeId) -> (String, u16) {
         (self.topology.machines[&0].host.clone(), self.topology.nodes[&id].port)
     }
 
-    pub fn start_nodes<const COUNT: usize>(&self, role: Role) -> [TestNode; COUNT] {
+    pub(crate) fn start_nodes<const COUNT: usize>(&self, role: Role) -> [TestNode; COUNT] {
         std::array::from_fn(|index| self.start_node(NodeId::new(role, index as u32)))
     }
 
-    pub fn start_node(&self, id: NodeId) -> TestNode {
+    pub(crate) fn start_node(&self, id: NodeId) -> TestNode {
         let Self { topology, credentials, settings } = self.clone();
         let config =
             NodeConfig { id, incarnation: 1, topology, settings, defects: Default::default() };
@@ -132,12 +132,12 @@ impl TestCluster {
     }
 }
 
-pub fn generate_credentials() -> Credentials {
+pub(crate) fn generate_credentials() -> Credentials {
     Credentials::generate(tempfile::tempdir().unwrap().path()).unwrap()
 }
 
 /// A running node, which stops when it is dropped.
-pub struct TestNode {
+pub(crate) struct TestNode {
     pub id: NodeId,
     pub hooks: FaultHooks,
     pub deliveries: mpsc::Receiver<Delivery>,
@@ -147,21 +147,21 @@ pub struct TestNode {
 }
 
 impl TestNode {
-    pub fn run_command(&self, command: impl FnOnce(&mut Effects<Command>) + Send + 'static) {
+    pub(crate) fn run_command(&self, command: impl FnOnce(&mut Effects<Command>) + Send + 'static) {
         assert!(self.commands.blocking_send(Command(Box::new(command))).is_ok());
     }
 
-    pub fn send(&self, to: NodeId, message: Message) {
+    pub(crate) fn send(&self, to: NodeId, message: Message) {
         self.run_command(move |effects| effects.send(to, message));
     }
 
-    pub fn set_partition(&self, peers: &[NodeId]) {
+    pub(crate) fn set_partition(&self, peers: &[NodeId]) {
         let partition = Some(Partition::Nodes(peers.iter().copied().collect()));
         self.hooks.set_faults(Faults { partition, ..Faults::default() });
     }
 
     /// Returns the next message, skipping refusals.
-    pub fn receive_message(&self) -> (NodeId, Message) {
+    pub(crate) fn receive_message(&self) -> (NodeId, Message) {
         loop {
             match self.deliveries.recv_timeout(TIMEOUT).expect("a message arrives") {
                 Delivery::Message { from, message } => return (from, message),
@@ -171,7 +171,12 @@ impl TestNode {
     }
 
     /// Sends a new batch repeatedly, and returns whether it reached `to` within `timeout`.
-    pub fn try_reach(&self, to: &TestNode, is_retransmission: bool, timeout: Duration) -> bool {
+    pub(crate) fn try_reach(
+        &self,
+        to: &TestNode,
+        is_retransmission: bool,
+        timeout: Duration,
+    ) -> bool {
         let (expected, deadline) = (rand::random(), Instant::now() + timeout);
         while Instant::now() < deadline {
             self.send(to.id, create_batch(expected, is_retransmission));
@@ -188,14 +193,14 @@ impl TestNode {
 
     /// Checks both directions, with messages that never get a direct copy.
     #[track_caller]
-    pub fn assert_connected(&self, peer: &TestNode) {
+    pub(crate) fn assert_connected(&self, peer: &TestNode) {
         for (from, to) in [(self, peer), (peer, self)] {
             assert!(from.try_reach(to, false, TIMEOUT), "{} cannot reach {}", from.id, to.id);
         }
     }
 }
 
-pub fn create_batch(sequence: u64, is_retransmission: bool) -> Message {
+pub(crate) fn create_batch(sequence: u64, is_retransmission: bool) -> Message {
     let payload = Payload::Batch { sequence, color: 1, is_retransmission, messages: [][..].into() };
     Message::Traffic(Traffic {
         generation: 1,
@@ -206,7 +211,7 @@ pub fn create_batch(sequence: u64, is_retransmission: bool) -> Message {
     })
 }
 
-pub fn get_sequence(message: &Message) -> Option<u64> {
+pub(crate) fn get_sequence(message: &Message) -> Option<u64> {
     match message {
         Message::Traffic(Traffic { payload: Payload::Batch { sequence, .. }, .. }) => {
             Some(*sequence)

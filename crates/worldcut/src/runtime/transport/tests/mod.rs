@@ -1,4 +1,4 @@
 mod access;
 mod direct;
-pub mod harness;
+pub(super) mod harness;
 mod routed;
