@@ -88,7 +88,7 @@ pub struct Periods {
     pub remote: Duration,
     /// To a server or a store of the router's host.
     pub server: Duration,
-    /// To any other peer. It is also how often a busy router reads its links.
+    /// How often a busy router reads its links.
     pub step: Duration,
 }
 
@@ -112,14 +112,14 @@ impl Periods {
         if let Some(linger) = settings.linger_us.map(Duration::from_micros) {
             *(if topology.count_hosts() == 1 { &mut server } else { &mut remote }) = linger;
         }
-        Self { remote, server, step: MIN_STEP.max(server / 4).max(remote / 8) }
+        Self { remote, server, step: MIN_STEP.max(server.max(remote) / 8) }
     }
 
     /// Returns the shortest time between two wake-ups of a node with `role` by its host's router.
     pub fn get_local_period(&self, role: Role) -> Duration {
         match role {
             Role::Server | Role::Store => self.server,
-            _ => self.step,
+            _ => self.step.max(self.server / 4),
         }
     }
 }

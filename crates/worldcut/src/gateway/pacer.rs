@@ -18,7 +18,7 @@ const UNPACED_CONNECTION_COUNT: u32 = 500;
 const PERIOD_PER_FURTHER_CONNECTION: Duration = Duration::from_micros(6);
 
 pub(super) struct Pacer {
-    /// Behind a router, passes that are shorter than its steps would gain nothing.
+    /// Behind a router, passes that are shorter than the period of its frames would gain little.
     min_period: Duration,
     max_period: Duration,
     /// Only one thread uses it, but the runtime's hooks must be `Sync`.
@@ -33,7 +33,8 @@ struct State {
 impl Pacer {
     pub(super) fn new(NodeConfig { id, topology, settings, .. }: &NodeConfig) -> Self {
         let min_period = Grid::new(topology, &settings.transport).map_or(Duration::ZERO, |grid| {
-            Periods::new(*id, count_cores(), (topology, &grid), &settings.transport).step
+            Periods::new(*id, count_cores(), (topology, &grid), &settings.transport)
+                .get_local_period(id.role)
         });
         let state = Mutex::new(State { period: Duration::ZERO, pass_start: Instant::now() });
         Self {
