@@ -52,7 +52,7 @@ steal time of the worst few hosts, which was 0.5 to 1.4 cores. So the comparison
 - **Both routes** won their one run against one route on the first set, and lost both runs of the narrower variant on the second. They add a fifth to a
   median host's packets, and hosts are short of CPU time at peak load. One route with switching stays.
 - **Reports wait for the linger,** because that reliably takes a sixth of the packets off the busiest host.
-- **Shared memory** in place of Unix sockets was not built, so that comparison is missing. Nor were markers, affinity and store reports timed apart on real hosts.
+- **Shared memory** won against Unix sockets on one machine ([local-links.md](local-links.md)). Markers, affinity and store reports were not timed apart on real hosts.
 
 ## Wrong guesses
 
