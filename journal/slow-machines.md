@@ -107,6 +107,10 @@ The cluster of the first table with 2,000 players, at a load average of 20 to 19
 
 Nodes do not leave a shared router that stalls, and in that run a healthy machine was emptied too.
 
+The slow phases of `peak-64`, shortened, ran four times at a load average of 47 to 102. The late machine's first window had 750, 1,815, 647 and 573 ms, and
+the lossy one's 918, 2,652, 939 and 1,508. Three runs also had 1 to 2 s after the faults had ended, and the second of them missed its rates. I attribute that to the host,
+without proof. The fourth then had 62 and 80 ms, the latter with a handoff back.
+
 ## The failure timeout stays at 2 s
 
 Runs with a rollback, of 100 in the simulator, on 3 machines and 6 servers:
