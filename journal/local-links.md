@@ -36,6 +36,21 @@ period of 9.6 ms and interval of 87 ms. Each row adds to the one above. All runs
 The rings win on both CPU time and latency. They were not timed apart from the shorter step, nor on separate machines. The sockets remain as their fallback.
 The last row's 2% did not justify an allocator of our own, which is all `unsafe`.
 
+## At full size
+
+`local-250` with 600,000 objects, for 10 s after 10 s of warm-up, without its kill; thin LTO. The first row is from another machine and an earlier
+commit, so the runs did not alternate, and the difference includes other changes.
+
+| Run | Valid | Cores | Result p50, ms | Main number, ms |
+|---|---|---|---|---|
+| Before | yes | 17.1, 17.2 | 34.8, 35.4 | 176, 178 |
+| After | yes | 14.9, 14.6, 13.5 | 27.6, 27.2, 26.8 | 154, 154, 151 |
+| With a period of 14.4 ms, while the host was noisier | yes | 14.6 | 41.8 | 204 |
+| With 10 views a second | yes | 19.9, of which gateways 9.6 | 50.8 | 307 |
+| `local-250-double` | no: rates and tick gaps | 20.2 | 180 | 2,558 |
+
+So 12.4 cores is missed, and so is 250 ms with views or with twice the players.
+
 ## Design of the rings
 
 | Choice | Reason |
