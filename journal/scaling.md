@@ -51,7 +51,8 @@ Reports now wait a quarter of the linger, the marker timeout is at least three i
 
 ## Not measured
 
-`local-1000` with routers. In the one attempt, compilers had about three quarters of the machine, and the players could not log in.
+`local-1000` with routers has no result. In one attempt, compilers had about three quarters of the machine, and the players could not log in.
+A second, with 32 s of play, began at a load of 32 and had not ended after 130 s. Whether it works on an idle machine is unknown.
 
 ## From 8 to 1,000 servers, with relays
 
