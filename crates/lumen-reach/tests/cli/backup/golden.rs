@@ -8,9 +8,9 @@ use super::{TestBackup, export_contents};
 use crate::support::{TestCluster, copy_directory};
 
 /// The snapshots are a base, a delta, and a change after a restore of the base.
-fn check_golden_backup(format_version: u32) {
-    let source = Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join(format!("tests/cli/backup/golden/format-{format_version}"));
+fn check_golden_backup(name: &str) {
+    let source =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/cli/backup/golden/{name}"));
     let backup = TestBackup::new();
     copy_directory(&source.join("backup/."), backup.0.path());
     let mut copies = backup.verify_all_copies();
@@ -37,10 +37,15 @@ fn check_golden_backup(format_version: u32) {
 
 #[test]
 fn a_backup_of_format_1_restores_whole_and_takes_further_pushes() {
-    check_golden_backup(1);
+    check_golden_backup("format-1");
 }
 
 #[test]
 fn a_backup_of_format_2_restores_whole_and_takes_further_pushes() {
-    check_golden_backup(2);
+    check_golden_backup("format-2");
+}
+
+#[test]
+fn a_backup_with_blocks_of_format_2_restores_whole_and_takes_further_pushes() {
+    check_golden_backup("format-2-blocks-2");
 }
