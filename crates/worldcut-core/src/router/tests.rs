@@ -415,7 +415,7 @@ fn a_mesh_replaces_silent_routers_unless_a_host_would_have_too_many_sockets() {
             (0..=100).for_each(|period| _ = port.poll(period * 100 * STEP, false, |_, _| {}));
             let mut sends = vec![(to_server(1), message.clone())];
             port.route_messages(10 * SECOND, &mut sends);
-            sends.iter().filter(|(to, _)| *to == to_server(1)).count()
+            sends.iter().filter(|(_, message)| !matches!(message, Message::KeyShare(_))).count()
         });
     assert_eq!(direct_counts, [1, 0, 0, 1]);
 }

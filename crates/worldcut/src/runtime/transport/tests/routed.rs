@@ -47,17 +47,22 @@ fn routers_on_several_hosts_carry_messages_between_servers_and_to_the_leader() {
     assert_control_contact(&manager, &servers[2]);
 }
 
+fn build_status(term: u64) -> Message {
+    Message::ServerStatus(Box::new(ServerStatus { term, ..Default::default() }))
+}
+
+fn build_directive(term: u64) -> Message {
+    Message::Directive(Directive { term, ..Default::default() })
+}
+
 /// Exchanges statuses and directives until one of each has arrived.
 fn assert_control_contact(manager: &TestNode, node: &TestNode) {
     let (term, deadline) = (rand::random(), Instant::now() + TIMEOUT);
     let (mut has_status, mut has_directive) = (false, false);
     while !(has_status && has_directive) {
         assert!(Instant::now() < deadline, "status: {has_status}, directive: {has_directive}");
-        node.send(
-            manager.id,
-            Message::ServerStatus(Box::new(ServerStatus { term, ..Default::default() })),
-        );
-        manager.send(node.id, Message::Directive(Directive { term, ..Default::default() }));
+        node.send(manager.id, build_status(term));
+        manager.send(node.id, build_directive(term));
         std::thread::sleep(Duration::from_millis(20));
         for delivery in manager.deliveries.try_iter().chain(node.deliveries.try_iter()) {
             match delivery {
@@ -73,29 +78,34 @@ fn assert_control_contact(manager: &TestNode, node: &TestNode) {
     }
 }
 
+/// Sends messages with rising terms until one arrives twice. `receiver` does not answer, so each has a
+/// direct copy, and the other has gone through the routers.
+fn assert_routed_copy(sender: &TestNode, receiver: &TestNode, build_message: fn(u64) -> Message) {
+    let (mut terms, deadline) = (BTreeSet::new(), Instant::now() + TIMEOUT);
+    let first_term = u64::from(rand::random::<u32>()) << 32;
+    let get_term = |delivery| match delivery {
+        Delivery::Message { message: Message::Directive(it), .. } => Some(it.term),
+        Delivery::Message { message: Message::ServerStatus(it), .. } => Some(it.term),
+        _ => None,
+    };
+    for term in first_term.. {
+        assert!(Instant::now() < deadline, "no message of {} arrived twice", sender.id);
+        sender.send(receiver.id, build_message(term));
+        std::thread::sleep(Duration::from_millis(20));
+        let mut received_terms = receiver.deliveries.try_iter().filter_map(get_term);
+        if received_terms.any(|it| (first_term..=term).contains(&it) && !terms.insert(it)) {
+            return;
+        }
+    }
+}
+
 #[test]
-fn directives_go_through_routers_also_after_a_restart() {
+fn statuses_and_directives_go_through_routers_also_after_a_restart() {
     let (cluster, [server, ..], _gateways) = start_cluster();
     for _ in 0..2 {
         let [manager] = cluster.start_nodes(Role::Manager);
-        // The server sends no status, so the manager keeps sending a direct copy of each directive.
-        let (mut terms, deadline) = (BTreeSet::new(), Instant::now() + TIMEOUT);
-        let first_term = u64::from(rand::random::<u32>()) << 32;
-        for term in first_term.. {
-            assert!(Instant::now() < deadline, "no directive arrived both directly and routed");
-            manager.send(server.id, Message::Directive(Directive { term, ..Default::default() }));
-            std::thread::sleep(Duration::from_millis(20));
-            let is_second_copy = |delivery| match delivery {
-                Delivery::Message { message: Message::Directive(it), .. } => {
-                    (first_term..=term).contains(&it.term) && !terms.insert(it.term)
-                }
-                _ => false,
-            };
-            if server.deliveries.try_iter().any(is_second_copy) {
-                break;
-            }
-        }
-        assert_control_contact(&manager, &server);
+        assert_routed_copy(&manager, &server, build_directive);
+        assert_routed_copy(&server, &manager, build_status);
     }
 }
 
