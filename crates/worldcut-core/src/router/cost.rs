@@ -1,4 +1,4 @@
-//! The cost model of the transport and of rounds (`journal/routers.md`, `journal/cut-protocol.md`).
+//! The cost model of the transport (`journal/routers.md`).
 //!
 //! A write costs the same whatever it carries, so each kind of link may use a fixed share of its
 //! host's cores, and its period follows from how many such links the host has.
@@ -11,15 +11,7 @@ use crate::settings::{HEARTBEAT_PERIOD, TICK_PERIOD, TransportSettings};
 use crate::topology::Topology;
 
 /// The CPU time that one host spends on a write and a read, with their wake-ups.
-const WRITE_COST: Duration = Duration::from_micros(120);
-/// The CPU time of one snapshot for each server, with its stores' share, whatever has changed.
-const ROUND_COST: Duration = Duration::from_micros(1_400);
-/// Between hosts a server also sends its part to three stores, and its audit to the leader.
-const ROUND_WRITE_COUNT: u32 = 4;
-/// The leader takes about 15 µs for each server and snapshot, and rounds get a quarter of its thread.
-const LEADER_INTERVAL_PER_SERVER: Duration = Duration::from_micros(60);
-/// Beyond this, the latency of a longer interval matters more than the CPU time that it saves.
-const MAX_CUT_INTERVAL: Duration = Duration::from_millis(150);
+pub(super) const WRITE_COST: Duration = Duration::from_micros(120);
 /// Links to other hosts, links to local servers, and rounds each get one core in this many.
 const CORES_PER_TRANSPORT_CORE: u32 = 8;
 /// Polling more often costs CPU time, and timers are not more precise.
@@ -67,17 +59,8 @@ pub(super) fn choose_grid_width(router_count: usize) -> usize {
     }
 }
 
-/// Returns the shortest interval between cuts on the host of `node`, which has `core_count` cores.
-pub fn compute_cut_interval(node: NodeId, core_count: usize, topology: &Topology) -> Duration {
-    let server_count = topology.list_host_nodes(node).filter(|it| it.role == Role::Server).count();
-    let write_count = if topology.count_hosts() == 1 { 0 } else { ROUND_WRITE_COUNT };
-    let cost = (ROUND_COST + WRITE_COST * write_count) * server_count as u32;
-    let for_leader = LEADER_INTERVAL_PER_SERVER * topology.list_nodes(Role::Server).count() as u32;
-    compute_period(cost, core_count).max(for_leader).min(MAX_CUT_INTERVAL)
-}
-
 /// Returns the period at which `cost` takes its share of `core_count` cores.
-fn compute_period(cost: Duration, core_count: usize) -> Duration {
+pub(super) fn compute_period(cost: Duration, core_count: usize) -> Duration {
     cost * CORES_PER_TRANSPORT_CORE / core_count.max(1) as u32
 }
 
@@ -121,24 +104,5 @@ impl Periods {
             Role::Server | Role::Store => self.server,
             _ => self.step.max(self.server / 4),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::topology::{Machine, WorldMap};
-
-    #[test]
-    fn the_cut_interval_follows_the_servers_and_cores_of_a_host_and_the_load_of_the_leader() {
-        let layouts =
-            [(8, 2, 4), (256, 64, 4), (256, 64, 2), (250, 1, 32), (1_000, 1, 32), (1_000, 250, 4)];
-        let intervals_ms = layouts.map(|(server_count, host_count, core_count)| {
-            let machines =
-                (0..host_count).map(|rack| Machine { host: format!("host-{rack}"), rack });
-            let topology = Topology::new(machines.collect(), WorldMap::new(server_count, 1), |_| 0);
-            compute_cut_interval(NodeId::new(Role::Server, 0), core_count, &topology).as_millis()
-        });
-        assert_eq!(intervals_ms, [15, 15, 30, 87, 150, 60]);
     }
 }

@@ -14,6 +14,7 @@ mod markers;
 mod placements;
 mod port;
 mod queues;
+mod round_cost;
 mod routes;
 #[cfg(test)]
 mod tests;
@@ -27,13 +28,14 @@ use serde::{Deserialize, Serialize};
 
 pub use self::authenticator::Authenticator;
 use self::authenticator::Tag;
-pub use self::cost::{Periods, compute_cut_interval};
+pub use self::cost::Periods;
 use self::frame::{Header, Kind, Pong};
 pub use self::frame::{find_sending_node, has_urgent_frame, split_frames};
 pub use self::grid::{Grid, RouterIndex};
 use self::markers::{Combiner, Output, Stage};
 pub use self::port::Port;
 use self::queues::{Priority, Queues};
+pub use self::round_cost::compute_cut_interval;
 use self::routes::Routes;
 use crate::codec::{self, DecodeError};
 use crate::defect::{Defect, Defects};

@@ -9,7 +9,7 @@ use crate::node::Time;
 use crate::protocol::control::{PartReport, ServerStatus};
 use crate::protocol::{Lane, Message};
 use crate::router::compute_cut_interval;
-use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK};
+use crate::settings::{HEARTBEAT_PERIOD, HEARTBEAT_SLACK, Settings};
 use crate::topology::Topology;
 
 const LOAD_PERIOD: Duration = Duration::from_millis(500);
@@ -38,9 +38,9 @@ impl Reporter {
         self.due = Time::ZERO;
     }
 
-    pub(super) fn set_topology(&mut self, id: NodeId, topology: &Topology) {
+    pub(super) fn set_topology(&mut self, id: NodeId, topology: &Topology, settings: &Settings) {
         if let Some(core_count) = self.core_count {
-            self.host_interval = compute_cut_interval(id, core_count, topology);
+            self.host_interval = compute_cut_interval(id, core_count, topology, settings);
         }
     }
 
