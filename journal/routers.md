@@ -59,9 +59,14 @@ steal time of the worst few hosts, which was 0.5 to 1.4 cores. So the comparison
 - I expected the first run to halve the main number, and it was no better than the relays. The result latency had fallen from 51 to 21 ms, but the round had grown.
   The trace then showed the loop device's syncs, which a 15 ms interval multiplies.
 - A store's main thread at 0.4 cores looked like a cost that grows with unmerged layers. It was the benchmark's own recount.
+- I suspected BBR, whose window falls to four packets every 10 s and was seen doing so on a router's link. CUBIC changed nothing measurable.
+- I suspected bursts of view frames in the tunnel's queue. Pacing them changed nothing.
 
 ## What limits it now
 
-For the median server, the cut and its report take 13 ms, the seal 19, the write 11 and the commit 5. Each host handles about 19,000 packets a second,
-for which the tunnel takes 1.1 cores, so every hop also queues for a core. The p99 is 40 to 60 ms above the median, and the trace attributes that to stalls of 40 to 170 ms
-on changing hosts. They are too short and too scattered for an evacuation.
+An action and its snapshot cross the network 15 times, at about 3.5 ms each under load. For the median server, the cut and its report take 16 ms,
+the seal 20, the write 10 and the commit 8.
+
+The slowest 1% are set by the slowest hosts. A system-wide profile at 1 kHz shows why: on the hosts that the trace names, all four virtual
+processors stop together for 8 to 14 ms, at multiples of 100 ms. That is the signature of a CPU quota around the virtual machine, which
+also pays for its network. Each step that waits for all hosts then meets such a stall. Only less CPU time helps, and at peak load 70% of a host's packets are its clients'.
