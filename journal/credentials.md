@@ -43,7 +43,21 @@ before the role check dropped that message. Only a manager's counts now.
 
 The price: a node needs its direct link to a manager once for each start of either. The test that they never need one was replaced.
 
+## Writes to stores
+
+Any server could write any shard's layers. A small false base is the cheapest path to its snapshot, so loads preferred it and garbage
+collection dropped the true chain. A write with a high generation also made the store ignore every later one.
+
+A store now checks the sender against the owner in its durable copy of the placement. That copy may lag behind the writer's, so a refused
+write waits in a bounded queue for the next placement; dropping it would add a 250 ms retransmission to rollbacks and handoffs.
+
+Refusing every base of a complete snapshot was rejected by reasoning: a full snapshot's bases arrive minutes after their epoch, by design.
+Refusing those before a pin would restart them for each backup or export. So the owner keeps a window of 30 to 60 minutes.
+
+Two store tests changed after they failed. One wrote to a store that never had a placement, and now sends one first. The other copied a file
+to model a failed sync, and relied on timing for that file to have no trailer; it now keeps the file open.
+
 ## Left open
 
-Game messages and markers have no tags: a hostile server can send false ones under its own name anyway. Stores accept layers of any shard
-from any server, since a store's placement may lag behind the writer's. Client tokens use a shared secret, so every gateway can sign them.
+Game messages and markers have no tags: a hostile server can send false ones under its own name anyway. Blocks have checksums
+and no signatures, so a hostile store can serve false ones. Client tokens use a shared secret, so every gateway can sign them.

@@ -54,9 +54,13 @@ impl Store {
             self.generation = self.generation.max(new.generation);
             self.catalog.follow_placement(&new);
             self.catalog.poll(effects);
+            let writes = self.pending_writes.take_authorized(&new);
             self.placement = Some(new);
             self.is_status_due = true;
             self.update_requirements(now);
+            for (server, write) in writes {
+                self.handle_write(now, server, write, effects);
+            }
         }
     }
 

@@ -8,6 +8,7 @@
 //! reappears after a restart is correct, and garbage collection drops it again.
 
 mod appender;
+mod authorization;
 mod batching;
 mod catalog_copy;
 mod compaction;
@@ -42,6 +43,7 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use self::appender::{Appender, Commit};
+use self::authorization::{ImmutableEpochs, PendingWrites};
 use self::batching::Arrivals;
 use self::catalog_copy::CatalogFile;
 use self::compaction::{Compactor, Outcome};
@@ -89,6 +91,8 @@ pub struct Store {
     random: Pcg64Mcg,
     files: FileTable,
     index: Index,
+    pending_writes: PendingWrites,
+    immutable_epochs: ImmutableEpochs,
     log: Appender,
     arrivals: Arrivals,
     reports: Reports,
@@ -114,7 +118,7 @@ pub struct Store {
     leader: Option<(NodeId, Directive)>,
     placement: Option<Arc<Placement>>,
     requirements: Option<Requirements>,
-    /// The newest generation seen in any message.
+    /// The newest generation that a leader has announced.
     generation: Generation,
     watermark: Watermark,
     /// The newest watermark on disk, and the file that is kept because it holds it.
@@ -141,6 +145,8 @@ impl Store {
         Ok(Self {
             files: recovery.files,
             index: recovery.index,
+            pending_writes: PendingWrites::default(),
+            immutable_epochs: ImmutableEpochs::new(recovery.watermark),
             log,
             arrivals: Arrivals::default(),
             reports: Reports::default(),
@@ -199,6 +205,8 @@ impl Store {
         self.is_status_due |= self.heartbeat_count.is_multiple_of(STATUS_HEARTBEATS);
         self.is_repair_due = true;
         self.streams.expire_streams(now);
+        self.pending_writes.expire_writes(now);
+        self.immutable_epochs.advance_time(now, self.watermark);
         if let Some(requirements) = &mut self.requirements {
             requirements.is_low_on_space = self.files.space.is_low();
             requirements.advance_time(

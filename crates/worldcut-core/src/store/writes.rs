@@ -4,6 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use super::appender::{Commit, Waiter};
+use super::authorization::is_authorized;
 use super::batching;
 use super::file::FileKind;
 use super::frame::{LayerKey, Record};
@@ -28,16 +29,22 @@ impl Store {
         effects: &mut Effects<StoreEvent>,
     ) {
         let is_bulk = write.is_bulk();
-        let Write { generation, write_id, blocks } = write;
-        if generation < self.generation || if is_bulk { &self.bulk } else { &self.log }.is_full() {
+        let appender = if is_bulk { &self.bulk } else { &self.log };
+        if write.generation < self.generation || appender.is_full() {
             return;
         }
+        // The durable copy lets a restarted store accept writes before it hears from the leader.
+        let placement = self.catalog.copy.placement.as_ref();
+        if !placement.is_some_and(|placement| is_authorized(placement, node, &write)) {
+            return self.pending_writes.push_write(now, node, write);
+        }
+        let Write { generation, write_id, mut blocks } = write;
         let is_invalid = |b: &&Block| b.layer.from >= b.layer.to || b.verify().is_err();
         if let Some(block) = blocks.iter().find(is_invalid) {
             return tracing::warn!(%node, layer = ?block.layer, "ignoring a write: invalid block");
         }
-        self.generation = generation;
         let ended_layers = blocks.iter().filter(|b| b.is_last).map(|b| b.layer).collect();
+        blocks.retain(|block| !self.immutable_epochs.contains(generation, block.layer.to));
         let records = blocks.into_iter().map(|block| Record::new(block, LayerKey::SERVER_VARIANT));
         let records: Vec<_> =
             records.filter(|r| self.index.find_block(&r.entry).is_none()).collect();

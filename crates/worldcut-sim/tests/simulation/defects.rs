@@ -59,7 +59,7 @@ fn get_detection(defect: Defect) -> (Check, Detector) {
         Defect::RecoverRecordedSnapshot => (Check::Catalog, SeedsWith(Disaster::LostQuorum)),
         Defect::ConfirmRecoveredSnapshot => (Check::DurableResult, SeedsWith(Disaster::LostQuorum)),
         Defect::RunUnrecordedGeneration => {
-            (Check::Catalog, Scenario(histories::lose_the_catalog_after_an_unrecorded_cold_start))
+            (Check::LostAction, Scenario(histories::lose_the_catalog_after_an_unrecorded_rollback))
         }
         Defect::ReuseConnectionTerms => (Check::ClientProtocol, SeedsWith(Disaster::LostCluster)),
         Defect::CompareRestoresByNumber => (Check::DurableResult, SeedsWith(Disaster::RestoreTree)),

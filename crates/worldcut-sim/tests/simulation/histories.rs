@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use worldcut_client::Outcome;
-use worldcut_core::defect::Defect;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::lineage::HistoryId;
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{AdminRequest, RecoveryChoice};
 use worldcut_core::topology::{Machine, NodeAddress, Topology};
-use worldcut_sim::{Check, Disaster, DiskImages, Fault, Plan, Simulation, StopMode};
+use worldcut_sim::{Disaster, DiskImages, Fault, Plan, Simulation, StopMode};
 
 use crate::support::*;
 
@@ -72,8 +71,8 @@ fn a_recovery_waits_for_all_holders_but_one() -> Result {
     recover_from_a_lagging_store(build_manual_plan())
 }
 
-/// The stores accept the new history's writes, although its placement has not reached them.
-pub fn lose_the_catalog_after_an_unrecorded_cold_start(plan: Plan) -> Result {
+/// The new history's placement does not reach the stores.
+fn lose_the_catalog_after_an_unrecorded_cold_start(plan: Plan) -> Result {
     let mut simulation = start_cluster(plan)?;
     hide_placements_from_stores(&mut simulation);
     let nodes = simulation.list_nodes();
@@ -95,13 +94,10 @@ fn no_snapshot_completes_in_a_history_that_a_recovery_would_miss() -> Result {
 
 #[test]
 fn a_recovery_never_applies_an_action_that_a_rollback_reported_as_lost() -> Result {
-    let plan = build_manual_plan().with_defect(Defect::RunUnrecordedGeneration);
-    let violation = lose_the_catalog_after_an_unrecorded_rollback(plan).unwrap_err();
-    assert_eq!(violation.check, Check::LostAction, "{violation}");
     lose_the_catalog_after_an_unrecorded_rollback(build_manual_plan())
 }
 
-fn lose_the_catalog_after_an_unrecorded_rollback(plan: Plan) -> Result {
+pub fn lose_the_catalog_after_an_unrecorded_rollback(plan: Plan) -> Result {
     let mut simulation = start_cluster(plan)?;
     let payment = submit_payment(&mut simulation, 0, 1);
     wait_for_result(&mut simulation, payment)?;

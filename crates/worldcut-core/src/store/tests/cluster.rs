@@ -27,7 +27,7 @@ pub(super) const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
 /// Store 3 starts as a spare.
 pub(super) const STORE_COUNT: usize = 4;
 const STEP: Duration = Duration::from_millis(5);
-/// The sender of every write, directive and fetch.
+/// The sender of every directive and fetch, and the first owner of every shard.
 const DRIVER: NodeId = NodeId::new(Role::Server, 0);
 
 pub(super) fn get_store_id(index: usize) -> NodeId {
@@ -53,6 +53,8 @@ pub(super) struct Cluster {
     /// The delay of ticks that the servers on each store's machine report.
     pub tick_delays: [Duration; STORE_COUNT],
     pub placement: Placement,
+    /// The sender of later writes.
+    pub writer: NodeId,
     pub complete: Epoch,
     /// Whether the stores receive `placement`, as opposed to directives only.
     pub is_placement_sent: bool,
@@ -105,6 +107,7 @@ impl Cluster {
             max_row_bytes: 200,
             tick_delays: Default::default(),
             placement,
+            writer: DRIVER,
             complete: 0,
             is_placement_sent: true,
             snapshots: BTreeMap::from([(0, vec![ShardImage::default(); SHARDS.len()])]),
@@ -189,7 +192,7 @@ impl Cluster {
             if self.random.random_bool(self.fault_probability) {
                 continue;
             }
-            if to == DRIVER {
+            if to.role == Role::Server {
                 self.inbox.push((from, message));
             } else if let Some(process) = &mut self.processes[to.index as usize] {
                 process.store.handle_message(
@@ -264,7 +267,7 @@ impl Cluster {
         let generation = self.placement.generation;
         let write = Write { generation, write_id: self.next_id, blocks: blocks.to_vec() };
         for store in stores {
-            self.messages.push((DRIVER, get_store_id(*store), Message::Write(write.clone())));
+            self.messages.push((self.writer, get_store_id(*store), Message::Write(write.clone())));
         }
         write.write_id
     }

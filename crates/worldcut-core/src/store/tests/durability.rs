@@ -50,6 +50,7 @@ fn a_delta_counts_only_once_the_gap_before_it_is_filled() {
 #[test]
 fn a_base_counts_only_once_every_block_has_arrived() {
     let mut cluster = Cluster::new(1);
+    cluster.run_for(SECOND);
     (cluster.max_row_bytes, cluster.is_placement_sent) = (100_000, false);
     let blocks = cluster.build_snapshot(true);
     assert!(!blocks[0].is_last);
@@ -313,7 +314,12 @@ fn scrubbing_returns_to_old_files_while_new_ones_appear_faster_than_it_reads() {
 
 #[test]
 fn a_copy_whose_sync_failed_does_not_displace_the_original_at_a_restart() {
-    let mut cluster = build_cluster(1, 0);
+    let mut cluster = Cluster::new(1);
+    // The file must stay open. The copy of a closed one has a trailer, which proves a sync.
+    cluster.settings.segment_bytes = 1 << 20;
+    cluster.start_store(0);
+    let base = cluster.build_snapshot(true);
+    assert_eq!(cluster.send_write(&[0], &base)[&0].incomplete, []);
     (0..3).for_each(|index| cluster.kill_store(index));
     // As if a compaction had copied each file, failed to sync the copy, and been killed.
     let disk = cluster.disks[0].clone();

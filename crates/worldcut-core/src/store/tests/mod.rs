@@ -1,3 +1,4 @@
+mod authorization;
 mod changes;
 mod cluster;
 mod durability;
