@@ -68,6 +68,7 @@ fn expand_component(input: &DeriveInput) -> Result<TokenStream> {
         input,
         &["tag", "version", "upgrade", "key", "visible", "owner_only", "crate"],
     )?;
+    reject_conditional_fields(input)?;
     let stored = implement_stored(input, &options)?;
     let (name, Options { crate_path, key, is_visible, is_owner_only, .. }) =
         (&input.ident, options);
@@ -80,6 +81,22 @@ fn expand_component(input: &DeriveInput) -> Result<TokenStream> {
             const OWNER_ONLY: bool = #is_owner_only;
         }
     })
+}
+
+/// The encoding is positional, so a row that omits a field is saved but cannot be decoded.
+fn reject_conditional_fields(input: &DeriveInput) -> Result<()> {
+    let fields: Vec<_> = match &input.data {
+        Data::Struct(data) => data.fields.iter().collect(),
+        Data::Enum(data) => data.variants.iter().flat_map(|variant| &variant.fields).collect(),
+        Data::Union(_) => Vec::new(),
+    };
+    let attributes = fields.iter().flat_map(|field| &field.attrs);
+    let lists = attributes.filter_map(|attribute| attribute.meta.require_list().ok());
+    let mut tokens = lists.filter(|it| it.path.is_ident("serde")).flat_map(|it| it.tokens.clone());
+    let message =
+        "a component cannot use `skip_serializing_if`, because its encoding is positional";
+    let option = tokens.find(|token| token.to_string() == "skip_serializing_if");
+    option.map_or(Ok(()), |option| Err(Error::new_spanned(option, message)))
 }
 
 fn expand_message(input: &DeriveInput) -> Result<TokenStream> {
@@ -182,6 +199,13 @@ mod tests {
                     struct A;
                 )),
                 "reply",
+            ),
+            (
+                expand_component(&parse_quote!(
+                    #[worldcut(tag = 1)]
+                    struct A(#[serde(default, skip_serializing_if = "Vec::is_empty")] Vec<u8>, u8);
+                )),
+                "skip_serializing_if",
             ),
             (
                 expand_game_error(&parse_quote!(
