@@ -53,3 +53,13 @@ first restore. The first documentation only warned of that.
 | The leader looks the snapshot up in `Placement::restores` | Chosen. That list is replicated, is never pruned, and was already stored. |
 
 The cost is that `up` cannot return to one snapshot twice. The first restore republishes it under a new id, which it can.
+
+## A rollback onto an incompatible build
+
+An empty server with the wrong binary has the fewest shards, so a rollback preferred it, and the cluster blocked until an operator stopped it.
+
+| Option | Result |
+|---|---|
+| Skip the servers that have reported a load error | Rejected. A server finds out only when it loads a shard with the type at fault. |
+| Ban each server that fails | Rejected. If all have the same binary, one unreadable shard would pass through all of them, and the rest would gather on ever fewer. |
+| Ban it if at least half of the members have another build | Chosen. A status has the build's hash until its generation runs. It costs a second generation. |

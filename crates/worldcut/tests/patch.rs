@@ -196,6 +196,13 @@ fn check_wrong_server(old: &Release, broken: &Release) -> Result<()> {
     let get_warnings = || old.run_json("status").map(|status| status["warnings"].to_string());
     wait_until("status warns", || Ok(get_warnings()?.contains("server-0 cannot take shards")))?;
     ensure!(old.run_json("snapshot create")?["generation"] == 1);
+
+    // The rollback gives server-0 a shard, since it has the fewest.
+    let victim = "server-1".parse().map_err(anyhow::Error::msg)?;
+    Cluster::open(&old.directory)?.kill_nodes(&[victim])?;
+    wait_until("server-0 is banned", || Ok(get_warnings()?.contains("server-0 is banned")))?;
+    ensure!(old.run_json("snapshot create")?["generation"] == 3);
+    old.run_json("node start server-1")?;
     old.run_json("node stop server-0")?;
     old.run_json("node start server-0").map(drop)
 }

@@ -12,6 +12,7 @@ use super::links::{Link, LinkReports, LinkTests, Statuses};
 use super::observations::LeaderContext;
 use crate::ids::{Epoch, NodeId, Role};
 use crate::protocol::Lane;
+use crate::protocol::admin::INCOMPATIBLE_BUILD;
 use crate::protocol::control::ServerStatus;
 use crate::protocol::probe::{Probe, ProbePath};
 use crate::timeouts::{SEAL_TIMEOUTS, SERVER_STALL_TIMEOUTS};
@@ -113,6 +114,7 @@ impl Evictions {
         }
         let mut probes = self.review_links(context, &statuses);
         self.review_stalls(context, &statuses);
+        self.review_builds(context, &statuses);
         probes.extend(self.review_candidates(context, &statuses));
         let is_unexplained = rounds.sealed < rounds.cut
             && statuses.len() == placement.members.len()
@@ -231,6 +233,30 @@ impl Evictions {
         }
     }
 
+    /// Bans the owners whose build cannot read their shards, and the empty members with that build,
+    /// which would get them next. If most members have it, the rest may lack the memory for the
+    /// world, so the cluster blocks instead.
+    fn review_builds(&mut self, context: LeaderContext, statuses: &Statuses) {
+        let errors =
+            BTreeMap::from_iter(statuses.values().filter_map(|status| {
+                Some((status.program_hash?, find_build_error(context, status)?))
+            }));
+        let hashes = statuses.values().filter_map(|status| status.program_hash);
+        if errors.is_empty()
+            || 2 * hashes.filter(|hash| !errors.contains_key(hash)).count() < statuses.len()
+        {
+            return;
+        }
+        for (server, status) in statuses {
+            if let Some(error) = status.program_hash.and_then(|hash| errors.get(&hash))
+                && (!status.is_loaded || !context.rounds.is_essential(*server))
+            {
+                let cause = format!("{server} cannot take shards: {error}");
+                self.ban_server(*server, cause, BTreeMap::new(), context.health);
+            }
+        }
+    }
+
     fn ban_server(
         &mut self,
         server: NodeId,
@@ -247,6 +273,12 @@ impl Evictions {
         self.bans
             .insert(server, Ban { cause, end_time: health.clock + duration, duration, stores });
     }
+}
+
+/// Returns why the server's build cannot read a shard that it owns, if that is so.
+fn find_build_error<'a>(context: LeaderContext, status: &'a ServerStatus) -> Option<&'a str> {
+    let is_loading = !status.is_loaded && status.generation == context.placement.generation;
+    status.load_error.as_deref().filter(|error| is_loading && error.starts_with(INCOMPATIBLE_BUILD))
 }
 
 fn find_stall(context: LeaderContext, status: &ServerStatus) -> Option<Stall> {

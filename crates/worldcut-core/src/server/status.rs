@@ -133,6 +133,7 @@ impl Server {
         let unreachable = self.list_unreachable(now);
         self.update_failed_stores(&missing_shards, &unreachable);
         let directive_age = (now - self.reporter.last_directive).min(2 * HEARTBEAT_PERIOD);
+        let build = self.game.get_build().filter(|_| !self.run.is_running);
         ServerStatus {
             incarnation: self.config.incarnation,
             sequence: self.reporter.sequence,
@@ -146,6 +147,7 @@ impl Server {
                 && self.loaders.values().all(|loader| loader.is_ready()),
             missing_shards,
             load_error: self.loaders.values().find_map(|loader| loader.blockage.clone()),
+            program_hash: build.map(|build| build.program_hash),
             has_changes: self.has_changes(),
             needs_cut: self.needs_cut(),
             needs_repair_cut: self.run.rewrite.needs_repair_cut,

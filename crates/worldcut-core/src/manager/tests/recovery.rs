@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Cluster, SECOND, to_server, to_store};
 use crate::ids::{NodeId, Role, ShardId};
-use crate::protocol::admin::ClusterState;
+use crate::protocol::admin::{ClusterState, INCOMPATIBLE_BUILD};
 
 #[test]
 fn a_pause_below_a_second_of_any_node_causes_no_rollback() {
@@ -316,4 +316,28 @@ fn a_new_leader_removes_no_server_while_first_reports_keep_arriving() {
     }
     cluster.run_for(3 * SECOND);
     assert_eq!(cluster.get_placement().generation, 1);
+}
+
+#[test]
+fn owners_with_an_incompatible_build_are_removed_unless_most_members_have_it() {
+    for incompatible_count in [2, 3] {
+        let mut cluster = Cluster::launch(4, 4);
+        for index in 0..4 {
+            cluster.edit_server_status(to_server(index), move |status| {
+                status.program_hash = Some((index < incompatible_count).into());
+                if index == 0 {
+                    (status.is_loaded, status.load_error) =
+                        (false, Some(INCOMPATIBLE_BUILD.into()));
+                }
+            });
+        }
+        cluster.run_for(SECOND);
+        if incompatible_count == 2 {
+            cluster.expect_progress(SECOND);
+            assert_eq!((cluster.newest.generation, cluster.count_shards(to_server(0))), (2, 0));
+        } else {
+            cluster.expect_blocked(INCOMPATIBLE_BUILD);
+            assert_eq!(cluster.get_placement().generation, 1);
+        }
+    }
 }
