@@ -110,3 +110,16 @@ would orphan started actions and change the digests of migrating objects. The le
 `object_store` falls back to the instance metadata service when its builder has no credentials. `Location::S3` cannot be
 constructed without them, and the builder always gets a static provider, which takes precedence. The endpoint has no
 default either.
+
+## A drill took over the location
+
+A restored cluster's first push locked the old one out, and the manual only warned of it. A drill that copies production's timers does that within
+five minutes.
+
+| Option | Result |
+|---|---|
+| Refuse only if the old cluster has pushed since the restore | Rejected. The two timers race, and an idle world pushes nothing. |
+| An option of `backup restore` | Rejected. An operator who omits it finds out after players have returned, when a second restore would lose their play. |
+| `backup push --take-over` | Chosen. It stores nothing, and the refusal names it. A recovery script from `0d98a56` now fails at its first push, with that error. |
+
+A clone of the directory and its disks is still indistinguishable from a cold start.

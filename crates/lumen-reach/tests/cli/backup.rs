@@ -128,7 +128,7 @@ fn check_disaster_recovery(location: &str) {
         assert_eq!(cluster.get_gold_gain(&payee), 8);
         cluster.run_command(&format!("snapshot verify {newest_id}"));
         if server_count == 7 {
-            cluster.run_command(&format!("backup push {location}"));
+            cluster.run_command(&format!("backup push {location} --take-over"));
             cluster.run_command(&format!("backup prune {location} --keep 1 --keep-daily 0"));
             let copies = cluster.run_json(&format!("backup list {location}"));
             assert_eq!((copies.as_array().unwrap().len(), &copies[0]["id"]), (2, &id));

@@ -34,6 +34,8 @@ struct Push<'a> {
     cluster: &'a Cluster,
     admin: &'a AdminClient,
     cluster_id: String,
+    /// The operator lets a restored cluster replace the one that wrote the newest copy.
+    may_take_over: bool,
     /// The newest complete snapshot when the push started.
     end_id: Epoch,
     /// No snapshot was going to follow `end_id`, so none would be retained instead.
@@ -52,6 +54,7 @@ impl Backup {
         cluster: &Cluster,
         admin: &AdminClient,
         mut scrub_duration: Duration,
+        may_take_over: bool,
     ) -> Result<PushReport> {
         let status = admin.get_status().await?;
         let mut push = Push {
@@ -59,6 +62,7 @@ impl Backup {
             cluster,
             admin,
             cluster_id: cluster.directory.read_id()?,
+            may_take_over,
             end_id: status.newest_complete_snapshot,
             is_idle: status.is_idle,
             known_ids: Vec::new(),
@@ -152,12 +156,18 @@ impl Push<'_> {
     }
 
     /// Fails unless the cluster continues the world of `newest`, or a branch that an operator chose
-    /// instead. Otherwise a clone or a stale image could displace the real world's copies.
+    /// instead. Otherwise a drill, a clone or a stale image could displace the real world's copies.
     async fn check_ownership(&self, newest: &Manifest, placement: &Placement) -> Result<()> {
         let (id, lineage) = (newest.snapshot.id, &placement.lineage);
         if let Some(origin) = self.cluster.read_origin()?.filter(|it| it.restore.first_epoch > id)
             && self.backup.find_origin(origin.restore.generation.into()).await? == Some(origin)
         {
+            ensure!(
+                self.may_take_over,
+                "this cluster was restored from the backup, whose newest snapshot, {id}, is another \
+                 cluster's; if this one replaces it, push once with --take-over, after which the \
+                 other is refused; for a drill, use another location"
+            );
             return Ok(());
         }
         ensure!(

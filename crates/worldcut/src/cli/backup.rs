@@ -41,6 +41,9 @@ pub(super) enum BackupCommand {
         location: LocationArguments,
         #[command(flatten)]
         scrub: ScrubArguments,
+        /// Continue the backup that this cluster was restored from, and refuse the old cluster
+        #[arg(long = "take-over")]
+        may_take_over: bool,
     },
     /// List the copied snapshots
     List(LocationArguments),
@@ -113,11 +116,13 @@ pub(super) async fn run_command(
     command: BackupCommand,
 ) -> Result<()> {
     match command {
-        BackupCommand::Push { location, scrub } => {
+        BackupCommand::Push { location, scrub, may_take_over } => {
             let (backup, cluster) = (location.open_backup()?, Cluster::open(&options.directory)?);
             cluster.check_started()?;
             let admin = cluster.connect_admin().await?.with_progress(start_progress("copying"));
-            let report = backup.push_snapshots(&cluster, &admin, scrub.get_duration()).await?;
+            let report = backup
+                .push_snapshots(&cluster, &admin, scrub.get_duration(), may_take_over)
+                .await?;
             drop(admin);
             print_warnings(&report.warnings);
             let (count, size) = (report.snapshots.len(), HumanBytes(report.uploaded_bytes));
@@ -192,7 +197,8 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
     Cluster::create_from_backup(&options.directory, &config, &hosts, server_count, source)?;
     let text = format!(
         "Created {directory} for snapshot {id} of {time}, with {server_count} servers on {} \
-         machines.\nRun `--dir {directory} {next_step}` to load it. The cluster has new credentials.",
+         machines.\nRun `--dir {directory} {next_step}` to load it. The cluster has new credentials.\n\
+         Unless this is a drill, then run `backup push --take-over` once to continue this backup.",
         hosts.len()
     );
     print_result(options, value, text)

@@ -122,6 +122,33 @@ fn a_cluster_that_returns_to_a_disk_image_is_refused() {
 }
 
 #[test]
+fn a_restored_cluster_takes_over_the_location_only_on_request() {
+    let (original, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    let push_new_snapshot = |cluster: &TestCluster| {
+        let id = cluster.run_json("snapshot create")["id"].take();
+        assert!(backup.push_from(cluster)["snapshots"].as_array().unwrap().contains(&id));
+        id
+    };
+    let restored = backup.restore_cluster(&push_new_snapshot(&original));
+    restored.expect_error(&format!("backup push {backup}"), "--take-over");
+    push_new_snapshot(&original);
+
+    let original_count = backup.list_copies().len();
+    let take_over = format!("backup push {backup} --take-over");
+    restored.run_command(&take_over);
+    push_new_snapshot(&restored);
+    original.expect_error(&take_over, "another location");
+
+    // Deleting the new cluster's manifests undoes a mistaken takeover.
+    for copy in &backup.list_copies()[original_count..] {
+        fs::remove_file(format!("{backup}/snapshots/{}.json", copy["id"])).unwrap();
+    }
+    push_new_snapshot(&original);
+    restored.expect_error(&format!("backup push {backup}"), "--take-over");
+    backup.verify_all_copies();
+}
+
+#[test]
 fn a_second_world_with_the_same_credentials_is_refused() {
     let (cluster, clone, backup) = (TestCluster::new(), TestCluster::new(), TestBackup::new());
     let hosts = ["127.0.0.1"; 4].join(",");

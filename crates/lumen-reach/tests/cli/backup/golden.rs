@@ -29,7 +29,8 @@ fn check_golden_backup(name: &str) {
     let [payer, payee] = cluster.find_characters();
     cluster.connect_player(&payer).pay_durably(&payee, 3);
     let id = cluster.run_json("snapshot create")["id"].take();
-    assert!(backup.push_from(&cluster)["snapshots"].as_array().unwrap().contains(&id));
+    let report = cluster.run_json(&format!("backup push {backup} --take-over"));
+    assert!(report["snapshots"].as_array().unwrap().contains(&id));
     backup.prune_old_copies();
     let names: Vec<_> = backup.verify_all_copies().iter().map(|it| it["name"].clone()).collect();
     assert_eq!(names, ["base".into(), "delta".into(), "restored".into(), Value::Null]);
