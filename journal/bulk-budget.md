@@ -7,7 +7,7 @@ Pacing tools' reads like any other bytes added about 22 s to the check of a shor
 ## Problem
 
 On 64 machines of 4 cores, with four servers each, a full snapshot of 30 million objects raised the p99 to `durable` to 2.9 s, and a repair
-raised it to 420-470 ms. Five pacers acted alone: the rewrite's, the repair's ramp, the scrubber's rate, compaction's duty cycle and the throttle for a
+raised it to 420-470 ms. Until `4fed280`, five pacers acted alone: the rewrite's, the repair's ramp, the scrubber's rate, compaction's duty cycle and the throttle for a
 slow log. Only the first saw ticks, and none saw the machine at the other end. Preloads and backups had none.
 
 ## The minimum

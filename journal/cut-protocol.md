@@ -12,7 +12,7 @@ at every server on every round.
 |---|---|---|
 | Chandy-Lamport markers | 62,250 markers at 250 servers; needs FIFO | Not built. Ten rounds a second would add 0.6 M frames/s, and forwarding breaks FIFO. |
 | Colors and counting; write the part at the cut, and each late message after it | Two or more writes and `fsync`s for each server, since some message is nearly always late | Not built. The head of a chain becomes (epoch, number of late records) for each shard, which the Raft entry and every quorum check must carry. |
-| Colors and one **global balance**; the leader seals, then each server writes once | One write and 13 statuses for each server | The first release. |
+| Colors and one **global balance**; the leader seals, then each server writes once | One write and 13 statuses for each server | The first release; `306514d` replaced it. |
 | Colors and **a count for each receiver**; each server seals by itself, and writes once | One write and two statuses for each server | Chosen. |
 | Sender-side log with acknowledgements | No drain, but every unacknowledged message is saved, applied or not | Built and measured; see below. |
 
@@ -77,7 +77,7 @@ Considered and not built then. Store reports and sums in routers came [later](#a
 
 ## The sender-side log
 
-The commit "Log in-flight messages at the sender" has it, and the next one removes it. A server writes at the cut: its
+`283cb8d` has it, and `05a1fd0` removes it. A server writes at the cut: its
 inbox, its unacknowledged batches, and the sequence numbers that it has received. A restore compares the last two
 across servers. It passes 10,000 seeds, with 9,369 rollbacks and 4,077 handoffs. Exports were not adapted.
 

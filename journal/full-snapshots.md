@@ -10,7 +10,7 @@ priorities, and no huge pages ([real-machines.md](real-machines.md)). `peak-250`
 Sorting the warnings of all servers by time showed it. 26 of the 27 gaps fell within 0.21 s, on about 20 hosts, 6.2 s after the rewrite began.
 Another run had 33 within 0.4 s, also after 6.2 s. So the cause was a counter that grows equally on every server, and no host's scheduler.
 
-One cut started the scans of all of a server's shards, which were then written one after another. A scan copies each object's rows before their
+Until `78b4266`, one cut started the scans of all of a server's shards, which were then written one after another. A scan copies each object's rows before their
 first change, into one vector. All those vectors grew at the same rate and so doubled together, and each doubling copied megabytes into fresh memory
 on the tick thread. The customer's run probably had the same fault: its gaps clustered 10 to 17 s after the start.
 

@@ -37,7 +37,7 @@ runs, on a machine whose load average was above its 32 cores.
 | Pop rows and undo, per row | 456–533 | 418–482 | 775,505–929,628 | 1,017–1,271 |
 | Mint gold, per call | 83–100 | 87–107 | 37,913–39,917 | 71–79 |
 
-The first version edited a row through a closure that returned the new element. Moving gold in a small object took
+The first version (`f53c3eb`, replaced in `b06c880`) edited a row through a closure that returned the new element. Moving gold in a small object took
 15 to 40% longer, in stalls on copies of the unaligned value. The list now returns an index and a reference. Reads
 also skip the stored rows for the attached pocket's balances. **Small objects still pay about 15%** in this benchmark,
 whose data is all in the cache: the medians of nine runs, twice, were 572–580 ns against 490–501 for moving gold, and

@@ -130,7 +130,15 @@ managers had their priority in all.
 | | 0 (thin LTO) | 608 | 264 | 2.7 s | 8 |
 
 The host's noise favors the second row of each pair, but the earlier pair points the same way. With priority, the queue forms at the ticks, which have a
-promise. Without it, the queue forms at the relays, which now report it. The priority is gone.
+promise. Without it, the queue forms at the relays, which now report it. `1c48801` removes the priority.
+
+The last two runs of `overload` with relays had no rollback. All 4.4 million actions became durable, the history matched, and memory grew by
+5 GB at most. Half to three quarters of the simulation's messages were refused.
+
+| Priority for managers | Changes of leader under the overload | Worst p99 to `durable` | Longest tick gap |
+|---|---|---|---|
+| Yes, at `1c48801` | 0 | 2.7 s | 264 ms |
+| No, at `c344201` | 1 | 9.1 s | 490 ms |
 
 ## A rollback of a minute
 
@@ -149,14 +157,14 @@ nodes and the load generator on two cores.
 | 128 between two polls, one from each connection in turn | 3 | 75–86 | 3.8–4.6 |
 | **The same, 64 from each connection** | 3 | 72–86 | 3.5–4.3 |
 
-One queue for all connections came first (the commit "Serve a burst of requests in steps"). Most connections then see no progress,
+One queue for all connections came first (`9592ade`). Most connections then see no progress,
 their gateways repeat every action, and the repeats wait in the queue too. On one core it resumed in 19 s against 10 to 11, and one
 run on shared cores took 43 s. I blamed the repeats for that run, but did not show it: on those cores the old code took up to 21 s.
 On one core, which that load saturates, every variant has gaps of over 500 ms.
 
 ## One controller on queue delay
 
-The rules above had three inputs in three units: a score of late ticks, the inbox's delay and the relay's bit. All three are
+The rules above, which `0d98a56` has and `e145bcc` replaces, had three inputs in three units: a score of late ticks, the inbox's delay and the relay's bit. All three are
 the delay of a queue, so `server/admission.rs` now takes their maximum, and one scale says what it refuses.
 
 | Choice | Reason |

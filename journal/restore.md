@@ -98,8 +98,8 @@ shard, on what the ticks leave of the host, so the slowest host and the shard's 
 ## Eager load, or cold rows on demand
 
 Most of a load is the first touch of fresh memory. A handler reads rows synchronously and a tick may pick any object,
-so a row cannot wait on the network, and a server has no disk to map. What can be deferred is decompression: the commit
-"Leave the large rows of a loaded base compressed until they are read" keeps each block of a base as it arrived, indexes
+so a row cannot wait on the network, and a server has no disk to map. What can be deferred is decompression: `d0ea229`,
+which `dd616db` removes, keeps each block of a base as it arrived, indexes
 its rows, and decompresses it on the first read. That halves the memory that a load touches, at best.
 
 | A crash on `slice` with 1 GB servers, 10 s after creation | Eager | On demand |

@@ -29,7 +29,7 @@ Blank rows separate sets of machines. The first two sets kept their data on a lo
 |---|---|---|---|
 | Relays (0d98a56) | 211 | 126 | 38 |
 | Grid, one route | 228 | 120 | 39 |
-| Both routes for every small frame (4ec82f1) | 164 | 97 | 53 |
+| Both routes for every small frame (4ec82f1, removed in fda195e) | 164 | 97 | 53 |
 | One replica group for each machine | 128 | 78 | 29 |
 | Linger 5 ms, interval 30 ms | 479 (other windows 152) | 90 | 37 |
 | | | | |

@@ -4,7 +4,7 @@ All runs were on one 32-core virtual machine with a load average of 30 to 120 fr
 
 ## The problem
 
-A step was 128 requests, 512 messages or 64 timers. One player with 400,000 items pipelined 300 `inspect`s, the server was silent for
+Until `e145bcc`, a step was 128 requests, 512 messages or 64 timers. One player with 400,000 items pipelined 300 `inspect`s, the server was silent for
 the failure timeout, and the world rolled back. In the simulator, so it did with 500 timers of 14 ms and no clock.
 
 ## Options

@@ -22,7 +22,7 @@ Three cases need more than that round trip:
 - **Lost messages** show as gaps in the statuses' sequence numbers. A late status fills its gap, so reordering does not count.
 - **Lost packets** are mostly repaired by TCP within a round trip. Gateways report their retransmission rate.
 
-The first version had two moving averages of "is late", over 5 s and 30 s, a third limit for recovery, and a penalty for a lost status. One
+The first version (`4ac5967`, replaced in `5486698`) had two moving averages of "is late", over 5 s and 30 s, a third limit for recovery, and a penalty for a lost status. One
 average over 20 s and a hold time of 150 ms replace them. That made 100 one-core hosts with steal time start a probation every 4 s, so a machine must
 now also cause a third of all lateness. That rule has run only in the simulator.
 

@@ -184,7 +184,7 @@ about as much as the powers that it replaces.
 
 ## Handlers on ticks only
 
-The commit "Run handlers only during ticks" queues messages and actions until the next tick, and the one after it removes
+`e82003c` queues messages and actions until the next tick, and `da29561` removes
 that. `peer-slice` with half of its targets on neighbors, default interval, two alternating runs of 10 s:
 
 | Handlers run | Main number, ms | Result p50, ms | Servers' cores | All roles |

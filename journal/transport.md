@@ -1,5 +1,8 @@
 # Transport
 
+This is the design with relays, which `0d98a56` has. [Routers](routers.md) replaced it in `25afb21`. The two-phase cycle is in `48c6119`,
+and `6a74cb4` removes it.
+
 ## Problem
 
 250 servers send 2 million messages a second to random peers, and the whole cluster should fit in

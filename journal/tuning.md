@@ -13,6 +13,8 @@ simulator's scenarios then ran once for each, without the random seeds. A test f
 
 ## Deleted
 
+`0d98a56` has each of these.
+
 | Mechanism | Replaced by |
 |---|---|
 | A default interval of 40 ms above 16 hosts | The cost model ([cut-protocol.md](cut-protocol.md)) |

@@ -8,7 +8,8 @@ for `find_nearby`. The transport between servers, and from a server to a gateway
 
 ## Whole states, not changes
 
-This was the first design. [Differences](#differences) have replaced its frames.
+This was the first design, which `0d98a56` has. [Differences](#differences) replaced its frames in `b82e7b0`, and its sets in `f66ef6e`.
+The code now calls these replicas mirrors.
 
 | Option | Why not, or why |
 |---|---|

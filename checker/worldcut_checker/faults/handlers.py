@@ -128,7 +128,7 @@ FAULTS: dict[str, Fault] = {
         for failure in ("abort", "hang")
         for site in SITES
     },
-    # A starved server looks the same, so the shard's heir must stall too.
+    # A starved server looks the same, so the shard's next owner must stall too.
     "block_in_timer": partial(provoke_quarantine, site="timer", failure="block", exit_count=2),
     "restart_with_quarantine": restart_with_quarantine,
 }

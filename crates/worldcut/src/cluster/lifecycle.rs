@@ -34,7 +34,7 @@ const SHUTDOWN_BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The outcome of waiting for a cluster to start.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Readiness {
+pub(crate) enum Readiness {
     /// With the managers' topology.
     Running(Arc<Topology>),
     /// The world cannot run until a node returns or an operator acts.

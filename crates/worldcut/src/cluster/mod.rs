@@ -38,7 +38,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 pub use config::{Config, Shape};
 pub use handlers::HandlerSummary;
-pub use lifecycle::Readiness;
+pub(crate) use lifecycle::Readiness;
 pub(crate) use node::{NodeOptions, NodeProcess};
 pub use rustix::process::Signal;
 pub use splits::{CellReport, SplitReport};
