@@ -31,6 +31,28 @@ Reports now wait a quarter of the linger, the marker timeout is at least three i
 | Writes and their acknowledgements | 35 | 13 |
 | Acknowledgements of batches | 32 | 4 |
 
+## A restarted leader on 980 real machines
+
+Only the leader's process was killed, and its supervisor restarted it after 50 ms. Two seconds later the successor rolled back, because the
+server on the old leader's host had not reported. In its first 2.3 s the new process used 2.66 s of CPU time, where a follower uses 0.06 s.
+In that 5 s sample its host received 48,600 packets instead of 23,200, which is 8.6 more for each node, and retransmitted 6,497 segments
+instead of 7. The election took 440 ms, as it does without a refusal. So every node connected at once. That this stalled
+the server's traffic is an inference: there is no packet trace, and the run has not been repeated with the repairs.
+
+| Fault | Repair |
+|---|---|
+| Every link dialed again as soon as it closed, to provoke a refusal. Since the key exchange, each of 2,940 nodes has a link to each manager. | Only managers and tools probe a manager. Nobody else used that refusal. |
+| The restarted manager asked for a key share on each routed status that it could not verify, outside the turns. That alone would also connect it to every node. | It asks 34 nodes in a heartbeat period. |
+| With hundreds of nodes silent, a turn for a direct copy could come after the failure timeout. This was found by reading: in the run only one server was silent. | A node is lost only when this leader's own count of its silence covers a turn and an answer. Inherited silence does not count toward that. |
+| A partition of one rack silenced one server 430 ms after the first. A rollback covered 300 ms, so a second followed 438 ms later. | A rollback waits for a server that fell silent within half a timeout of the first. |
+| Three leaders resigned in 1.6 s as the load began, two of them 0.5 and 0.8 s after their election. Three late self-tests in a row take about 0.3 s, so that rule alone would not have prevented it. | A new leader starts no self-test until every node has had a turn. |
+
+- The probes of a self-test are direct, so lingers do not distort them. But lingers of 50 ms can keep the median lag above the tolerance, and
+  the tests then never stop. The first leader can still resign in a burst of connections.
+- Health assumes one core for the turns, since a manager does not know its count. With four it waits longer than necessary.
+- The simulator missed the first two faults: its `kill-leader` never restarts the process, and it has no links that dial on a close.
+- The removed server was admitted after 10.6 s. Admission probes its links to all 979 members, 64 at a time; I did not find out whether that explains it.
+
 ## Where differences are computed
 
 | Option | Verdict |

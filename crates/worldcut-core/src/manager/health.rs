@@ -9,8 +9,9 @@ use crate::placement::{Member, Placement};
 use crate::protocol::control::{
     GatewayStatus, ServerLoad, ServerStatus, StoreStatus, UnavailablePins,
 };
+use crate::router::Port;
 use crate::settings::{FailureSettings, HEARTBEAT_PERIOD};
-use crate::timeouts::MIN_TAKEOVER_TIMEOUT;
+use crate::timeouts::{MAX_CONTROL_SILENCE, MIN_TAKEOVER_TIMEOUT};
 use crate::topology::Topology;
 
 /// The most that the clock advances at once. A longer gap was a pause of the leader itself.
@@ -66,6 +67,8 @@ pub(super) struct Health {
     settings: FailureSettings,
     /// `failure.timeout_ms`, or more while most servers are starved of CPU time.
     pub timeout: Duration,
+    /// The silence after which a node has had the time to answer a direct copy.
+    direct_path_timeout: Duration,
     contacts: BTreeMap<NodeId, Contact>,
     /// The silence that counts against some nodes from the start, until they report.
     inherited_silences: BTreeMap<NodeId, Duration>,
@@ -87,6 +90,7 @@ impl Health {
             isolation_duration: Duration::ZERO,
             settings: settings.clone(),
             timeout: settings.get_timeout(),
+            direct_path_timeout: Duration::ZERO,
             contacts: BTreeMap::new(),
             inherited_silences: BTreeMap::new(),
             last_new_server_time: Duration::ZERO,
@@ -127,6 +131,21 @@ impl Health {
         let median =
             Duration::from_millis((*delays_ms.select_nth_unstable(last_index / 2).1).into());
         self.timeout = (median * TIMEOUT_PER_DELAY).clamp(least, least * MAX_TIMEOUT_FACTOR);
+    }
+
+    /// Silent nodes take turns for direct copies. If hundreds of the `node_count` nodes are silent,
+    /// the turn of a live one may come after the failure timeout.
+    pub(super) fn adapt_direct_path_timeout(&mut self, node_count: usize) {
+        let responsive_count = self.contacts.keys().filter(|it| self.is_responsive(**it)).count();
+        let turn_delay = Port::compute_max_turn_delay(node_count.saturating_sub(responsive_count));
+        // The answer gets as much time as the silence that starts the copies.
+        let exchange_delay = (2 * MAX_CONTROL_SILENCE).min(self.settings.get_timeout() / 2);
+        self.direct_path_timeout = turn_delay + exchange_delay;
+    }
+
+    /// Returns whether `node` has missed a direct copy of this leader. Inherited silence proves none.
+    fn has_direct_path_failed(&self, node: NodeId) -> bool {
+        self.clock - self.get_contact(node).last_status_time > self.direct_path_timeout
     }
 
     /// Returns whether most servers are starved of CPU time.
@@ -252,7 +271,13 @@ impl Health {
     }
 
     pub(super) fn is_lost(&self, node: NodeId) -> bool {
-        self.has_exited(node) || self.get_silence(node) > self.timeout
+        self.has_exited(node)
+            || self.get_silence(node) > self.timeout && self.has_direct_path_failed(node)
+    }
+
+    /// Returns whether a rollback that starts now should remove `node` for its silence.
+    pub(super) fn is_failing(&self, node: NodeId) -> bool {
+        self.is_nearly_lost(node) && self.has_direct_path_failed(node)
     }
 
     /// Returns whether `node` is about to time out. The nodes of a machine that fails silently

@@ -110,10 +110,12 @@ impl Recovery {
                     self.exit_check = None;
                     return update_members(context, &member_plan).map(|change| vec![change]);
                 }
-                // After a timeout, the machine's other losses have had the time to show.
+                // After a timeout, the machine's other exits have had the time to show.
                 let has_timed_out = |server: &NodeId| health.get_silence(*server) > health.timeout;
-                self.is_gathering = (fault.is_some() || !member_plan.lost.keys().all(has_timed_out))
-                    && self.gather_exits(context);
+                self.is_gathering = match fault.is_none() && member_plan.lost.keys().all(has_timed_out) {
+                    true => is_another_timeout_near(context, &member_plan),
+                    false => self.gather_exits(context),
+                };
                 if self.is_gathering {
                     return None;
                 }
@@ -165,7 +167,7 @@ impl Recovery {
         let LeaderContext { placement, health, .. } = context;
         let (mut survivors, mut lost) = (BTreeMap::new(), BTreeMap::new());
         for (server, member) in &placement.members {
-            let is_failing = is_rolling_back && health.is_nearly_lost(*server);
+            let is_failing = is_rolling_back && health.is_failing(*server);
             let is_removable = context.catalog.is_departing(*server) && !context.is_in_use(*server);
             let cause = (health.describe_loss(*server, member))
                 .or_else(|| self.evictions.get_cause(*server, health).map(str::to_string))
@@ -190,6 +192,16 @@ impl Recovery {
         });
         MemberPlan { survivors, joining: joining.map(|(server, _)| *server).collect(), lost }
     }
+}
+
+/// Returns whether a survivor fell silent within half a timeout of the first lost server, as the
+/// machines of one rack may. The world cannot resume without it, and one rollback should cover both.
+fn is_another_timeout_near(context: LeaderContext, member_plan: &MemberPlan) -> bool {
+    let LeaderContext { health, rounds, .. } = context;
+    let get_silence = |it: &NodeId| rounds.is_essential(*it).then(|| health.get_silence(*it));
+    let max_silence = member_plan.lost.keys().filter_map(get_silence).max().unwrap_or_default();
+    let survivors = member_plan.survivors.keys().filter(|server| !health.is_failing(**server));
+    survivors.filter_map(get_silence).any(|silence| silence + health.timeout / 2 > max_silence)
 }
 
 /// Changes the membership without a rollback. No essential server is in `member_plan.lost`.

@@ -12,6 +12,7 @@ use crate::ids::NodeId;
 use crate::node::{Effects, Time};
 use crate::protocol::Lane;
 use crate::protocol::probe::{Probe, ProbePath};
+use crate::router::Port;
 use crate::settings::HEARTBEAT_PERIOD;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -42,6 +43,9 @@ impl SelfTest {
     }
 
     /// Starts a test if one is due, while `median_lag` is above the tolerance.
+    ///
+    /// A takeover makes any leader of a large cluster late, so no test starts until every node has
+    /// had its turn to connect.
     pub(super) fn send_probes<E>(
         &mut self,
         now: Time,
@@ -52,14 +56,15 @@ impl SelfTest {
         if median_lag <= TOLERANCE {
             (self.test, self.late_count) = Default::default();
         }
-        if median_lag <= TOLERANCE || now < self.next_test_time {
+        let topology = &context.placement.topology;
+        let is_takeover = context.health.clock < Port::compute_max_turn_delay(topology.nodes.len());
+        if median_lag <= TOLERANCE || now < self.next_test_time || is_takeover {
             return;
         }
         if self.test.take().is_some() {
             self.late_count = 0;
         }
         (self.next_test_time, self.test_count) = (now + PROBE_TIMEOUT, self.test_count + 1);
-        let topology = &context.placement.topology;
         let servers =
             context.placement.members.keys().filter(|it| context.health.is_responsive(**it));
         let mut servers = BTreeMap::from_iter(servers.map(|it| (topology.get_machine(*it), *it)));

@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use foldhash::{HashMap, HashSet};
 use subtle::ConstantTimeEq;
 
+use super::cost;
 use crate::codec;
 use crate::ids::{NodeId, Role};
 use crate::protocol::Message;
@@ -56,12 +57,18 @@ impl Authenticator {
 
     /// Returns whether `sender` made `tag` for `message`. If not, one of the two processes may have
     /// restarted, so this starts an exchange of shares.
+    ///
+    /// A leader that has restarted gets such a message from every node, so it asks only a few
+    /// senders without keys in each heartbeat period.
     pub(super) fn verify_tag(&mut self, sender: NodeId, tag: Tag, message: &[u8]) -> bool {
         let is_valid = self.keys.get(&sender).is_some_and(|keys| {
             let expected = compute_tag(&keys.incoming, &blake3::hash(message));
             u128::from_ne_bytes(expected).ct_eq(&u128::from_ne_bytes(tag)).into()
         });
-        if !is_valid {
+        if !is_valid
+            && (self.keys.contains_key(&sender)
+                || self.requested_peers.len() < cost::count_direct_peers(1))
+        {
             self.request_share(sender);
         }
         is_valid
@@ -126,4 +133,28 @@ pub(super) fn schedule_exchanges(id: NodeId, topology: &Topology) -> VecDeque<Ve
 fn compute_tag(key: &Key, digest: &blake3::Hash) -> Tag {
     let hash = blake3::keyed_hash(key, digest.as_bytes());
     *hash.as_bytes().first_chunk().expect("a tag is shorter than a hash")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restarted_leader_spreads_its_requests_for_shares_over_heartbeat_periods() {
+        let mut authenticator = Authenticator::new([1; _]);
+        for _ in 0..30 {
+            authenticator.start_period(&[]);
+            for server in (0..1_000).map(|index| NodeId::new(Role::Server, index)) {
+                if !authenticator.keys.contains_key(&server) {
+                    assert!(!authenticator.verify_tag(server, Tag::default(), b"status"));
+                }
+            }
+            let requests = std::mem::take(&mut authenticator.sends);
+            assert!(requests.len() <= cost::count_direct_peers(1), "{} requests", requests.len());
+            for (server, _) in requests {
+                authenticator.handle_share(server, &KeyShare { bytes: [2; _], needs_reply: false });
+            }
+        }
+        assert_eq!(authenticator.keys.len(), 1_000);
+    }
 }

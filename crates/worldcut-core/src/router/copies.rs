@@ -83,7 +83,7 @@ impl Copies {
         let silent_count = receivers.len();
         let has_turn = |node: NodeId, peer_count: usize| {
             let period_index = (now.as_millis() / HEARTBEAT_PERIOD.as_millis()) as usize;
-            let turn_count = peer_count.div_ceil(self.max_peer_count).min(MAX_TURN_COUNT);
+            let turn_count = count_turns(peer_count, self.max_peer_count);
             (period_index + node.index as usize).is_multiple_of(turn_count)
         };
         // A node cannot know how many others are silent, unless the manager has made room for it.
@@ -92,6 +92,11 @@ impl Copies {
             false => now < get_peer(receiver).answered_until || has_turn(self.id, self.node_count),
         });
     }
+}
+
+/// Returns the heartbeat periods in which each of `peer_count` peers has one turn.
+pub(super) fn count_turns(peer_count: usize, max_peer_count: usize) -> usize {
+    peer_count.div_ceil(max_peer_count).clamp(1, MAX_TURN_COUNT)
 }
 
 #[cfg(test)]

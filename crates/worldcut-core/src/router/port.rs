@@ -8,7 +8,7 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use super::authenticator::{Authenticator, Tag, schedule_exchanges};
-use super::copies::Copies;
+use super::copies::{Copies, count_turns};
 use super::frame::{Header, Kind, Pong, split_frames};
 use super::placements::Placements;
 use super::uplink::Uplink;
@@ -79,6 +79,12 @@ impl Port {
     pub fn inherit_peers(&mut self, previous: Self) {
         (self.authenticator, self.placements) = (previous.authenticator, previous.placements);
         self.copies.inherit_peers(previous.copies);
+    }
+
+    /// Returns how long one of `silent_count` nodes may wait for its turn to exchange direct copies
+    /// with the leader, on any number of cores.
+    pub(crate) fn compute_max_turn_delay(silent_count: usize) -> Duration {
+        HEARTBEAT_PERIOD * (count_turns(silent_count, cost::count_direct_peers(1)) - 1) as u32
     }
 
     fn is_routing(&self) -> bool {

@@ -33,6 +33,8 @@ impl Leader {
             self.next_review_time = now + REVIEW_PERIOD;
             self.admin.needs_evaluation = true;
             self.observed.health.adapt_timeout();
+            let node_count = self.observed.get_topology().nodes.len();
+            self.observed.health.adapt_direct_path_timeout(node_count);
             self.review_managers(now, raft_node);
             if let Some(context) = self.observed.get_context(&raft_node.catalog) {
                 self.recovery.preloads.review(context, effects);

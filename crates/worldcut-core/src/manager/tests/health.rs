@@ -47,3 +47,18 @@ fn neither_a_delayed_refusal_nor_a_delayed_status_reverses_a_start_or_an_exit() 
     record_status(&mut health, 0, 2);
     assert!(health.has_exited(to_server(0)));
 }
+
+#[test]
+fn a_new_leader_waits_for_a_nodes_turn_only_while_many_nodes_are_silent() {
+    for (node_count, expected_ms) in [(2, 1_550), (3_000, 3_950)] {
+        let mut health = Health::new(Time::ZERO, &FailureSettings::default());
+        health.inherit_silence([to_server(1)].into_iter(), SECOND / 2);
+        let loss_time_ms = (0..5_000).step_by(50).find(|time_ms| {
+            health.advance_clock(Time::from_millis(*time_ms), true);
+            record_status(&mut health, 0, *time_ms);
+            health.adapt_direct_path_timeout(node_count);
+            health.is_lost(to_server(1))
+        });
+        assert_eq!(loss_time_ms, Some(expected_ms));
+    }
+}

@@ -10,6 +10,7 @@ mod placement;
 mod quarantine;
 mod recovery;
 mod rounds;
+mod silences;
 mod splits;
 
 use std::time::Duration;

@@ -229,8 +229,15 @@ impl Worker {
             if let Err(error) = self.serve_streams(stream, &mut streams).await {
                 tracing::debug!("{:?} link to {} closed: {error}", self.id.lane, self.id.peer);
             }
-            probe_count = PROBE_COUNT;
+            probe_count = if self.needs_exit_report() { PROBE_COUNT } else { 0 };
         }
+    }
+
+    /// Only managers and tools act on the exit of a manager. If all other nodes probed it too, its
+    /// next process would get their handshakes at once, which stalls the traffic of its host.
+    fn needs_exit_report(&self) -> bool {
+        self.id.peer.get_node().role != Role::Manager
+            || matches!(self.shared.id.role, Role::Manager | Role::Tool)
     }
 
     /// Writes to the newest stream until it fails. The stream before it is still read, since a

@@ -91,6 +91,24 @@ fn a_stopped_peer_is_reported_without_traffic_and_reached_after_its_restart() {
 }
 
 #[test]
+fn a_server_dials_a_stopped_manager_only_to_send_a_message() {
+    let cluster = TestCluster::new(3, TransportMode::Direct);
+    let ([stopped, manager], [server]) =
+        (cluster.start_nodes(Role::Manager), cluster.start_nodes(Role::Server));
+    server.assert_connected(&stopped);
+    manager.assert_connected(&stopped);
+    let id = stopped.id;
+    drop(stopped);
+    let has_refusal = |node: &TestNode, timeout| {
+        std::iter::from_fn(|| node.deliveries.recv_timeout(timeout).ok())
+            .any(|delivery| matches!(delivery, Delivery::Refusal(peer) if peer == id))
+    };
+    assert!(has_refusal(&manager, TIMEOUT));
+    assert!(!has_refusal(&server, Duration::from_millis(300)));
+    server.assert_connected(&cluster.start_node(id));
+}
+
+#[test]
 fn a_partition_hides_messages_and_refusals_until_it_heals() {
     let (cluster, [a, b]) = start_pair();
     a.assert_connected(&b);
