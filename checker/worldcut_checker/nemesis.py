@@ -60,13 +60,19 @@ class Nemesis:
         """Returns disjoint random nodes for each of `targets`.
 
         A target is a role, `leader`, `follower`, `machine`, `leader_machine` or `all`. It can also
-        be the largest `minority` of the voters, or one more as `majority`, with the leader first.
+        be the largest `minority` of the voters, one more as `majority`, or the smallest `quorum`,
+        with the leader first. The last two differ only for an even number of voters.
         """
         nodes = await self.cluster.list_nodes()
         self.random.shuffle(nodes)
         # Servers that own shards come first, because only their loss causes a rollback.
         nodes.sort(key=lambda node: node.get("shard_count") == 0)
-        minority_count = (self.cluster.read_voter_count() - 1) // 2
+        voter_count = self.cluster.read_voter_count()
+        target_sizes = {
+            "minority": (voter_count - 1) // 2,
+            "majority": (voter_count + 1) // 2,
+            "quorum": voter_count // 2 + 1,
+        }
         selections = []
         for target in targets:
             selection = [node for node in nodes if matches_target(node, target)]
@@ -74,9 +80,9 @@ class Nemesis:
                 raise RunError(f"`status` lists no node for the target {target}")
             if target.endswith("machine"):
                 selection = [node for node in nodes if node["machine"] == selection[0]["machine"]]
-            elif target in ("minority", "majority"):
+            elif target in target_sizes:
                 selection.sort(key=lambda node: not node["leader"])
-                selection = selection[: minority_count + (target == "majority")]
+                selection = selection[: target_sizes[target]]
             elif target != "all":
                 selection = selection[:1]
             selections.append(selection)
@@ -174,7 +180,7 @@ def matches_target(node: Json, target: str) -> bool:
             return True
         case "leader" | "leader_machine":
             return bool(node.get("leader"))
-        case "minority" | "majority":
+        case "minority" | "majority" | "quorum":
             return bool(node.get("voter"))
         case "follower":
             return bool(node.get("voter")) and not node["leader"]

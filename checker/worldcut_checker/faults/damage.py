@@ -124,7 +124,7 @@ async def hide_current_disks(nemesis: Nemesis, damage: str, roles: tuple[str, ..
 
 async def wipe_last_current_voter(nemesis: Nemesis) -> None:
     """A voter with an empty disk must not form a majority with those that have missed commits."""
-    current, others = await nemesis.select_nodes("majority", "all")
+    current, others = await nemesis.select_nodes("quorum", "all")
     nemesis.pause_nodes([node for node in others if node["role"] == "manager"])
     await nemesis.players.wait_for_progress()
     nemesis.kill_nodes(current)
