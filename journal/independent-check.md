@@ -470,3 +470,65 @@ By calculation, the zones' rounding gives 38 spawns in a sixth of the spans that
 | 3208225, before 0d98a56: the simulator damages another store only once the last has repaired its corruption. | A narrower schedule, with the same checks. Two damaged replicas at once are outside the fault model. | Unchanged. |
 
 Tests that were deleted with the scheduler's, the throttle's and the relays' other mechanisms were not compared one by one.
+
+## The release check
+
+Since 0984666 the engine got columns and blocks of format 2, range patches, catch-up passes in handoffs, chunked scans, parallel loading,
+differences of placements, tags, shared rings, new rules for lateness, and authorized writes. A model that had written none of it read the code of
+all but the rules for lateness, and found no wrong answer. It then checked P1 to P6, the client protocol's rules, each failure's cost in rollbacks,
+overload, the outbox and the upgrade from 0d98a56. The builds used the `quick` profile, on 32 cores with a load average of 6 to 224.
+
+| Commit | Run | Count | Result |
+|---|---|---|---|
+| 8c40773 | The checker with seed 31, and one grid | 201 faults and 41 signals; 149 rollbacks, 307,262 durable actions, 1,311 exports | One timeout, by a fault of the checker |
+| 9cf04ab | The checker with seeds 32 to 35, some runs of 31, 36 and 37, and two grids | 888 faults and 97 signals; 647 rollbacks, 1,297,926 durable actions, 6,273 exports | Three of 68 runs had long tick gaps |
+| 9cf04ab | `scripts/run-faults`, direct and with routers | 298 | One missed rates |
+| 9cf04ab | The reproductions of 0d98a56's faults | 15 | All pass |
+| 9cf04ab | The simulator from seed 2,000,000 | 20,000 | One needless rollback |
+| 9cf04ab | `--routers` from 2,100,000, and with only partitions from 3,000,000 | 10,000 and 12,000 | None failed |
+| 9cf04ab | `--machine-losses` from 2,200,000 | 2,000 | Three timeouts |
+| 9cf04ab | All four disasters, from 2,300,000 | 5,000 | None failed |
+
+No run gave a wrong answer, lost a durable action or exported an inconsistent snapshot. Each whole seed included TLS, 14 routers and an upgrade.
+
+A grid was `attach` on 16 loopback hosts with 20 servers, for 150 s. A scratch script killed and paused machines and roles from two threads,
+while a third ran drains and full snapshots. `attach` does not know of those pauses, and reported them as tick gaps in the first grid. The others had no such limit.
+
+### Failures of the release check
+
+Only the first was fixed.
+
+| Report | Cause |
+|---|---|
+| `wipe_last_current_voter` timed out with four voters. | The checker paused two and waited for progress. See below; the same run then passed. |
+| Four tick gaps of 107 to 156 ms in `hosts`, at a load average of 70 to 140. | The threads waited 66 to 147 ms in the run queue, and a user namespace has no real-time priority. Two other seeds on the idle host had at most 65 ms. |
+| A tick gap of 212 ms, at about 200. | The first tick after a rollback took 36 ms of CPU time and waited 174 ms for a core. By the code, that tick gets no real-time priority: the booster learns its deadline only after the poll. |
+| `kill-server-then-server` had 6,126 of 6,352 messages, and missed four more rates, at about 180. | Not isolated. On the idle host, eight runs each of 9cf04ab and 0d98a56 were valid. |
+| Seed 2002727: a rollback after two of four gateways stopped receiving, with a failure timeout of 500 ms. | After the leader changed its router, directives arrived through the routers, so two servers stopped their direct copies. Their routed statuses were still lost. At the default timeout, 18 such one-way partitions caused no rollback. |
+| Seed 2200670: three of four managers never joined after a cold start. | A voter was promoted, and within 100 ms another machine was lost for good and all stopped. Their logs still had the set of three voters, whose restart quorum includes the lost one. Waiting is safe, but it takes `manager recover`. The manual now says so. |
+| Seed 2201822: a full snapshot had no reply after 60 s. | About a hundred were requested, and one finished every 0.9 s. |
+| Seed 2201847: an action had no outcome after 60 s. | A backlog behind a queue limit of 1,000 bytes, with 1% loss. About seven actions a second were still becoming durable. |
+
+### Checks that were changed since 0984666
+
+The bodies of all 698 Rust tests were compared by token. Most differences are renames. These change what is checked; all but the last three rows followed a failure.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `statuses_and_directives_need_no_direct_route` was replaced, since keys need a direct link. | Weaker: no status had to pass a real router. | A status must arrive both directly and routed, as a directive must. |
+| `a_mesh_replaces_silent_routers…` counts only the sends to one server. | Weaker: it ignored any other message. | It ignores only key shares. |
+| `nodes_that_dial_each_other_at_once_lose_nothing` uses stores. | As strict: the same messages and assertions. | |
+| The router's two tests of direct copies first exchange keys. | As strict: the same counts. | |
+| 3552007: the test of an edited shape records the shape itself. | The same assertions. It no longer shows that `up` records it. | |
+| The test of a typo gives `up` a `--set`. | Right: a plain `up` now restarts with the last valid file, which has its own test. A cold start must still fail. | |
+| c2e9b91: browser tests ignore errors that match `connection to …ws://`. | As strict: no page or SDK has that text. | |
+| 896fe40: a cold start may lie between a restore and a fork. | It allows that case, and also checks the fork's base, which it had not. | |
+| 96601db | It fixed the engine and added a test. No check changed. | |
+| 7d3c781: `RunUnrecordedGeneration` is caught in the scenario of a rollback. | That assertion existed and has moved. The defect now has one scenario instead of two; the other still runs without it. | |
+| 7d3c781: two tests of stores send a placement first, or keep their file open. | As strict: the same assertions. | |
+| 0f711ef: `wipe_last_current_voter` leaves a quorum running. | The same for three and five voters, which alone test the restart rule in this fault. The checking model made this change, and another accepted it. | |
+| A store's unknown format version is 3 instead of 2. | As strict. | |
+| The tests of the pacer, the cut interval, retransmissions and mailboxes follow their new rules. | They still assert exact values. | |
+| `a_router_cannot_send_in_the_name_of_the_leader…` and `a_control_message_without_a_tag_is_dropped` replace the test of `may_be_routed`. | They send real frames, but not each of the four privileged messages. | |
+
+The golden archive `format-3` has blocks of format 2, but no golden backup had. `format-2-blocks-2` does. All three archives and all three backups open.
