@@ -247,3 +247,29 @@ The first attempt could not merge its profiles. They are written continuously, s
 On `peer-slice` a cut every 70 ms cost 0.16, 0.04 and 0.15 cores of about 1.3. The servers' share is within the noise. The rest is steady: 0.07 to 0.08 cores in the stores,
 and 0.03 to 0.04 in the managers, for 14 rounds a second of synced appends and Raft commits. That alone is 9% of so small a load, so 10% is met or missed
 by the noise. The [curve](#the-default-interval) shows that a longer interval buys little.
+
+## From commit to commit
+
+[performance.md](../docs/performance.md) has the method and the rest of the figures of `954ff9f`. Rows ran on different days and
+virtual machines, so a difference includes the host's noise. `8b76840` and `c344201` are release builds, with relays and a longer default interval.
+
+| Workload | Commit | Valid | Main number, ms | Resume, ms | Cores |
+|---|---|---|---|---|---|
+| `local-250`, 600,000 objects, 30 s | `0f520ab` | yes | 180 / 177 / 176 | 779 / 737 / 778 | 18.4 / 18.0 / 18.0 |
+| | `954ff9f` | yes | 157 / 157 / 153 | 664 / 564 / 570 | 14.9 / 14.1 / 13.8 |
+| `peer-slice`, a cut every 10 ms | `0d98a56`, on a busy host | yes | 18.4 / 17.5 / 20.1 | 164 / 150 / 233 | 2.19 / 2.01 / 2.64 |
+| | `88ad978`, alternating with it | yes | 17.4 / 21.6 / 20.5 | 151 / 256 / 213 | 2.08 / 2.69 / 2.61 |
+| | `954ff9f` | yes | 17.0 / 16.7 / 17.2 | 152 / 151 / 152 | 1.85 / 1.82 / 1.81 |
+| `slice` | `52979da` | yes | 35 | 571; 2,364 | 6.8 |
+| | `954ff9f` | yes | 33 | 559; 2,158 | 5.6 |
+| `hotspot` | `88ad978`, shortened | yes / no (a tick gap of 111 ms) / yes | 39 / 244 / 63 | | 10.0 to 11.8 |
+| | `954ff9f`, with 1.9 cores of steal time | yes | 57 | | 10.5 |
+| `slice-full-save` | `8b76840` | yes | 89 | 2,254 | 5.9 |
+| | `954ff9f` | yes | 40 | 2,044 | 5.7 |
+| `slice`, rewritten in 60 s | `c344201` | yes | 1,079 / 150 / 148 | | 8.3 / 9.7 / 9.8 |
+| | `954ff9f` | yes | 65 | | 9.3 |
+| `local-1000` | `c344201` | no (177 ms) | 904 | 1,090 | 21.6 |
+| | `954ff9f`, 30 s | yes | 436 | 1,108 | 19.4 |
+| | `954ff9f` | yes | 947 | 996 | 19.1 |
+
+The short run of `local-1000` met its target of 500 ms, and the whole run missed it in the window from 80 to 90 s.
