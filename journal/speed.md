@@ -248,6 +248,10 @@ On `peer-slice` a cut every 70 ms cost 0.16, 0.04 and 0.15 cores of about 1.3. T
 and 0.03 to 0.04 in the managers, for 14 rounds a second of synced appends and Raft commits. That alone is 9% of so small a load, so 10% is met or missed
 by the noise. The [curve](#the-default-interval) shows that a longer interval buys little.
 
+At `954ff9f` the default interval is much shorter, and gives this workload a main number of 22 to 27 ms. Three alternating pairs of 10 s had 1.76 / 1.48 / 1.61 cores,
+against 1.11 / 0.91 / 1.24 with an interval of 15 s. The first of the former and the last of the latter had about a core of steal time. In the quiet pair the stores
+added 0.21 cores, the servers 0.17, the managers 0.14 and the gateways 0.06. So the default misses 10% by far on so small a load.
+
 ## From commit to commit
 
 [performance.md](../docs/performance.md) has the method and the rest of the figures of `954ff9f`. Rows ran on different days and
@@ -273,3 +277,5 @@ virtual machines, so a difference includes the host's noise. `8b76840` and `c344
 | | `954ff9f` | yes | 947 | 996 | 19.1 |
 
 The short run of `local-1000` met its target of 500 ms, and the whole run missed it in the window from 80 to 90 s.
+That is the window in which [compaction once delayed `local-250`](#what-the-full-runs-added), but this guess is untested. A run of 200 s, to see whether it lasts,
+gave no result, because I had set its timeout too low.
