@@ -532,3 +532,6 @@ The bodies of all 698 Rust tests were compared by token. Most differences are re
 | `a_router_cannot_send_in_the_name_of_the_leader…` and `a_control_message_without_a_tag_is_dropped` replace the test of `may_be_routed`. | They send real frames, but not each of the four privileged messages. | |
 
 The golden archive `format-3` has blocks of format 2, but no golden backup had. `format-2-blocks-2` does. All three archives and all three backups open.
+
+On five virtual machines with routers, `attach` found no violation at 9cf04ab under nine faults, which included a power loss of all five.
+[The manual](../docs/performance-cluster.md#the-independent-check-on-5-machines) has its counts.

@@ -347,9 +347,23 @@ not one that is slow. The window of 1,480 ms did not recur, in a run that was sh
 - Such a leftover cluster cost a second run. Each run now has its own certificate.
 - `up` ended with a summary whose status had 2 s, so 210 of 272 hosts called a running cluster blocked. It now has the queue's time too.
 
+## With routers, on hosts that were not selected
+
+With relays, the customer's world on 250 selected hosts and 22 relay hosts had 890 ms, a resume of 3.68 s and gaps of up to 202 ms, for 140 s.
+1,000 servers on those hosts had 931 ms and 3.47 s. The runs with routers are in the manual.
+
+- **A rehearsal at a tenth predicts correctness, not latency.** With the same load on each host, the median was about 50 ms on 13 hosts and 190 on 125.
+  A round waits for the slowest host in each step, and 25 of the 125 lost a fifth of a core or more. No single one was late enough to be emptied.
+- **The leader's host also runs servers.** At peak load its commit took 24 ms, against 6 on the same hosts without game time and views. Moving shards off it is untried.
+- **Tick gaps at the customer's size are in handlers,** with inflated CPU time and no page fault in the guest, and at times on both servers of a host at once.
+  My guess is that the hypervisor had reclaimed cold pages of the 4.6 GB. It is unchecked.
+- **An emptied host still ticks,** so its gaps made `peak-250` invalid although no player was there.
+- **980 machines** showed that a restarted leader draws a storm of connections ([scaling.md](scaling.md)). On 500 machines neither build rolled back in three kills.
+  The killed leader's host retransmitted 1,109, 2,150 and 1,045 segments before the fix, and 134, 930 and 308 after it. So the storm is smaller, and the rollback's absence is not proved.
+- **`down` removes every router** before its last snapshots. On 500 machines, both runs then had changes of leader and rollbacks, which I attribute to the direct connections that follow.
+  The remedy is for gateways to close their clients and keep routing. It is not built.
+
 ## Still open
 
-- On 2-core hosts without real-time priority, a full snapshot causes tick gaps of up to 120 ms.
-- A slow relay keeps its nodes, and a slow host its shards, so one such host sets the main number.
-- A gateway on the host of the player's server would save two of an action's four hops. It needs a redirect in the client protocol.
-- The balancer moves shards toward the fastest hosts. One server grew from 2.3 to 3.9 GB that way.
+- On 2-core hosts without real-time priority, ticks have gaps of up to 193 ms.
+- Loading a shard of 260 MB takes up to 2.7 s, where the failure timeout leaves 1.6.

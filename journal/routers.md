@@ -52,7 +52,54 @@ steal time of the worst few hosts, which was 0.5 to 1.4 cores. So the comparison
 - **Both routes** won their one run against one route on the first set, and lost both runs of the narrower variant on the second. They add a fifth to a
   median host's packets, and hosts are short of CPU time at peak load. One route with switching stays.
 - **Reports wait for the linger,** because that reliably takes a sixth of the packets off the busiest host.
-- **Shared memory** won against Unix sockets on one machine ([local-links.md](local-links.md)). Markers, affinity and store reports were not timed apart on real hosts.
+- **Shared memory** won against Unix sockets on one machine ([local-links.md](local-links.md)).
+
+Three alternating pairs of 30 s, on a quiet set, then gave 166, 141 and 130 ms for 52979da, and 247, 165 and 170 for the relays.
+
+## Each step alone
+
+Separate runs differed too much, so a scratch build read its switches from a file, and a script changed them on every host for each 10 s
+window of one run, forwards and then backwards. Each cell is one window's median and p99 to `durable`, in ms. Affinity was not timed this way.
+
+| `local-250` on 64 hosts of 4 cores | Windows | Idle cores |
+|---|---|---|
+| Defaults: linger 3.4 ms, interval 15 ms, the kernel's BBR | 94/140, 101/153 | 1.67 |
+| CUBIC, as in all rows below | 96/150, 94/135 | 1.66 |
+| Without markers: the leader sums the counts | 107/222, 101/143 | 1.62 |
+| Without store reports: servers wait for acknowledgements | 107/161, 108/180 | 1.60 |
+| Interval 25 ms | 95/217, 94/134 | 1.69 |
+| Linger 6 ms | 97/140, 98/145 | 1.76 |
+| That, and reports sent at once | 92/136, 96/139 | 1.75 |
+| Router steps and gateway passes of 1 ms | 98/140, 103/146 | 1.63 |
+
+So markers gain about 9 ms, and store reports about 12. Every period sits on a flat optimum.
+
+| A quarter of `peak-250` on 16 such hosts, without events | Windows |
+|---|---|
+| Defaults: linger 1.4 ms | 116/191, 120/201 |
+| A host's four servers tick evenly apart, not within 12 ms | 122/209, 118/271 |
+| Gateways pace view frames at 12,000 a second | 118/209, 121/182 |
+| A time slice of 10 ms for servers, so that kernel threads preempt them | 114/172, 120/188 |
+| Those three | 114/179, 119/181 |
+| And a linger of 3.4 ms | 107/162, 113/183 |
+| Or a fixed interval of 15 ms, for the 23 that the leader chose | 129/194, 122/189 |
+| Or no commit delay | 125/200, 124/196 |
+
+In a second run, letting unchanged view frames wait for the client's next write saved 5% of the packets, and -1 to 8 ms of the median.
+None of these scheduling changes was kept: their gains are about the noise between windows, and each is another mechanism.
+
+| 100 hosts, 94 with one core; half of `growth`'s rates, no balancing | Windows | Idle cores |
+|---|---|---|
+| Linger 17 ms, and the interval that the leader chose | 306/569, 302/535 | 0.21 |
+| Interval 80 ms | 249/432, 235/426 | 0.38 |
+| Interval 80, linger 40 | 257/454, 270/493 | 0.47 |
+| Interval 45, linger 45: one packet for each link and round | 290/485, 296/1,205 | 0.38 |
+| Interval 120, linger 30, steps of 4 ms | 266/494, 268/503 | 0.51 |
+| The first row with one replica group for each machine | 220/420, 234/446 | 0.33 |
+
+Such hosts were three quarters busy at a quarter of the load, so the fixed cost of a round was the limit. The model had counted four writes
+for each server. A marker also forces a write on every link, a lone server writes to four groups, and TCP acknowledges each of those apart.
+The model now counts them, which gives 52 ms there, and 21 on the 64 hosts. That change was not timed alone. Four groups stay, for the speed of a failover.
 
 ## Wrong guesses
 
