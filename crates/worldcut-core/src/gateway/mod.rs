@@ -44,6 +44,7 @@ use self::tickets::TicketQueue;
 use crate::ids::{Incarnation, NodeId, ObjectId};
 use crate::node::{Effects, Node, NodeConfig, Time};
 use crate::protocol::Message;
+use crate::protocol::admin::AdminReply;
 use crate::protocol::control::GatewayStatus;
 use crate::protocol::session::{
     ConnectionId, EventKind, Principal, RequestKind, SessionEvents, SessionRequest, Ticket,
@@ -107,6 +108,8 @@ pub struct Gateway {
     answer_delay: AnswerDelay,
     outbox: Outbox,
     next_heartbeat: Time,
+    /// See [`Message::SuspendClients`].
+    suspended_until: Time,
     /// The index in `connections` at which the last search for due affinity hints ended.
     hint_cursor: usize,
     affinity: Affinity,
@@ -131,6 +134,7 @@ impl Gateway {
             answer_delay: AnswerDelay::default(),
             outbox: Outbox::default(),
             next_heartbeat: Time::ZERO,
+            suspended_until: Time::ZERO,
         }
     }
 
@@ -327,6 +331,11 @@ impl Gateway {
     }
 }
 
+/// Clients reconnect after `Overloaded`, and so return once the world does.
+fn build_shutdown_error() -> GatewayError {
+    GatewayError::new(ErrorCode::Overloaded, "the world is shutting down")
+}
+
 impl Node for Gateway {
     type Event = (SocketId, Input);
 
@@ -340,6 +349,11 @@ impl Node for Gateway {
         match message {
             Message::Directive(directive) => {
                 self.update_cluster_state(now, |cluster| cluster.apply_directive(from, directive));
+            }
+            Message::SuspendClients { request_id, duration } => {
+                self.suspended_until = now.saturating_add(duration);
+                self.update_all_connections(now, |_, _| Err(build_shutdown_error()));
+                effects.send(from, Message::AdminReply { request_id, reply: AdminReply::Done });
             }
             Message::Placement(placement) => {
                 self.update_cluster_state(now, |cluster| {
@@ -361,6 +375,9 @@ impl Node for Gateway {
             Input::Opened => {
                 self.connections.insert(socket, Connection::default());
                 self.tickets.add_socket(socket);
+            }
+            Input::Hello(..) if now < self.suspended_until => {
+                self.update_connection(now, socket, |_, _| Err(build_shutdown_error()));
             }
             Input::Hello(identity, hello) => {
                 let capacity = self.affinity.check_capacity(&hello, self.get_connection_count());

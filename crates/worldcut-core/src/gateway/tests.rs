@@ -442,6 +442,21 @@ fn a_silent_leader_closes_connections_only_if_epochs_advance() {
 }
 
 #[test]
+fn a_suspended_gateway_closes_its_clients_and_refuses_others_until_the_duration_ends() {
+    let mut fixture = Fixture::with_actions(1);
+    let duration = Time::from_secs(1);
+    fixture.deliver_message(Message::SuspendClients { request_id: 1, duration });
+    assert_eq!(fixture.take_outputs(), ["Overloaded"]);
+    assert_eq!(fixture.take_requests(), ["0@5 detach"]);
+    let connection_counts = [900, 100].map(|delay_ms| {
+        fixture.advance_time(delay_ms);
+        fixture.send_hello(SOCKET, Hello::default());
+        fixture.gateway.get_connection_count()
+    });
+    assert_eq!(connection_counts, [0, 1]);
+}
+
+#[test]
 fn a_rollback_repeats_durable_results_without_a_query() {
     let mut fixture = Fixture::with_actions(3);
     fixture.answer_action(1, 1, 5);

@@ -200,9 +200,29 @@ impl AdminClient {
 
     /// Sends `trust` to `nodes`, and returns those that are not running or have not saved it in the
     /// timeout.
-    pub(crate) async fn publish_trust(&self, mut nodes: Vec<NodeId>, trust: &Trust) -> Vec<NodeId> {
+    pub(crate) async fn publish_trust(&self, nodes: Vec<NodeId>, trust: &Trust) -> Vec<NodeId> {
+        let build = |id| Message::Trust { request_id: Some(id), trust: trust.clone().into() };
+        self.send_until_done(nodes, build).await
+    }
+
+    /// Makes `gateways` serve no client for `duration`. Returns those that have not confirmed it.
+    pub(crate) async fn suspend_clients(
+        &self,
+        gateways: Vec<NodeId>,
+        duration: Duration,
+    ) -> Vec<NodeId> {
+        let build = |request_id| Message::SuspendClients { request_id, duration };
+        self.send_until_done(gateways, build).await
+    }
+
+    /// Repeats a request to each of `nodes`. Returns those that are not running or have timed out.
+    async fn send_until_done(
+        &self,
+        mut nodes: Vec<NodeId>,
+        build_request: impl FnOnce(u64) -> Message,
+    ) -> Vec<NodeId> {
         let (mut mailbox, mut stopped) = (self.connection.open_mailbox(), Vec::new());
-        let message = Message::Trust { request_id: Some(mailbox.id), trust: trust.clone().into() };
+        let message = build_request(mailbox.id);
         let start = Instant::now();
         while !nodes.is_empty() && start.elapsed() < self.timeout {
             nodes.iter().for_each(|node| self.connection.send(*node, message.clone()));

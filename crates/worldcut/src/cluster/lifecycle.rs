@@ -163,7 +163,7 @@ impl Cluster {
             return self.stop_all().map(|()| None);
         }
         let admin = admin.with_timeout(SHUTDOWN_BLOCKED_TIMEOUT.min(timeout));
-        let saved = tokio::time::timeout(timeout, self.take_final_snapshot(&admin)).await;
+        let saved = tokio::time::timeout(timeout, self.take_final_snapshot(&admin, timeout)).await;
         let saved = saved.unwrap_or_else(|_| bail!("no snapshot completed in {timeout:?}"));
 
         let mut unreachable = self.stop_everywhere(&admin, self.list_role(Role::Manager)).await?;
@@ -179,14 +179,21 @@ impl Cluster {
     }
 
     /// An action that has started is in any later snapshot, and finishes after the restart. So the
-    /// snapshot only has to be cut after the last gateway has gone.
-    async fn take_final_snapshot(&self, admin: &AdminClient) -> Result<SnapshotInfo> {
+    /// snapshot only has to be cut after the last client has gone.
+    async fn take_final_snapshot(
+        &self,
+        admin: &AdminClient,
+        timeout: Duration,
+    ) -> Result<SnapshotInfo> {
         // Gateways may have been added from another machine's copy of the directory.
         self.refresh_topology(admin).await?;
         // This one lets connected clients learn that their actions are durable.
         let first = admin.create_snapshot(false, false, None).await?;
         sleep(HEARTBEAT_PERIOD).await;
-        self.stop_everywhere(admin, self.list_role(Role::Gateway)).await?;
+        // The snapshots need the gateways' routers. Only a signal can stop one that does not answer.
+        let mut unconfirmed = admin.suspend_clients(self.list_role(Role::Gateway), timeout).await;
+        unconfirmed.retain(|gateway| self.is_local(*gateway));
+        self.stop_everywhere(admin, unconfirmed).await?;
         admin.create_snapshot(false, false, None).await?;
         // Stores record a completion with their next write. `manager recover` relies on that record.
         let last = admin.create_snapshot(false, false, None).await?;

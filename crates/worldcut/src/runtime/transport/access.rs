@@ -36,7 +36,9 @@ fn is_own_node(certificate: &CertificateInfo, node: NodeId, topology: &Topology)
 /// Returns whether a node with `role` may be the sender of `message`.
 pub(super) fn may_send(role: Role, message: &Message) -> bool {
     match message {
-        Message::AdminRequest { .. } | Message::Stop => role == Role::Tool,
+        Message::AdminRequest { .. } | Message::Stop | Message::SuspendClients { .. } => {
+            role == Role::Tool
+        }
         Message::Trust { .. } => matches!(role, Role::Tool | Role::Manager),
         Message::Directive(_)
         | Message::Placement(_)
