@@ -66,9 +66,10 @@ impl Cluster {
     /// Adds an empty server to `machine`. If that machine runs from this directory, it also starts
     /// the server and waits until it has joined.
     pub async fn add_server(&self, admin: &AdminClient, machine: MachineIndex) -> Result<NodeId> {
-        let old = self.refresh_topology(admin).await?.topology.clone();
+        self.refresh_topology(admin).await?;
         let is_local = self.list_nodes(Some(machine))?.iter().any(|node| self.is_local(*node));
-        let nodes = self.add_nodes(admin, (*old).clone(), machine, &[Role::Server]).await?;
+        let add = |topology: &mut Topology| self.allocate_nodes(topology, machine, &[Role::Server]);
+        let nodes = self.change_topology(admin, add).await?;
         if is_local {
             self.start_nodes(&nodes)?;
             self.wait_until_up(admin, &nodes).await?;
@@ -85,16 +86,18 @@ impl Cluster {
         rack: Option<u32>,
         roles: &[Role],
     ) -> Result<MachineIndex> {
-        let mut topology = (*self.refresh_topology(admin).await?.topology).clone();
         ensure!(host.is_some() || self.is_on_loopback(), "a real machine needs --host");
         host.map_or(Ok(()), check_host)?;
-        let machine = self.choose_machine_index();
-        let unused_rack = topology.machines.values().map(|machine| machine.rack + 1).max();
-        let rack = rack.or(unused_rack).unwrap_or(0);
-        topology
-            .machines
-            .insert(machine, Machine { host: host.unwrap_or(LOOPBACK_HOST).into(), rack });
-        let nodes = self.add_nodes(admin, topology, machine, roles).await?;
+        let add = |topology: &mut Topology| {
+            let machine = self.choose_machine_index();
+            let unused_rack = topology.machines.values().map(|machine| machine.rack + 1).max();
+            let rack = rack.or(unused_rack).unwrap_or(0);
+            topology
+                .machines
+                .insert(machine, Machine { host: host.unwrap_or(LOOPBACK_HOST).into(), rack });
+            Ok((machine, self.allocate_nodes(topology, machine, roles)?))
+        };
+        let (machine, nodes) = self.change_topology(admin, add).await?;
         if host.is_none() {
             self.start_nodes(&nodes)?;
             self.wait_until_up(admin, &nodes).await?;
@@ -106,18 +109,33 @@ impl Cluster {
         self.get_topology().machines.keys().max().map_or(0, |last| last + 1)
     }
 
-    async fn add_nodes(
+    /// Commits `edit` to the current topology. The leader adds standby managers by itself, so an
+    /// edit that loses to another change is applied again.
+    async fn change_topology<T>(
         &self,
         admin: &AdminClient,
-        mut topology: Topology,
-        machine: MachineIndex,
-        roles: &[Role],
-    ) -> Result<Vec<NodeId>> {
-        let nodes = self.allocate_nodes(&mut topology, machine, roles)?;
-        let topology = Arc::new(topology);
-        admin.set_topology(self.get_topology(), topology.clone()).await?;
-        self.save_topology(topology)?;
-        Ok(nodes)
+        edit: impl Fn(&mut Topology) -> Result<T>,
+    ) -> Result<T> {
+        let mut old = self.refresh_topology(admin).await?.topology.clone();
+        loop {
+            let mut new = old.clone();
+            let value = edit(Arc::make_mut(&mut new))?;
+            let Err(error) = admin.set_topology(old.clone(), new.clone()).await else {
+                self.save_topology(new)?;
+                return Ok(value);
+            };
+            let current = match self.refresh_topology(admin).await {
+                Ok(placement) if placement.topology != old => placement.topology.clone(),
+                _ => return Err(error),
+            };
+            // The other change may have followed this one, and preceded a repeat of its request.
+            let nodes = old.nodes.keys().chain(new.nodes.keys());
+            let mut edited = nodes.filter(|node| old.nodes.get(node) != new.nodes.get(node));
+            if edited.all(|node| current.nodes.get(node) == new.nodes.get(node)) {
+                return Ok(value);
+            }
+            old = current;
+        }
     }
 
     /// Adds to `topology` one node on `machine` for each of `roles`, with an unused name and ports.
@@ -129,7 +147,9 @@ impl Cluster {
     ) -> Result<Vec<NodeId>> {
         let mut ports = PortAllocator::new(&self.directory);
         ports.exclude_topology(topology);
-        let host = topology.machines[&machine].host.clone();
+        let entry = topology.machines.get(&machine);
+        let host =
+            entry.with_context(|| format!("{} was removed", format_machine(machine)))?.host.clone();
         let mut nodes = Vec::new();
         for &role in roles {
             let next_index = topology.list_nodes(role).last().map_or(0, |last| last.index + 1);
@@ -162,25 +182,27 @@ impl Cluster {
     /// Moves every shard, replica and vote off `machine`, stops its nodes, and revokes its
     /// certificates. The data directories stay.
     pub async fn remove_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
-        let old = self.refresh_topology(admin).await?.topology.clone();
-        let mut nodes = self.list_nodes(Some(machine))?;
-        let mut topology = (*old).clone();
-        topology.machines.remove(&machine);
-        topology.nodes.retain(|node, _| !nodes.contains(node));
-        for role in [Role::Manager, Role::Server, Role::Store, Role::Gateway] {
-            let (machine, role_name) = (format_machine(machine), role.get_name());
-            ensure!(
-                topology.list_nodes(role).next().is_some(),
-                "{machine} has the last {role_name}"
-            );
-        }
+        self.refresh_topology(admin).await?;
+        // This fails for an unknown machine.
+        self.list_nodes(Some(machine))?;
+        let remove = |topology: &mut Topology| {
+            topology.machines.remove(&machine);
+            let removed = topology.nodes.extract_if(.., |_, address| address.machine == machine);
+            let nodes = Vec::from_iter(removed.map(|(node, _)| node));
+            for role in [Role::Manager, Role::Server, Role::Store, Role::Gateway] {
+                let (machine, role_name) = (format_machine(machine), role.get_name());
+                ensure!(
+                    topology.list_nodes(role).next().is_some(),
+                    "{machine} has the last {role_name}"
+                );
+            }
+            Ok(nodes)
+        };
         self.warn_of_operator_certificate(admin, machine).await?;
         // This client keeps the old addresses, which it needs to stop the removed nodes.
         let old_admin = self.connect_admin().await?.with_timeout(QUORUM_PROBE_TIMEOUT);
-        let topology = Arc::new(topology);
-        admin.set_topology(old, topology.clone()).await?;
-        self.save_topology(topology)?;
-        nodes = self.stop_everywhere(&old_admin, nodes).await?;
+        let nodes = self.change_topology(admin, remove).await?;
+        let nodes = self.stop_everywhere(&old_admin, nodes).await?;
         if !nodes.is_empty() {
             tracing::warn!("removed, but not reachable and so not stopped: {}", join_names(nodes));
         }
