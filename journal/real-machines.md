@@ -360,8 +360,8 @@ With relays, the customer's world on 250 selected hosts and 22 relay hosts had 8
 - **An emptied host still ticks,** so its gaps made `peak-250` invalid although no player was there.
 - **980 machines** showed that a restarted leader draws a storm of connections ([scaling.md](scaling.md)). On 500 machines neither build rolled back in three kills.
   The killed leader's host retransmitted 1,109, 2,150 and 1,045 segments before the fix, and 134, 930 and 308 after it. So the storm is smaller, and the rollback's absence is not proved.
-- **`down` removes every router** before its last snapshots. On 500 machines, both runs then had changes of leader and rollbacks, which I attribute to the direct connections that follow.
-  The remedy is for gateways to close their clients and keep routing. It is not built.
+- **`down` removed every router** before its last snapshots. On 500 machines, both runs then had changes of leader and rollbacks, which I attribute to the direct connections that follow.
+  Gateways now close their clients and keep routing, and `down` then succeeded in 3 s.
 
 ## Still open
 
