@@ -219,6 +219,9 @@ fn list_node_warnings(
         if let Some(error) = &store.disk_error {
             warnings.push(format!("the disk of {node} is failing: {error}"));
         }
+        if let Some(error) = &store.read_error {
+            warnings.push(format!("{node} may lack data: {error}"));
+        }
         if store.corrupt_block_count > 0 {
             warnings.push(format!("{node} has found {} corrupt blocks", store.corrupt_block_count));
         }

@@ -264,6 +264,9 @@ pub struct StoreStatus {
     pub corrupt_block_count: u64,
     /// The most recent disk error, until a later write succeeds.
     pub disk_error: Option<String>,
+    /// Why `newest_known` and `inventory` may omit what the store has acknowledged: it has unread or
+    /// corrupt files. Its status then proves nothing about what does not exist.
+    pub read_error: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

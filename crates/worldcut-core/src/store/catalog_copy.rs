@@ -19,6 +19,8 @@ pub(super) struct CatalogFile {
     pub copy: CatalogCopy,
     /// The size of the file.
     pub byte_count: u64,
+    /// Why the file that the store found at its start could not be read.
+    pub read_error: Option<String>,
     is_dirty: bool,
     /// The generations of the copy that is being written, and of the durable one.
     writing_generation: Option<GenerationKey>,
@@ -42,10 +44,11 @@ fn read_copy(disk: &dyn Disk) -> io::Result<Option<CatalogCopy>> {
 
 impl CatalogFile {
     pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let copy = match read_copy(&*disk) {
+        let (copy, read_error) = match read_copy(&*disk) {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
             // The next placement replaces a file that cannot be read.
-            result => result.ok().flatten(),
+            Err(error) => (None, Some(format!("cannot read {}: {error}", FILE.name))),
+            Ok(copy) => (copy, None),
         };
         let byte_count = copy.as_ref().map_or(0, |copy| FILE.encode(copy).len() as u64);
         // A file that an earlier process renamed may not be durable yet.
@@ -54,6 +57,7 @@ impl CatalogFile {
             disk,
             copy,
             byte_count,
+            read_error,
             is_dirty,
             writing_generation: None,
             synced_generation: None,
@@ -112,6 +116,7 @@ impl CatalogFile {
         match result {
             Ok(byte_count) => {
                 (self.byte_count, self.synced_generation) = (byte_count, generation);
+                self.read_error = None;
                 self.poll(effects);
             }
             Err(error) => {

@@ -32,6 +32,7 @@ impl Store {
             repaired_bytes: self.repairer.fetched_bytes,
             corrupt_block_count: self.scrubber.corrupt_block_count,
             disk_error: self.disk_error.clone(),
+            read_error: self.catalog.read_error.clone(),
         }
     }
 
