@@ -30,4 +30,4 @@ With two stores of six stopped for good and a third behind, a 400-object world s
 A base starts at a cut, and at most 16 snapshots are open. In the simulator, servers with full journals used up the four reserved cuts before
 the loss was detected, and saving did not resume. The last two cuts are now for this repair alone. A server asks for one a quarter of the failure
 timeout after it has queued its bases, so that one cut serves all servers. That delay is a precaution: 12 simulated servers also recover without it.
-If the bases of every remaining cut fail, saving still stops until a restore.
+Once every cut is used, a rollback frees them ([bug-repair-cuts-used-up](bug-repair-cuts-used-up.md)).

@@ -187,7 +187,7 @@ fn wait_until(description: &str, mut condition: impl FnMut() -> Result<bool>) ->
     Ok(())
 }
 
-/// A server with the wrong binary joins the running world, and harms nothing.
+/// A server with the wrong binary starts beside the running world, and harms nothing.
 fn check_wrong_server(old: &Release, broken: &Release) -> Result<()> {
     old.run_json("server drain server-0")?;
     old.run_json("node stop server-0")?;
@@ -197,11 +197,12 @@ fn check_wrong_server(old: &Release, broken: &Release) -> Result<()> {
     wait_until("status warns", || Ok(get_warnings()?.contains("server-0 cannot take shards")))?;
     ensure!(old.run_json("snapshot create")?["generation"] == 1);
 
-    // The rollback gives server-0 a shard, since it has the fewest.
+    // As a member, server-0 would get a shard in the rollback, since it has the fewest.
     let victim = "server-1".parse().map_err(anyhow::Error::msg)?;
     Cluster::open(&old.directory)?.kill_nodes(&[victim])?;
-    wait_until("server-0 is banned", || Ok(get_warnings()?.contains("server-0 is banned")))?;
-    ensure!(old.run_json("snapshot create")?["generation"] == 3);
+    wait_until("a generation starts", || Ok(old.run_json("status")?["generation"] != 1))?;
+    ensure!(old.run_json("snapshot create")?["generation"] == 2);
+    ensure!(get_warnings()?.contains("server-0 cannot take shards"));
     old.run_json("node start server-1")?;
     old.run_json("node stop server-0")?;
     old.run_json("node start server-0").map(drop)

@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::admission::Admissions;
+use super::builds::{self, Builds};
 use super::health::Health;
 use super::links::{Link, LinkReports, LinkTests, Statuses};
+use super::lost_chains;
 use super::observations::LeaderContext;
 use crate::ids::{Epoch, NodeId, Role};
 use crate::protocol::Lane;
-use crate::protocol::admin::INCOMPATIBLE_BUILD;
 use crate::protocol::control::ServerStatus;
 use crate::protocol::probe::{Probe, ProbePath};
 use crate::timeouts::{SEAL_TIMEOUTS, SERVER_STALL_TIMEOUTS};
@@ -42,6 +43,9 @@ pub(super) struct Evictions {
     bans: BTreeMap<NodeId, Ban>,
     link_tests: LinkTests,
     admissions: Admissions,
+    builds: Builds,
+    /// The servers that no link or stall gets banned, since no store has one of their shards.
+    sole_holders: BTreeSet<NodeId>,
     /// Since when some link between members has been known to be broken.
     partition_time: Option<Duration>,
     stalls: BTreeMap<NodeId, (Stall, Duration)>,
@@ -74,7 +78,9 @@ impl Evictions {
     /// Returns why `server` is kept out of the cluster, if it is.
     pub(super) fn describe_exclusion(&self, server: NodeId, health: &Health) -> Option<String> {
         let ban = self.get_cause(server, health);
-        ban.map(|cause| format!("{server} is banned for now: {cause}")).or_else(|| {
+        let ban = ban.map(|cause| format!("{server} is banned for now: {cause}"));
+        let type_hash = self.builds.required_type_hash;
+        ban.or_else(|| builds::describe_mismatch(server, type_hash, health)).or_else(|| {
             let peers = self.admissions.list_unreached(server, health);
             let names = super::join_names(peers);
             (!peers.is_empty()).then(|| format!("{server} cannot join until it reaches {names}"))
@@ -94,18 +100,23 @@ impl Evictions {
             .then(|| format!("snapshot {epoch}: messages are still missing after {delay:.0?}"))
     }
 
-    /// Returns the probes to send.
-    pub(super) fn review(&mut self, context: LeaderContext) -> Vec<(Link, ProbePath)> {
-        let LeaderContext { placement, health, rounds, .. } = context;
+    fn collect_statuses<'a>(&self, context: LeaderContext<'a>) -> Statuses<'a> {
+        let LeaderContext { placement, health, .. } = context;
         let is_candidate = |server: &&NodeId| {
             !health.is_nearly_lost(**server) && self.get_cause(**server, health).is_none()
         };
-        let statuses = placement.members.keys().filter(is_candidate).filter_map(|server| {
+        Statuses::from_iter(placement.members.keys().filter(is_candidate).filter_map(|server| {
             let status = &health.servers.get(server)?.status;
             (status.incarnation == placement.members[server].incarnation)
                 .then_some((*server, status))
-        });
-        let statuses: Statuses = statuses.collect();
+        }))
+    }
+
+    /// Returns the probes to send.
+    pub(super) fn review(&mut self, context: LeaderContext) -> Vec<(Link, ProbePath)> {
+        let LeaderContext { placement, health, rounds, .. } = context;
+        let statuses = self.collect_statuses(context);
+        self.sole_holders = lost_chains::list_sole_holders(context);
         // If most servers lack a working router, no ban or rollback would deliver their messages.
         let congested = statuses.values().filter(|status| status.is_transport_congested);
         let are_routers_failing = 2 * congested.count() > statuses.len();
@@ -118,6 +129,7 @@ impl Evictions {
         probes.extend(self.review_candidates(context, &statuses));
         let is_unexplained = rounds.sealed < rounds.cut
             && statuses.len() == placement.members.len()
+            && self.sole_holders.is_empty()
             && !are_routers_failing;
         let last = self.unsealed.filter(|(epoch, _)| *epoch == rounds.sealed + 1);
         self.unsealed = is_unexplained.then(|| last.unwrap_or((rounds.sealed + 1, health.clock)));
@@ -158,9 +170,13 @@ impl Evictions {
                 silent.entry(peer).or_default().insert(server);
             }
         }
-        while let Some(server) = broken.iter().flat_map(|link| [link.0, link.1]).max_by_key(|it| {
-            (silent[it].len(), self.bans.contains_key(it), !context.rounds.is_essential(*it), *it)
-        }) {
+        loop {
+            let ends = broken.iter().flat_map(|link| [link.0, link.1]);
+            let end = ends.filter(|it| !self.sole_holders.contains(it)).max_by_key(|it| {
+                let is_empty = !context.rounds.is_essential(*it);
+                (silent[it].len(), self.bans.contains_key(it), is_empty, *it)
+            });
+            let Some(server) = end else { return };
             let peers = silent.remove(&server).unwrap_or_default();
             silent.values_mut().for_each(|peers| _ = peers.remove(&server));
             broken.retain(|link| link.0 != server && link.1 != server);
@@ -209,8 +225,8 @@ impl Evictions {
         }
         let stalls = statuses.iter().filter_map(|(server, status)| {
             let stall = find_stall(context, status)?;
-            let is_exempt =
-                matches!(stall, Stall::Write | Stall::Read) && exempt_servers.contains(server);
+            let is_exempt = self.sole_holders.contains(server)
+                || matches!(stall, Stall::Write | Stall::Read) && exempt_servers.contains(server);
             let last = self.stalls.get(server).filter(|(last, _)| *last == stall && !is_exempt);
             Some((*server, last.copied().unwrap_or((stall, health.clock))))
         });
@@ -233,28 +249,43 @@ impl Evictions {
         }
     }
 
-    /// Bans the owners whose build cannot read their shards, and the empty members with that build,
-    /// which would get them next. If most members have it, the rest may lack the memory for the
-    /// world, so the cluster blocks instead.
-    fn review_builds(&mut self, context: LeaderContext, statuses: &Statuses) {
-        let errors =
-            BTreeMap::from_iter(statuses.values().filter_map(|status| {
-                Some((status.program_hash?, find_build_error(context, status)?))
-            }));
-        let hashes = statuses.values().filter_map(|status| status.program_hash);
-        if errors.is_empty()
-            || 2 * hashes.filter(|hash| !errors.contains_key(hash)).count() < statuses.len()
-        {
-            return;
+    /// See [`builds::list_incompatible_servers`].
+    fn list_incompatible_servers<'a>(
+        &self,
+        context: LeaderContext<'a>,
+        statuses: &Statuses<'a>,
+    ) -> BTreeMap<NodeId, &'a str> {
+        let health = context.health;
+        let excluded = health.servers.iter().filter(|(server, _)| {
+            !self.bans.contains_key(server)
+                && builds::describe_mismatch(**server, self.builds.required_type_hash, health)
+                    .is_some()
+        });
+        builds::list_incompatible_servers(context, statuses, excluded.map(|(_, it)| &it.status))
+    }
+
+    /// Lists the members that the next generation replaces, whether or not they are banned yet.
+    pub(super) fn list_evicted_servers(&self, context: LeaderContext) -> BTreeSet<NodeId> {
+        let incompatible = self.list_incompatible_servers(context, &self.collect_statuses(context));
+        let members = context.placement.members.keys().copied();
+        let banned = members.filter(|server| self.get_cause(*server, context.health).is_some());
+        banned.chain(incompatible.into_keys()).collect()
+    }
+
+    /// See [`Builds::choose_type_hash`].
+    pub(super) fn choose_type_hash(&self, context: LeaderContext) -> Option<u64> {
+        self.builds.choose_type_hash(context, |it| self.get_cause(it, context.health).is_some())
+    }
+
+    fn review_builds<'a>(&mut self, context: LeaderContext<'a>, statuses: &Statuses<'a>) {
+        let health = context.health;
+        for (server, error) in self.list_incompatible_servers(context, statuses) {
+            let cause = format!("{server} cannot take shards: {error}");
+            self.ban_server(server, cause, BTreeMap::new(), health);
         }
-        for (server, status) in statuses {
-            if let Some(error) = status.program_hash.and_then(|hash| errors.get(&hash))
-                && (!status.is_loaded || !context.rounds.is_essential(*server))
-            {
-                let cause = format!("{server} cannot take shards: {error}");
-                self.ban_server(*server, cause, BTreeMap::new(), context.health);
-            }
-        }
+        let is_banned =
+            |server| self.bans.get(&server).is_some_and(|ban| health.clock < ban.end_time);
+        self.builds.review(context, is_banned);
     }
 
     fn ban_server(
@@ -273,12 +304,6 @@ impl Evictions {
         self.bans
             .insert(server, Ban { cause, end_time: health.clock + duration, duration, stores });
     }
-}
-
-/// Returns why the server's build cannot read a shard that it owns, if that is so.
-fn find_build_error<'a>(context: LeaderContext, status: &'a ServerStatus) -> Option<&'a str> {
-    let is_loading = !status.is_loaded && status.generation == context.placement.generation;
-    status.load_error.as_deref().filter(|error| is_loading && error.starts_with(INCOMPATIBLE_BUILD))
 }
 
 fn find_stall(context: LeaderContext, status: &ServerStatus) -> Option<Stall> {

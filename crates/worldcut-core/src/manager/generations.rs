@@ -9,7 +9,7 @@ use super::catalog::{Catalog, Change, Fault, Operation};
 use super::failover::{Targets, assign_lost_shards};
 use super::health::Health;
 use super::observations::{LeaderContext, Observations};
-use super::{groups, join_names};
+use super::{builds, groups, join_names, lost_chains};
 use crate::defect::Defect;
 use crate::ids::{NodeId, Role, ShardId};
 use crate::lineage::{Cause, HistoryId, Lineage};
@@ -84,7 +84,16 @@ pub(super) fn plan_first_generation(
         return Err(StartError::Waiting(format!("waiting for {}", join_names(missing))));
     }
     check_stores_reported(&placement, health).map_err(StartError::Waiting)?;
-    placement.members = list_live_servers(topology, health).list_members(health, placement.version);
+    let member_plan = list_live_servers(topology, health);
+    let excluded = topology.list_nodes(Role::Server).filter(|it| !member_plan.contains(*it));
+    let excluded = join_names(excluded);
+    if !excluded.is_empty() {
+        return Err(StartError::Blocked(format!(
+            "the binary of {excluded} has other stored types or handlers than that of the other \
+             servers; start every server with the same binary"
+        )));
+    }
+    placement.members = member_plan.list_members(health, placement.version);
     tracing::info!("creating the world on {} servers", placement.members.len());
     Ok(vec![Change::SetPlacement(Box::new(placement))])
 }
@@ -115,8 +124,11 @@ pub(crate) fn build_initial_placement(topology: &Arc<Topology>, settings: &Setti
     }
 }
 
+/// Lists the live servers that have the most common type hash.
 pub(super) fn list_live_servers(topology: &Topology, health: &Health) -> MemberPlan {
-    let joining = topology.list_nodes(Role::Server).filter(|server| health.is_up(*server));
+    let live = || topology.list_nodes(Role::Server).filter(|server| health.is_up(*server));
+    let type_hash = builds::find_common_type_hash(live(), health).map(|(hash, _)| hash);
+    let joining = live().filter(|it| builds::describe_mismatch(*it, type_hash, health).is_none());
     MemberPlan { survivors: BTreeMap::new(), joining: joining.collect(), lost: BTreeMap::new() }
 }
 
@@ -133,11 +145,13 @@ fn check_stores_reported(placement: &Placement, health: &Health) -> Result<(), S
     }
 }
 
+/// `repair` is the cause from [`lost_chains::LostChains::review`].
 pub(super) fn plan_rollback(
     context: LeaderContext,
     member_plan: &MemberPlan,
     preloaded: &Targets,
     fault: Option<String>,
+    repair: Option<String>,
 ) -> Result<Vec<Change>, StartError> {
     let mut placement = build_next_generation(context, member_plan, preloaded)?;
     let is_cold_start = member_plan.survivors.is_empty();
@@ -153,7 +167,7 @@ pub(super) fn plan_rollback(
     let cause = match &fault {
         Some(fault) => fault.clone(),
         None if is_cold_start => "cold start: no server has survived".to_string(),
-        None => join_names(member_plan.lost.values()),
+        None => join_names(repair.iter().chain(member_plan.lost.values())),
     };
     let mut changes =
         start_generation(context.catalog, context.unix_time_ms, placement, member_plan, cause);
@@ -193,7 +207,10 @@ pub(super) fn build_next_generation(
         ..old.clone()
     };
     for shard in old.topology.map.list_shards() {
-        next.shards[shard.to_index()].server = old.get_owner(shard, catalog.newest.id + 1);
+        let holder = Some(lost_chains::find_holder(context, shard));
+        let holder = holder.filter(|holder| member_plan.survivors.contains_key(holder));
+        next.shards[shard.to_index()].server =
+            holder.unwrap_or_else(|| old.get_owner(shard, catalog.newest.id + 1));
     }
     assign_lost_shards(
         &mut next,
@@ -241,7 +258,10 @@ pub(super) fn check_readiness(
     };
     // Servers start at different times, and the first few may not have the memory for every shard.
     let owners = context.rounds.get_owners(context.catalog.newest.id + 1);
-    let missing: Vec<_> = owners.iter().filter(|owner| !member_plan.contains(**owner)).collect();
+    let is_evicted =
+        |owner: NodeId| health.describe_loss(owner, &context.placement.members[&owner]).is_none();
+    let missing = owners.iter().filter(|it| !member_plan.contains(**it) && !is_evicted(**it));
+    let missing: Vec<_> = missing.collect();
     let timeout_count = if 2 * missing.len() > owners.len() { 10 } else { 1 };
     match missing.is_empty() || min_uptime > health.timeout * timeout_count {
         true => Ok(()),

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::catalog::{Change, edit_placement};
+use super::lost_chains::is_chain_lost;
 use super::observations::LeaderContext;
 use super::probation::is_on_slow_machine;
 use crate::ids::{Epoch, NodeId, Role};
@@ -77,8 +78,8 @@ pub(super) struct GroupMaintenance {
     next_review_time: Duration,
     /// No later snapshot can have counted a store that the last change retired.
     last_affected_epoch: Option<Epoch>,
-    /// Must be cut even in an idle world, since only a write tells servers that the stores have
-    /// lost their shards.
+    /// Must be cut whatever the interval, and in an idle world too, since only a write tells servers
+    /// that the stores have lost their shards.
     pub awaited_epoch: Epoch,
 }
 
@@ -99,7 +100,7 @@ impl GroupMaintenance {
             planner.replace_failed_stores(group, index);
             planner.fill_group(group);
             planner.restore_fast_quorum(group);
-            if is_settled && context.rounds.is_idle && !has_holder(context, group, index) {
+            if is_settled && !has_open_snapshot(context) && is_chain_lost(context, index) {
                 self.awaited_epoch = context.rounds.cut + 1;
             }
             if is_settled && *group == context.placement.groups[index] {
@@ -116,6 +117,10 @@ impl GroupMaintenance {
         (self.last_change_time, self.last_affected_epoch) = (health.clock, None);
         Some(vec![edit_placement(context.placement, |next| next.groups = groups)])
     }
+}
+
+fn has_open_snapshot(LeaderContext { placement, catalog, rounds, .. }: LeaderContext) -> bool {
+    rounds.cut > catalog.newest.id.max(placement.first_epoch - 1)
 }
 
 /// Returns whether a store that is up may have the data of `group`, which is at `index`.
@@ -255,13 +260,12 @@ impl<'a> Planner<'a> {
 
     /// Once the remaining stores are whole, retires a surplus store or forgets the retiring ones.
     fn shrink_group(&mut self, group: &mut ReplicaGroup, index: usize, last_affected_epoch: Epoch) {
-        let LeaderContext { health, placement, catalog, rounds, .. } = self.context;
-        let has_open_snapshot = rounds.cut > catalog.newest.id.max(placement.first_epoch - 1);
+        let LeaderContext { health, placement, catalog, .. } = self.context;
         let supersedes_retiring = |store: &NodeId| {
             let (generation, epoch) = health.stores[store].status.newest_known;
             generation == placement.generation
                 && (epoch >= last_affected_epoch
-                    || epoch == catalog.newest.id && !has_open_snapshot)
+                    || epoch == catalog.newest.id && !has_open_snapshot(self.context))
         };
         let is_whole = |store: &NodeId| {
             health.is_whole(*store, index)

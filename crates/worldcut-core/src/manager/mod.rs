@@ -10,6 +10,7 @@
 //! | `trace` | Records which machine and step each snapshot waited for. |
 //! | `health`, `eviction` | Detect servers that are lost, or alive but unusable. |
 //! | `links`, `admission` | Probe the links of servers before they are removed or admitted. |
+//! | `builds` | Admits only servers whose binaries can run one world together. |
 //! | `lateness`, `self_test`, `probation` | Keep shards off servers that are slow or keep failing. |
 //! | `recovery`, `generations` | Start generations and maintain their membership. |
 //! | `histories` | Begins a history at a cold start, a restore or a recovery. |
@@ -18,6 +19,7 @@
 //! | `quarantine` | Lists the handlers that must not run. |
 //! | `failover` | Chooses the servers that load a lost server's shards. |
 //! | `groups` | Chooses the stores that replicate each shard. |
+//! | `lost_chains` | Lets servers save the shards that the stores have lost. |
 //! | `handoff`, `balancer` | Move shards between servers without a rollback. |
 //! | `splitter` | Divides crowded zones among shards, and merges them. |
 //! | `standbys` | Adds managers on healthy machines. |
@@ -31,6 +33,7 @@ mod admission;
 mod balancer;
 mod branches;
 mod broadcast;
+mod builds;
 mod catalog;
 mod consensus;
 mod eviction;
@@ -46,6 +49,7 @@ mod identity;
 mod lateness;
 mod leader;
 mod links;
+mod lost_chains;
 mod observations;
 mod open_snapshot;
 mod orders;

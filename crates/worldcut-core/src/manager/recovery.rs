@@ -14,9 +14,10 @@ use super::generations::{
 };
 use super::health::Health;
 use super::links::Link;
+use super::lost_chains::LostChains;
 use super::observations::{LeaderContext, Observations};
 use super::quarantine::Quarantine;
-use super::{ManagerOptions, reconstruction};
+use super::{ManagerOptions, builds, reconstruction};
 use crate::ids::NodeId;
 use crate::lineage::Cause;
 use crate::node::Effects;
@@ -33,6 +34,7 @@ pub(super) struct Recovery {
     pub evictions: Evictions,
     pub preloads: Preloads,
     pub quarantine: Quarantine,
+    lost_chains: LostChains,
     /// Present while a new generation is due, whatever the cause and the error.
     exit_check: Option<ExitCheck>,
     /// The probes that the last review has asked for.
@@ -104,7 +106,9 @@ impl Recovery {
                 self.due_probes.extend(self.evictions.review(context));
                 let member_plan = self.plan_members(context, false);
                 let fault = self.find_fault(context);
-                if fault.is_none()
+                let repair = self.lost_chains.review(context);
+                let has_other_cause = fault.is_some() || repair.is_some();
+                if !has_other_cause
                     && !member_plan.lost.keys().any(|lost| context.rounds.is_essential(*lost))
                 {
                     self.exit_check = None;
@@ -112,14 +116,15 @@ impl Recovery {
                 }
                 // After a timeout, the machine's other exits have had the time to show.
                 let has_timed_out = |server: &NodeId| health.get_silence(*server) > health.timeout;
-                self.is_gathering = match fault.is_none() && member_plan.lost.keys().all(has_timed_out) {
+                self.is_gathering = match !has_other_cause && member_plan.lost.keys().all(has_timed_out) {
                     true => is_another_timeout_near(context, &member_plan),
                     false => self.gather_exits(context),
                 };
                 if self.is_gathering {
                     return None;
                 }
-                plan_rollback(context, &self.plan_members(context, true), &self.preloads.targets, fault)
+                let member_plan = self.plan_members(context, true);
+                plan_rollback(context, &member_plan, &self.preloads.targets, fault, repair)
             }
         };
         self.start_error = plan.as_ref().err().cloned();
@@ -165,12 +170,14 @@ impl Recovery {
     /// With `is_rolling_back`, the servers that are about to time out count as lost too.
     fn plan_members(&self, context: LeaderContext, is_rolling_back: bool) -> MemberPlan {
         let LeaderContext { placement, health, .. } = context;
+        let type_hash = self.evictions.choose_type_hash(context);
         let (mut survivors, mut lost) = (BTreeMap::new(), BTreeMap::new());
         for (server, member) in &placement.members {
             let is_failing = is_rolling_back && health.is_failing(*server);
             let is_removable = context.catalog.is_departing(*server) && !context.is_in_use(*server);
             let cause = (health.describe_loss(*server, member))
                 .or_else(|| self.evictions.get_cause(*server, health).map(str::to_string))
+                .or_else(|| builds::describe_mismatch(*server, type_hash, health))
                 .or_else(|| is_failing.then(|| format!("{server} was silent")))
                 .or_else(|| is_removable.then(|| format!("{server} was removed")));
             match cause {
@@ -188,6 +195,7 @@ impl Recovery {
                 && health.is_up(server)
                 && !health.is_nearly_lost(server)
                 && !context.catalog.is_departing(server)
+                && builds::describe_mismatch(server, type_hash, health).is_none()
                 && self.evictions.is_admissible(server, is_rolling_back, health)
         });
         MemberPlan { survivors, joining: joining.map(|(server, _)| *server).collect(), lost }

@@ -9,7 +9,7 @@ use super::generations::StartError;
 use super::observations::{LeaderContext, Observations};
 use super::recovery::Recovery;
 use super::trace::TRACE_WINDOW;
-use super::{join_names, retention, splitter};
+use super::{join_names, lost_chains, retention, splitter};
 use crate::ids::{NodeId, Role, SERIAL_COUNT, get_serial_offset};
 use crate::node::Time;
 use crate::placement::ReplicaGroup;
@@ -155,8 +155,13 @@ pub(super) fn find_blocked_reason(
             fault.description
         ));
     }
-    let LeaderContext { placement, health, rounds, .. } = observed.get_context(catalog)?;
-    let servers = placement.members.keys().filter(|server| health.is_up(**server));
+    let context @ LeaderContext { placement, health, rounds, .. } =
+        observed.get_context(catalog)?;
+    // A rollback is about to give the shards of these servers to others.
+    let mut replaced = recovery.evictions.list_evicted_servers(context);
+    replaced.extend(lost_chains::list_stalled_servers(context));
+    let servers =
+        placement.members.keys().filter(|it| health.is_up(**it) && !replaced.contains(it));
     let statuses = servers.filter_map(|server| health.get_member_status(placement, *server));
     // The target of a handoff is not loading a shard of its own, and so blocks nothing.
     if let Some(error) =

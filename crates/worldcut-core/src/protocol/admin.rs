@@ -20,6 +20,9 @@ use crate::topology::Topology;
 /// Starts the failure of a full snapshot that a rollback interrupted.
 pub const ABANDONED_BY_ROLLBACK: &str = "the full snapshot was abandoned by a rollback";
 
+/// Starts the cause of a rollback that lets servers write shards that no store has.
+pub const SHARDS_NEED_REWRITE: &str = "the stores have lost shards that need a rewrite";
+
 /// Starts the reason of a cluster that is blocked because a server's game is the wrong one.
 pub const INCOMPATIBLE_BUILD: &str = "the build cannot read the stored world";
 

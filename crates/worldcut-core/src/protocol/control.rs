@@ -92,8 +92,9 @@ pub struct ServerStatus {
     pub missing_shards: Vec<ShardId>,
     /// Why the server cannot load a shard, if the stores are not the cause.
     pub load_error: Option<String>,
-    /// See [`crate::compatibility::Build`]. It is omitted once the generation runs.
+    /// See [`crate::compatibility::Build`].
     pub program_hash: Option<u64>,
+    pub type_hash: Option<u64>,
     /// Rows changed, or messages were sent, in the current epoch.
     pub has_changes: bool,
     /// The server needs a cut now, to start a base or to bound its journal.

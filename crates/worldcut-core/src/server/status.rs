@@ -133,7 +133,7 @@ impl Server {
         let unreachable = self.list_unreachable(now);
         self.update_failed_stores(&missing_shards, &unreachable);
         let directive_age = (now - self.reporter.last_directive).min(2 * HEARTBEAT_PERIOD);
-        let build = self.game.get_build().filter(|_| !self.run.is_running);
+        let build = self.game.get_build();
         ServerStatus {
             incarnation: self.config.incarnation,
             sequence: self.reporter.sequence,
@@ -148,6 +148,7 @@ impl Server {
             missing_shards,
             load_error: self.loaders.values().find_map(|loader| loader.blockage.clone()),
             program_hash: build.map(|build| build.program_hash),
+            type_hash: build.map(|build| build.type_hash),
             has_changes: self.has_changes(),
             needs_cut: self.needs_cut(),
             needs_repair_cut: self.run.rewrite.needs_repair_cut,

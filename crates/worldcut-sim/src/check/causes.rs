@@ -2,7 +2,8 @@
 //!
 //! The causes are an operator, a server that stopped, and pauses or outages of servers that add up
 //! to half the failure timeout. A cause lasts until the cluster has proved that it recovered, by
-//! completing a snapshot that it cut a whole timeout after the last repair.
+//! completing a snapshot that it cut a whole timeout after the last repair. The loss of two stores'
+//! disks explains only a rollback for a rewrite.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use worldcut_core::ids::{Epoch, Generation, NodeId, Role};
 use worldcut_core::lineage::Cause;
 use worldcut_core::node::Time;
 use worldcut_core::placement::Placement;
-use worldcut_core::protocol::admin::RollbackInfo;
+use worldcut_core::protocol::admin::{RollbackInfo, SHARDS_NEED_REWRITE};
 use worldcut_core::protocol::control::Directive;
 use worldcut_core::settings::FailureSettings;
 
@@ -28,6 +29,7 @@ pub(crate) struct Causes {
     repair_time: Time,
     /// The snapshot whose completion proves the recovery.
     proving_epoch: Option<Epoch>,
+    wiped_stores: BTreeSet<NodeId>,
     unused_restore_count: u32,
     is_recovery_expected: bool,
     /// An operator has agreed to lose durable actions.
@@ -47,6 +49,7 @@ impl Causes {
             outage_duration: Duration::ZERO,
             repair_time: Time::ZERO,
             proving_epoch: None,
+            wiped_stores: BTreeSet::new(),
             unused_restore_count: 0,
             is_recovery_expected: false,
             has_choice: false,
@@ -63,6 +66,9 @@ impl Causes {
             Fault::Outage(outage) if has_server(&outage.receivers) => duration,
             _ => Duration::ZERO,
         };
+        if let Fault::WipeDisk(store @ NodeId { role: Role::Store, .. }) = fault {
+            self.wiped_stores.insert(*store);
+        }
         (self.repair_time, self.proving_epoch) = (self.repair_time.max(end_time), None);
     }
 
@@ -118,7 +124,8 @@ impl Causes {
                 CommitAudit,
                 "generation {generation}: {cause}"
             );
-            let is_explained = !self.unexplained.contains(generation);
+            let is_explained = !self.unexplained.contains(generation)
+                || cause.starts_with(SHARDS_NEED_REWRITE) && self.wiped_stores.len() >= 2;
             ensure!(
                 is_explained,
                 RollbackCause,

@@ -4,6 +4,7 @@ mod bulk;
 mod cuts;
 mod defects;
 mod histories;
+mod lost_chains;
 mod managers;
 mod outages;
 mod partitions;

@@ -2,6 +2,7 @@
 //! report anything. `worldcut-sim` runs the managers with the real nodes.
 
 mod admin;
+mod builds;
 mod cluster;
 mod consensus;
 mod health;

@@ -1,0 +1,101 @@
+//! The stores lose their disks while the servers have every shard in memory.
+
+use std::time::Duration;
+
+use worldcut_core::ids::{Epoch, NodeId, Role};
+use worldcut_core::protocol::Message;
+use worldcut_core::protocol::admin::AdminRequest;
+use worldcut_sim::{Fault, Outage, Plan, Simulation, StopMode};
+
+use crate::support::*;
+
+fn wipe_stores(simulation: &mut Simulation) -> Result {
+    for store in STORES {
+        simulation.inject_fault(Fault::WipeDisk(store), milliseconds(500));
+    }
+    simulation.run_for(milliseconds(400))
+}
+
+/// Checks that saving resumes within `timeout_s`, and that the stores can supply every shard again.
+fn check_rewrite(mut simulation: Simulation, timeout_s: u64, max_rollback_count: u32) -> Result {
+    assert!(has_progress(&mut simulation, Duration::from_secs(timeout_s))?, "nothing is saved");
+    let generation = simulation.get_placement().generation;
+    assert!(generation <= 1 + max_rollback_count);
+    let servers = simulation.get_placement().members.keys().copied().collect();
+    simulation.inject_fault(Fault::Stop(servers, StopMode::Crash), milliseconds(300));
+    simulation.run_until("a generation starts", |it| it.get_placement().generation > generation)?;
+    take_snapshot(&mut simulation)?;
+    simulation.get_status().map(drop)
+}
+
+/// Drains a server, and runs until the handoff has its last epoch, which it returns.
+fn start_handoff(simulation: &mut Simulation) -> Result<Epoch> {
+    simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[1] });
+    let get_last_epoch = |it: &Simulation| it.get_placement().handoff.as_ref()?.last_epoch;
+    simulation.run_until("the handoff has a last epoch", |it| get_last_epoch(it).is_some())?;
+    Ok(get_last_epoch(simulation).expect("the wait has ended"))
+}
+
+#[test]
+fn a_source_rewrites_the_shard_of_a_handoff_whose_last_snapshot_is_open() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(6))?;
+    start_handoff(&mut simulation)?;
+    wipe_stores(&mut simulation)?;
+    check_rewrite(simulation, 15, 1)
+}
+
+#[test]
+fn a_source_rewrites_the_shard_that_the_target_of_a_handoff_cannot_load() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(6))?;
+    let last_epoch = start_handoff(&mut simulation)?;
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Fetch(_)));
+    simulation.run_until("it completes", |it| it.get_newest_snapshot().epoch == last_epoch)?;
+    wipe_stores(&mut simulation)?;
+    simulation.discard_messages();
+    check_rewrite(simulation, 15, 1)
+}
+
+#[test]
+fn a_rollback_leaves_a_shard_with_its_source_until_the_target_has_loaded_it() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(6))?;
+    let last_epoch = start_handoff(&mut simulation)?;
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Fetch(_)));
+    simulation.run_until("it completes", |it| it.get_newest_snapshot().epoch == last_epoch)?;
+    let handoff = simulation.get_placement().handoff.clone().expect("the target is loading");
+    let bystander = SERVERS.into_iter().find(|server| {
+        *server != SERVERS[1] && handoff.targets.values().all(|target| target != server)
+    });
+    force_rollback(&mut simulation, bystander.expect("the handoff has one target"))?;
+    assert_eq!(simulation.get_placement().shards[1].server, SERVERS[1]);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn saving_resumes_after_servers_have_used_up_the_cuts_one_after_another() -> Result {
+    let plan =
+        Plan { server_count: 6, mean_action_gap: milliseconds(100), ..Plan::without_faults(6) };
+    let mut simulation = start_loaded_cluster(plan)?;
+    for index in 1..6 {
+        let outage = Outage::between(vec![NodeId::new(Role::Server, index)], STORES.into());
+        simulation.inject_fault(Fault::Outage(outage), milliseconds(3_000) * index);
+    }
+    wipe_stores(&mut simulation)?;
+    check_rewrite(simulation, 35, 1)
+}
+
+#[test]
+fn lost_shards_are_rewritten_before_the_next_periodic_cut() -> Result {
+    let mut simulation = start_loaded_cluster(build_manual_plan())?;
+    wipe_stores(&mut simulation)?;
+    check_rewrite(simulation, 8, 0)
+}
+
+#[test]
+fn a_broken_link_does_not_remove_the_only_copy_of_a_shard() -> Result {
+    let plan = Plan { credits_per_tick: 2, ..Plan::without_faults(6) };
+    let mut simulation = start_loaded_cluster(plan)?;
+    let outage = Outage::between(vec![SERVERS[0]], vec![SERVERS[1]]);
+    simulation.inject_fault(Fault::Outage(outage), Duration::from_secs(8));
+    wipe_stores(&mut simulation)?;
+    check_rewrite(simulation, 20, 0)
+}
