@@ -151,3 +151,21 @@ fn a_snapshot_is_valid_while_a_new_store_copies_it() {
     let verification = cluster.run_json(&format!("snapshot verify {id}"));
     assert!(verification["warnings"][0].as_str().unwrap().contains("store-3 is still copying"));
 }
+
+#[test]
+fn a_blocked_cluster_verifies_a_snapshot_that_has_one_replica() {
+    let cluster = TestCluster::start("--set cluster.machines=3");
+    let id = cluster.run_json("snapshot create")["id"].take();
+    cluster.run_command(&format!("snapshot verify {id}"));
+    cluster.run_command("node stop store-2");
+    let lost_id = cluster.run_json("snapshot create")["id"].take();
+    for node in ["store-0", "store-1", "server-0"] {
+        cluster.run_command(&format!("node stop {node}"));
+    }
+    cluster.run_command("node start store-2");
+    wait_until(|| cluster.run_json("status")["state"] == "blocked");
+
+    let verification = cluster.run_json(&format!("snapshot verify {id}"));
+    assert!(verification["warnings"].to_string().contains("1 intact replicas"), "{verification}");
+    cluster.expect_error(&format!("snapshot verify {lost_id}"), "0 intact replicas");
+}

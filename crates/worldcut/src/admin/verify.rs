@@ -12,6 +12,7 @@ use worldcut_core::audit::{Audit, Totals};
 use worldcut_core::codec;
 use worldcut_core::ids::{Currency, Epoch, NodeId, ShardId};
 use worldcut_core::placement::ReplicaGroup;
+use worldcut_core::protocol::admin::ClusterState;
 use worldcut_core::rows::{Envelope, Holding, visit_row_holdings};
 
 use super::SnapshotReader;
@@ -40,7 +41,8 @@ pub struct Verification {
     pub intact_replica_count: usize,
     /// Descriptions of the checks that failed.
     pub violations: Vec<String>,
-    /// Replicas that could not be checked, because their store is down or still copying.
+    /// Replicas that could not be checked, because their store is down or still copying, and
+    /// those that a blocked cluster lacks.
     pub warnings: Vec<String>,
 }
 
@@ -52,6 +54,8 @@ pub(crate) struct Recount {
     item_ids: Vec<u64>,
     pub intact_replica_count: usize,
     unavailable_replicas: Vec<(NodeId, ShardId)>,
+    /// Describes each shard that has an intact replica, but fewer than a quorum.
+    replica_shortages: Vec<String>,
     violations: Vec<String>,
 }
 
@@ -74,11 +78,13 @@ impl SnapshotReader {
             Ok(())
         };
         self.map_shards(check_shard, add_shard).await?;
-        let mut final_nodes = BTreeMap::new();
+        let (mut final_nodes, mut is_blocked) = (BTreeMap::new(), false);
         if !total.unavailable_replicas.is_empty() {
             // The replicas of a snapshot that has expired meanwhile are not at fault.
             self.admin.open_snapshot(Some(self.get_snapshot().id)).await?;
-            final_nodes = self.admin.get_status().await?.nodes;
+            let status = self.admin.get_status().await?;
+            is_blocked = matches!(status.state, ClusterState::Blocked { .. });
+            final_nodes = status.nodes;
         }
         let is_copying = |store: &NodeId| {
             let [before, after] = [&nodes, &final_nodes]
@@ -90,17 +96,20 @@ impl SnapshotReader {
         for (store, shard) in total.unavailable_replicas.drain(..) {
             shards_by_store.entry(store).or_default().push(shard);
         }
-        let mut warnings = Vec::new();
+        let (mut warnings, mut shortages) =
+            (Vec::new(), std::mem::take(&mut total.replica_shortages));
         for (store, shards) in shards_by_store {
             let shards = format!("{} shards, the first being {}", shards.len(), shards[0]);
             match is_up(&store) {
                 _ if is_copying(&store) => {
                     warnings.push(format!("{store} is still copying {shards}"))
                 }
-                true => total.violations.push(format!("{store} has no intact replica of {shards}")),
+                true => shortages.push(format!("{store} has no intact replica of {shards}")),
                 false => warnings.push(format!("{store} is down and holds {shards}")),
             }
         }
+        // A blocked cluster cannot replace replicas, and `snapshot restore` needs only one.
+        if is_blocked { &mut warnings } else { &mut total.violations }.extend(shortages);
         let (id, shard_count) = (self.get_snapshot().id, self.placement.shards.len());
         Ok(Verification { warnings, ..total.build_verification(id, shard_count) })
     }
@@ -157,7 +166,10 @@ impl SnapshotReader {
         let (count, quorum) = (recount.intact_replica_count, group.get_quorum());
         if count < quorum {
             let violation = format!("shard {shard} has {count} intact replicas; expected {quorum}");
-            recount.violations.push(violation);
+            match count {
+                0 => recount.violations.push(violation),
+                _ => recount.replica_shortages.push(violation),
+            }
         }
         let Some((_, image)) = first else { return Ok(recount) };
         spawn_blocking(move || recount.add_image(shard, &image).map(|()| recount)).await?
@@ -197,6 +209,7 @@ impl Recount {
         self.item_ids.extend(other.item_ids);
         self.intact_replica_count += other.intact_replica_count;
         self.unavailable_replicas.extend(other.unavailable_replicas);
+        self.replica_shortages.extend(other.replica_shortages);
         self.violations.extend(other.violations);
     }
 
