@@ -131,10 +131,9 @@ impl Cli {
     }
 
     fn select_valid_config(&self, cluster: Cluster) -> Cluster {
-        let config = cluster.get_config();
-        let validation =
-            config.check_misplaced_settings().and((self.validator)(&config.get_parameters()));
-        cluster.with_valid_config(validation)
+        cluster.with_valid_config(|config| {
+            config.check_misplaced_settings().and((self.validator)(&config.get_parameters()))
+        })
     }
 
     fn build_game(&self, config: &Config) -> Result<Game> {

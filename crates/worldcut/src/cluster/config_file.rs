@@ -15,6 +15,10 @@ pub(super) const CONFIG_FILE: &str = "worldcut.toml";
 pub(super) const SHAPE_FILE: &str = "shape.json";
 /// The last configuration that the engine and the game accepted.
 const VALID_CONFIG_FILE: &str = "run/valid-config.toml";
+/// The texts that [`VALID_CONFIG_FILE`] had before, newest first. During a patch, the binary that
+/// accepted the last one may not be the one that restarts a node.
+const EARLIER_CONFIGS_FILE: &str = "run/earlier-configs.json";
+const MAX_EARLIER_CONFIG_COUNT: usize = 16;
 
 /// Returns `None` if `directory` has no configuration file.
 pub(crate) fn find_config(directory: &Path) -> Result<Option<Config>> {
@@ -38,7 +42,7 @@ pub(super) fn create_config(directory: &Path, config: &Config) -> Result<()> {
 /// reaches the game or a backup. [`Cluster::check_config_file`] refuses it.
 pub(super) fn load_config(directory: &Path, map: WorldMap) -> Result<Config> {
     let config = Config::load(directory.join(CONFIG_FILE))
-        .or_else(|error| load_valid_config(directory, &error).ok_or(error))?;
+        .or_else(|error| load_valid_config(directory, &error, |_| Ok(())).ok_or(error))?;
     let path = directory.join(SHAPE_FILE);
     let shape = match config.get_shape() {
         _ if path.try_exists()? => serde_json::from_str(&read_file(&path)?)
@@ -56,10 +60,32 @@ pub(super) fn load_config(directory: &Path, map: WorldMap) -> Result<Config> {
 
 /// Returns the configuration to use instead of one with `error`, so that a typo disables neither
 /// commands nor restarts.
-fn load_valid_config(directory: &Path, error: &anyhow::Error) -> Option<Config> {
-    let config = Config::load(directory.join(VALID_CONFIG_FILE)).ok()?;
+fn load_valid_config(
+    directory: &Path,
+    error: &anyhow::Error,
+    validate: impl Fn(&Config) -> Result<()>,
+) -> Option<Config> {
+    let texts = list_valid_configs(directory).into_iter();
+    let config = texts.flat_map(|text| Config::parse(&text)).find(|it| validate(it).is_ok())?;
     eprintln!("warning: using the last valid version of {CONFIG_FILE}: {error:#}");
     Some(config)
+}
+
+/// Returns the configurations that some binary has accepted, newest first.
+fn list_valid_configs(directory: &Path) -> Vec<String> {
+    let earlier = read_file(&directory.join(EARLIER_CONFIGS_FILE)).unwrap_or_default();
+    let earlier: Vec<String> = serde_json::from_str(&earlier).unwrap_or_default();
+    read_file(&directory.join(VALID_CONFIG_FILE)).into_iter().chain(earlier).collect()
+}
+
+fn record_valid_config(directory: &Path, text: &str) -> Result<()> {
+    let mut earlier = list_valid_configs(directory);
+    earlier.retain(|earlier| earlier != text);
+    earlier.truncate(MAX_EARLIER_CONFIG_COUNT);
+    if !earlier.is_empty() {
+        write_durably(&directory.join(EARLIER_CONFIGS_FILE), &serde_json::to_string(&earlier)?)?;
+    }
+    write_durably(&directory.join(VALID_CONFIG_FILE), text)
 }
 
 /// Keeps the comments and formatting of the keys that do not change.
@@ -115,16 +141,17 @@ fn compare_shapes(actual: Shape, expected: Shape) -> Result<()> {
 }
 
 impl Cluster {
-    /// Records the configuration if it has passed `validation`, and else uses the last that has.
-    pub(crate) fn with_valid_config(mut self, validation: Result<()>) -> Self {
+    /// Records the configuration if it passes `validate`, and else uses the last recorded one that
+    /// does.
+    pub(crate) fn with_valid_config(mut self, validate: impl Fn(&Config) -> Result<()>) -> Self {
         let (path, text) = (self.directory.join(VALID_CONFIG_FILE), self.config.to_toml());
         let recorded_text = read_file(&path).unwrap_or_default();
-        match validation.and_then(|()| self.check_tls_paths(&recorded_text)) {
+        match validate(&self.config).and_then(|()| self.check_tls_paths(&recorded_text)) {
             Ok(()) if recorded_text == text => {}
             // A full disk must not keep nodes from starting.
-            Ok(()) => _ = write_durably(&path, &text),
+            Ok(()) => _ = record_valid_config(&self.directory, &text),
             Err(error) => {
-                if let Some(config) = load_valid_config(&self.directory, &error) {
+                if let Some(config) = load_valid_config(&self.directory, &error, validate) {
                     self.config = config.into();
                 }
             }
@@ -194,6 +221,21 @@ mod tests {
     }
 
     #[test]
+    fn a_binary_skips_a_configuration_that_only_another_binary_has_accepted() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let validate_old = |config: &Config| {
+            ensure!(config.get_parameters().get("rules").is_none(), "unknown section rules");
+            Ok(())
+        };
+        let expected = Config::parse(TEXT)?;
+        Cluster::create(&directory, &expected)?.with_valid_config(validate_old);
+        fs::write(directory.path().join(CONFIG_FILE), format!("{TEXT}[rules]\ntax = 1"))?;
+        Cluster::open(&directory)?.with_valid_config(|_| Ok(()));
+        assert_eq!(*Cluster::open(&directory)?.with_valid_config(validate_old).config, expected);
+        Ok(())
+    }
+
+    #[test]
     fn a_mistyped_certificate_path_is_not_used() -> Result<()> {
         let directory = tempfile::tempdir()?;
         Cluster::create(&directory, &Config::parse(TEXT)?)?;
@@ -203,7 +245,7 @@ mod tests {
             let text =
                 format!("{TEXT}[gateway]\ntls_certificate = {path:?}\ntls_key = {expected:?}");
             fs::write(directory.path().join(CONFIG_FILE), text)?;
-            let cluster = Cluster::open(&directory)?.with_valid_config(Ok(()));
+            let cluster = Cluster::open(&directory)?.with_valid_config(|_| Ok(()));
             assert_eq!(
                 cluster.config.get_settings().gateway.tls_certificate.as_ref(),
                 Some(&expected)
