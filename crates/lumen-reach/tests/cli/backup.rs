@@ -1,7 +1,11 @@
 //! `backup`: off-site copies, and new clusters that start from them.
 
+mod configuration;
 mod faults;
 mod golden;
+mod known_issues;
+mod omissions;
+mod read_errors;
 
 use std::collections::BTreeSet;
 use std::fmt;

@@ -68,6 +68,11 @@ fn a_machine_cannot_administer_the_world_and_is_revoked_by_its_removal() {
             assert!(!host.get_directory().join("credentials").join(name).exists(), "{name}");
         }
     }
+    let backup = tempfile::tempdir().unwrap();
+    let push = format!("backup push {}", backup.path().display());
+    hosts[4].expect_error(&push, "a manager's certificate");
+    assert_eq!(backup.path().read_dir().unwrap().count(), 0);
+    hosts[0].run_command(&push);
     let expected = "the cluster certificate of store-4, gateway-4 expires at";
     wait_until(|| operator.run_command("status").contains(expected));
 

@@ -1,7 +1,7 @@
 //! Finds the chains of a copy that a restore could not read.
 //!
 //! A listing reveals each layer that was deleted or rewritten since the push. Only a download
-//! reveals a medium's silent corruption, so chains are also scrubbed for a limited time.
+//! reveals a medium's silent corruption, so chains are also scrubbed.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use worldcut_core::ids::ShardId;
 
 use super::manifest::Chain;
-use super::objects::{Damage, catch_damage};
+use super::objects::{Damage, catch_unreadable};
 use super::{Backup, MAX_CONCURRENT_REQUESTS, Manifest};
 
 impl Backup {
@@ -33,7 +33,7 @@ impl Backup {
             let (backup, manifest) = (self.clone(), manifest.clone());
             let is_scrubbed = start.elapsed() < scrub_duration;
             AbortOnDropHandle::new(tokio::spawn(async move {
-                catch_damage(backup.check_chain(&manifest, shard, is_scrubbed).await)
+                catch_unreadable(backup.check_chain(&manifest, shard, is_scrubbed).await)
             }))
         };
         let mut results = stream::iter(shards).map(spawn_check).buffered(MAX_CONCURRENT_REQUESTS);

@@ -4,14 +4,18 @@
 //! |---|---|
 //! | `layers/CLUSTER/SHARD/FROM-TO.FINGERPRINT` | The blocks that lead one shard between two snapshots. |
 //! | `snapshots/ID.json` | A [`Manifest`]. It is written last, so it marks a whole copy. |
+//! | `pending/ID.NONCE` | An empty marker of a push that is about to write the manifest `ID`. |
 //! | `origins/GENERATION.json` | The numbers that a restored cluster has claimed. |
 //!
 //! An object is only replaced by an equivalent one, so an interrupted command damages nothing.
 
 mod check;
+mod config;
+mod directory;
 mod location;
 mod manifest;
 mod objects;
+mod pending;
 mod prune;
 mod push;
 mod restore;
@@ -22,11 +26,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use directory::Directory;
 use futures_util::{StreamExt, stream};
 pub(crate) use location::{Location, S3Credentials};
 pub(crate) use manifest::Manifest;
 use object_store::ObjectStore;
-use objects::{catch_damage, get_json_path};
+use objects::{catch_damage, catch_unreadable, get_json_path};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use worldcut_core::ids::Epoch;
@@ -34,6 +39,7 @@ use worldcut_core::protocol::admin::SnapshotInfo;
 
 const SNAPSHOTS_PREFIX: &str = "snapshots";
 const ORIGINS_PREFIX: &str = "origins";
+const PENDING_PREFIX: &str = "pending";
 const LAYERS_PREFIX: &str = "layers";
 const MAX_CONCURRENT_REQUESTS: usize = 8;
 
@@ -43,7 +49,7 @@ pub(crate) struct Backup {
     store: Arc<dyn ObjectStore>,
     uploading_bytes: Arc<Semaphore>,
     /// The root of `store`, unless it is a bucket.
-    directory: Option<PathBuf>,
+    directory: Option<Directory>,
 }
 
 /// The copies in a backup, oldest first.
@@ -51,14 +57,14 @@ pub(crate) struct Backup {
 pub(crate) struct Listing {
     /// Each snapshot with an intact manifest, and the bytes that its restore reads.
     pub copies: Vec<(SnapshotInfo, u64)>,
-    /// The id and the error of each damaged manifest.
+    /// The id and the error of each damaged or unreadable manifest.
     pub damaged: Vec<(Epoch, String)>,
 }
 
 impl Backup {
     fn new(store: impl ObjectStore, directory: Option<PathBuf>) -> Self {
         let uploading_bytes = Arc::new(Semaphore::new(objects::MAX_UPLOADING_BYTES));
-        Self { store: Arc::new(store), uploading_bytes, directory }
+        Self { store: Arc::new(store), uploading_bytes, directory: directory.map(Directory) }
     }
 
     /// Reads every manifest, and no layer.
@@ -73,7 +79,7 @@ impl Backup {
         let mut results = stream::iter(ids).map(spawn_read).buffered(MAX_CONCURRENT_REQUESTS);
         let mut listing = Listing::default();
         while let Some((id, result)) = results.next().await.transpose()? {
-            match catch_damage(result)? {
+            match catch_unreadable(result)? {
                 Ok(copy) => listing.copies.push((copy.snapshot.clone(), copy.get_byte_count())),
                 Err(error) => listing.damaged.push((id, error)),
             }
@@ -95,7 +101,7 @@ impl Backup {
         })
     }
 
-    /// Returns the last intact manifest of `ids`.
+    /// Returns the last intact manifest of `ids`. Fails if a later one cannot be read.
     async fn find_last_intact_manifest(&self, ids: &[Epoch]) -> Result<Option<Manifest>> {
         for id in ids.iter().rev() {
             if let Ok(manifest) = catch_damage(self.read_manifest(*id).await)? {

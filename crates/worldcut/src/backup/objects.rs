@@ -8,8 +8,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, MultipartUpload, ObjectMeta, ObjectStoreExt, PutMode, PutResult};
 use tokio::sync::SemaphorePermit;
+use worldcut_core::ids::Epoch;
 
-use super::Backup;
+use super::{Backup, SNAPSHOTS_PREFIX};
 
 /// A larger object is uploaded in parts of this size.
 const PART_BYTES: usize = 8 << 20;
@@ -24,11 +25,25 @@ const ABORT_TIMEOUT: Duration = Duration::from_secs(5);
 #[error("{0} in the backup is missing or damaged")]
 pub(super) struct Damage(pub Path);
 
+/// The context of an I/O error on one file of a directory. The file may be intact.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read {0} from the backup")]
+struct ReadFailure(Path);
+
 /// Separates damage, the inner error, from the errors that end a command.
 pub(super) fn catch_damage<T>(result: Result<T>) -> Result<Result<T, String>> {
     match result {
         Err(error) if error.is::<Damage>() => Ok(Err(format!("{error:#}"))),
         result => result.map(Ok),
+    }
+}
+
+/// Like [`catch_damage`], but the inner error may also be a [`ReadFailure`], so that one bad sector
+/// does not stop every command. The caller must keep the object, or replace it by an equivalent one.
+pub(super) fn catch_unreadable<T>(result: Result<T>) -> Result<Result<T, String>> {
+    match result {
+        Err(error) if error.is::<ReadFailure>() => Ok(Err(format!("{error:#}"))),
+        result => catch_damage(result),
     }
 }
 
@@ -41,9 +56,8 @@ impl Backup {
     ) -> Result<T> {
         match async { self.store.get(path).await?.bytes().await }.await {
             Ok(bytes) => decode(bytes).with_context(|| Damage(path.clone())),
-            Err(
-                error @ (Error::NotFound { .. } | Error::Generic { store: "LocalFileSystem", .. }),
-            ) => Err(error).context(Damage(path.clone())),
+            Err(error @ Error::NotFound { .. }) => Err(error).context(Damage(path.clone())),
+            Err(error) if self.directory.is_some() => Err(error).context(ReadFailure(path.clone())),
             Err(error) => Err(error).context(format!("cannot read {path} from the backup")),
         }
     }
@@ -101,13 +115,30 @@ impl Backup {
         Ok(())
     }
 
+    /// Returns once the deletions are durable, so that a crash restores no manifest whose layers
+    /// were deleted after it.
+    pub(super) async fn delete_manifests(&self, ids: &[Epoch]) -> Result<()> {
+        let paths = ids.iter().map(|id| get_json_path(SNAPSHOTS_PREFIX, *id));
+        self.delete_objects(paths.collect()).await?;
+        // Even without `ids`: a killed command may have left a deletion unsynced.
+        let Some(directory) = &self.directory else { return Ok(()) };
+        directory.sync_prefix(&SNAPSHOTS_PREFIX.into()).await
+    }
+
+    /// Returns the objects under a `prefix` that has no further level.
     pub(super) async fn list_objects(&self, prefix: &Path) -> Result<Vec<ObjectMeta>> {
+        if let Some(directory) = &self.directory {
+            return Ok(directory.list_entries(prefix).await?.0);
+        }
         let objects = self.store.list(Some(prefix)).try_collect().await;
         objects.with_context(|| format!("cannot list {prefix} in the backup"))
     }
 
     /// Returns the prefixes that are one level below `prefix`.
     pub(super) async fn list_prefixes(&self, prefix: &Path) -> Result<Vec<Path>> {
+        if let Some(directory) = &self.directory {
+            return Ok(directory.list_entries(prefix).await?.1);
+        }
         let listing = self.store.list_with_delimiter(Some(prefix)).await;
         Ok(listing.with_context(|| format!("cannot list {prefix} in the backup"))?.common_prefixes)
     }
@@ -118,8 +149,14 @@ impl Backup {
             let number = path.filename()?.strip_suffix(".json")?.parse().ok()?;
             (*path == get_json_path(prefix, number)).then_some(number)
         };
-        let objects = self.list_objects(&prefix.into()).await?;
-        let mut numbers: Vec<_> = objects.iter().filter_map(|m| parse_path(&m.location)).collect();
+        let paths = match &self.directory {
+            Some(directory) => directory.list_keys(&prefix.into()).await?,
+            None => {
+                let objects = self.list_objects(&prefix.into()).await?;
+                objects.into_iter().map(|object| object.location).collect()
+            }
+        };
+        let mut numbers: Vec<_> = paths.iter().filter_map(parse_path).collect();
         numbers.sort_unstable();
         Ok(numbers)
     }

@@ -14,7 +14,7 @@ use worldcut_core::ids::Epoch;
 use super::check::describe_damage;
 use super::manifest::parse_layer_epochs;
 use super::staging::delete_staging_files;
-use super::{Backup, LAYERS_PREFIX, MAX_CONCURRENT_REQUESTS, SNAPSHOTS_PREFIX, get_json_path};
+use super::{Backup, LAYERS_PREFIX, MAX_CONCURRENT_REQUESTS};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -42,7 +42,7 @@ impl Backup {
         let (mut kept_ids, warnings): (BTreeSet<_>, _) = listing.damaged.into_iter().unzip();
         let mut report = PruneReport { warnings, ..PruneReport::default() };
         if let Some(directory) = self.directory.clone() {
-            let delete = tokio::task::spawn_blocking(move || delete_staging_files(&directory));
+            let delete = tokio::task::spawn_blocking(move || delete_staging_files(&directory.0));
             report.deleted_bytes += delete.await??;
         }
         let Some((newest, _)) = listing.copies.last() else { return Ok(report) };
@@ -62,8 +62,8 @@ impl Backup {
                 bail!("nothing is deleted until `backup push` repairs the newest copy; {damage}");
             }
         }
-        let paths = report.snapshots.iter().map(|id| get_json_path(SNAPSHOTS_PREFIX, *id));
-        self.delete_objects(paths.collect()).await?;
+        self.delete_manifests(&report.snapshots).await?;
+        kept_ids.extend(self.collect_referenced_ids().await?);
 
         for cluster in self.list_prefixes(&LAYERS_PREFIX.into()).await? {
             let shards = stream::iter(self.list_prefixes(&cluster).await?);

@@ -1,13 +1,16 @@
 //! Chooses the snapshots that a backup lacks, and commits their copies.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use object_store::path::Path;
 use serde::Serialize;
 use worldcut_core::ids::Epoch;
 use worldcut_core::lineage::{Lineage, SnapshotRef};
 use worldcut_core::placement::Placement;
-use worldcut_core::protocol::admin::SnapshotInfo;
+use worldcut_core::protocol::admin::{ClusterStatus, SnapshotInfo};
+use worldcut_core::protocol::trust::CertificateRole;
 
 use super::check::describe_damage;
 use super::manifest::{Chain, FORMAT_VERSION, compute_fingerprint};
@@ -25,6 +28,8 @@ pub(crate) struct PushReport {
     /// The snapshots that this push copied.
     pub snapshots: Vec<Epoch>,
     pub uploaded_bytes: u64,
+    /// The retained snapshots that were passed over, because no running store has all of them.
+    pub omitted_snapshots: Vec<Epoch>,
     /// Faults that do not affect the newest copy, such as damage that was repaired.
     pub warnings: Vec<String>,
 }
@@ -36,7 +41,8 @@ struct Push<'a> {
     cluster_id: String,
     /// The operator lets a restored cluster replace the one that wrote the newest copy.
     may_take_over: bool,
-    /// The newest complete snapshot when the push started.
+    /// The highest id of a complete snapshot when the push started. During a restore that is the
+    /// replaced world's.
     end_id: Epoch,
     /// No snapshot was going to follow `end_id`, so none would be retained instead.
     is_idle: bool,
@@ -56,14 +62,20 @@ impl Backup {
         mut scrub_duration: Duration,
         may_take_over: bool,
     ) -> Result<PushReport> {
+        ensure!(
+            cluster.get_certificate().role >= CertificateRole::Manager,
+            "`backup push` needs an operator's or a manager's certificate, and this directory's has \
+             the role `machine`"
+        );
         let status = admin.get_status().await?;
+        let retained = admin.list_snapshots().await?.into_iter().filter(|it| it.is_retained);
         let mut push = Push {
             backup: self,
             cluster,
             admin,
             cluster_id: cluster.directory.read_id()?,
             may_take_over,
-            end_id: status.newest_complete_snapshot,
+            end_id: retained.map(|it| it.id).fold(status.newest_complete_snapshot, Epoch::max),
             is_idle: status.is_idle,
             known_ids: Vec::new(),
             report: PushReport::default(),
@@ -86,6 +98,8 @@ impl Push<'_> {
         self.known_ids = self.backup.list_numbers(SNAPSHOTS_PREFIX).await?;
         let newest = self.backup.find_last_intact_manifest(&self.known_ids).await?;
         let status = self.admin.get_status().await?;
+        let unavailable_ids = list_unavailable_snapshots(&status);
+        let is_copyable = |it: &SnapshotInfo| it.is_retained && !unavailable_ids.contains(&it.id);
         let placement = status.placement.context("no snapshot is complete yet")?;
         let (lineage, listed) = (&placement.lineage, self.admin.list_snapshots().await?);
 
@@ -109,12 +123,17 @@ impl Push<'_> {
         }
 
         let highest_id = self.known_ids.last().copied().unwrap_or(0);
-        let min_id = highest_id.max(if self.is_idle { self.end_id } else { 0 });
+        let ids = next_id..=self.end_id;
+        // A later snapshot is copied in place of those that the stores have lost.
+        let lost = listed.iter().filter(|it| it.is_retained && !is_copyable(it));
+        let mut lost_ids: Vec<_> = lost.map(|it| it.id).filter(|id| ids.contains(id)).collect();
+        lost_ids.retain(|id| *id > highest_id);
+        let min_id = lost_ids.last().copied().unwrap_or(highest_id);
+        let min_id = min_id.max(if self.is_idle { self.end_id } else { 0 });
         let present = lineage.locate(status.newest_complete_snapshot);
         let is_sufficient =
             |it: SnapshotRef| it.epoch >= min_id && lineage.is_ancestor(it, present);
-        let ids = next_id..=self.end_id;
-        let last_retained = listed.iter().rfind(|it| it.is_retained && ids.contains(&it.id));
+        let last_retained = listed.iter().rfind(|it| is_copyable(it) && ids.contains(&it.id));
         if last_retained.is_none()
             && let Some(newest) = parent.as_ref().filter(|newest| is_whole(newest))
             && is_sufficient(newest.locate_snapshot(lineage))
@@ -142,7 +161,7 @@ impl Push<'_> {
         while next_id <= last_id {
             let mut listed = self.admin.list_snapshots().await?.into_iter();
             let reader =
-                match listed.find(|it| it.is_retained && (next_id..last_id).contains(&it.id)) {
+                match listed.find(|it| is_copyable(it) && (next_id..last_id).contains(&it.id)) {
                     Some(snapshot) => self.admin.open_snapshot(Some(snapshot.id)).await?,
                     None => last_reader.clone(),
                 };
@@ -150,6 +169,8 @@ impl Push<'_> {
             if !self.commit_copy(&manifest).await? {
                 break;
             }
+            let omitted = lost_ids.iter().filter(|id| (next_id..manifest.snapshot.id).contains(id));
+            self.report.omitted_snapshots.extend(omitted);
             (next_id, parent) = (manifest.snapshot.id + 1, Some(manifest));
         }
         Ok(None)
@@ -180,6 +201,13 @@ impl Push<'_> {
             lineage.contains(newest.locate_snapshot(lineage)),
             "the backup's newest snapshot, {id}, is not in this cluster's history; {FORK_HINT}"
         );
+        // The name of a damaged manifest still tells another history's snapshot.
+        let mut damaged_ids = self.known_ids.iter().filter(|damaged_id| **damaged_id > id);
+        if let Some(id) = damaged_ids.rfind(|id| !lineage.contains(lineage.locate(**id))) {
+            bail!(
+                "the backup's snapshot {id} is damaged, and not in this cluster's history; {FORK_HINT}"
+            );
+        }
         Ok(())
     }
 
@@ -239,6 +267,13 @@ impl Push<'_> {
     /// Writes `manifest`. Returns false if a concurrent push has committed first, because a prune
     /// that has seen its copy may delete the layers of this one.
     async fn commit_copy(&mut self, manifest: &Manifest) -> Result<bool> {
+        let marker = self.backup.create_marker(manifest.snapshot.id).await?;
+        let is_committed = self.write_manifest(manifest, &marker).await?;
+        self.backup.delete_objects(vec![marker]).await?;
+        Ok(is_committed)
+    }
+
+    async fn write_manifest(&mut self, manifest: &Manifest, marker: &Path) -> Result<bool> {
         let id = manifest.snapshot.id;
         let is_unknown = |id| self.known_ids.binary_search(id).is_err();
         if self.backup.list_numbers(SNAPSHOTS_PREFIX).await?.iter().any(is_unknown) {
@@ -252,15 +287,23 @@ impl Push<'_> {
             }
             Err(index) => self.known_ids.insert(index, id),
         }
-        // The process may have been paused between the listing and the write.
-        if self.backup.list_numbers(SNAPSHOTS_PREFIX).await?.last() > self.known_ids.last()
+        // After a pause that outlasted the marker, a prune may have deleted layers.
+        if !self.backup.has_marker(marker).await?
+            && self.backup.list_numbers(SNAPSHOTS_PREFIX).await?.last() > self.known_ids.last()
             && self.backup.check_chains(manifest, Duration::ZERO).await?.iter().any(Result::is_err)
         {
-            return self.backup.delete_objects(vec![path]).await.map(|()| false);
+            return self.backup.delete_manifests(&[id]).await.map(|()| false);
         }
         self.report.snapshots.push(id);
         Ok(true)
     }
+}
+
+/// Returns the snapshots of which a running store lacks a shard that no other one can supply.
+fn list_unavailable_snapshots(status: &ClusterStatus) -> BTreeSet<Epoch> {
+    let stores = status.nodes.values().filter(|it| it.is_up).filter_map(|it| it.store.as_ref());
+    let pins = stores.flat_map(|store| store.unavailable_pins.values());
+    pins.flat_map(|pins| pins.snapshots.iter().copied()).collect()
 }
 
 fn is_whole(manifest: &Manifest) -> bool {

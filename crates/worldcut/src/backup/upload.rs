@@ -9,7 +9,7 @@ use worldcut_core::codec;
 use worldcut_core::ids::{Epoch, ShardId};
 
 use super::manifest::Chain;
-use super::objects::catch_damage;
+use super::objects::catch_unreadable;
 use super::restore::is_whole_path;
 use super::{Backup, Manifest};
 use crate::admin::SnapshotReader;
@@ -55,9 +55,11 @@ impl Backup {
             let path = draft.get_layer_path(layer);
             let existing = match self.store.head(&path).await {
                 Err(object_store::Error::NotFound { .. }) => continue,
+                // An unreadable file is written again.
+                Err(_) if self.directory.is_some() => continue,
                 result => result.with_context(|| format!("cannot read {path} from the backup"))?,
             };
-            if catch_damage(self.read_layer(layer, &path).await)?.is_ok() {
+            if catch_unreadable(self.read_layer(layer, &path).await)?.is_ok() {
                 chain.push_layer(layer, existing.size, existing.e_tag.as_deref());
                 return Ok(0);
             }

@@ -14,7 +14,7 @@ use worldcut_core::protocol::admin::SnapshotInfo;
 use super::output::{format_table, format_time, print_result, start_progress};
 use super::{Cli, Options, snapshots};
 use crate::admin::SnapshotReport;
-use crate::backup::{Backup, Location, S3Credentials};
+use crate::backup::{Backup, Location, Manifest, S3Credentials};
 use crate::cluster::{Cluster, Config, LOOPBACK_HOST};
 
 #[derive(Args)]
@@ -28,9 +28,10 @@ pub(super) struct LocationArguments {
 
 #[derive(Args)]
 pub(super) struct ScrubArguments {
-    /// Read the newest copy's layers for at most this long, to find silent corruption
-    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
-    scrub_seconds: u64,
+    /// Read the newest copy's layers for at most this long, to find silent corruption [default:
+    /// until all are read]
+    #[arg(long, value_name = "SECONDS")]
+    scrub_seconds: Option<u64>,
 }
 
 #[derive(Subcommand)]
@@ -95,7 +96,7 @@ pub(super) struct RestoreArguments {
 
 impl ScrubArguments {
     fn get_duration(&self) -> Duration {
-        Duration::from_secs(self.scrub_seconds)
+        self.scrub_seconds.map_or(Duration::MAX, Duration::from_secs)
     }
 }
 
@@ -117,7 +118,7 @@ pub(super) async fn run_command(
 ) -> Result<()> {
     match command {
         BackupCommand::Push { location, scrub, may_take_over } => {
-            let (backup, cluster) = (location.open_backup()?, Cluster::open(&options.directory)?);
+            let (backup, cluster) = (location.open_backup()?, cli.open_cluster(options)?);
             cluster.check_started()?;
             let admin = cluster.connect_admin().await?.with_progress(start_progress("copying"));
             let report = backup
@@ -126,7 +127,15 @@ pub(super) async fn run_command(
             drop(admin);
             print_warnings(&report.warnings);
             let (count, size) = (report.snapshots.len(), HumanBytes(report.uploaded_bytes));
-            print_result(options, &report, format!("Snapshots copied: {count} ({size})."))
+            let text = format!("Snapshots copied: {count} ({size}).");
+            let (printed, omitted) =
+                (print_result(options, &report, text), report.omitted_snapshots);
+            ensure!(
+                omitted.is_empty(),
+                "the newest copy is intact, but the backup omits the retained snapshots {omitted:?}, \
+                 because no running store has all of their shards"
+            );
+            printed
         }
         BackupCommand::List(location) => {
             let listing = location.open_backup()?.list_copies().await?;
@@ -170,13 +179,9 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
     let backup = location.open_backup()?;
     let manifest = backup.find_manifest(snapshot).await?;
 
-    // An earlier release copied `[cluster]` even after it was edited.
-    let config = Config::parse(&manifest.config)?;
-    let shape = config.get_shape().with_map(manifest.map);
-    let mut config = config.with_shape(shape)?;
     let next_step = if hosts.is_empty() { "up" } else { "up --machine NAME" };
     overrides.extend((!hosts.is_empty()).then(|| format!("cluster.machines={}", hosts.len())));
-    config.apply_overrides(&overrides)?;
+    let config = select_config(cli, &backup, &manifest, &overrides).await?;
     let (shape, shard_count) = (config.get_shape(), manifest.map.get_shard_count() as u32);
     ensure!(
         shape.get_map() == manifest.map,
@@ -187,7 +192,6 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
         (1..=shard_count).contains(&server_count),
         "--servers is {server_count}; expected 1 to the world's {shard_count} shards"
     );
-    cli.build_game(&config)?;
     hosts.resize(shape.machines as usize, LOOPBACK_HOST.into());
 
     let (id, time) = (manifest.snapshot.id, format_time(manifest.snapshot.unix_time_ms));
@@ -204,6 +208,41 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
     print_result(options, value, text)
 }
 
+/// Returns the configuration of `manifest` with `overrides`. An invalid copied configuration never
+/// keeps the world from being restored.
+async fn select_config(
+    cli: &Cli,
+    backup: &Backup,
+    manifest: &Manifest,
+    overrides: &[String],
+) -> Result<Config> {
+    let apply_overrides = |config: Config, overrides: &[String]| {
+        // An earlier release copied `[cluster]` even after it was edited.
+        let shape = config.get_shape().with_map(manifest.map);
+        let mut config = config.with_shape(shape)?;
+        config.apply_overrides(overrides).map(|()| config)
+    };
+    let prepare_config = |config: Config, overrides: &[String]| {
+        let config = apply_overrides(config, overrides)?;
+        config.check_misplaced_settings()?;
+        cli.build_game(&config).map(|_| config)
+    };
+    let copied = Config::parse(&manifest.config)?;
+    let error = match prepare_config(copied.clone(), overrides) {
+        // An override is at fault.
+        Err(error) if prepare_config(copied.clone(), &[]).is_ok() => return Err(error),
+        Err(error) => format!("the copy's worldcut.toml is invalid: {error:#}"),
+        config => return config,
+    };
+    let prepare = |config| prepare_config(config, overrides);
+    if let Some((config, description)) = backup.find_fallback_config(manifest, prepare).await? {
+        eprintln!("warning: {error}; using {description}");
+        return Ok(config);
+    }
+    eprintln!("warning: {error}; correct that file in the new directory before `up`");
+    apply_overrides(copied, overrides)
+}
+
 fn print_warnings<'a>(warnings: impl IntoIterator<Item = &'a String>) {
     warnings.into_iter().for_each(|warning| eprintln!("warning: {warning}"));
 }
@@ -217,4 +256,25 @@ fn format_copy((snapshot, byte_count): &(SnapshotInfo, u64)) -> [String; 6] {
         HumanBytes(*byte_count).to_string(),
         snapshot.name.clone().unwrap_or_default(),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct TestArguments {
+        #[command(flatten)]
+        scrub: ScrubArguments,
+    }
+
+    #[test]
+    fn only_an_explicit_option_limits_the_scrub() {
+        let parse_duration =
+            |arguments: &[&str]| TestArguments::parse_from(arguments).scrub.get_duration();
+        assert_eq!(parse_duration(&["push"]), Duration::MAX);
+        assert_eq!(parse_duration(&["push", "--scrub-seconds", "10"]), Duration::from_secs(10));
+    }
 }

@@ -62,7 +62,27 @@ fn find_tls_key(path: &str, value: &Value) -> Option<String> {
     }
 }
 
+/// Returns the engine's section of which the game's parameter `name` is evidently a misspelling.
+fn find_intended_section(name: &str, value: &Value) -> Option<&'static String> {
+    SECTIONS.keys().find(|section| {
+        let distance = strsim::osa_distance(section, &normalize_name(name));
+        (1..=MAX_EDIT_DISTANCE).contains(&distance) && has_engine_key(value, section)
+    })
+}
+
 impl Config {
+    /// Removes the misspellings of the engine's sections, which have no effect on the engine. One
+    /// with a TLS key stays, because the gateways would otherwise serve plain `ws://`.
+    pub(crate) fn remove_misspelled_sections(self) -> Result<Self> {
+        let mut table: Table = self.to_toml().parse()?;
+        for (name, value) in &self.get_parameter_table() {
+            if find_intended_section(name, value).is_some() && find_tls_key(name, value).is_none() {
+                table.remove(name);
+            }
+        }
+        Self::parse(&table.to_string())
+    }
+
     /// Fails if one of the game's parameters was evidently meant as a setting. Only what starts
     /// nodes calls it, so such a cluster can still be stopped, backed up and restored.
     pub(crate) fn check_misplaced_settings(&self) -> Result<()> {
@@ -74,11 +94,7 @@ impl Config {
                      gateway.tls_certificate and gateway.tls_key, or rename it if it is the game's"
                 );
             }
-            let intended = SECTIONS.keys().find(|section| {
-                let distance = strsim::osa_distance(section, &normalize_name(name));
-                (1..=MAX_EDIT_DISTANCE).contains(&distance) && has_engine_key(value, section)
-            });
-            if let Some(intended) = intended {
+            if let Some(intended) = find_intended_section(name, value) {
                 bail!(
                     "[{name}] has a key of [{intended}], which has no effect there; correct the \
                      section's name, or rename that key if it is the game's"

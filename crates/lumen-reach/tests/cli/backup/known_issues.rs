@@ -1,0 +1,49 @@
+//! Open bugs. Each test asserts the correct behaviour, and is expected to fail.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use serde_json::Value;
+
+use super::{IDLE_OPTIONS, TestBackup};
+use crate::support::{TestCluster, copy_directory};
+
+#[test]
+#[should_panic(expected = "the clone has taken over the location")]
+fn known_issue_a_clone_that_pushes_first_does_not_displace_the_original() {
+    let (original, clone, backup) =
+        (TestCluster::start(IDLE_OPTIONS), TestCluster::new(), TestBackup::new());
+    backup.push_from(&original);
+    original.run_command("down");
+    copy_directory(&original.get_directory(), &clone.get_directory());
+    let try_push = |cluster: TestCluster| {
+        cluster.run_command("up --detach");
+        cluster.run_command("snapshot create");
+        cluster.build_command(&format!("backup push {backup}")).output().unwrap().status.success()
+    };
+    try_push(clone);
+    assert!(try_push(original), "the clone has taken over the location");
+}
+
+#[test]
+#[should_panic(expected = "two clusters generated the same item id")]
+fn known_issue_restores_of_separate_copies_of_a_backup_never_share_an_id() {
+    let (original, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    let [character, _] = original.find_characters();
+    backup.push_from(&original);
+    drop(original);
+    let [first, second] = [0, 1].map(|offset: u64| {
+        let cluster = TestCluster::new();
+        cluster.run_command(&format!("backup restore {backup}"));
+        // The worst case of the random draws: one generation, and adjacent first epochs.
+        let path = cluster.get_directory().join("origin.json");
+        let mut origin: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        origin["restore"]["generation"] = 2_000.into();
+        origin["restore"]["first_epoch"] = ((1 << 39) + offset).into();
+        fs::write(path, origin.to_string()).unwrap();
+        cluster.run_command("up --detach");
+        let player = cluster.connect_player(&character);
+        BTreeSet::from_iter((0..8).map(|_| player.mint_item()))
+    });
+    assert!(first.is_disjoint(&second), "two clusters generated the same item id");
+}

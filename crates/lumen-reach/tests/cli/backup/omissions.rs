@@ -1,0 +1,56 @@
+//! A push that cannot copy a retained snapshot says so, and copies the later ones.
+
+use std::fs;
+use std::process::Stdio;
+
+use worldcut_core::protocol::admin::ClusterState;
+
+use super::{IDLE_OPTIONS, TestBackup, get_leader_status, wait_until_idle};
+use crate::support::{TestCluster, expect_success, wait_until};
+
+#[test]
+fn a_lost_snapshot_is_reported_and_later_ones_are_copied() {
+    let (cluster, backup) = (TestCluster::start("--set cluster.machines=3"), TestBackup::new());
+    backup.push_from(&cluster);
+    cluster.run_command("node stop store-2");
+    let lost_id = cluster.run_json("snapshot create --name lost")["id"].take();
+    for store in ["store-0", "store-1"] {
+        cluster.run_command(&format!("node stop {store}"));
+        fs::remove_dir_all(cluster.get_directory().join("data").join(store)).unwrap();
+    }
+    (0..3).for_each(|index| drop(cluster.run_command(&format!("node start store-{index}"))));
+    let last_id = cluster.run_json("snapshot create")["id"].take();
+    let has_warning = |text: &String| text.contains(&format!("all of snapshots {lost_id}"));
+    wait_until(|| get_leader_status(&cluster).warnings.iter().any(has_warning));
+
+    let expected = format!("omits the retained snapshots [{lost_id}]");
+    cluster.expect_error(&format!("backup push {backup}"), &expected);
+    assert_eq!(backup.verify_all_copies().pop().unwrap()["id"], last_id);
+    backup.push_from(&cluster);
+}
+
+#[test]
+fn a_push_fails_during_a_blocked_restore_of_the_newest_copy() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    wait_until_idle(&cluster);
+    let id = cluster.run_json("snapshot create")["id"].take();
+    backup.push_from(&cluster);
+    // An idle world's last snapshot is copied too.
+    for copy in backup.list_copies().iter().filter(|copy| copy["id"].as_u64() > id.as_u64()) {
+        fs::remove_file(format!("{backup}/snapshots/{}.json", copy["id"])).unwrap();
+    }
+    let later_id = cluster.run_json("snapshot create --name later")["id"].take();
+    let change_stores = |verb: &str| {
+        (1..4).for_each(|index| drop(cluster.run_command(&format!("node {verb} store-{index}"))));
+    };
+    change_stores("stop");
+    let mut command = cluster.build_command(&format!("snapshot restore {id}"));
+    let restore = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until(|| id == get_leader_status(&cluster).newest_complete_snapshot);
+    wait_until(|| matches!(get_leader_status(&cluster).state, ClusterState::Blocked { .. }));
+    cluster.expect_error(&format!("backup push {backup}"), "has not finished restoring");
+    change_stores("start");
+    expect_success(restore.wait_with_output().unwrap());
+    backup.push_from(&cluster);
+    assert!(backup.verify_all_copies().iter().any(|copy| copy["id"] == later_id));
+}
