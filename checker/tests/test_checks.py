@@ -160,6 +160,7 @@ def build_run() -> Run:
         "settled": {"event": "settled"},
     }
     events["observation"]["allowed"] = [1]
+    events["pay result"]["frame"]["start_epoch"] = 2
     exports = {
         1: build_export((100, 100), (["a"], ["b"])),
         2: build_export((90, 100), (["a"], ["b"]), in_flight_gold=10),
@@ -429,6 +430,12 @@ def test_a_restore_can_be_undone_and_redone(
     run = build_run()
     miss_restores(run, snapshot_ids, restored)
     assert run.list_violations(tmp_path) == []
+
+
+def test_a_snapshot_has_nothing_of_an_action_that_started_later(tmp_path: Path) -> None:
+    run = build_run()
+    run.edit_frame("pay result", start_epoch=3)
+    assert any("character A in snapshot 2" in it for it in run.list_violations(tmp_path))
 
 
 def test_an_unfinished_payment_may_already_be_credited(tmp_path: Path) -> None:

@@ -7,6 +7,8 @@ its standard input as an action, numbered from 0. It prints one JSON object a li
     {"event": "update", "update": {...}}
     {"event": "result", "id": 0, "result": {"value": ..., "error": null}}
     {"event": "outcome", "id": 0, "status": "durable", "result": {...}}
+    {"event": "details", "id": 0, "start_epoch": 7, "value_error": null}
+    {"event": "history_lost"}
     {"event": "closed", "code": "replaced"}
 
 The C# driver also takes `frame_period_ms`, with which it runs a game engine's synchronization

@@ -299,7 +299,7 @@ namespace Worldcut
                         break;
                     case "error":
                         var code = (string)frame["code"]!;
-                        if (code == "session_expired") session.Restart();
+                        if (code == "session_expired") session.Restart((bool?)frame["history_lost"] == true);
                         throw new ClientException(code, (string)frame["message"]!);
                 }
             }

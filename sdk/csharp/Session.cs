@@ -28,6 +28,7 @@ namespace Worldcut
         /// <summary>The generation in which a move started, until the next sync.</summary>
         private long? moveGeneration;
         private long ackSeq;
+        private bool isHistoryLost;
         /// <summary>The lowest epoch that the cluster can be in, given the frames so far.</summary>
         private long earliestEpoch;
 
@@ -80,21 +81,29 @@ namespace Worldcut
         public Sync HandleSync(JObject frame)
         {
             var restored = (long?)frame["restored"];
-            if (restored != null) FinishSent(action => action.EarliestEpoch > restored);
+            if (restored != null)
+            {
+                var revokedSeq = (long?)frame["revoked_seq"];
+                FinishSent((seq, action) => seq >= revokedSeq || action.EarliestEpoch > restored);
+                earliestEpoch = restored.Value + 1;
+            }
             var nextSeq = (long)frame["next_seq"]!;
             // Without a rollback, later actions were only overtaken by the move, and never started.
             var isOvertaken = moveGeneration == (long)frame["generation"]!;
             moveGeneration = null;
             for (var seq = ackSeq + sent.Count; seq >= nextSeq; seq--)
             {
-                if (resubmitLost || isOvertaken) unsent.AddFirst(sent[seq]);
+                if (sent[seq].Outcome.IsCompleted) isHistoryLost = true;
+                else if (resubmitLost || isOvertaken) unsent.AddFirst(sent[seq]);
                 else sent[seq].Finish(Status.Lost);
                 sent.Remove(seq);
             }
             generation = (long)frame["generation"]!;
             resume = (string?)frame["resume"];
             var actor = (string)frame["actor"]!;
-            return new Sync { Generation = generation.Value, Actor = actor, Restored = restored };
+            var sync = new Sync { Generation = generation.Value, Actor = actor, Restored = restored };
+            (sync.IsHistoryLost, isHistoryLost) = (isHistoryLost, false);
+            return sync;
         }
 
         public void HandleResult(JObject frame)
@@ -102,11 +111,14 @@ namespace Worldcut
             var (value, error) = (frame["value"], frame["error"]);
             var result = new ActionResult
             {
+                StartEpoch = (long)(frame["start_epoch"] ?? frame["epoch"]!),
                 Epoch = (long)frame["epoch"]!,
                 IsOk = (bool)frame["ok"]!,
                 ValueJson = value?.ToString(Formatting.None),
                 ErrorCode = (string?)error?["code"],
                 ErrorMessage = (string?)error?["message"],
+                ValueErrorCode = (string?)frame["value_error"]?["code"],
+                ValueErrorMessage = (string?)frame["value_error"]?["message"],
             };
             earliestEpoch = Math.Max(earliestEpoch, result.Epoch);
             var seq = (long)frame["seq"]!;
@@ -126,10 +138,11 @@ namespace Worldcut
             }
         }
 
-        /// <summary>Continues under a new id, because the cluster has evicted the session.</summary>
-        public void Restart()
+        /// <summary>Continues under a new id, because the cluster no longer knows the session.</summary>
+        public void Restart(bool hasLostHistory = false)
         {
-            FinishSent(_ => false);
+            FinishSent((_, _) => false);
+            isHistoryLost |= hasLostHistory;
             (id, generation, moveGeneration, resume) = (Guid.NewGuid(), null, null, null);
             // The cluster may now be in another history, whose epochs are lower.
             earliestEpoch = 0;
@@ -143,11 +156,11 @@ namespace Worldcut
             unsent.Clear();
         }
 
-        private void FinishSent(Func<ActionHandle, bool> isRevoked)
+        private void FinishSent(Func<long, ActionHandle, bool> isRevoked)
         {
-            foreach (var action in sent.Values)
+            foreach (var entry in sent)
             {
-                action.Finish(isRevoked(action) ? Status.Revoked : Status.Unknown);
+                entry.Value.Finish(isRevoked(entry.Key, entry.Value) ? Status.Revoked : Status.Unknown);
             }
             sent.Clear();
             ackSeq = 0;

@@ -37,13 +37,19 @@ namespace Worldcut
     {
         public long Generation { get; internal set; }
         public string Actor { get; internal set; } = "";
-        /// <summary>Durable results whose epoch is above this snapshot are revoked.</summary>
+        /// <summary>
+        /// A durable result is revoked if its StartEpoch is above this, and unknown if only its Epoch is.
+        /// </summary>
         public long? Restored { get; internal set; }
+        /// <summary>The world may lack any of the actions that were reported as durable.</summary>
+        public bool IsHistoryLost { get; internal set; }
     }
 
     /// <summary>What an action returned.</summary>
     public sealed class ActionResult
     {
+        /// <summary>Restoring an earlier snapshot revokes the action.</summary>
+        public long StartEpoch { get; internal set; }
         /// <summary>The epoch in which the action finished.</summary>
         public long Epoch { get; internal set; }
         public bool IsOk { get; internal set; }
@@ -51,6 +57,9 @@ namespace Worldcut
         public string? ValueJson { get; internal set; }
         public string? ErrorCode { get; internal set; }
         public string? ErrorMessage { get; internal set; }
+        /// <summary>The action succeeded, but this error has replaced its value by null.</summary>
+        public string? ValueErrorCode { get; internal set; }
+        public string? ValueErrorMessage { get; internal set; }
     }
 
     public enum Status
@@ -59,7 +68,7 @@ namespace Worldcut
         Durable,
         /// <summary>The action has no effect, now or later. It is safe to submit again.</summary>
         Lost,
-        /// <summary>An operator restored a snapshot from before the action.</summary>
+        /// <summary>The world has gone back to a snapshot from before the action started.</summary>
         Revoked,
         /// <summary>The action may have taken effect, at most once.</summary>
         Unknown,

@@ -90,6 +90,13 @@ def get_value(action: Action) -> Json | None:
     return None
 
 
+def get_earliest_epoch(action: Action) -> int:
+    """Returns an epoch before which the action has no effect. A restore of an earlier one revokes it."""
+    if action.outcome == "durable" and action.result:
+        return int(action.result.get("start_epoch", action.result["epoch"]))
+    return action.seen_epoch
+
+
 def index_offers(actions: list[Action]) -> dict[str, Action]:
     values = ((action, get_value(action)) for action in actions)
     return {value["offer"]: action for action, value in values if value and "offer" in value}
@@ -193,8 +200,8 @@ class HoldingsModel:
     """Predicts the characters of successive snapshots from those of `origin` and the actions since.
 
     An action whose durable result has an epoch up to a snapshot's id must be in it whole. A lost
-    one, or one sent after its client saw a later epoch, must be absent. Of any other, each step may
-    be present or not.
+    one, one whose `start_epoch` is later, or one sent after its client saw a later epoch, must be
+    absent. Of any other, each step may be present or not.
     """
 
     def __init__(self, origin: dict[str, Json], actions: list[Action]) -> None:
@@ -204,7 +211,7 @@ class HoldingsModel:
         for id_, record in origin.items():
             self._settled[id_].apply_change(Change(id_, 1, record["gold"], record["items"]))
         kept = (action for action in actions if action.outcome != "lost")
-        self._future = deque(sorted(kept, key=lambda action: action.seen_epoch))
+        self._future = deque(sorted(kept, key=get_earliest_epoch))
         self._pending: list[Action] = []
 
     def check_snapshot(self, snapshot_id: int, characters: dict[str, Json], report: Report) -> None:
@@ -219,7 +226,7 @@ class HoldingsModel:
                 report.counts["holdings compared"] += expected[id_].is_known
 
     def _settle_actions(self, snapshot_id: int) -> None:
-        while self._future and self._future[0].seen_epoch <= snapshot_id:
+        while self._future and get_earliest_epoch(self._future[0]) <= snapshot_id:
             self._pending.append(self._future.popleft())
         candidates, self._pending = self._pending, []
         for action in candidates:

@@ -41,12 +41,19 @@ async fn follow_action(id: u64, mut handle: ActionHandle) {
     let result = handle.wait_for_result().await.map(describe_result);
     println!("{}", json!({"event": "result", "id": id, "result": result}));
     let (status, result) = match handle.wait_for_outcome().await {
-        Outcome::Durable(result) => ("durable", Some(describe_result(result))),
+        Outcome::Durable(result) => ("durable", Some(result)),
         Outcome::Lost => ("lost", None),
         Outcome::Revoked => ("revoked", None),
         Outcome::Unknown => ("unknown", None),
     };
-    println!("{}", json!({"event": "outcome", "id": id, "status": status, "result": result}));
+    let described = result.clone().map(describe_result);
+    println!("{}", json!({"event": "outcome", "id": id, "status": status, "result": described}));
+    if let Some(ActionResult { start_epoch, value_error, .. }) = result {
+        let code = value_error.map(|error| error.code);
+        let details =
+            json!({"event": "details", "id": id, "start_epoch": start_epoch, "value_error": code});
+        println!("{details}");
+    }
 }
 
 fn describe_result(ActionResult { value, .. }: ActionResult) -> Value {
@@ -62,6 +69,7 @@ async fn report_events(client: &Client) -> Result<(), Box<dyn Error>> {
             Ok(Event::Update(frame)) => {
                 json!({"event": "update", "update": serde_json::from_slice::<Value>(&frame)?})
             }
+            Ok(Event::Error(error)) if error.history_lost => json!({"event": "history_lost"}),
             Ok(_) => continue,
             Err(error) => return report_closure(error),
         };

@@ -159,9 +159,12 @@ pub struct SyncFrame {
     pub actor: String,
     /// An opaque value for [`Hello::resume`], with which a new connection continues the session.
     pub resume: String,
-    /// An operator restored this snapshot, so the session starts afresh.
+    /// The world has gone back to this snapshot, so the session starts afresh.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored: Option<u64>,
+    /// With `restored`: the actions from this one on had not started in that snapshot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revoked_seq: Option<u64>,
 }
 
 /// An action's result, which is provisional until a [`Durable`] names it.
@@ -177,10 +180,14 @@ pub struct ResultFrame {
 /// What an action returned. It is provisional until `durable`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ActionResult {
+    /// The epoch in which the action started. Restoring an earlier snapshot revokes the action.
+    pub start_epoch: u64,
     /// The epoch in which the action finished.
     pub epoch: u64,
     /// The handler's reply or error.
     pub value: Result<Json, ActionError>,
+    /// The action succeeded, but this error has replaced its reply by `null`.
+    pub value_error: Option<Box<ActionError>>,
 }
 
 /// The failure of one action, such as `insufficient_funds`.
@@ -210,12 +217,15 @@ pub struct GatewayError {
     pub code: ErrorCode,
     /// The cause, for logs.
     pub message: String,
+    /// With [`ErrorCode::SessionExpired`]: the world may lack any of the session's durable actions.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub history_lost: bool,
 }
 
 impl GatewayError {
     /// Creates an error of kind `code`.
     pub fn new(code: ErrorCode, message: impl fmt::Display) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: message.to_string(), history_lost: false }
     }
 }
 
@@ -229,7 +239,8 @@ pub enum ErrorCode {
     Malformed,
     /// The gateway cannot serve the connection now.
     Overloaded,
-    /// The session was evicted, so the outcomes of its unacknowledged actions are unknown.
+    /// The session was evicted, so the outcomes of its unacknowledged actions are unknown. See
+    /// also [`GatewayError::history_lost`].
     SessionExpired,
     /// The actor has a newer connection.
     Replaced,
@@ -343,20 +354,24 @@ fn exceeds_nesting_depth(text: &str) -> bool {
 #[derive(Serialize, Deserialize)]
 struct FlatResult {
     seq: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    start_epoch: Option<u64>,
     epoch: u64,
     ok: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     value: Option<Json>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<ActionError>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value_error: Option<Box<ActionError>>,
 }
 
 impl From<ResultFrame> for FlatResult {
-    fn from(ResultFrame { seq, result: ActionResult { epoch, value } }: ResultFrame) -> Self {
-        match value {
-            Ok(value) => Self { seq, epoch, ok: true, value: Some(value), error: None },
-            Err(error) => Self { seq, epoch, ok: false, value: None, error: Some(error) },
-        }
+    fn from(ResultFrame { seq, result }: ResultFrame) -> Self {
+        let ActionResult { start_epoch, epoch, value, value_error } = result;
+        let (value, error) = value.map_or_else(|error| (None, Some(error)), |it| (Some(it), None));
+        let start_epoch = (start_epoch != epoch).then_some(start_epoch);
+        Self { seq, start_epoch, epoch, ok: error.is_none(), value, error, value_error }
     }
 }
 
@@ -368,7 +383,9 @@ impl TryFrom<FlatResult> for ResultFrame {
             true => Ok(flat.value.unwrap_or_default()),
             false => Err(flat.error.ok_or("a result with `ok: false` has no `error`")?),
         };
-        Ok(Self { seq: flat.seq, result: ActionResult { epoch: flat.epoch, value } })
+        let FlatResult { seq, epoch, value_error, .. } = flat;
+        let start_epoch = flat.start_epoch.unwrap_or(epoch);
+        Ok(Self { seq, result: ActionResult { start_epoch, epoch, value, value_error } })
     }
 }
 
@@ -397,6 +414,9 @@ mod tests {
             r#"{"type":"result","seq":1,"epoch":17,"ok":true,"value":{"amount":5}}"#,
             r#"{"type":"result","seq":1,"epoch":17,"ok":true,"value":null}"#,
             r#"{"type":"result","seq":1,"epoch":17,"ok":false,"error":{"code":"c","message":"m"}}"#,
+            r#"{"type":"result","seq":1,"start_epoch":15,"epoch":17,"ok":true,"value":null,"value_error":{"code":"c","message":"m"}}"#,
+            r#"{"type":"sync","generation":2,"next_seq":1,"actor":"7","resume":"r","restored":9,"revoked_seq":4}"#,
+            r#"{"type":"error","code":"session_expired","message":"m","history_lost":true}"#,
             r#"{"type":"durable","snapshot":17,"seqs":[1]}"#,
             r#"{"type":"error","code":"session_expired","message":"m"}"#,
             r#"{"type":"affinity","url":"wss://a.example:7410","location":7}"#,

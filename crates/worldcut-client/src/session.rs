@@ -35,7 +35,7 @@ pub enum Outcome {
     Durable(ActionResult),
     /// The action has no effect, now or later. It is safe to submit it again.
     Lost,
-    /// An operator restored a snapshot from before the action, so it has no effect.
+    /// The world has gone back to a snapshot from before the action started, so it has no effect.
     Revoked,
     /// The action may have taken effect, at most once.
     Unknown,
@@ -44,12 +44,12 @@ pub enum Outcome {
 /// What a [`Session`] reports to the game.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
-    /// The session takes actions again, after a connect or a rollback. With `restored`, durable
-    /// results whose epoch is above that snapshot are revoked.
+    /// The session takes actions again, after a connect or a rollback. With `restored`, a durable
+    /// result is revoked if its `start_epoch` is above that snapshot, and unknown if only its `epoch` is.
     Synced {
         /// The generation in which the world now runs.
         generation: u32,
-        /// The snapshot that an operator has restored, if that caused the event.
+        /// The snapshot to which the world has gone back, if that undid durable actions.
         restored: Option<u64>,
     },
     /// A result that a rollback can still undo.
@@ -296,17 +296,20 @@ impl Session {
     }
 
     fn handle_sync(&mut self, sync: SyncFrame) -> Result<(), ProtocolError> {
-        let SyncFrame { generation, next_seq, restored, resume, .. } = sync;
+        let SyncFrame { generation, next_seq, restored, revoked_seq, resume, .. } = sync;
         if self.move_generation.take() == Some(generation) && restored.is_none() {
             self.requeue_overtaken(next_seq);
         } else {
             self.void_results();
         }
         if let Some(snapshot) = restored {
-            self.finish_sent(|action| match action.earliest_epoch > snapshot {
-                true => Outcome::Revoked,
-                false => Outcome::Unknown,
+            self.finish_sent(|seq, action| {
+                match action.earliest_epoch > snapshot || revoked_seq.is_some_and(|it| seq >= it) {
+                    true => Outcome::Revoked,
+                    false => Outcome::Unknown,
+                }
             });
+            self.earliest_epoch = snapshot.saturating_add(1);
         }
         self.remove_lost(next_seq)?;
         (self.generation, self.resume) = (Some(generation), Some(resume));
@@ -403,10 +406,10 @@ impl Session {
     }
 
     /// Finishes every sent action, and numbers the next one from 1.
-    fn finish_sent(&mut self, get_outcome: impl Fn(&SentAction) -> Outcome) {
-        for action in self.sent.drain(..) {
+    fn finish_sent(&mut self, get_outcome: impl Fn(u64, &SentAction) -> Outcome) {
+        for (action, seq) in self.sent.drain(..).zip(self.ack_seq + 1..) {
             if !matches!(action.progress, Progress::Durable) {
-                let outcome = get_outcome(&action);
+                let outcome = get_outcome(seq, &action);
                 self.events.push_back(Event::Finished { id: action.id, outcome });
             }
         }
@@ -415,7 +418,7 @@ impl Session {
 
     /// Continues under a new session id.
     fn restart(&mut self) {
-        self.finish_sent(|_| Outcome::Unknown);
+        self.finish_sent(|_, _| Outcome::Unknown);
         self.restart_count += 1;
         // The cluster may now be in another history, whose epochs are lower.
         self.earliest_epoch = 0;

@@ -175,3 +175,12 @@ fn a_cancelled_move_continues_without_a_sync() {
     session.cancel_move();
     assert_eq!(take_sent_actions(&mut session), [(1, 4, 0, 3)]);
 }
+
+#[test]
+fn a_restore_revokes_every_action_from_its_revoked_seq_on() {
+    let mut session = start_session(true, 2);
+    let mut sync = build_sync(2, 1);
+    (sync["restored"], sync["revoked_seq"]) = (json!(9), json!(2));
+    receive_frame(&mut session, sync).unwrap();
+    assert_eq!(take_events(&mut session), ["0 Unknown", "1 Revoked"]);
+}

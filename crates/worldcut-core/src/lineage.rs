@@ -279,12 +279,26 @@ impl Lineage {
 
     /// Compares the current history with what a client saw up to `generation` of history `id`.
     pub fn check_continuity(&self, id: HistoryId, generation: Generation) -> Continuity {
-        let Some(history) = self.find_history(id) else { return Continuity::Unknown };
+        let Some(history) = self.find_history(id) else {
+            return self
+                .find_backup_epoch(generation)
+                .map_or(Continuity::Unknown, Continuity::Restored);
+        };
         match self.find_last_restore().filter(|it| it.first_epoch > history.first_epoch) {
             Some(restore) => Continuity::Restored(self.find_surviving_epoch(history, restore)),
             None if history.end.is_some_and(|(last, _)| last < generation) => Continuity::Unknown,
             None => Continuity::Intact,
         }
+    }
+
+    /// Returns what survives for a client whose history began after the last push to a backup, if
+    /// the world was restored from one after `generation`.
+    fn find_backup_epoch(&self, generation: Generation) -> Option<Epoch> {
+        // No leader begins the history of a restored backup.
+        let origin = self.0.iter().find(|it| {
+            it.cause == Cause::Restore && it.first_term == 0 && it.first_generation > generation
+        })?;
+        Some(origin.base.epoch.min(self.find_surviving_epoch(origin, self.find_last_restore()?)))
     }
 
     /// Returns an epoch that separates the snapshots of `history` and its ancestors that survive

@@ -16,8 +16,11 @@ var options = new ClientOptions
     Gateways = config["gateways"]!.AsArray().Select(url => new Uri((string)url!)).ToList(),
     Token = (string)config["token"]!,
     ResubmitLost = (bool)config["resubmit_lost"]!,
-    OnSync = sync => ReportCallback(
-        new { @event = "sync", generation = sync.Generation, restored = sync.Restored }),
+    OnSync = sync =>
+    {
+        if (sync.IsHistoryLost) ReportCallback(new { @event = "history_lost" });
+        ReportCallback(new { @event = "sync", generation = sync.Generation, restored = sync.Restored });
+    },
     OnUpdate = text => ReportCallback(new { @event = "update", update = JsonNode.Parse(text) }),
 };
 if (framePeriodMs == null) await RunClientAsync();
@@ -80,4 +83,6 @@ static async Task FollowActionAsync(int id, ActionHandle handle)
     var outcome = await handle.Outcome;
     var status = outcome.Status.ToString().ToLowerInvariant();
     Report(new { @event = "outcome", id, status, result = DescribeResult(outcome.Result) });
+    if (outcome.Result is not { } result) return;
+    Report(new { @event = "details", id, start_epoch = result.StartEpoch, value_error = result.ValueErrorCode });
 }

@@ -12,6 +12,9 @@ async function followAction(id, handle) {
   report("result", { id, result: describeResult(await handle.result) });
   const { status, result } = await handle.outcome;
   report("outcome", { id, status, result: describeResult(result) });
+  if (!result) return;
+  const { start_epoch, value_error } = result;
+  report("details", { id, start_epoch, value_error: value_error?.code ?? null });
 }
 
 const { gateways, token, resubmit_lost } = JSON.parse(process.argv[2]);
@@ -20,8 +23,10 @@ try {
     gateways,
     token,
     resubmitLost: resubmit_lost,
-    onSync: ({ generation, restored }) =>
-      report("sync", { generation, restored: restored ?? null }),
+    onSync: ({ generation, restored, history_lost }) => {
+      if (history_lost) report("history_lost");
+      report("sync", { generation, restored: restored ?? null });
+    },
     onUpdate: (update) => report("update", { update }),
   });
   client.closed.then(({ code }) => report("closed", { code }));

@@ -5,7 +5,7 @@ import itertools
 import json
 import sys
 
-from worldcut import ActionHandle, ActionResult, Client, ClientError
+from worldcut import ActionHandle, ActionResult, Client, ClientError, Sync
 
 
 def report(event: str, **fields: object) -> None:
@@ -20,6 +20,15 @@ async def follow_action(action_id: int, handle: ActionHandle) -> None:
     report("result", id=action_id, result=describe_result(await handle.wait_for_result()))
     outcome = await handle.wait_for_outcome()
     report("outcome", id=action_id, status=outcome.status, result=describe_result(outcome.result))
+    if result := outcome.result:
+        value_error = result.value_error and result.value_error.code
+        report("details", id=action_id, start_epoch=result.start_epoch, value_error=value_error)
+
+
+def report_sync(sync: Sync) -> None:
+    if sync.history_lost:
+        report("history_lost")
+    report("sync", generation=sync.generation, restored=sync.restored)
 
 
 async def report_closure(client: Client) -> None:
@@ -29,7 +38,7 @@ async def report_closure(client: Client) -> None:
 async def main() -> None:
     client = Client(
         **json.loads(sys.argv[1]),
-        on_sync=lambda sync: report("sync", generation=sync.generation, restored=sync.restored),
+        on_sync=report_sync,
         on_update=lambda update: report("update", update=update),
     )
     async with asyncio.TaskGroup() as tasks:

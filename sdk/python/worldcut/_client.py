@@ -275,5 +275,5 @@ class Client:
                 self._handle_hint(frame["url"], frame["location"])
             case "error":
                 if frame["code"] == "session_expired":
-                    self._session.restart()
+                    self._session.restart(frame.get("history_lost", False))
                 raise ClientError(frame["code"], frame["message"])

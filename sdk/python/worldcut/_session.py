@@ -3,6 +3,7 @@
 import asyncio
 import enum
 import json
+import math
 import uuid
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -29,6 +30,10 @@ class ActionResult:
     epoch: int
     value: Any
     error: ActionError | None
+    start_epoch: int
+    """Restoring an earlier snapshot revokes the action."""
+    value_error: ActionError | None
+    """The action succeeded, but this error has replaced its `value` by None."""
 
 
 class Status(enum.StrEnum):
@@ -37,7 +42,7 @@ class Status(enum.StrEnum):
     LOST = "lost"
     """The action has no effect, now or later. It is safe to submit it again."""
     REVOKED = "revoked"
-    """An operator restored a snapshot from before the action, so it has no effect."""
+    """The world has gone back to a snapshot from before the action started, so it has no effect."""
     UNKNOWN = "unknown"
     """The action may have taken effect, at most once."""
 
@@ -52,11 +57,14 @@ class Outcome:
 
 @dataclass(frozen=True)
 class Sync:
-    """With `restored`, durable results whose epoch is above that snapshot are revoked."""
+    """The start of a connection or of a generation."""
 
     generation: int
     actor: str
     restored: int | None
+    """A durable result is revoked if `start_epoch` is above this, and unknown if only `epoch` is."""
+    history_lost: bool
+    """The world may lack any of the actions that were reported as durable."""
 
 
 class _Action:
@@ -108,6 +116,7 @@ class Session:
         # The generation in which a move started, until the next `sync`.
         self._move_generation: int | None = None
         self._ack_seq = 0
+        self._history_lost = False
         # The lowest epoch that the cluster can be in, given the frames so far.
         self._earliest_epoch = 0
         # By `seq`, from `_ack_seq + 1` on.
@@ -150,8 +159,12 @@ class Session:
     def handle_sync(self, frame: Mapping[str, Any]) -> Sync:
         restored = frame.get("restored")
         if restored is not None:
-            self._finish_sent(lambda action: action.earliest_epoch > restored)
-        lost = [self._sent.pop(seq) for seq in list(self._sent) if seq >= frame["next_seq"]]
+            revoked_seq = frame.get("revoked_seq", math.inf)
+            self._finish_sent(lambda seq, it: seq >= revoked_seq or it.earliest_epoch > restored)
+            self._earliest_epoch = restored + 1
+        missing = [self._sent.pop(seq) for seq in list(self._sent) if seq >= frame["next_seq"]]
+        lost = [action for action in missing if not action.outcome.done()]
+        history_lost, self._history_lost = self._history_lost or len(lost) < len(missing), False
         # Without a rollback, these actions were only overtaken by the move, and have never started.
         is_overtaken = self._move_generation == frame["generation"]
         self._move_generation = None
@@ -161,15 +174,16 @@ class Session:
             for action in lost:
                 action.finish(Status.LOST)
         self._generation, self._resume = frame["generation"], frame["resume"]
-        return Sync(frame["generation"], frame["actor"], restored)
+        return Sync(frame["generation"], frame["actor"], restored, history_lost)
 
     def handle_result(self, frame: Mapping[str, Any]) -> None:
         self._earliest_epoch = max(self._earliest_epoch, frame["epoch"])
         if action := self._sent.get(frame["seq"]):
-            error = None
-            if not frame["ok"]:
-                error = ActionError(frame["error"]["code"], frame["error"]["message"])
-            action.set_result(ActionResult(frame["epoch"], frame.get("value"), error))
+            errors = (frame.get("error"), frame.get("value_error"))
+            error, value_error = (it and ActionError(it["code"], it["message"]) for it in errors)
+            epoch, value = frame["epoch"], frame.get("value")
+            start_epoch = frame.get("start_epoch", epoch)
+            action.set_result(ActionResult(epoch, value, error, start_epoch, value_error))
 
     def handle_durable(self, frame: Mapping[str, Any]) -> None:
         self._earliest_epoch = max(self._earliest_epoch, frame["snapshot"] + 1)
@@ -180,9 +194,10 @@ class Session:
             self._ack_seq += 1
             del self._sent[self._ack_seq]
 
-    def restart(self) -> None:
-        """Continues under a new id, because the cluster has evicted the session."""
-        self._finish_sent(lambda _: False)
+    def restart(self, history_lost: bool = False) -> None:
+        """Continues under a new id, because the cluster no longer knows the session."""
+        self._finish_sent(lambda _seq, _action: False)
+        self._history_lost |= history_lost
         self._id = uuid.uuid4().hex
         self._generation = self._move_generation = self._resume = None
         # The cluster may now be in another history, whose epochs are lower.
@@ -194,8 +209,8 @@ class Session:
         while self._unsent:
             self._unsent.popleft().finish(Status.LOST)
 
-    def _finish_sent(self, is_revoked: Callable[[_Action], bool]) -> None:
-        for action in self._sent.values():
-            action.finish(Status.REVOKED if is_revoked(action) else Status.UNKNOWN)
+    def _finish_sent(self, is_revoked: Callable[[int, _Action], bool]) -> None:
+        for seq, action in self._sent.items():
+            action.finish(Status.REVOKED if is_revoked(seq, action) else Status.UNKNOWN)
         self._sent.clear()
         self._ack_seq = 0

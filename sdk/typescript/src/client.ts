@@ -46,12 +46,12 @@ export class ClientError extends Error {
 }
 
 type Frame =
-  | ({ type: "sync" } & Sync)
+  | ({ type: "sync" } & Omit<Sync, "history_lost">)
   | ({ type: "result"; seq: number } & ActionResult)
   | { type: "durable"; snapshot: number; seqs: number[] }
   | { type: "update" | "pong" }
   | { type: "affinity"; url: string; location: number }
-  | { type: "error"; code: string; message: string };
+  | { type: "error"; code: string; message: string; history_lost?: boolean };
 
 /** A session of one actor. It reconnects by itself until it is closed or refused. */
 export class Client {
@@ -157,13 +157,16 @@ export class Client {
 
   #handleFrame(frame: Frame): void {
     switch (frame.type) {
-      case "sync":
-        this.#session.handleSync(frame);
+      case "sync": {
+        const sync = this.#session.handleSync(frame);
         this.#sendActions();
         this.#reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
         this.#resolveStarted?.();
-        return this.#options.onSync?.(frame);
+        return this.#options.onSync?.(sync);
+      }
       case "result":
+        // The frame omits a `start_epoch` that equals `epoch`.
+        frame.start_epoch ??= frame.epoch;
         return this.#session.handleResult(frame.seq, frame);
       case "durable":
         this.#session.handleDurable(frame.snapshot, frame.seqs);
@@ -174,7 +177,7 @@ export class Client {
         return this.#followHint(frame.url, frame.location);
       case "error":
         if (FATAL_CODES.includes(frame.code)) return this.#stop(frame.code, frame.message);
-        if (frame.code === "session_expired") this.#session.restart();
+        if (frame.code === "session_expired") this.#session.restart(frame.history_lost);
         return this.#reconnect();
     }
   }

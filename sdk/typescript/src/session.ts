@@ -4,10 +4,18 @@
 const MAX_SENT_ACTIONS = 8_192;
 const MAX_UNFINISHED_ACTIONS = 16_384;
 
-/** What an action returned, and the epoch in which it finished. */
+interface ActionError {
+  code: string;
+  message: string;
+}
+
+/**
+ * What an action returned, and the epochs in which it started and finished. With `value_error` it
+ * succeeded, but that error has replaced its `value` by `null`.
+ */
 export type ActionResult<T = unknown> =
-  | { ok: true; epoch: number; value: T }
-  | { ok: false; epoch: number; error: { code: string; message: string } };
+  | { ok: true; start_epoch: number; epoch: number; value: T; value_error?: ActionError }
+  | { ok: false; start_epoch: number; epoch: number; error: ActionError };
 
 /** How an action ended. */
 export type Outcome<T = unknown> =
@@ -15,7 +23,7 @@ export type Outcome<T = unknown> =
   | { status: "durable"; result: ActionResult<T> }
   /** The action has no effect, now or later. It is safe to submit it again. */
   | { status: "lost" }
-  /** An operator restored a snapshot from before the action, so it has no effect. */
+  /** The world has gone back to a snapshot from before the action started, so it has no effect. */
   | { status: "revoked" }
   /** The action may have taken effect, at most once. */
   | { status: "unknown" };
@@ -27,13 +35,17 @@ export interface ActionHandle<T = unknown> {
   readonly outcome: Promise<Outcome<T>>;
 }
 
-/** With `restored`, durable results whose epoch is above that snapshot are revoked. */
+/** The start of a connection or of a generation. */
 export interface Sync {
   generation: number;
   next_seq: number;
   actor: string;
   resume: string;
+  /** A durable result is revoked if `start_epoch` is above this, and unknown if only `epoch` is. */
   restored?: number;
+  revoked_seq?: number;
+  /** The world may lack any of the actions that were reported as durable. */
+  history_lost: boolean;
 }
 
 class Action implements ActionHandle {
@@ -68,6 +80,7 @@ export class Session {
   /** The generation in which a move started, until the next `sync`. */
   #moveGeneration: number | undefined;
   #ackSeq = 0;
+  #isHistoryLost = false;
   /** The lowest epoch that the cluster can be in, given the frames so far. */
   #earliestEpoch = 0;
   /** The actions from `ackSeq + 1` on. */
@@ -116,11 +129,16 @@ export class Session {
     });
   }
 
-  handleSync({ generation, next_seq, resume, restored }: Sync): void {
+  handleSync(frame: Omit<Sync, "history_lost">): Sync {
+    const { generation, next_seq, resume, restored, revoked_seq = Infinity } = frame;
     if (restored !== undefined) {
-      this.#finishSent((action) => (action.earliestEpoch > restored ? "revoked" : "unknown"));
+      this.#finishSent((seq, action) => seq >= revoked_seq || action.earliestEpoch > restored);
+      this.#earliestEpoch = restored + 1;
     }
-    const lost = this.#sent.splice(next_seq - this.#ackSeq - 1);
+    const missing = this.#sent.splice(next_seq - this.#ackSeq - 1);
+    const lost = missing.filter((action) => !action.isFinished);
+    const history_lost = this.#isHistoryLost || lost.length < missing.length;
+    this.#isHistoryLost = false;
     // Without a rollback, these actions were only overtaken by the move, and have never started.
     const isOvertaken = this.#moveGeneration === generation;
     this.#moveGeneration = undefined;
@@ -128,6 +146,7 @@ export class Session {
     else for (const action of lost) action.finish({ status: "lost" });
     this.#generation = generation;
     this.#resume = resume;
+    return { ...frame, history_lost };
   }
 
   handleResult(seq: number, result: ActionResult): void {
@@ -155,9 +174,10 @@ export class Session {
     this.#generation = undefined;
   }
 
-  /** Continues under a new id, because the cluster has evicted the session. */
-  restart(): void {
-    this.#finishSent(() => "unknown");
+  /** Continues under a new id, because the cluster no longer knows the session. */
+  restart(isHistoryLost = false): void {
+    this.#finishSent(() => false);
+    this.#isHistoryLost ||= isHistoryLost;
     this.#id = generateSessionId();
     this.#generation = this.#moveGeneration = this.#resume = undefined;
     // The cluster may now be in another history, whose epochs are lower.
@@ -170,8 +190,10 @@ export class Session {
     for (const action of this.#unsent.splice(0)) action.finish({ status: "lost" });
   }
 
-  #finishSent(getStatus: (action: Action) => "revoked" | "unknown"): void {
-    for (const action of this.#sent.splice(0)) action.finish({ status: getStatus(action) });
+  #finishSent(isRevoked: (seq: number, action: Action) => boolean): void {
+    for (const [index, action] of this.#sent.splice(0).entries()) {
+      action.finish({ status: isRevoked(this.#ackSeq + 1 + index, action) ? "revoked" : "unknown" });
+    }
     this.#ackSeq = 0;
   }
 }

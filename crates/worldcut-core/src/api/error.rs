@@ -45,6 +45,9 @@ impl Error {
     pub const QUARANTINED: &'static str = "quarantined";
     /// The handler panicked or misused the API.
     pub const INTERNAL: &'static str = "internal";
+    /// A callee has committed its effects, and the engine then refused or undid a later step. The
+    /// message has that step's error. Repeating the work repeats the callee's effects.
+    pub const INCOMPLETE: &'static str = "incomplete";
 
     /// Creates an error with a `code` for programs and a `message` that names the cause.
     pub fn new(code: impl Into<Cow<'static, str>>, message: impl Into<Cow<'static, str>>) -> Self {

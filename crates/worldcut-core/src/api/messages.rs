@@ -4,6 +4,7 @@ use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize};
 
+use super::progress::{Progress, READ_ONLY_BIT};
 use super::{ATTACHED_POCKET, Asset, Context, Error, MAIN_POCKET, Message, Pocket};
 use super::{Result, Sender, Stored, check_size};
 use crate::codec::Slice;
@@ -153,7 +154,9 @@ impl Context<'_> {
         attach: &[Asset],
         continuation: Option<Typed>,
     ) -> Result<()> {
-        let call_id = self.generate_internal_id();
+        let staging = &self.executor.staging;
+        let own = if staging.has_effects() { Progress::CallerChanged } else { Progress::Unchanged };
+        let call_id = own.max(staging.progress).mark_call_id(self.generate_internal_id());
         self.stage_request(to, request, attach, Some(call_id))?;
         let row = CallRow { origin: self.origin, sender: self.sender, continuation };
         self.write_row(RowKey::new(tag::CALL, call_id), &row);
@@ -261,7 +264,16 @@ impl Context<'_> {
                 self.return_attached()
             }
             Origin::Caller { object, shard, call_id } => {
+                let staging = &self.executor.staging;
+                let is_read_only = outcome.is_ok()
+                    && staging.progress == Progress::FirstStep
+                    && !staging.has_effects();
+                let call_id = if is_read_only { call_id | READ_ONLY_BIT } else { call_id };
                 let withdrawal = self.withdraw_assets(ATTACHED_POCKET, &[Asset::All])?;
+                if let Ok(value) = outcome {
+                    let byte_count = value.bytes.0.len() + withdrawal.get_byte_count();
+                    check_size("a reply", byte_count, MAX_MESSAGE_BYTES)?;
+                }
                 let outcome = outcome.map_err(|error| (&*error.code, &*error.message));
                 let body = Body::Reply { call_id, from: (self.id, self.shard.id), outcome };
                 self.stage_envelope(shard, object, withdrawal.to_cargo(), body);

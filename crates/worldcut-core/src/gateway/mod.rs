@@ -231,12 +231,15 @@ impl Gateway {
         }
     }
 
-    fn handle_session_events(&mut self, now: Time, batch: SessionEvents) {
+    fn handle_session_events(&mut self, now: Time, from: NodeId, batch: SessionEvents) {
         if batch.generation != self.cluster.get_generation() {
             return;
         }
         self.cluster.observe_epoch(batch.generation, batch.color);
         for event in batch.events {
+            if let EventKind::CheckConnection { .. } = event.kind {
+                self.outbox.answer_check(from);
+            }
             if let Some(&socket) = self.sockets_by_connection.get(&event.connection) {
                 self.update_connection(now, socket, |connection, context| {
                     connection.handle_session_event(event, context)
@@ -364,7 +367,7 @@ impl Node for Gateway {
                 }
             }
             Message::Tickets { request_id, first } => self.handle_tickets(now, request_id, first),
-            Message::SessionEvents(batch) => self.handle_session_events(now, batch),
+            Message::SessionEvents(batch) => self.handle_session_events(now, from, batch),
             _ => tracing::debug!(%from, "ignored a message that is not for a gateway"),
         }
     }

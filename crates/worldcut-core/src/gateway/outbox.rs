@@ -21,6 +21,8 @@ const REQUEST_OVERHEAD_BYTES: usize = 32;
 pub(super) struct Outbox {
     outputs: Vec<(SocketId, Output)>,
     requests: Vec<SessionRequest>,
+    /// The servers that get a batch even if there is no request for them.
+    checking_servers: BTreeSet<NodeId>,
     /// The epoch, socket and `seq` of each provisional result of the current generation.
     provisional: BTreeSet<(Epoch, SocketId, u64)>,
     /// The sum of [`Window::get_byte_count`] over all connections.
@@ -67,6 +69,11 @@ impl Outbox {
         self.requests.push(request);
     }
 
+    /// Shows `server` that this gateway still runs.
+    pub(super) fn answer_check(&mut self, server: NodeId) {
+        self.checking_servers.insert(server);
+    }
+
     /// Sends the requests in one batch per server, or in several if they are large.
     pub(super) fn flush_requests<E>(&mut self, cluster: &ClusterState, effects: &mut Effects<E>) {
         let mut send_batch = |server, requests| {
@@ -75,6 +82,8 @@ impl Outbox {
             effects.send(server, Message::SessionRequests(batch));
         };
         let mut batches = BTreeMap::<NodeId, (Vec<SessionRequest>, usize)>::new();
+        let checking_servers = std::mem::take(&mut self.checking_servers);
+        batches.extend(checking_servers.into_iter().map(|server| (server, Default::default())));
         for request in self.requests.drain(..) {
             let Some(server) = cluster.find_server(request.shard) else { continue };
             let (requests, byte_count) = batches.entry(server).or_default();

@@ -1,10 +1,10 @@
 //! A client's session: forwards its actions, and turns the server's events into frames.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
 use worldcut_client::protocol::{
-    Action, ActionError, ActionResult, Durable, ErrorCode, GatewayError, GatewayFrame, Hello,
+    Action, ActionError, ActionResult, Durable, ErrorCode, GatewayError, GatewayFrame, Hello, Json,
     ResultFrame, SyncFrame,
 };
 
@@ -17,10 +17,10 @@ use super::resume::{decode_resume, encode_resume};
 use super::retry::RetryTimer;
 use super::view_relay::ViewRelay;
 use super::window::{Slot, Window};
-use crate::ids::{Epoch, ShardId};
+use crate::ids::ShardId;
 use crate::protocol::session::{
     ConnectionId, EventKind, MAX_SESSION_ID_BYTES, MAX_UNACKNOWLEDGED_ACTIONS, Refusal,
-    RequestKind, Resume, SessionEvent, SessionRequest,
+    RequestKind, ResultKind, Resume, SavedResult, SessionEvent, SessionRequest,
 };
 
 /// The most bytes of actions without a result, for one connection and for the whole gateway.
@@ -66,6 +66,8 @@ pub(super) struct Session {
     pub durable_results: Vec<(u64, ActionResult)>,
     /// The bytes of results sent since the last [`super::Input::Flushed`].
     pub unflushed_byte_count: usize,
+    /// The repeated actions whose results wait, as new ones do, until the socket is flushed.
+    pub repeated_seqs: BTreeSet<u64>,
     pub timer: RetryTimer,
     /// Present if the client asked for affinity hints.
     pub hint_timer: Option<HintTimer>,
@@ -102,6 +104,7 @@ impl Session {
             window: None,
             durable_results: Vec::new(),
             unflushed_byte_count: 0,
+            repeated_seqs: BTreeSet::new(),
             timer: RetryTimer::default(),
             view_relay: ViewRelay::new(hello.binary_views),
             hint_timer: hello.affinity.then(HintTimer::default),
@@ -123,6 +126,7 @@ impl Session {
         Some(RequestKind::Attach {
             session: self.name.clone(),
             ack_seq: self.window.as_ref().map_or(self.ack_seq, Window::get_ack_seq),
+            durable_epoch: self.durable_results.iter().map(|it| it.1.epoch).max().unwrap_or(0),
             resume: self.resume,
             principal: self.identity.principal,
         })
@@ -170,7 +174,8 @@ impl Session {
         }
         window.acknowledge(ack_seq);
         if seq < next_seq {
-            repeat_result(window, seq, context);
+            self.repeated_seqs.extend(window.get_slot(seq).map(|_| seq));
+            self.send_results(context);
             return Ok(());
         }
         let json = action.into_bytes();
@@ -187,6 +192,12 @@ impl Session {
     ) -> Result<(), GatewayError> {
         let is_new_shard = self.update_shard(&event);
         match event.kind {
+            // An action has destroyed the actor. The error is final, so `durable` must precede it.
+            EventKind::Refused(Refusal::UnknownActor)
+                if self.window.as_ref().is_some_and(Window::has_unconfirmed_results) =>
+            {
+                self.timer.redirect(context.now, false);
+            }
             EventKind::Refused(refusal) => return Err(build_refusal_error(refusal, self.identity)),
             EventKind::Departed => {
                 self.window.as_mut().map(Window::halve_limit);
@@ -205,6 +216,7 @@ impl Session {
                 let client_ack_seq = if restored.is_some() { 0 } else { self.ack_seq };
                 let ack_seq = ack_seq.max(client_ack_seq).min(next_seq - 1);
                 self.window = Some(Window::new(ack_seq, next_seq));
+                self.repeated_seqs.clear();
                 (self.resume, self.is_attach_due) = (Some(resume), false);
                 self.timer.record_progress(context.now, context.answer_delay);
                 self.timer = RetryTimer::default();
@@ -213,15 +225,16 @@ impl Session {
                     next_seq,
                     actor: self.identity.actor.to_string(),
                     resume: encode_resume(resume),
-                    restored,
+                    restored: restored.map(|it| it.snapshot),
+                    revoked_seq: restored.and_then(|it| it.first_seq),
                 }));
                 let results = std::mem::take(&mut self.durable_results);
                 for (seq, result) in results.into_iter().filter(|_| restored.is_none()) {
                     self.handle_result(seq, result, context);
                 }
             }
-            EventKind::Result { seq, epoch, is_ok, json } => {
-                self.handle_result(seq, decode_result(epoch, is_ok, &json), context);
+            EventKind::Result { seq, result } => {
+                self.handle_result(seq, decode_result(&result), context)
             }
             EventKind::Update { json, .. } if self.window.is_some() => {
                 context.send_frame(GatewayFrame::Update(json));
@@ -271,12 +284,17 @@ impl Session {
     }
 
     pub(super) fn send_results(&mut self, context: &mut Context) {
-        while self.unflushed_byte_count < MAX_UNFLUSHED_RESULT_BYTES
-            && let Some(frame) = self.window.as_mut().and_then(Window::pop_unsent_result)
-        {
-            self.unflushed_byte_count += estimate_frame_bytes(&frame.result);
-            context.outbox.add_provisional(frame.result.epoch, context.socket, frame.seq);
-            context.send_frame(GatewayFrame::Result(frame));
+        let Some(window) = &mut self.window else { return };
+        while self.unflushed_byte_count < MAX_UNFLUSHED_RESULT_BYTES {
+            if let Some(frame) = window.pop_unsent_result() {
+                self.unflushed_byte_count += estimate_frame_bytes(&frame.result);
+                context.outbox.add_provisional(frame.result.epoch, context.socket, frame.seq);
+                context.send_frame(GatewayFrame::Result(frame));
+            } else if let Some(seq) = self.repeated_seqs.pop_first() {
+                self.unflushed_byte_count += repeat_result(window, seq, context);
+            } else {
+                return;
+            }
             if self.unflushed_byte_count >= MAX_UNFLUSHED_RESULT_BYTES {
                 context.outbox.flush_socket(context.socket);
             }
@@ -291,16 +309,16 @@ fn estimate_frame_bytes(result: &ActionResult) -> usize {
     }
 }
 
-/// Answers a repeated action with what the client was told before, if anything.
-fn repeat_result(window: &Window, seq: u64, context: &mut Context) {
+/// Answers a repeated action with what the client was told before, and returns the size of that.
+fn repeat_result(window: &Window, seq: u64, context: &mut Context) -> usize {
     let slot = window.get_slot(seq);
-    if let Some(Slot::Provisional(result) | Slot::Durable(result)) = slot {
-        context.send_frame(GatewayFrame::Result(ResultFrame { seq, result: result.clone() }));
-    }
-    if let Some(Slot::Durable(result)) = slot {
+    let Some(Slot::Provisional(result) | Slot::Durable(result)) = slot else { return 0 };
+    context.send_frame(GatewayFrame::Result(ResultFrame { seq, result: result.clone() }));
+    if let Some(Slot::Durable(_)) = slot {
         let durable = Durable { snapshot: result.epoch, seqs: vec![seq] };
         context.send_frame(GatewayFrame::Durable(durable));
     }
+    estimate_frame_bytes(result)
 }
 
 fn check_capacity(window: &Window, byte_count: usize, outbox: &Outbox) -> Result<(), GatewayError> {
@@ -316,12 +334,19 @@ fn check_capacity(window: &Window, byte_count: usize, outbox: &Outbox) -> Result
     Err(GatewayError::new(ErrorCode::Overloaded, message))
 }
 
-fn decode_result(epoch: Epoch, is_ok: bool, json: &Bytes) -> ActionResult {
-    let value = match is_ok {
-        true => serde_json::from_slice(json).map(Ok),
-        false => serde_json::from_slice::<ActionError>(json).map(Err),
+fn decode_result(
+    &SavedResult { start_epoch, epoch, kind, ref json }: &SavedResult,
+) -> ActionResult {
+    let decode_error = || serde_json::from_slice::<ActionError>(json);
+    let decoded = match kind {
+        ResultKind::Value => serde_json::from_slice(json).map(|value| (Ok(value), None)),
+        ResultKind::Error => decode_error().map(|error| (Err(error), None)),
+        ResultKind::ValueError => {
+            decode_error().map(|it| (Ok(Json::default()), Some(Box::new(it))))
+        }
     };
-    ActionResult { epoch, value: value.expect("a server encodes each result as valid JSON") }
+    let (value, value_error) = decoded.expect("a server encodes each result as valid JSON");
+    ActionResult { start_epoch, epoch, value, value_error }
 }
 
 fn describe_unacknowledged_limit() -> String {
@@ -340,7 +365,12 @@ fn build_refusal_error(refusal: Refusal, Identity { actor, .. }: Identity) -> Ga
             ErrorCode::SessionExpired,
             "the session was evicted; the outcomes of actions above `ack_seq` are unknown".into(),
         ),
+        Refusal::HistoryLost => (
+            ErrorCode::SessionExpired,
+            "the world has no record of this session's history; durable actions may be gone".into(),
+        ),
+        Refusal::Reconnect => (ErrorCode::Overloaded, "the session needs a new connection".into()),
         Refusal::Overloaded => (ErrorCode::Overloaded, describe_unacknowledged_limit()),
     };
-    GatewayError { code, message }
+    GatewayError { code, message, history_lost: refusal == Refusal::HistoryLost }
 }

@@ -11,7 +11,8 @@ use super::*;
 use crate::ids::{Epoch, Generation, Role, ShardId};
 use crate::placement::{Placement, ShardPlacement};
 use crate::protocol::control::Directive;
-use crate::protocol::session::{MAX_UNACKNOWLEDGED_ACTIONS, Resume, SessionEvent};
+use crate::protocol::session::{MAX_UNACKNOWLEDGED_ACTIONS, ResultKind, Resume};
+use crate::protocol::session::{SavedResult, SessionEvent};
 use crate::topology::{Machine, Topology, WorldMap};
 
 const LEADER: NodeId = NodeId::new(Role::Manager, 0);
@@ -162,8 +163,7 @@ impl Fixture {
     }
 
     fn answer_action(&mut self, generation: Generation, seq: u64, epoch: Epoch) {
-        let result = EventKind::Result { seq, epoch, is_ok: true, json: "null".into() };
-        self.deliver_event(generation, epoch, 0, result);
+        self.deliver_event(generation, epoch, 0, build_result(seq, epoch, "null".into()));
     }
 
     fn advance_time(&mut self, milliseconds: u64) {
@@ -204,6 +204,11 @@ impl Fixture {
     }
 }
 
+fn build_result(seq: u64, epoch: Epoch, json: bytes::Bytes) -> EventKind {
+    let result = SavedResult { start_epoch: epoch, epoch, kind: ResultKind::Value, json };
+    EventKind::Result { seq, result }
+}
+
 fn describe_kind(kind: &RequestKind) -> String {
     match kind {
         RequestKind::Attach { ack_seq, .. } => format!("attach ack {ack_seq}"),
@@ -225,6 +230,8 @@ fn describe_output(output: Output) -> String {
         other => format!("{other:?}"),
     }
 }
+
+mod results;
 
 #[test]
 fn a_connection_is_served_only_after_a_ticket_whose_epoch_colors_its_requests() {
@@ -492,7 +499,7 @@ fn large_results_and_later_actions_wait_until_the_socket_is_flushed() {
     let mut fixture = Fixture::with_actions(3);
     for seq in 1..=3 {
         let json = json!("x".repeat(MAX_UNFLUSHED_RESULT_BYTES / 2)).to_string().into();
-        fixture.deliver_event(1, 5, 0, EventKind::Result { seq, epoch: 5, is_ok: true, json });
+        fixture.deliver_event(1, 5, 0, build_result(seq, 5, json));
     }
     fixture.announce_completion(1, 5);
     let first_batch = ["result 1 in 5", "result 2 in 5", "flush", "durable [1, 2] in 5"];

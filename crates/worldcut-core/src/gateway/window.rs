@@ -101,6 +101,11 @@ impl Window {
         })
     }
 
+    /// Returns whether a result has yet to be reported as durable.
+    pub(super) fn has_unconfirmed_results(&self) -> bool {
+        !self.unsent_seqs.is_empty() || self.list_provisional().next().is_some()
+    }
+
     /// Returns the `seq` and result of each durable action. No rollback changes those.
     pub(super) fn into_durable_results(self) -> Vec<(u64, ActionResult)> {
         let get_result = |(slot, seq)| match slot {

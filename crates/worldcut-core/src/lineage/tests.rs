@@ -93,3 +93,18 @@ fn a_client_that_missed_two_restores_of_format_1_learns_what_survived_both() {
         assert_eq!(lineage.check_continuity(id, generation), Continuity::Restored(expected));
     }
 }
+
+#[test]
+fn a_history_that_began_after_the_last_push_is_revoked_by_the_restored_backup() {
+    let (unrecorded, mut lineage) = (HistoryId(8), Lineage::new(HistoryId(7)));
+    let origin = Restore { snapshot: 50, generation: 2_000, first_epoch: 1 << 32 };
+    lineage.add_restore(HistoryId(9), origin);
+    assert_eq!(lineage.check_continuity(unrecorded, 3), Continuity::Restored(50));
+    assert_eq!(lineage.check_continuity(unrecorded, 2_001), Continuity::Unknown);
+    for (snapshot, expected) in [((1 << 32) + 5, 50), (40, 40)] {
+        let mut lineage = lineage.clone();
+        let restore = Restore { snapshot, generation: 2_001, first_epoch: 1 << 33 };
+        lineage.add_restore(HistoryId(10), restore);
+        assert_eq!(lineage.check_continuity(unrecorded, 3), Continuity::Restored(expected));
+    }
+}

@@ -62,8 +62,11 @@ pub struct Resume {
 impl Resume {
     /// Returns what has become of the actions that the client performed under this value.
     pub fn check_continuity(self, lineage: &Lineage) -> Continuity {
-        let history = self.history.unwrap_or_else(|| lineage.locate_generation(self.generation).id);
-        lineage.check_continuity(history, self.generation)
+        lineage.check_continuity(self.get_history(lineage), self.generation)
+    }
+
+    pub(crate) fn get_history(self, lineage: &Lineage) -> HistoryId {
+        self.history.unwrap_or_else(|| lineage.locate_generation(self.generation).id)
     }
 }
 
@@ -88,7 +91,14 @@ pub struct SessionRequest {
 pub enum RequestKind {
     /// Binds the actor to the connection, after `hello` and after each rollback. `resume` is the
     /// newest one that the client sent or was sent. Answered by `Attached` or `Refused`.
-    Attach { session: String, ack_seq: u64, resume: Option<Resume>, principal: Principal },
+    Attach {
+        session: String,
+        ack_seq: u64,
+        /// The newest epoch of a result above `ack_seq` that the gateway has reported as durable.
+        durable_epoch: Epoch,
+        resume: Option<Resume>,
+        principal: Principal,
+    },
     /// Starts action `seq` if it is the next one. Answered by `Result` when it finishes, or at once
     /// if it had finished. A later `seq` is dropped and answered by `Expected`.
     Action { seq: u64, ack_seq: u64, json: Bytes },
@@ -124,7 +134,7 @@ pub enum EventKind {
         /// The highest acknowledgement that the session has applied; no result up to it exists.
         ack_seq: u64,
         resume: Resume,
-        restored: Option<Epoch>,
+        restored: Option<Revocation>,
     },
     /// The connection must close.
     Refused(Refusal),
@@ -136,9 +146,8 @@ pub enum EventKind {
     Departed,
     /// An action arrived out of order: repeat the actions from `next_seq` on.
     Expected { next_seq: u64 },
-    /// The result is durable once a snapshot of this generation, or its base, reaches `epoch`.
-    /// `json` is the `value` if `is_ok`, and otherwise the `error` object.
-    Result { seq: u64, epoch: Epoch, is_ok: bool, json: Bytes },
+    /// The result is durable once a snapshot of this generation, or its base, reaches its epoch.
+    Result { seq: u64, result: SavedResult },
     /// A whole `update` frame for the client. A gateway that does not have the connection answers
     /// with `Detach`, for which it needs `actor`.
     Update { actor: ObjectId, json: Bytes },
@@ -149,6 +158,33 @@ pub enum EventKind {
     CheckConnection { actor: ObjectId },
 }
 
+/// The actions of a client that the world no longer has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The world has none of the actions that started after this snapshot.
+    pub snapshot: Epoch,
+    /// The first action of the client's session that had not started in it, if that is known.
+    pub first_seq: Option<u64>,
+}
+
+/// An action's result, as its row has it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedResult {
+    pub start_epoch: Epoch,
+    pub epoch: Epoch,
+    pub kind: ResultKind,
+    pub json: Bytes,
+}
+
+/// What the JSON of a result is. It is part of the archive format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ResultKind {
+    Value,
+    Error,
+    /// The action succeeded, and this error kept its value from the client.
+    ValueError,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
     /// The actor does not exist.
@@ -157,6 +193,10 @@ pub enum Refusal {
     Replaced,
     /// The session was evicted, so the outcomes of its actions are unknown.
     SessionExpired,
+    /// The world has no record of the client's history, so any of its actions may be gone.
+    HistoryLost,
+    /// The session must start afresh, which takes a new connection.
+    Reconnect,
     /// The session has [`MAX_UNACKNOWLEDGED_ACTIONS`] unacknowledged actions.
     Overloaded,
 }

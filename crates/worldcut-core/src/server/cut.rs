@@ -259,7 +259,7 @@ impl Server {
         if complete <= self.executor.complete {
             return;
         }
-        self.executor.complete = complete;
+        self.executor.set_complete(complete);
         self.run.cuts.counter.forget_epochs(complete);
         self.run.uploader.forget_parts(complete);
         let mut journals = Vec::new();

@@ -75,6 +75,7 @@ impl Server {
         }
         // A gateway sends nothing in a generation until the leader has said that it runs.
         self.run.is_running = true;
+        self.executor.unanswered_checks.record_answer(gateway);
         self.advance_epoch(color, effects);
         let max_cost = self.config.settings.server.max_queue_bytes;
         for request in requests {

@@ -1,6 +1,8 @@
 //! A whole world in one thread, for unit tests of game logic.
 
 #[cfg(test)]
+mod call_tests;
+#[cfg(test)]
 mod large_objects;
 #[cfg(test)]
 mod mirror_tests;
@@ -8,6 +10,8 @@ mod mirror_tests;
 mod misuse;
 #[cfg(test)]
 mod presence_tests;
+#[cfg(test)]
+mod session_tests;
 mod sessions;
 #[cfg(test)]
 mod split_tests;
@@ -214,7 +218,7 @@ impl TestWorld {
         assert_eq!(held, expected, "the snapshot must match the ledger");
         let summaries = self.shards.iter().map(|shard| shard.summary.clone());
         self.snapshot = (summaries.collect(), self.in_flight.clone());
-        self.executor.complete = self.executor.epoch;
+        self.executor.set_complete(self.executor.epoch);
         self.executor.epoch += 1;
     }
 

@@ -60,3 +60,23 @@ fn a_disconnect_that_a_rollback_undoes_is_reported_again() {
     world.run_ticks(300);
     assert_eq!([leaving, staying].map(|player| get_history(&mut world, player)), ["+-", "+"]);
 }
+
+#[test]
+fn a_game_without_a_disconnect_handler_sees_every_login() {
+    let mut world = TestWorld::new(|game| {
+        game.add_component::<History>();
+        game.add_handler("player", |context, ClientConnected| {
+            record_change::<ClientConnected>(context, "+")
+        });
+    });
+    let player = world.create_object(ShardId(0), "player", |_| Ok(()));
+    world.connect_client(player, Principal::Player);
+    world.take_snapshot();
+    world.disconnect_client(player);
+    world.roll_back();
+    world.run_ticks(200);
+    assert_eq!(world.run_handler(player, |context| Ok(context.is_online())), Ok(false));
+    world.connect_client(player, Principal::Player);
+    world.run_ticks(1);
+    assert_eq!(get_history(&mut world, player), "++");
+}

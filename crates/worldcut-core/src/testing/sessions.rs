@@ -7,7 +7,8 @@ use worldcut_client::view::View;
 use super::{Principal, TestWorld};
 use crate::api::{Error, Result};
 use crate::ids::{Epoch, NodeId, ObjectId, Role};
-use crate::protocol::session::{ConnectionId, EventKind, RequestKind, SessionRequest};
+use crate::protocol::session::{ConnectionId, EventKind, RequestKind, ResultKind};
+use crate::protocol::session::{SavedResult, SessionRequest};
 
 /// Identifies an action that a test has submitted.
 #[derive(Clone, Copy, Debug)]
@@ -128,7 +129,8 @@ impl TestWorld {
 
     /// Passes what handlers have sent to the clients.
     pub(super) fn route_events(&mut self) {
-        for (_, event) in std::mem::take(&mut self.executor.events) {
+        for (gateway, event) in std::mem::take(&mut self.executor.events) {
+            self.executor.unanswered_checks.record_answer(gateway);
             if let Some(client) = self.clients.get_mut(&ObjectId(event.connection.counter)) {
                 client.handle_event(event.kind);
             }
@@ -143,7 +145,7 @@ impl TestWorld {
         let (session, principal) = (String::new(), self.get_client(actor).principal);
         self.send_request(
             actor,
-            RequestKind::Attach { session, ack_seq: 0, resume: None, principal },
+            RequestKind::Attach { session, ack_seq: 0, durable_epoch: 0, resume: None, principal },
         )
     }
 
@@ -168,13 +170,18 @@ impl Client {
                     action.take_if(|action| action.seq >= next_seq);
                 }
             }
-            EventKind::Result { seq, epoch, is_ok, json } => {
+            EventKind::Result { seq, result: SavedResult { epoch, kind, json, .. } } => {
                 let json = parse(&json);
                 let get_text = |key: &str| json[key].as_str().unwrap_or_default().to_owned();
                 let error = Error::new(get_text("code"), get_text("message"));
                 let action = self.actions.iter_mut().flatten().rfind(|action| action.seq == seq);
+                let result = match kind {
+                    ResultKind::Value => Ok(json),
+                    ResultKind::Error => Err(error),
+                    ResultKind::ValueError => Ok(Json::Null),
+                };
                 action.expect("only a submitted action has a result").result =
-                    Some((epoch, if is_ok { Ok(json) } else { Err(error) }));
+                    Some((epoch, result));
             }
             EventKind::Update { json, .. } => self.updates.push(parse(&json)),
             EventKind::View { frame, .. } => {

@@ -61,3 +61,12 @@ fn ids_do_not_wrap_at_the_end_of_their_range() {
     assert_eq!(generate_id(&mut world), Ok(UniqueId(u64::MAX << 14)));
     assert_eq!(generate_id(&mut world).unwrap_err().code, Error::LIMIT_EXCEEDED);
 }
+
+#[test]
+fn the_id_of_a_failed_handler_is_not_generated_again() {
+    let mut world = TestWorld::new(|_| {});
+    let failure = world.run_handler(ObjectId::from_zone(ZONE), |cx| {
+        Err::<(), _>(Error::new("refused", cx.generate_id()?.0.to_string()))
+    });
+    assert_ne!(failure.unwrap_err().message, generate_id(&mut world).unwrap().0.to_string());
+}

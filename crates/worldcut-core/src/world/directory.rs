@@ -110,6 +110,7 @@ impl Dispatcher<'_> {
 
     pub(super) fn remove_destroyed_object(&mut self, id: ObjectId) {
         self.take_object_rows(id);
+        self.executor.destructions.add_object(id, self.executor.epoch);
         Arc::make_mut(&mut self.shard.summary.ledger).record_destruction(Holding::Object(id), 0);
         if id.get_home() != self.shard.id {
             self.send_body(id.get_home(), id, Body::Tombstone);
@@ -163,9 +164,10 @@ impl Dispatcher<'_> {
     }
 
     /// Returns the shard at which to look for an object that is not in this one, or `None` if it
-    /// does not exist.
+    /// does not exist and no rollback can bring it back.
     pub(super) fn suggest_shard(&self, id: ObjectId) -> Option<ShardId> {
         match id.get_home() == self.shard.id {
+            true if self.executor.destructions.contains(id) => Some(self.shard.id),
             true => self.get_location(id).map(|location| location.shard),
             false => Some(id.get_home()),
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::{Executor, Shard};
 use crate::api::{ATTACHED_POCKET, CallRow, Context, Error, MAIN_POCKET, MAX_OBJECT_BYTES};
-use crate::api::{Game, MAX_SENT_BYTES, Origin, Result, Sender, Zone, check_size};
+use crate::api::{Game, MAX_SENT_BYTES, Origin, Progress, Result, Sender, Zone, check_size};
 use crate::audit::Tally;
 use crate::codec;
 use crate::columns::{Column, Word};
@@ -80,7 +80,10 @@ impl Dispatcher<'_> {
             Body::Arrival { shard, migration_count } => {
                 self.record_arrival(envelope.to, shard, migration_count);
             }
-            Body::Tombstone => self.set_location(envelope.to, None),
+            Body::Tombstone => {
+                self.executor.destructions.add_object(envelope.to, self.executor.epoch);
+                self.set_location(envelope.to, None);
+            }
             Body::Split { row } => self.store_split(row.0),
             _ => match self.shard.table.find_object(envelope.to) {
                 Some(slot) => self.deliver_message(slot, &envelope),
@@ -115,7 +118,7 @@ impl Dispatcher<'_> {
             self.executor.process.hints.record_shard(callee, callee_shard);
             let reply =
                 outcome.map_err(|(code, text)| Error::new(code.to_owned(), text.to_owned()));
-            self.finish_call(slot, RowKey::new(tag::CALL, call_id), reply);
+            self.finish_call(slot, call_id, reply);
         }
     }
 
@@ -129,25 +132,29 @@ impl Dispatcher<'_> {
         }
     }
 
-    fn finish_call(&mut self, slot: usize, key: RowKey, reply: Result<Typed>) {
+    fn finish_call(&mut self, slot: usize, reply_id: u64, reply: Result<Typed>) {
+        let (progress, call_id) = Progress::from_reply(reply_id, reply.as_ref().err());
+        let key = RowKey::new(tag::CALL, call_id);
         let (id, object) = self.shard.table.get_slot(slot);
         let row = object.get_row(key).expect("each call has exactly one reply").clone();
         let call: CallRow = codec::decode(&row).expect("only the engine writes call rows");
         self.shard.table.write_row(id, key, None);
         let (game, invocation) = (self.game, Invocation::new(slot, call.sender, call.origin));
-        match (call.continuation, reply) {
-            (Some(continuation), reply) => {
-                self.answer_request(invocation, &Cargo::default(), |cx| {
-                    game.run_continuation(cx, continuation, reply)
+        let result = match call.continuation {
+            Some(continuation) => self.execute_handler(invocation, |context| {
+                context.executor.staging.progress = progress;
+                game.run_continuation(context, continuation, reply)?;
+                context.conclude_step()
+            }),
+            None => reply.and_then(|value| {
+                self.execute(invocation, |context| {
+                    context.executor.staging.progress = progress;
+                    context.answer_origin(Ok(value))
                 })
-            }
-            (None, Ok(value)) => {
-                let result = self.execute(invocation, |context| context.answer_origin(Ok(value)));
-                if let Err(error) = result {
-                    self.refuse_request(invocation, &Cargo::default(), &error);
-                }
-            }
-            (None, Err(error)) => self.refuse_request(invocation, &Cargo::default(), &error),
+            }),
+        };
+        if let Err(error) = result {
+            self.refuse_request(invocation, &Cargo::default(), &progress.qualify_error(error));
         }
     }
 
@@ -210,13 +217,14 @@ impl Dispatcher<'_> {
         let (game, shard, executor) = (self.game, &*self.shard, &mut *self.executor);
         let (id, object) = shard.table.get_slot(slot);
         let mut context = Context { game, shard, executor, object, id, sender, origin };
-        let value = catch_unwind(AssertUnwindSafe(|| step(&mut context))).map_err(|_| {
-            let error = Error::new(Error::INTERNAL, format!("a handler of object {id} panicked"));
-            self.executor.leave_handler(game, Some(&error));
-            error
-        })??;
-        self.commit_staging(id, slot);
-        Ok(value)
+        let result = context.catch_panic(step);
+        if result.is_ok() {
+            self.commit_staging(id, slot);
+        } else if self.executor.generation != 0 {
+            // An error can quote an id. The ids of world creation are consecutive instead.
+            self.shard.summary.counters = self.executor.staging.counters;
+        }
+        result
     }
 
     fn commit_staging(&mut self, id: ObjectId, slot: usize) {
@@ -290,6 +298,22 @@ impl Dispatcher<'_> {
     pub(super) fn send_message(&mut self, destination: ShardId, message: &[u8]) {
         self.shard.summary.outstanding += Tally::from_bytes(message);
         self.executor.push_message(destination, message);
+    }
+}
+
+impl Context<'_> {
+    /// Turns a panic of `step` into the error `internal`.
+    #[inline]
+    pub(super) fn catch_panic<T>(
+        &mut self,
+        step: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        catch_unwind(AssertUnwindSafe(|| step(self))).unwrap_or_else(|_| {
+            let message = format!("a handler of object {} panicked", self.id);
+            let error = Error::new(Error::INTERNAL, message);
+            self.executor.leave_handler(self.game, Some(&error));
+            Err(error)
+        })
     }
 }
 

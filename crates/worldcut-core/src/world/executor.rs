@@ -7,10 +7,12 @@ use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
 use super::BorderSet;
+use super::destructions::Destructions;
 use super::directory::Hints;
 use super::handler_meter::HandlerMeter;
 use super::outbox::Outbox;
 use super::prefetch::{RandomSlots, prefetch_value};
+use super::session::UnansweredChecks;
 use super::staging::Staging;
 use crate::api::{Error, Game, Result};
 use crate::defect::Defects;
@@ -56,6 +58,8 @@ pub(crate) struct Executor {
     pub epoch: Epoch,
     /// The newest complete snapshot.
     pub complete: Epoch,
+    pub destructions: Destructions,
+    pub unanswered_checks: UnansweredChecks,
     pub tick: Tick,
     pub lineage: Lineage,
     pub quarantined: BTreeSet<HandlerId>,
@@ -98,6 +102,8 @@ impl Executor {
             generation: 0,
             epoch: 0,
             complete: 0,
+            destructions: Destructions::default(),
+            unanswered_checks: UnansweredChecks::default(),
             tick: 0,
             lineage: Lineage::default(),
             quarantined: BTreeSet::new(),
@@ -124,6 +130,11 @@ impl Executor {
             ..Self::new(self.server, self.map, 0, self.process.defects)
         };
         self.process = std::mem::replace(self, next).process;
+    }
+
+    pub(crate) fn set_complete(&mut self, complete: Epoch) {
+        self.complete = complete;
+        self.destructions.remove_saved(complete);
     }
 
     pub(crate) fn owns_shard(&self, shard: ShardId) -> bool {

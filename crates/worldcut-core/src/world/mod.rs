@@ -6,6 +6,7 @@
 mod bucket;
 mod cells;
 mod decoded_block;
+mod destructions;
 mod directory;
 mod dispatch;
 mod executor;

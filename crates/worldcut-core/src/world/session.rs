@@ -2,6 +2,7 @@
 //! and a snapshot itself says which actions had finished, had started, or are lost.
 
 mod action_rows;
+mod continuity;
 mod presence;
 
 use serde::{Deserialize, Serialize};
@@ -9,15 +10,17 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::action_rows::ActionRow;
 pub(super) use self::action_rows::pack_results;
+use self::continuity::{Divergence, SessionRecords};
+pub(super) use self::presence::UnansweredChecks;
 use super::dispatch::Dispatcher;
 use super::{Executor, Invocation};
-use crate::api::{Context, Error, MAX_RESULT_BYTES, Origin, Result, Sender, check_size};
+use crate::api::{Context, Error, MAX_RESULT_BYTES, Origin, Progress, Result, Sender, check_size};
 use crate::codec::{self, Slice};
 use crate::defect::Defect;
 use crate::ids::{Epoch, Generation, NodeId, ShardId};
-use crate::lineage::Continuity;
 use crate::protocol::session::{ConnectionId, EventKind, MAX_UNACKNOWLEDGED_ACTIONS, Principal};
-use crate::protocol::session::{Refusal, RequestKind, Resume, SessionEvent, SessionRequest};
+use crate::protocol::session::{Refusal, RequestKind, ResultKind, Resume, SavedResult};
+use crate::protocol::session::{SessionEvent, SessionRequest};
 use crate::rows::{Cargo, RowKey, Typed, tag};
 
 /// The rows after it are [`SessionRow`]s, keyed by session number.
@@ -31,6 +34,8 @@ const MAX_RESULT_COST: usize = 32 << 20;
 /// ones: at most 32,768 actions are under way, so those add 16 MiB, and the total is 64 MiB.
 const MAX_LARGE_RESULT_COST: usize = 48 << 20;
 const MAX_SMALL_RESULT_BYTES: usize = 512;
+/// A code of this length fits in a small result however it is escaped.
+const MAX_SMALL_CODE_BYTES: usize = 64;
 /// An action row's key is its session's number, followed by this many bits of its `seq`.
 const SEQ_BITS: u32 = 36;
 
@@ -141,15 +146,16 @@ impl Context<'_> {
         let attached =
             current.filter(|row| (row.id, row.generation) == (caller.connection, generation));
         match (request, attached) {
-            (RequestKind::Attach { session, ack_seq, resume, principal }, _) => {
-                let hello =
-                    Hello { session, ack_seq: *ack_seq, resume: *resume, principal: *principal };
+            (
+                &RequestKind::Attach { ref session, ack_seq, durable_epoch, resume, principal },
+                _,
+            ) => {
+                let hello = Hello { session, ack_seq, durable_epoch, resume, principal };
                 let answer = self.attach_connection(caller, current, hello)?;
                 self.answer_caller(caller, answer);
             }
             (RequestKind::Action { seq, ack_seq, .. }, Some(connection)) => {
-                let origin =
-                    self.start_action(caller, connection.session_number, *seq, *ack_seq)?;
+                let origin = self.start_action(caller, connection, *seq, *ack_seq)?;
                 return Ok(origin.map(|origin| (connection.principal.into(), origin)));
             }
             (RequestKind::Query { first_seq, count }, Some(connection)) => {
@@ -173,13 +179,20 @@ impl Context<'_> {
         let generation = self.executor.generation;
         let lineage = &self.executor.lineage;
         let history = Some(lineage.get_current().id);
-        let restored = match hello.resume.map(|resume| resume.check_continuity(lineage)) {
-            None | Some(Continuity::Intact) => None,
-            Some(_) if self.executor.process.defects.contains(Defect::CompareRestoresByNumber) => {
-                lineage.find_last_restore().map(|restore| restore.base.epoch)
+        let (id_hash, sessions) = (xxh3_64(hello.session.as_bytes()), self.list_sessions()?);
+        let evicted = previous.map(|row| row.evicted).unwrap_or_default();
+        let records = SessionRecords { sessions: &sessions, id_hash, evicted };
+        // A session that has lost results keeps its rows, so only `created` tells it from its successor.
+        let (restored, successor_of) = match self.find_divergence(&hello, &records)? {
+            Divergence::None => (None, None),
+            Divergence::Restored(revocation) => (Some(revocation), None),
+            Divergence::Lost(_)
+                if hello.resume.is_some_and(|it| it.connection == caller.connection) =>
+            {
+                return Ok(EventKind::Refused(Refusal::Reconnect));
             }
-            Some(Continuity::Restored(snapshot)) => Some(self.limit_restored(snapshot, &hello)?),
-            Some(Continuity::Unknown) => return Ok(EventKind::Refused(Refusal::SessionExpired)),
+            Divergence::Lost(revocation) => (Some(revocation), hello.resume),
+            Divergence::Unknown => return Ok(EventKind::Refused(Refusal::HistoryLost)),
         };
         let first_generation = lineage.find_last_restore().map_or(0, |it| it.first_generation);
         // What the client knew before a restore no longer applies.
@@ -193,13 +206,14 @@ impl Context<'_> {
             principal: hello.principal,
             session_number: 0,
             session_count: previous.map_or(0, |row| row.session_count),
-            evicted: previous.map(|row| row.evicted).unwrap_or_default(),
+            evicted,
         };
 
-        let id_hash = xxh3_64(hello.session.as_bytes());
-        let sessions = self.list_sessions()?;
-        let found = sessions.iter().find(|(_, session)| {
-            session.id_hash == id_hash && session.generation >= first_generation
+        let found = sessions.iter().rfind(|(_, session)| {
+            session.id_hash == id_hash
+                && session.generation >= first_generation
+                && resume.is_none_or(|it| session.created >= it.created)
+                && successor_of.is_none_or(|it| session.created > it.created)
         });
         let (number, mut session) = match found {
             Some((_, session))
@@ -208,10 +222,12 @@ impl Context<'_> {
             {
                 return Ok(EventKind::Refused(Refusal::Replaced));
             }
-            Some((number, session))
-                if restored.is_none() && self.has_lost_results(*number, session, &hello)? =>
+            // Only a history whose end is not recorded can lack these results here.
+            Some((_, session))
+                if ack_seq >= session.next_seq
+                    && resume.is_some_and(|it| it.history != history) =>
             {
-                return Ok(EventKind::Refused(Refusal::SessionExpired));
+                return Ok(EventKind::Refused(Refusal::HistoryLost));
             }
             Some(found) => *found,
             // An unknown session was either evicted, or undone with all its actions by a rollback.
@@ -222,11 +238,8 @@ impl Context<'_> {
                 // Results that no client returns for must not keep a new session from acting.
                 let is_large = self.object.get_result_cost() > MAX_RESULT_COST / 4 * 3;
                 let kept_count = if is_large { 0 } else { MAX_SESSION_COUNT - 1 };
-                for &(number, old) in &sessions[..sessions.len().saturating_sub(kept_count)] {
-                    connection.evicted = connection.evicted.max(old.created);
-                    self.remove_results(number, old.ack_seq + 1..old.next_seq);
-                    self.remove_row(RowKey::new(tag::SESSIONS, number));
-                }
+                let evicted_count = sessions.len().saturating_sub(kept_count);
+                self.evict_sessions(&mut connection, &sessions[..evicted_count]);
                 connection.session_count += 1;
                 let (created, confirmed) = (caller.connection, ConnectionId::default());
                 let session =
@@ -260,44 +273,23 @@ impl Context<'_> {
         })
     }
 
-    /// Returns whether the client acknowledges results that a cold start from old disks has lost. An
-    /// action that was under way on those disks finishes again, and may have another result.
-    fn has_lost_results(&self, number: u64, session: &SessionRow, hello: &Hello) -> Result<bool> {
-        let lineage = &self.executor.lineage;
-        let is_earlier = |resume: &Resume| resume.history != Some(lineage.get_current().id);
-        let Some(resume) = hello.resume.filter(is_earlier) else { return Ok(false) };
-        if hello.ack_seq >= session.next_seq {
-            return Ok(true);
+    fn evict_sessions(&mut self, connection: &mut ConnectionRow, sessions: &[(u64, SessionRow)]) {
+        for &(number, session) in sessions {
+            connection.evicted = connection.evicted.max(session.created);
+            self.remove_results(number, session.ack_seq + 1..session.next_seq);
+            self.remove_row(RowKey::new(tag::SESSIONS, number));
         }
-        let end = resume.history.and_then(|id| lineage.find_history(id)?.end);
-        let Some((_, last_epoch)) = end else { return Ok(false) };
-        for seq in session.ack_seq + 1..=hello.ack_seq {
-            let result = self.read_result(get_action_key(number, seq))?;
-            if result.is_none_or(|(epoch, ..)| epoch > last_epoch) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Lowers `restored` to the end of the client's history, unless the world has all that the client
-    /// acknowledges. After a cold start from old disks, the client may have seen later snapshots.
-    fn limit_restored(&self, restored: Epoch, hello: &Hello) -> Result<Epoch> {
-        let Some(resume) = hello.resume.filter(|_| hello.ack_seq > 0) else { return Ok(restored) };
-        let has_all = (self.list_sessions()?.iter())
-            .any(|(_, it)| it.created == resume.created && it.next_seq > hello.ack_seq);
-        let end = resume.history.and_then(|id| self.executor.lineage.find_history(id)?.end);
-        Ok(end.filter(|_| !has_all).map_or(restored, |(_, epoch)| epoch.min(restored)))
     }
 
     /// Marks action `seq` as started if it is the next one, and returns where its result goes.
     fn start_action(
         &mut self,
         caller: Caller,
-        number: u64,
+        mut connection: ConnectionRow,
         seq: u64,
         ack_seq: u64,
     ) -> Result<Option<Origin>> {
+        let number = connection.session_number;
         let session_key = RowKey::new(tag::SESSIONS, number);
         let session: Option<SessionRow> = self.decode_row(session_key)?;
         let mut session = session.expect("the current session is never evicted");
@@ -309,17 +301,31 @@ impl Context<'_> {
             self.answer_caller(caller, EventKind::Expected { next_seq: session.next_seq });
             return Ok(None);
         }
+        let previous_ack_seq = session.ack_seq;
         self.acknowledge_results(number, &mut session, ack_seq);
-        let is_full = seq - session.ack_seq > MAX_UNACKNOWLEDGED_ACTIONS
-            || seq >> SEQ_BITS != 0
-            || self.object.get_result_cost() > MAX_RESULT_COST;
+        let is_large = self.object.get_result_cost() > MAX_RESULT_COST;
+        if is_large {
+            // The cost falls only with this step's commit, so the gateway repeats the action.
+            let mut others = self.list_sessions()?;
+            let has_acknowledged = session.ack_seq > previous_ack_seq;
+            others.retain(|(other_number, _)| *other_number != number && !has_acknowledged);
+            if has_acknowledged || !others.is_empty() {
+                self.evict_sessions(&mut connection, &others);
+                self.write_row(CONNECTION_KEY, &connection);
+                self.write_row(session_key, &session);
+                self.answer_caller(caller, EventKind::Expected { next_seq: seq });
+                return Ok(None);
+            }
+        }
+        let is_full =
+            seq - session.ack_seq > MAX_UNACKNOWLEDGED_ACTIONS || seq >> SEQ_BITS != 0 || is_large;
         let action_key = get_action_key(number, seq);
         if is_full {
             self.answer_caller(caller, EventKind::Refused(Refusal::Overloaded));
         } else {
             session.next_seq += 1;
             session.confirmed = caller.connection;
-            self.write_row(action_key, &ActionRow::Started);
+            self.write_row(action_key, &ActionRow::Running { start_epoch: self.executor.epoch });
         }
         self.write_row(session_key, &session);
         Ok((!is_full).then_some(Origin::Action { key: action_key.key }))
@@ -328,27 +334,40 @@ impl Context<'_> {
     /// Records an action's result, and sends it if the action's session is attached.
     pub(crate) fn finish_action(&mut self, key: u64, outcome: Result<Typed, &Error>) -> Result<()> {
         let row_key = RowKey::new(tag::ACTION, key);
-        if self.read_row(row_key).is_none() {
+        let start_epoch = match self.read_row(row_key).map(codec::decode).transpose()? {
             // The session has been evicted.
-            return Ok(());
-        }
-        let json = match outcome {
-            Ok(value) => self.encode_result(value)?,
-            Err(error) => self.encode_error(error),
+            None => return Ok(()),
+            Some(ActionRow::Running { start_epoch }) => start_epoch,
+            Some(_) => 0,
         };
-        let (epoch, is_ok) = (self.executor.epoch, outcome.is_ok());
-        self.write_row(row_key, &ActionRow::Finished { epoch, is_ok, json: Slice(&json) });
+        let (kind, json) = match outcome.map(|value| self.encode_result(value)) {
+            Ok(Ok(json)) => (ResultKind::Value, json),
+            // Failing would undo only this step.
+            Ok(Err(error)) if self.executor.staging.progress >= Progress::CallerChanged => {
+                (ResultKind::ValueError, self.encode_error(&error.truncate()))
+            }
+            Ok(Err(error)) => return Err(error),
+            Err(error) => (ResultKind::Error, self.encode_error(error)),
+        };
+        let epoch = self.executor.epoch;
+        let epoch_count = epoch - start_epoch;
+        self.write_row(
+            row_key,
+            &ActionRow::Result { epoch, epoch_count, kind, json: Slice(&json) },
+        );
         let connection: Option<ConnectionRow> = self.decode_row(CONNECTION_KEY)?;
         if let Some(connection) = connection.filter(|row| row.session_number == key >> SEQ_BITS) {
-            let (seq, json) = (key % (1 << SEQ_BITS), json.into());
-            self.notify_connection(&connection, EventKind::Result { seq, epoch, is_ok, json });
+            let result = SavedResult { start_epoch, epoch, kind, json: json.into() };
+            let seq = key % (1 << SEQ_BITS);
+            self.notify_connection(&connection, EventKind::Result { seq, result });
         }
         Ok(())
     }
 
     fn encode_result(&mut self, value: Typed) -> Result<Vec<u8>> {
         let game = self.game;
-        let json = self.call_game(value.tag, |_| game.convert_to_json(value))?;
+        let convert = |cx: &mut Self| cx.call_game(value.tag, |_| game.convert_to_json(value));
+        let json = self.catch_panic(convert)?;
         check_size("a result's JSON", json.len(), MAX_RESULT_BYTES)?;
         self.check_result_space(&json).map(|()| json)
     }
@@ -356,7 +375,11 @@ impl Context<'_> {
     fn encode_error(&self, error: &Error) -> Vec<u8> {
         let encode = |error: &Error| serde_json::to_vec(error).expect("an error has only strings");
         let json = encode(error);
-        self.check_result_space(&json).map_or_else(|error| encode(&error), |()| json)
+        let code = &error.code[..error.code.floor_char_boundary(MAX_SMALL_CODE_BYTES)];
+        match self.check_result_space(&json) {
+            Ok(()) => json,
+            Err(_) => encode(&Error::new(code.to_owned(), "too many results are unacknowledged")),
+        }
     }
 
     fn check_result_space(&self, json: &[u8]) -> Result<()> {
@@ -368,8 +391,8 @@ impl Context<'_> {
     }
 
     fn repeat_result(&mut self, caller: Caller, number: u64, seq: u64) -> Result<()> {
-        if let Some((epoch, is_ok, json)) = self.read_result(get_action_key(number, seq))? {
-            self.answer_caller(caller, EventKind::Result { seq, epoch, is_ok, json });
+        if let Some(result) = self.read_result(get_action_key(number, seq))? {
+            self.answer_caller(caller, EventKind::Result { seq, result });
         }
         Ok(())
     }
@@ -404,6 +427,7 @@ impl Context<'_> {
 struct Hello<'a> {
     session: &'a str,
     ack_seq: u64,
+    durable_epoch: Epoch,
     resume: Option<Resume>,
     principal: Principal,
 }

@@ -4,8 +4,10 @@ use super::Value;
 use super::outbox::push_credit;
 use super::sorted_list::SortedList;
 use super::staged_rows::StagedRows;
+use crate::api::Progress;
 use crate::archive::IdCounters;
 use crate::codec;
+use crate::columns::Column;
 use crate::ids::{Currency, MAX_SHARD_COUNT, NodeId, ObjectId, ShardId};
 use crate::protocol::session::SessionEvent;
 use crate::rows::{Envelope, Holding, RowKey};
@@ -14,6 +16,7 @@ use crate::rows::{Envelope, Holding, RowKey};
 pub(crate) struct Staging {
     /// The handler starts a chain of messages, so it is the first to be refused under pressure.
     pub is_new_work: bool,
+    pub progress: Progress,
     pub rows: StagedRows,
     /// Encoded envelopes, and the destination and end offset of each.
     pub message_bytes: Vec<u8>,
@@ -47,6 +50,7 @@ impl Staging {
     #[inline]
     pub(crate) fn reset(&mut self, counters: IdCounters, is_new_work: bool) {
         self.is_new_work = is_new_work;
+        self.progress = Progress::FirstStep;
         self.rows.clear();
         self.message_bytes.clear();
         self.message_ends.clear();
@@ -65,6 +69,20 @@ impl Staging {
         self.reply_type = None;
         self.migration_target = None;
         self.is_destroyed = false;
+    }
+
+    /// Returns whether a commit would change the world.
+    #[inline]
+    pub(crate) fn has_effects(&self) -> bool {
+        let has_word = |column| self.rows.get_written_word(column).is_some();
+        has_word(Column::Gold)
+            || has_word(Column::Position)
+            || self.rows.has_row_changes()
+            || self.rows.get_patch().is_some()
+            || !self.message_ends.is_empty()
+            || self.has_rare_effects()
+            || self.migration_target.is_some()
+            || self.is_destroyed
     }
 
     /// Returns whether anything is staged for another object, the ledger or a client.

@@ -46,8 +46,8 @@ pub(crate) struct History {
     observations: Vec<Observation>,
     /// The actions that were revoked by the `sync` that is being processed.
     revoked: Vec<ActionIndex>,
-    /// The durable actions that each player expects to be in the world, with their epochs.
-    confirmed: Vec<Vec<(ActionIndex, Epoch)>>,
+    /// The durable actions that each player expects to be in the world, with their results.
+    confirmed: Vec<Vec<(ActionIndex, ActionResult)>>,
     /// The cluster has left a branch of the world, and so cannot answer for every session.
     has_forked: bool,
     /// The action whose result first showed each id.
@@ -119,16 +119,20 @@ impl History {
         player: usize,
         restored: Option<Epoch>,
         world: &Snapshot,
-        catalog: &Catalog,
     ) -> Result<(), Violation> {
-        let is_revoked = |(_, epoch): &mut (_, Epoch)| restored.is_some_and(|last| *epoch > last);
-        let revoked = self.confirmed[player].extract_if(.., is_revoked).map(|(action, _)| action);
-        // An action that was under way in the restored snapshot loses its result, and finishes again.
-        let base = restored.and_then(|epoch| catalog.get_snapshot(epoch));
-        let is_under_way = |action| {
-            base.is_some_and(|it| it.has_started(action) && it.get_effect(action).is_none())
-        };
-        self.revoked.extend(revoked.filter(|action| !is_under_way(*action)));
+        let snapshot = restored.unwrap_or(Epoch::MAX);
+        for (action, result) in self.confirmed[player].extract_if(.., |it| it.1.epoch > snapshot) {
+            if result.start_epoch > snapshot {
+                self.revoked.push(action);
+                continue;
+            }
+            // It was under way in the restored snapshot, so it loses its result and finishes again.
+            ensure!(
+                world.has_started(action),
+                LostAction,
+                "action {action} started before restored {snapshot}, but the world lacks it"
+            );
+        }
         let epoch = world.epoch;
         for action in self.revoked.drain(..) {
             ensure!(
@@ -162,7 +166,7 @@ impl History {
                 let world = catalog.find_head(generation).ok_or_else(|| {
                     Check::ClientProtocol.fail(format!("generation {generation} has no snapshot"))
                 })?;
-                self.check_sync(player, restored, world, catalog)?;
+                self.check_sync(player, restored, world)?;
             }
             Event::Provisional { id, result } => {
                 let (action, generation) = (actions[id as usize], self.generations[player]);
@@ -177,7 +181,7 @@ impl History {
                 self.check_outcome(actions[id as usize], &outcome, catalog)?;
                 self.outcomes.insert(actions[id as usize], outcome);
             }
-            Event::Error(error) if error.code == ErrorCode::SessionExpired && self.has_forked => {
+            Event::Error(error) if error.history_lost && self.has_forked => {
                 self.confirmed[player].clear();
             }
             // Each player has one session, and this is its newest connection.
@@ -224,7 +228,8 @@ impl History {
                     snapshot.epoch
                 );
                 self.actions[index].is_void = effect.is_none();
-                self.confirmed[self.actions[index].player].extend(effect.map(|_| (index, epoch)));
+                self.confirmed[self.actions[index].player]
+                    .extend(effect.map(|_| (index, result.clone())));
             }
             Outcome::Lost => self.actions[index].is_void = true,
             Outcome::Revoked => self.revoked.push(index),

@@ -253,7 +253,7 @@ impl Cluster {
         options.resubmit_lost = true;
         let client = Client::connect(options).await?;
         match client.submit(&action).await?.wait_for_outcome().await {
-            Outcome::Durable(ActionResult { epoch, value }) => Ok(value.map(|_| epoch)?),
+            Outcome::Durable(ActionResult { epoch, value, .. }) => Ok(value.map(|_| epoch)?),
             outcome @ (Outcome::Unknown | Outcome::Lost) => bail!(SessionEnded(outcome)),
             outcome => bail!("the action's outcome is {outcome:?}"),
         }

@@ -349,7 +349,7 @@ impl Player {
         let Submission { request, generation, floor, result: seen_result, .. } = submission;
         if outcome != Outcome::Lost && bot::is_economic(&request.action) {
             let (epoch, gain) = match &outcome {
-                Outcome::Durable(ActionResult { epoch, value: Ok(value) }) => {
+                Outcome::Durable(ActionResult { epoch, value: Ok(value), .. }) => {
                     (Some(*epoch), bot::read_gain(&request.action, value)?)
                 }
                 Outcome::Durable(failure) => (Some(failure.epoch), Gain::default()),

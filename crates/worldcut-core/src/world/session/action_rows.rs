@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{Context, Result};
 use crate::codec::{self, DecodeError, Slice};
 use crate::ids::Epoch;
+use crate::protocol::session::{ResultKind, SavedResult};
 use crate::rows::{RowKey, tag};
 use crate::world::Value;
 
@@ -21,6 +22,7 @@ const MAX_PACKED_ROW_BYTES: usize = 1 << 10;
 /// The value of a [`tag::ACTION`] row. It is part of the archive format.
 #[derive(Serialize, Deserialize)]
 pub(super) enum ActionRow<'a> {
+    /// This variant and the next are those of formats 1 and 2, which lack the start epoch.
     Started,
     Finished {
         epoch: Epoch,
@@ -35,6 +37,30 @@ pub(super) enum ActionRow<'a> {
         #[serde(borrow)]
         rows: Slice<'a>,
     },
+    Running {
+        start_epoch: Epoch,
+    },
+    Result {
+        epoch: Epoch,
+        /// The distance from the start epoch to `epoch`.
+        epoch_count: u64,
+        kind: ResultKind,
+        #[serde(borrow)]
+        json: Slice<'a>,
+    },
+}
+
+impl ActionRow<'_> {
+    fn copy_result(self) -> Option<SavedResult> {
+        let (epoch, epoch_count, kind, json) = match self {
+            Self::Result { epoch, epoch_count, kind, json } => (epoch, epoch_count, kind, json),
+            Self::Finished { epoch, is_ok: true, json } => (epoch, 0, ResultKind::Value, json),
+            Self::Finished { epoch, is_ok: false, json } => (epoch, 0, ResultKind::Error, json),
+            Self::Started | Self::Running { .. } | Self::Page { .. } => return None,
+        };
+        let json = Bytes::copy_from_slice(json.0);
+        Some(SavedResult { start_epoch: epoch - epoch_count, epoch, kind, json })
+    }
 }
 
 /// Replaces each run of [`PAGE_LENGTH`] small results in `rows`, which are sorted, by a page.
@@ -44,7 +70,10 @@ pub(crate) fn pack_results(rows: Vec<(RowKey, Value)>) -> Vec<(RowKey, Value)> {
     for (key, row) in rows {
         let is_packable = key.tag == tag::ACTION
             && row.len() <= MAX_PACKED_ROW_BYTES
-            && matches!(codec::decode(&row), Ok(ActionRow::Finished { .. }));
+            && matches!(
+                codec::decode(&row),
+                Ok(ActionRow::Result { .. } | ActionRow::Finished { .. })
+            );
         if !is_packable {
             run_start = packed.len() + 1;
         } else if packed[run_start..].last().is_some_and(|(last, _)| last.key + 1 != key.key) {
@@ -64,14 +93,8 @@ pub(crate) fn pack_results(rows: Vec<(RowKey, Value)>) -> Vec<(RowKey, Value)> {
 }
 
 impl Context<'_> {
-    /// Returns the epoch, success and JSON of the result under `key`, if the action has one.
-    pub(super) fn read_result(&self, key: RowKey) -> Result<Option<(Epoch, bool, Bytes)>> {
-        let copy_result = |row: ActionRow| match row {
-            ActionRow::Finished { epoch, is_ok, json } => {
-                Some((epoch, is_ok, Bytes::copy_from_slice(json.0)))
-            }
-            _ => None,
-        };
+    /// Returns the result under `key`, if the action has one.
+    pub(super) fn read_result(&self, key: RowKey) -> Result<Option<SavedResult>> {
         let Some((row_key, row)) = self.read_next_row(tag::ACTION, key.key.checked_sub(1)) else {
             return Ok(None);
         };
@@ -84,9 +107,9 @@ impl Context<'_> {
                 for _ in distance + 1..row_count {
                     codec::decode_next::<ActionRow>(&mut rest)?;
                 }
-                Ok(copy_result(codec::decode_next(&mut rest)?))
+                Ok(codec::decode_next::<ActionRow>(&mut rest)?.copy_result())
             }
-            row if distance == 0 => Ok(copy_result(row)),
+            row if distance == 0 => Ok(row.copy_result()),
             _ => Ok(None),
         }
     }

@@ -1,36 +1,65 @@
 //! Reports connects and disconnects to the game, and finds connections that ended unreported.
 
+use std::collections::BTreeMap;
+
 use super::{CONNECTION_KEY, ConnectionRow};
-use crate::api::{ClientDisconnected, Context, Message, Origin, Sender, Stored};
-use crate::ids::Tick;
-use crate::protocol::session::EventKind;
+use crate::api::{ClientDisconnected, Context, Message, Origin, Sender};
+use crate::ids::{NodeId, Tick};
+use crate::protocol::session::{EventKind, Refusal};
 use crate::world::Dispatcher;
 use crate::world::Invocation;
 
 const CHECK_PERIOD_TICKS: Tick = 100;
+/// A gateway that leaves the checks of this many periods unanswered has no connections any more.
+const MAX_UNANSWERED_COUNT: u32 = 3;
+
+/// For each gateway that has not answered, the number of checks and the tick of the last.
+#[derive(Default)]
+pub(crate) struct UnansweredChecks(BTreeMap<NodeId, (u32, Tick)>);
+
+impl UnansweredChecks {
+    pub(crate) fn record_answer(&mut self, gateway: NodeId) {
+        self.0.remove(&gateway);
+    }
+
+    /// Counts at most one check in each period, and returns whether `gateway` is gone.
+    fn record_check(&mut self, gateway: NodeId, tick: Tick) -> bool {
+        let (count, last_tick) = self.0.entry(gateway).or_insert((0, tick));
+        if tick >= *last_tick + CHECK_PERIOD_TICKS {
+            (*count, *last_tick) = (*count + 1, tick);
+        }
+        *count >= MAX_UNANSWERED_COUNT
+    }
+}
 
 impl Dispatcher<'_> {
     /// Periodically asks each connection's gateway whether it still has it, and closes those that
-    /// have not attached again since a rollback before the previous check.
+    /// have not attached again since a rollback before the previous check, or whose gateway is gone.
     pub(crate) fn check_connections(&mut self) {
         let is_due =
             (self.executor.tick + u64::from(self.shard.id.0)).is_multiple_of(CHECK_PERIOD_TICKS);
-        if !is_due || !self.game.has_handler(ClientDisconnected::TAG, None) {
+        if !is_due {
             return;
         }
         let generation = self.executor.generation;
         let checked_generation = std::mem::replace(&mut self.shard.checked_generation, generation);
         let mut abandoned = Vec::new();
         for (&actor, &connection) in &self.shard.table.indexes.connections {
-            let event = connection.build_event(
-                self.executor,
-                self.shard.id,
-                EventKind::CheckConnection { actor },
-            );
+            let is_gateway_gone = connection.generation == generation
+                && (self.executor.unanswered_checks)
+                    .record_check(connection.gateway, self.executor.tick);
+            let kind = match is_gateway_gone {
+                true => EventKind::Refused(Refusal::Reconnect),
+                false => EventKind::CheckConnection { actor },
+            };
+            let event = connection.build_event(self.executor, self.shard.id, kind);
             self.executor.events.extend(event);
-            abandoned.extend(
-                (connection.generation < checked_generation).then_some((actor, connection)),
-            );
+            if is_gateway_gone {
+                // If the gateway returns, the connection must attach again, as after a rollback.
+                abandoned.push((actor, ConnectionRow { generation: generation - 1, ..connection }));
+            } else if connection.generation < checked_generation {
+                abandoned.push((actor, connection));
+            }
         }
         for (actor, connection) in abandoned {
             let slot = self.shard.table.find_object(actor).expect("it has a connection row");

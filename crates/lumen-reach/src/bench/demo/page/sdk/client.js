@@ -122,13 +122,16 @@ export class Client {
     }
     #handleFrame(frame) {
         switch (frame.type) {
-            case "sync":
-                this.#session.handleSync(frame);
+            case "sync": {
+                const sync = this.#session.handleSync(frame);
                 this.#sendActions();
                 this.#reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
                 this.#resolveStarted?.();
-                return this.#options.onSync?.(frame);
+                return this.#options.onSync?.(sync);
+            }
             case "result":
+                // The frame omits a `start_epoch` that equals `epoch`.
+                frame.start_epoch ??= frame.epoch;
                 return this.#session.handleResult(frame.seq, frame);
             case "durable":
                 this.#session.handleDurable(frame.snapshot, frame.seqs);
@@ -141,7 +144,7 @@ export class Client {
                 if (FATAL_CODES.includes(frame.code))
                     return this.#stop(frame.code, frame.message);
                 if (frame.code === "session_expired")
-                    this.#session.restart();
+                    this.#session.restart(frame.history_lost);
                 return this.#reconnect();
         }
     }

@@ -35,6 +35,7 @@ export class Session {
     /** The generation in which a move started, until the next `sync`. */
     #moveGeneration;
     #ackSeq = 0;
+    #isHistoryLost = false;
     /** The lowest epoch that the cluster can be in, given the frames so far. */
     #earliestEpoch = 0;
     /** The actions from `ackSeq + 1` on. */
@@ -77,11 +78,16 @@ export class Session {
             return `{"type":"action",${numbers},"action":${action.json}}`;
         });
     }
-    handleSync({ generation, next_seq, resume, restored }) {
+    handleSync(frame) {
+        const { generation, next_seq, resume, restored, revoked_seq = Infinity } = frame;
         if (restored !== undefined) {
-            this.#finishSent((action) => (action.earliestEpoch > restored ? "revoked" : "unknown"));
+            this.#finishSent((seq, action) => seq >= revoked_seq || action.earliestEpoch > restored);
+            this.#earliestEpoch = restored + 1;
         }
-        const lost = this.#sent.splice(next_seq - this.#ackSeq - 1);
+        const missing = this.#sent.splice(next_seq - this.#ackSeq - 1);
+        const lost = missing.filter((action) => !action.isFinished);
+        const history_lost = this.#isHistoryLost || lost.length < missing.length;
+        this.#isHistoryLost = false;
         // Without a rollback, these actions were only overtaken by the move, and have never started.
         const isOvertaken = this.#moveGeneration === generation;
         this.#moveGeneration = undefined;
@@ -92,6 +98,7 @@ export class Session {
                 action.finish({ status: "lost" });
         this.#generation = generation;
         this.#resume = resume;
+        return { ...frame, history_lost };
     }
     handleResult(seq, result) {
         this.#earliestEpoch = Math.max(this.#earliestEpoch, result.epoch);
@@ -117,9 +124,10 @@ export class Session {
     handleDisconnect() {
         this.#generation = undefined;
     }
-    /** Continues under a new id, because the cluster has evicted the session. */
-    restart() {
-        this.#finishSent(() => "unknown");
+    /** Continues under a new id, because the cluster no longer knows the session. */
+    restart(isHistoryLost = false) {
+        this.#finishSent(() => false);
+        this.#isHistoryLost ||= isHistoryLost;
         this.#id = generateSessionId();
         this.#generation = this.#moveGeneration = this.#resume = undefined;
         // The cluster may now be in another history, whose epochs are lower.
@@ -131,9 +139,10 @@ export class Session {
         for (const action of this.#unsent.splice(0))
             action.finish({ status: "lost" });
     }
-    #finishSent(getStatus) {
-        for (const action of this.#sent.splice(0))
-            action.finish({ status: getStatus(action) });
+    #finishSent(isRevoked) {
+        for (const [index, action] of this.#sent.splice(0).entries()) {
+            action.finish({ status: isRevoked(this.#ackSeq + 1 + index, action) ? "revoked" : "unknown" });
+        }
         this.#ackSeq = 0;
     }
 }

@@ -1,0 +1,65 @@
+//! What a chain of calls has already changed, which decides how a later failure is reported.
+//!
+//! A call's id reaches its row, its request and its reply, so its highest bits carry that fact.
+
+use super::Error;
+
+const CALLER_CHANGED_BIT: u64 = 1 << 61;
+const CALLEE_COMMITTED_BIT: u64 = 1 << 62;
+/// Only a reply has this bit: the callee has changed nothing.
+pub(super) const READ_ONLY_BIT: u64 = 1 << 63;
+
+/// The codes of failures that the engine imposes on a handler.
+const ENGINE_CODES: [&str; 6] = [
+    Error::OVERLOADED,
+    Error::UNSUPPORTED,
+    Error::LIMIT_EXCEEDED,
+    Error::UNREADABLE,
+    Error::QUARANTINED,
+    Error::INTERNAL,
+];
+
+/// What the earlier steps of a request or an action have committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Progress {
+    #[default]
+    FirstStep,
+    Unchanged,
+    /// An earlier handler on this object had effects.
+    CallerChanged,
+    /// A callee had effects.
+    CalleeCommitted,
+}
+
+impl Progress {
+    /// Returns the id of a call that follows this progress.
+    pub(super) fn mark_call_id(self, internal_id: u64) -> u64 {
+        match self {
+            Self::FirstStep | Self::Unchanged => internal_id,
+            Self::CallerChanged => internal_id | CALLER_CHANGED_BIT,
+            Self::CalleeCommitted => internal_id | CALLEE_COMMITTED_BIT,
+        }
+    }
+
+    /// Returns the progress after a reply with `reply_id` and `error`, and the id of its call.
+    pub(crate) fn from_reply(reply_id: u64, error: Option<&Error>) -> (Self, u64) {
+        let has_committed =
+            error.map_or(reply_id & READ_ONLY_BIT == 0, |error| error.code == Error::INCOMPLETE);
+        let progress = if has_committed || reply_id & CALLEE_COMMITTED_BIT != 0 {
+            Self::CalleeCommitted
+        } else if reply_id & CALLER_CHANGED_BIT != 0 {
+            Self::CallerChanged
+        } else {
+            Self::Unchanged
+        };
+        (progress, reply_id & !READ_ONLY_BIT)
+    }
+
+    /// Replaces an error that says that nothing happened, if a callee has committed.
+    pub(crate) fn qualify_error(self, error: Error) -> Error {
+        if self < Self::CalleeCommitted || !ENGINE_CODES.contains(&&*error.code) {
+            return error;
+        }
+        Error::new(Error::INCOMPLETE, format!("a callee has committed, and then: {error}"))
+    }
+}

@@ -1,0 +1,40 @@
+//! Results that a client must get although something else ends or floods its connection.
+
+use super::*;
+use crate::protocol::session::Refusal;
+
+#[test]
+fn the_action_that_destroys_an_actor_is_durable_before_the_actor_is_refused() {
+    let mut fixture = Fixture::with_actions(2);
+    fixture.answer_action(1, 1, 5);
+    fixture.deliver_event(1, 5, 0, EventKind::Refused(Refusal::UnknownActor));
+    assert_eq!(fixture.take_outputs(), ["result 1 in 5"]);
+    fixture.announce_completion(1, 5);
+    fixture.advance_time(2);
+    assert_eq!(fixture.take_requests(), ["0@5 action 2 ack 0"]);
+    fixture.deliver_event(1, 6, 0, EventKind::Refused(Refusal::UnknownActor));
+    assert_eq!(fixture.take_outputs(), ["durable [1] in 5", "Unauthorized"]);
+}
+
+#[test]
+fn repeats_of_a_large_result_wait_until_the_socket_is_flushed() {
+    let mut fixture = Fixture::with_actions(1);
+    let json = json!("x".repeat(MAX_UNFLUSHED_RESULT_BYTES)).to_string().into();
+    fixture.deliver_event(1, 5, 0, build_result(1, 5, json));
+    (0..1_000).for_each(|_| fixture.submit_action(1, 1, 0));
+    assert_eq!(fixture.take_outputs(), ["result 1 in 5", "flush"]);
+    fixture.deliver_input(Input::Flushed);
+    assert_eq!(fixture.take_outputs(), ["result 1 in 5", "flush"]);
+    fixture.deliver_input(Input::Flushed);
+    assert_eq!(fixture.take_outputs(), NOTHING);
+}
+
+#[test]
+fn a_check_of_an_open_connection_gets_an_answer() {
+    let mut fixture = Fixture::with_actions(0);
+    let actor = ObjectId::from_genesis(ShardId(0), 0);
+    fixture.deliver_event(1, 5, 0, EventKind::CheckConnection { actor });
+    fixture.gateway.poll(fixture.now, &mut fixture.effects);
+    let sends = &fixture.effects.sends;
+    assert!(matches!(&sends[..], [(_, Message::SessionRequests(it))] if it.requests.is_empty()));
+}

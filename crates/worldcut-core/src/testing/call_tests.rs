@@ -1,0 +1,187 @@
+//! What a client is told when a step fails after its callee has committed.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize, Serializer};
+use serde_json::json;
+
+use super::*;
+use crate::api::{Asset, Error, Message, Outcome, Stored};
+use crate::quarantine::HandlerId;
+
+const GOLD: Currency = Currency::GOLD;
+
+#[derive(Default, Serialize, Deserialize, Stored)]
+#[worldcut(tag = 1, crate = crate::api)]
+struct Answer {
+    text: String,
+    grid: BTreeMap<(u8, u8), u8>,
+    #[serde(serialize_with = "serialize_panicking")]
+    is_panicking: bool,
+}
+
+fn serialize_panicking<S: Serializer>(value: &bool, serializer: S) -> Result<S::Ok, S::Error> {
+    assert!(!(*value && serializer.is_human_readable()));
+    serializer.serialize_bool(*value)
+}
+
+/// The shop keeps `price`, and `answer` selects its reply. `then` selects the buyer's next step.
+#[derive(Clone, Serialize, Deserialize, Message)]
+#[worldcut(tag = 2, reply = Answer, crate = crate::api)]
+struct Buy {
+    shop: ObjectId,
+    price: u64,
+    answer: String,
+    then: String,
+}
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 3, reply = Answer, crate = crate::api)]
+struct Conclude(Buy);
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 4, reply = Answer, crate = crate::api)]
+struct Unhandled;
+
+fn start_purchase(context: &mut Context, buy: Buy) -> Outcome<Buy> {
+    let price = Vec::from_iter((buy.price > 0).then_some(Asset::Amount(GOLD, buy.price)));
+    match buy.then.as_str() {
+        "" => context.call(buy.shop, buy, &price),
+        _ => context.call_then(buy.shop, buy.clone(), &price, Conclude(buy)),
+    }
+}
+
+fn sell(context: &mut Context, buy: Buy) -> Outcome<Buy> {
+    if buy.price > 0 {
+        context.move_assets(Pocket::Attached, Pocket::Main, &[Asset::All])?;
+    }
+    let mut answer = Answer::default();
+    match buy.answer.as_str() {
+        "tuple keys" => answer.grid = BTreeMap::from([((1, 2), 3)]),
+        "panic" => answer.is_panicking = true,
+        "large" => answer.text = "\0".repeat(1_000_000),
+        "medium" => answer.text = "x".repeat(1_000_000),
+        "error" => return Err(Error::new("sold_out", "x".repeat(1_000))),
+        "large items" => {
+            for _ in 0..2 {
+                let item = context.mint_item("x".repeat(600_000), 0)?;
+                context.move_assets(Pocket::Main, Pocket::Attached, &[Asset::Item(item)])?;
+            }
+        }
+        _ => {}
+    }
+    context.reply(answer)
+}
+
+fn conclude(context: &mut Context, Conclude(buy): Conclude, reply: Result<Answer>) -> Outcome<Buy> {
+    match buy.then.as_str() {
+        "panic" => panic!("the continuation panics"),
+        "call" => context.call(buy.shop, Unhandled, &[]),
+        "refuse" => Err(Error::new("unwanted", "the game's own error")),
+        _ => context.reply(reply?),
+    }
+}
+
+struct Market {
+    world: TestWorld,
+    buyer: ObjectId,
+    shop: ObjectId,
+}
+
+impl Market {
+    fn new() -> Self {
+        let mut world = TestWorld::new(|game| {
+            game.add_action("buy", start_purchase);
+            game.add_handler("shop", sell);
+            game.add_continuation(conclude);
+            game.add_type::<Unhandled>();
+        });
+        let buyer = world.create_object(ShardId(0), "buyer", |cx| cx.mint_currency(GOLD, 99, 0));
+        let shop = world.create_object(ShardId(1), "shop", |_| Ok(()));
+        Self { world, buyer, shop }
+    }
+
+    fn submit_purchase(&mut self, price: u64, answer: &str, then: &str) -> ActionId {
+        let shop = self.shop;
+        let action =
+            json!({"kind": "buy", "shop": shop, "price": price, "answer": answer, "then": then});
+        self.world.submit_action(self.buyer, action)
+    }
+
+    /// Returns the code of the action's error, or else whether its value is `null`.
+    fn describe_result(&mut self, id: ActionId) -> String {
+        self.world.deliver_all_messages();
+        match self.world.get_action_state(id) {
+            ActionState::Provisional(Ok(Json::Null)) => "no value".into(),
+            ActionState::Provisional(Ok(_)) => "value".into(),
+            ActionState::Provisional(Err(error)) => error.code.into(),
+            state => panic!("the action is {state:?}"),
+        }
+    }
+
+    /// Returns the description of the result, and the shop's gain.
+    fn buy(&mut self, price: u64, answer: &str, then: &str) -> (String, u64) {
+        let gold = self.world.get_balance(self.shop, GOLD);
+        let id = self.submit_purchase(price, answer, then);
+        (self.describe_result(id), self.world.get_balance(self.shop, GOLD) - gold)
+    }
+}
+
+#[test]
+fn a_purchase_succeeds_without_a_value_that_has_no_json() {
+    let mut market = Market::new();
+    for then in ["", "reply"] {
+        assert_eq!(market.buy(1, "", then), ("value".into(), 1));
+        for answer in ["tuple keys", "panic", "large"] {
+            assert_eq!(market.buy(1, answer, then), ("no value".into(), 1), "{answer}, {then}");
+        }
+    }
+    market.world.executor.quarantined.insert(HandlerId { object: market.buyer, tag: Answer::TAG });
+    assert_eq!(market.buy(1, "", ""), ("no value".into(), 1));
+}
+
+#[test]
+fn the_result_budget_changes_neither_a_success_nor_an_error_code() {
+    let mut market = Market::new();
+    let ids = Vec::from_iter((0..60).map(|_| market.submit_purchase(1, "medium", "")));
+    let descriptions = Vec::from_iter(ids.into_iter().map(|id| market.describe_result(id)));
+    assert!(descriptions.iter().all(|it| it.ends_with("value")), "{descriptions:?}");
+    assert!(descriptions.contains(&"no value".into()));
+
+    let mut market = Market::new();
+    let ids = Vec::from_iter((0..500).map(|_| market.submit_purchase(0, "error", "")));
+    (0..500).for_each(|_| _ = market.submit_purchase(0, "", ""));
+    // The requests wait while results fill the budget.
+    let requests = std::mem::take(&mut market.world.in_flight);
+    (0..60).for_each(|_| _ = market.submit_purchase(1, "medium", ""));
+    market.world.deliver_all_messages();
+    market.world.in_flight = requests;
+    assert!(ids.into_iter().all(|id| market.describe_result(id) == "sold_out"));
+}
+
+#[test]
+fn a_failure_of_the_engine_after_a_commit_is_incomplete() {
+    let mut market = Market::new();
+    assert_eq!(market.buy(1, "", "panic"), (Error::INCOMPLETE.into(), 1));
+    assert_eq!(market.buy(1, "", "call"), (Error::INCOMPLETE.into(), 1));
+    assert_eq!(market.buy(1, "", "refuse"), ("unwanted".into(), 1));
+    let continuation = HandlerId { object: market.buyer, tag: Conclude::TAG };
+    market.world.executor.quarantined.insert(continuation);
+    assert_eq!(market.buy(1, "", "reply"), (Error::INCOMPLETE.into(), 1));
+}
+
+#[test]
+fn a_failure_after_a_callee_that_changed_nothing_keeps_its_code() {
+    let mut market = Market::new();
+    assert_eq!(market.buy(0, "", "panic"), (Error::INTERNAL.into(), 0));
+    assert_eq!(market.buy(0, "", "call"), (Error::UNSUPPORTED.into(), 0));
+    assert_eq!(market.buy(0, "large", ""), (Error::LIMIT_EXCEEDED.into(), 0));
+    assert_eq!(market.buy(1, "error", "panic"), (Error::INTERNAL.into(), 0));
+}
+
+#[test]
+fn the_items_of_a_reply_count_toward_its_size() {
+    let mut market = Market::new();
+    assert_eq!(market.buy(1, "large items", ""), (Error::LIMIT_EXCEEDED.into(), 0));
+    assert_eq!(market.world.list_items(market.buyer), []);
+}

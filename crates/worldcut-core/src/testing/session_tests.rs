@@ -1,0 +1,245 @@
+//! What a server tells a client that returns to a world without some of its actions.
+
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::*;
+use crate::api::Message;
+use crate::ids::Epoch;
+use crate::lineage::{Cause, History, HistoryId};
+use crate::protocol::session::{ConnectionId, EventKind, Refusal, RequestKind, Resume};
+use crate::protocol::session::{Revocation, SessionRequest};
+
+const HOME: ShardId = ShardId(0);
+
+/// Replies with that many bytes.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 1, reply = String, crate = crate::api)]
+struct Read {
+    length: usize,
+}
+
+/// Calls the actor itself, and so finishes only when messages are delivered.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 2, reply = String, crate = crate::api)]
+struct Call;
+
+/// A player's object, with the test as its gateways.
+struct Fixture {
+    world: TestWorld,
+    actor: ObjectId,
+    connection: ConnectionId,
+}
+
+/// The `next_seq`, `resume` and `restored` of a `sync`.
+type Sync = (u64, Resume, Option<Revocation>);
+
+impl Fixture {
+    fn new() -> Self {
+        let mut world = TestWorld::new(|game| {
+            game.add_action("read", |cx, Read { length }| cx.reply("x".repeat(length)));
+            game.add_action("call", |cx, Call| cx.call(cx.get_id(), Call, &[]));
+            game.add_default_handler(|cx, Call| cx.reply(String::new()));
+        });
+        let actor = world.create_object(HOME, "player", |_| Ok(()));
+        world.take_snapshot();
+        Self { world, actor, connection: ConnectionId { term: 1, counter: 1 } }
+    }
+
+    fn send_request(&mut self, kind: RequestKind) -> Vec<EventKind> {
+        let (actor, connection) = (self.actor, self.connection);
+        let request = SessionRequest { shard: HOME, actor, connection, kind };
+        self.world.run_system(HOME, |zone| {
+            zone.dispatcher.serve_session_request(NodeId::new(Role::Gateway, 0), &request);
+            let events = zone.dispatcher.executor.events.drain(..).map(|(_, event)| event);
+            events.filter(|event| event.connection == connection).map(|event| event.kind).collect()
+        })
+    }
+
+    fn attach(
+        &mut self,
+        name: &str,
+        ack_seq: u64,
+        resume: Option<Resume>,
+    ) -> Result<Sync, Refusal> {
+        let (session, principal) = (name.to_owned(), Principal::Player);
+        let attach = RequestKind::Attach { session, ack_seq, durable_epoch: 0, resume, principal };
+        match self.send_request(attach)[..] {
+            [EventKind::Attached { next_seq, resume, restored, .. }] => {
+                Ok((next_seq, resume, restored))
+            }
+            [EventKind::Refused(refusal)] => Err(refusal),
+            ref events => panic!("the answer is {events:?}"),
+        }
+    }
+
+    fn reconnect(
+        &mut self,
+        name: &str,
+        ack_seq: u64,
+        resume: Option<Resume>,
+    ) -> Result<Sync, Refusal> {
+        self.connection.counter += 1;
+        self.attach(name, ack_seq, resume)
+    }
+
+    fn start_action(&mut self, seq: u64, action: Json) -> Vec<EventKind> {
+        self.send_request(RequestKind::Action { seq, ack_seq: 0, json: action.to_string().into() })
+    }
+
+    fn read_bytes(&mut self, seq: u64, length: usize) -> Vec<EventKind> {
+        self.start_action(seq, json!({"kind": "read", "length": length}))
+    }
+
+    /// Returns to the last snapshot in a new history, and returns that snapshot.
+    fn begin_history(&mut self, cause: Cause) -> Epoch {
+        let (snapshot, generation) = (self.world.executor.complete, self.world.executor.generation);
+        self.world.roll_back();
+        let executor = &mut self.world.executor;
+        executor.epoch += 1_000;
+        let (lineage, first_epoch) = (&mut executor.lineage, executor.epoch);
+        let end = if cause == Cause::ColdStart { snapshot } else { first_epoch - 500 };
+        lineage.set_end(lineage.get_current().id, Some((generation, end)));
+        lineage.add_history(History {
+            id: HistoryId(first_epoch),
+            cause,
+            base: lineage.locate(snapshot),
+            first_generation: executor.generation,
+            first_epoch,
+            first_term: 1,
+            end: None,
+        });
+        snapshot
+    }
+}
+
+#[test]
+fn a_result_names_the_epoch_in_which_its_action_started() {
+    let mut fixture = Fixture::new();
+    fixture.attach("a", 0, None).unwrap();
+    let start_epoch = fixture.world.executor.epoch;
+    fixture.start_action(1, json!({"kind": "call"}));
+    fixture.world.take_snapshot();
+    fixture.world.deliver_all_messages();
+    let events = fixture.send_request(RequestKind::Query { first_seq: 1, count: 1 });
+    let [EventKind::Result { result, .. }] = &events[..] else { panic!("{events:?}") };
+    assert_eq!((result.start_epoch, result.epoch), (start_epoch, start_epoch + 1));
+}
+
+#[test]
+fn a_restore_names_the_first_action_that_had_not_started() {
+    let mut fixture = Fixture::new();
+    let (_, resume, _) = fixture.attach("a", 0, None).unwrap();
+    fixture.read_bytes(1, 0);
+    fixture.start_action(2, json!({"kind": "call"}));
+    fixture.world.take_snapshot();
+    fixture.read_bytes(3, 0);
+    let (_, later_resume, _) = fixture.reconnect("b", 0, None).unwrap();
+    let snapshot = fixture.begin_history(Cause::Restore);
+    // A gateway repeats its request until it has the answer.
+    for _ in 0..2 {
+        let (next_seq, _, restored) = fixture.attach("b", 0, Some(later_resume)).unwrap();
+        assert_eq!((next_seq, restored), (1, Some(Revocation { snapshot, first_seq: Some(1) })));
+    }
+    let (next_seq, _, restored) = fixture.reconnect("a", 1, Some(resume)).unwrap();
+    assert_eq!((next_seq, restored), (1, Some(Revocation { snapshot, first_seq: Some(3) })));
+}
+
+#[test]
+fn acknowledged_actions_that_old_disks_lack_are_revoked() {
+    let mut fixture = Fixture::new();
+    let (_, resume, _) = fixture.attach("a", 0, None).unwrap();
+    fixture.read_bytes(1, 0);
+    fixture.world.take_snapshot();
+    fixture.read_bytes(2, 0);
+    let snapshot = fixture.begin_history(Cause::ColdStart);
+    assert_eq!(fixture.attach("a", 2, Some(resume)), Err(Refusal::Reconnect));
+    let sync @ (next_seq, new_resume, restored) = fixture.reconnect("a", 2, Some(resume)).unwrap();
+    assert_eq!((next_seq, restored), (1, Some(Revocation { snapshot, first_seq: Some(2) })));
+    assert_eq!(fixture.attach("a", 2, Some(resume)), Ok(sync));
+
+    // A rollback undoes the new session, and must not bring the old one back.
+    fixture.read_bytes(1, 0);
+    fixture.world.roll_back();
+    let (next_seq, _, restored) = fixture.attach("a", 0, Some(new_resume)).unwrap();
+    assert_eq!((next_seq, restored), (1, None));
+}
+
+#[test]
+fn a_cold_start_that_has_every_acknowledged_action_revokes_nothing() {
+    let mut fixture = Fixture::new();
+    let (_, resume, _) = fixture.attach("a", 0, None).unwrap();
+    fixture.read_bytes(1, 0);
+    fixture.world.take_snapshot();
+    fixture.read_bytes(2, 0);
+    fixture.begin_history(Cause::ColdStart);
+    let (next_seq, _, restored) = fixture.reconnect("a", 1, Some(resume)).unwrap();
+    assert_eq!((next_seq, restored), (2, None));
+}
+
+#[test]
+fn an_unrecorded_history_is_not_reported_as_an_eviction() {
+    let mut fixture = Fixture::new();
+    let (_, resume, _) = fixture.attach("a", 0, None).unwrap();
+    let resume = Resume { history: Some(HistoryId(7)), ..resume };
+    assert_eq!(fixture.reconnect("a", 0, Some(resume)), Err(Refusal::HistoryLost));
+}
+
+#[test]
+fn the_results_of_a_later_session_do_not_block_an_earlier_one() {
+    let mut fixture = Fixture::new();
+    let (_, first_resume, _) = fixture.attach("first", 0, None).unwrap();
+    let (_, second_resume, _) = fixture.reconnect("second", 0, None).unwrap();
+    (1..=34).for_each(|seq| _ = fixture.read_bytes(seq, 1_000_000));
+    fixture.reconnect("first", 0, Some(first_resume)).unwrap();
+    assert!(matches!(fixture.read_bytes(1, 0)[..], [EventKind::Expected { next_seq: 1 }]));
+    assert!(matches!(fixture.read_bytes(1, 0)[..], [EventKind::Result { seq: 1, .. }]));
+    assert_eq!(fixture.reconnect("second", 0, Some(second_resume)), Err(Refusal::SessionExpired));
+}
+
+#[test]
+fn a_destroyed_actor_is_refused_only_once_no_rollback_can_bring_it_back() {
+    for shard in [HOME, ShardId(1)] {
+        let mut fixture = Fixture::new();
+        fixture.attach("a", 0, None).unwrap();
+        fixture.world.run_handler(fixture.actor, |cx| cx.migrate_to(shard)).unwrap();
+        fixture.world.deliver_all_messages();
+        fixture.world.run_handler(fixture.actor, |cx| cx.destroy_object()).unwrap();
+        fixture.world.deliver_all_messages();
+        assert!(matches!(fixture.read_bytes(1, 0)[..], [EventKind::Moved]));
+        fixture.world.take_snapshot();
+        let events = fixture.read_bytes(1, 0);
+        assert!(matches!(events[..], [EventKind::Refused(Refusal::UnknownActor)]), "{events:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the result of the destroying action is gone")]
+fn known_issue_a_client_that_reconnects_learns_that_it_destroyed_its_actor() {
+    let mut fixture = Fixture::new();
+    let (_, resume, _) = fixture.attach("a", 0, None).unwrap();
+    fixture.read_bytes(1, 0);
+    fixture.world.run_handler(fixture.actor, |cx| cx.destroy_object()).unwrap();
+    fixture.world.take_snapshot();
+    let sync = fixture.reconnect("a", 0, Some(resume));
+    assert!(sync.is_ok(), "the result of the destroying action is gone");
+}
+
+#[test]
+fn the_players_of_a_gateway_that_never_answers_go_offline() {
+    let mut fixture = Fixture::new();
+    fixture.attach("a", 0, None).unwrap();
+    let actor = fixture.actor;
+    let mut is_online_after = |tick_count| {
+        for _ in 0..tick_count {
+            fixture.world.executor.tick += 1;
+            fixture.world.run_system(HOME, |zone| {
+                zone.dispatcher.check_connections();
+                zone.dispatcher.executor.events.clear();
+            });
+        }
+        fixture.world.run_handler(actor, |cx| Ok(cx.is_online())).unwrap()
+    };
+    assert!(is_online_after(300));
+    assert!(!is_online_after(100));
+}

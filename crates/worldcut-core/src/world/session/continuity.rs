@@ -1,0 +1,110 @@
+//! Finds the actions of a returning client that the world no longer has.
+
+use super::{Hello, SessionRow, get_action_key};
+use crate::api::{Context, Result};
+use crate::defect::Defect;
+use crate::ids::{Epoch, Generation};
+use crate::lineage::Continuity;
+use crate::protocol::session::{ConnectionId, Resume, Revocation};
+
+/// How the world differs from what a client was told.
+pub(super) enum Divergence {
+    None,
+    /// A restore or a fork has made every earlier session void.
+    Restored(Revocation),
+    /// A cold start from old disks has lost actions of this session.
+    Lost(Revocation),
+    Unknown,
+}
+
+/// What an object knows of the client's session.
+pub(super) struct SessionRecords<'a> {
+    /// Its sessions and their numbers, oldest first.
+    pub sessions: &'a [(u64, SessionRow)],
+    pub id_hash: u64,
+    /// See [`super::ConnectionRow::evicted`].
+    pub evicted: ConnectionId,
+}
+
+impl SessionRecords<'_> {
+    /// A connection that stays open through a restore creates a session before it and one after it.
+    fn find_resumed(&self, resume: Resume) -> Option<&(u64, SessionRow)> {
+        let is_resumed =
+            |it: &SessionRow| it.created == resume.created && it.generation <= resume.generation;
+        self.sessions.iter().rfind(|(_, session)| is_resumed(session))
+    }
+
+    fn build_revocation(&self, resume: Resume, snapshot: Epoch) -> Revocation {
+        let first_seq = match self.find_resumed(resume) {
+            Some((_, session)) => Some(session.next_seq),
+            None => (resume.created > self.evicted).then_some(1),
+        };
+        Revocation { snapshot, first_seq }
+    }
+}
+
+impl Context<'_> {
+    pub(super) fn find_divergence(
+        &self,
+        hello: &Hello,
+        records: &SessionRecords,
+    ) -> Result<Divergence> {
+        let Some(resume) = hello.resume else { return Ok(Divergence::None) };
+        let lineage = &self.executor.lineage;
+        let history = lineage.find_history(resume.get_history(lineage));
+        let (continuity, end) = (resume.check_continuity(lineage), history.and_then(|it| it.end));
+        let revoke_after = |snapshot| records.build_revocation(resume, snapshot);
+        if continuity != Continuity::Intact
+            && self.executor.process.defects.contains(Defect::CompareRestoresByNumber)
+            && let Some(restore) = lineage.find_last_restore()
+        {
+            return Ok(Divergence::Restored(revoke_after(restore.base.epoch)));
+        }
+        Ok(match (continuity, end) {
+            (Continuity::Restored(snapshot), _) => {
+                // After a cold start from old disks, the client may have seen later snapshots.
+                let acknowledged = hello.ack_seq;
+                let is_limited = acknowledged > 0
+                    && records.find_resumed(resume).is_none_or(|it| it.1.next_seq <= acknowledged)
+                    || end.is_some_and(|(_, last_epoch)| hello.durable_epoch > last_epoch);
+                let limit = end.filter(|_| is_limited).map_or(snapshot, |(_, epoch)| epoch);
+                Divergence::Restored(revoke_after(snapshot.min(limit)))
+            }
+            (_, Some(end)) if self.has_lost_results(hello, resume, records, end)? => {
+                Divergence::Lost(revoke_after(end.1))
+            }
+            (Continuity::Intact, _) => Divergence::None,
+            (Continuity::Unknown, _) => Divergence::Unknown,
+        })
+    }
+
+    /// Returns whether the client has seen more of its history than the recorded end. An action that
+    /// was under way at that end finishes again, and may have another result.
+    fn has_lost_results(
+        &self,
+        hello: &Hello,
+        resume: Resume,
+        records: &SessionRecords,
+        (last_generation, last_epoch): (Generation, Epoch),
+    ) -> Result<bool> {
+        let has_restarted = (records.sessions.iter())
+            .any(|(_, it)| it.id_hash == records.id_hash && it.created > resume.created);
+        if resume.generation > last_generation || hello.durable_epoch > last_epoch {
+            return Ok(true);
+        }
+        let Some((number, session)) = records.find_resumed(resume) else {
+            // Unless it was evicted, the session began after that end.
+            return Ok(hello.ack_seq > 0 && (has_restarted || resume.created > records.evicted));
+        };
+        if has_restarted || hello.ack_seq >= session.next_seq {
+            return Ok(true);
+        }
+        for seq in session.ack_seq + 1..=hello.ack_seq {
+            let result = self.read_result(get_action_key(*number, seq))?;
+            if result.is_none_or(|result| result.epoch > last_epoch) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
