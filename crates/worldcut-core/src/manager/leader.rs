@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use super::admin::Admin;
 use super::broadcast::Broadcaster;
-use super::catalog::Catalog;
+use super::catalog::{Catalog, RequestKey};
+use super::confirmations::ConfirmationQueue;
 use super::consensus::RaftNode;
 use super::groups::GroupMaintenance;
 use super::handoff::Handoffs;
@@ -57,6 +58,7 @@ pub(super) struct Leader {
     standbys: Standbys,
     retention: Retention,
     admin: Admin,
+    unconfirmed_requests: ConfirmationQueue<(RequestKey, AdminRequest)>,
     queries: Queries,
     tickets: Tickets,
     broadcaster: Broadcaster,
@@ -116,6 +118,7 @@ impl Leader {
             standbys: Standbys::default(),
             retention: Retention::default(),
             admin: Admin::default(),
+            unconfirmed_requests: ConfirmationQueue::default(),
             queries: Queries::default(),
             tickets: Tickets::default(),
             broadcaster: Broadcaster::default(),
@@ -157,7 +160,7 @@ impl Leader {
                 status.placement_version
             }
             (Role::Gateway, Message::TicketRequest { request_id, count }) => {
-                return self.tickets.add_request(from, request_id, count);
+                return self.tickets.add_request(from, request_id, count, raft_node);
             }
             (_, Message::Probe(probe)) => return self.handle_probe(now, *probe, effects),
             (_, Message::AdminRequest { request_id, request }) => {
@@ -165,12 +168,7 @@ impl Leader {
                 if let AdminRequest::ReportHandler(report) = request {
                     self.handle_handler_report(report, catalog);
                 }
-                return match request {
-                    AdminRequest::GetStatus | AdminRequest::ListSnapshots => {
-                        self.queries.add_query(key, request);
-                    }
-                    request => self.serve_admin_request(now, key, request, raft_node, effects),
-                };
+                return self.unconfirmed_requests.add_request((key, request), raft_node);
             }
             _ => return,
         };
@@ -255,6 +253,7 @@ impl Leader {
         if let Some(context) = self.observed.get_context(&raft_node.catalog) {
             self.probations.measure_lateness(now, self.observed.config.id, context, effects);
         }
+        self.serve_confirmed_requests(now, raft_node, effects);
         let mut deadline = Time::MAX;
         if raft_node.can_propose() && has_quorum_contact {
             self.is_placement_pending = false;

@@ -25,6 +25,7 @@
 //! | `standbys` | Adds managers on healthy machines. |
 //! | `orders`, `topology_change` | Finish the snapshots and topologies that operators ask for. |
 //! | `retention` | Chooses the snapshots to keep. |
+//! | `confirmations` | Holds requests until a quorum has confirmed the leadership. |
 //! | `broadcast`, `tickets`, `admin`, `queries`, `status` | Talk to the other nodes and to tools. |
 
 mod addresses;
@@ -35,6 +36,7 @@ mod branches;
 mod broadcast;
 mod builds;
 mod catalog;
+mod confirmations;
 mod consensus;
 mod eviction;
 mod exits;
@@ -210,7 +212,7 @@ impl Node for Manager {
                 leader.handle_message(now, from, message, raft_node, effects);
             }
             (Message::AdminRequest { request_id, .. }, ..) => {
-                let (leader, reason) = self.consensus.describe_state();
+                let (leader, reason) = self.consensus.describe_state(now);
                 let reply = AdminReply::NotLeader { leader, reason };
                 effects.send(from, Message::AdminReply { request_id, reply });
             }

@@ -4,9 +4,9 @@
 //! one act inside the earlier snapshot. So a quorum confirms the leadership after each request.
 
 use std::cell::LazyCell;
-use std::collections::VecDeque;
 
 use super::Event;
+use super::confirmations::ConfirmationQueue;
 use super::consensus::RaftNode;
 use super::health::Health;
 use super::histories::LeaderId;
@@ -16,31 +16,27 @@ use crate::node::Effects;
 use crate::protocol::Message;
 use crate::protocol::session::{ConnectionId, Ticket};
 
-/// Gateways repeat the requests that are dropped above this count.
-const MAX_WAITING_REQUESTS: usize = 4096;
-
 struct Request {
     gateway: NodeId,
     request_id: u64,
     count: u32,
-    /// The first confirmation that started after the request arrived.
-    confirmation: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Tickets {
-    waiting: VecDeque<Request>,
-    last_confirmation: u64,
+    waiting: ConfirmationQueue<Request>,
     issued_count: u64,
 }
 
 impl Tickets {
-    pub(super) fn add_request(&mut self, gateway: NodeId, request_id: u64, count: u32) {
-        if self.waiting.len() == MAX_WAITING_REQUESTS {
-            self.waiting.pop_front();
-        }
-        let confirmation = self.last_confirmation + 1;
-        self.waiting.push_back(Request { gateway, request_id, count, confirmation });
+    pub(super) fn add_request(
+        &mut self,
+        gateway: NodeId,
+        request_id: u64,
+        count: u32,
+        raft_node: &mut RaftNode,
+    ) {
+        self.waiting.add_request(Request { gateway, request_id, count }, raft_node);
     }
 
     pub(super) fn serve_requests(
@@ -48,14 +44,13 @@ impl Tickets {
         leader_id: LeaderId,
         rounds: Option<&Rounds>,
         health: &Health,
-        raft_node: &mut RaftNode,
+        raft_node: &RaftNode,
         effects: &mut Effects<Event>,
     ) {
         let Some(rounds) = rounds.filter(|rounds| rounds.is_cut_known) else { return };
         let term = leader_id.get_connection_term(&rounds.placement.lineage);
-        let is_confirmed = |request: &mut Request| raft_node.is_confirmed(request.confirmation);
         let mean_connection_count = LazyCell::new(|| compute_mean_connection_count(health));
-        while let Some(request) = self.waiting.pop_front_if(is_confirmed) {
+        while let Some(request) = self.waiting.pop_confirmed(raft_node) {
             let first = Ticket {
                 term: leader_id.term,
                 connection: ConnectionId { term, counter: self.issued_count + 1 },
@@ -66,12 +61,6 @@ impl Tickets {
             self.issued_count += u64::from(request.count);
             effects
                 .send(request.gateway, Message::Tickets { request_id: request.request_id, first });
-        }
-        // One confirmation at a time covers every request that arrived before it.
-        let is_idle = self.last_confirmation == 0 || raft_node.is_confirmed(self.last_confirmation);
-        if is_idle && !self.waiting.is_empty() {
-            self.last_confirmation += 1;
-            raft_node.request_confirmation(self.last_confirmation);
         }
     }
 }

@@ -140,8 +140,8 @@ impl Consensus {
         }
     }
 
-    /// Returns the leader, if known, and why this manager cannot act as one.
-    pub(super) fn describe_state(&self) -> (Option<NodeId>, String) {
+    /// Returns the leader, if it is in contact, and why this manager cannot act as one.
+    pub(super) fn describe_state(&self, now: Time) -> (Option<NodeId>, String) {
         let id = self.config.id;
         match (&self.phase, &self.stop_cause) {
             (_, Some(cause)) => (None, format!("{id} is out of service: {cause}")),
@@ -150,7 +150,9 @@ impl Consensus {
                 (None, wait_reason.unwrap_or_else(|| format!("{id} is starting")))
             }
             (Phase::Running(raft_node), None) => match raft_node.get_leader() {
-                Some(leader) if leader != id => (Some(leader), format!("{leader} is the leader")),
+                Some(leader) if leader != id && raft_node.is_in_contact(now, leader) => {
+                    (Some(leader), format!("{leader} is the leader"))
+                }
                 _ => {
                     let voters = super::join_names(raft_node.list_voters());
                     (None, format!("{id} waits for a quorum of {voters}"))

@@ -68,7 +68,9 @@ pub(crate) struct RaftNode {
     last_message_times: BTreeMap<u64, Time>,
     /// See [`super::election`].
     pub(super) held_votes: BTreeMap<NodeId, RaftMessage>,
-    /// The highest term and number of `request_confirmation` that a quorum has confirmed.
+    /// The term and number of the last confirmation that was requested, started, and completed.
+    requested: (u64, u64),
+    started: (u64, u64),
     confirmed: (u64, u64),
 }
 
@@ -115,6 +117,8 @@ impl RaftNode {
             is_membership_unsettled: false,
             last_message_times: BTreeMap::new(),
             held_votes: BTreeMap::new(),
+            requested: (0, 0),
+            started: (0, 0),
             confirmed: (0, 0),
         };
         raft_node.rewrite_file();
@@ -203,9 +207,21 @@ impl RaftNode {
         self.node.propose(Vec::new(), codec::encode(changes)).expect("`can_propose` holds");
     }
 
-    /// Asks a quorum to confirm that this manager still leads. `number` increases with each call.
-    pub(crate) fn request_confirmation(&mut self, number: u64) {
-        self.node.read_index(codec::encode(&(self.get_term(), number)));
+    /// Asks a quorum to confirm that this manager still leads. Returns the confirmation's number.
+    pub(crate) fn request_confirmation(&mut self) -> u64 {
+        self.requested = (self.get_term(), self.started.1 + 1);
+        self.requested.1
+    }
+
+    /// One confirmation at a time covers every request that was made before its start.
+    fn start_confirmation(&mut self) {
+        let term = self.get_term();
+        let is_idle = self.started.0 < term || self.confirmed >= self.started;
+        if is_idle && self.requested > self.started && self.requested.0 == term && self.is_leader()
+        {
+            self.started = self.requested;
+            self.node.read_index(codec::encode(&self.started));
+        }
     }
 
     pub(crate) fn is_confirmed(&self, number: u64) -> bool {
@@ -351,6 +367,7 @@ impl RaftNode {
                 self.handle_ready(ready, effects);
             }
             self.apply_committed_entries();
+            self.start_confirmation();
             self.compact_log();
             self.start_write(effects);
             if !self.node.has_ready() {

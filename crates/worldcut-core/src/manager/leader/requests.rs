@@ -12,6 +12,29 @@ use crate::protocol::admin::{AdminReply, AdminRequest};
 use crate::quarantine::HandlerReport;
 
 impl Leader {
+    /// Passes on the requests that a quorum has confirmed, or refuses all while none is in contact.
+    pub(super) fn serve_confirmed_requests(
+        &mut self,
+        now: Time,
+        raft_node: &RaftNode,
+        effects: &mut Effects<Event>,
+    ) {
+        if !raft_node.has_quorum_contact(now) {
+            for ((tool, request_id), _) in self.unconfirmed_requests.drain_requests() {
+                let reply = build_contact_refusal(self.observed.config.id);
+                effects.send(tool, Message::AdminReply { request_id, reply });
+            }
+        }
+        while let Some((key, request)) = self.unconfirmed_requests.pop_confirmed(raft_node) {
+            match request {
+                AdminRequest::GetStatus | AdminRequest::ListSnapshots => {
+                    self.queries.add_query(key, request);
+                }
+                request => self.serve_admin_request(now, key, request, raft_node, effects),
+            }
+        }
+    }
+
     pub(super) fn serve_admin_request(
         &mut self,
         now: Time,
@@ -34,8 +57,7 @@ impl Leader {
         raft_node: &RaftNode,
     ) -> Option<AdminReply> {
         if !raft_node.has_quorum_contact(now) {
-            let reason = format!("{} has lost contact with its quorum", self.observed.config.id);
-            return Some(AdminReply::NotLeader { leader: None, reason });
+            return Some(build_contact_refusal(self.observed.config.id));
         }
         let (observed, recovery) = (&self.observed, &self.recovery);
         match request {
@@ -85,4 +107,9 @@ impl Leader {
             health.aborting_members.insert(report.server, *member);
         }
     }
+}
+
+fn build_contact_refusal(manager: NodeId) -> AdminReply {
+    let reason = format!("{manager} has lost contact with its quorum");
+    AdminReply::NotLeader { leader: None, reason }
 }

@@ -9,6 +9,7 @@ mod health;
 mod nodes;
 mod placement;
 mod quarantine;
+mod reads;
 mod recovery;
 mod rounds;
 mod silences;
