@@ -8,13 +8,16 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{Epoch, ShardId};
 use crate::lineage::{Cause, Lineage};
 use crate::placement::{Pins, Placement};
+use crate::protocol::admin::SnapshotInfo;
 
 /// The part of a store's status that a leader of another history, or of none, needs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
     pub catalog_copy: CatalogCopy,
-    /// The newest epochs to which the store has a whole path, for each shard.
+    /// The newest epochs and the pinned ones to which the store has a whole path, for each shard.
     pub epochs: BTreeMap<ShardId, Vec<Epoch>>,
+    /// The snapshots that only an operator removes, as a leader last described them.
+    pub retained_snapshots: Arc<Vec<SnapshotInfo>>,
 }
 
 /// The part of the catalog that a store keeps on its disk.

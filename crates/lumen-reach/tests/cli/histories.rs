@@ -63,6 +63,23 @@ fn a_recovery_changes_nothing_if_the_quorum_returns_while_it_waits_for_stores() 
     assert_eq!(cluster.get_gold_gain(&payee), 4);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_recovery_changes_nothing_beside_a_leader_that_accepts_no_connection() {
+    use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+
+    let cluster = start_cluster();
+    let list_pids = || Vec::from_iter(cluster.list_nodes().iter().map(|node| node["pid"].clone()));
+    let expected_pids = list_pids();
+    let leader = cluster.list_nodes().into_iter().find(|node| node["leader"] == true).unwrap();
+    let pid = Pid::from_raw(leader["pid"].as_i64().unwrap() as i32);
+    let limit = Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) };
+    let old_limit = prlimit(pid, Resource::Nofile, limit).unwrap();
+    cluster.expect_error("manager recover", "the managers have a quorum");
+    prlimit(pid, Resource::Nofile, old_limit).unwrap();
+    assert_eq!(list_pids(), expected_pids);
+}
+
 #[test]
 fn an_operator_can_give_up_what_only_lost_disks_had() {
     let (cluster, payee) = start_outdated_machine();

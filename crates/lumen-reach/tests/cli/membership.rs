@@ -91,7 +91,8 @@ fn a_named_snapshot_outlives_every_catalog() {
         cluster.run_command(&format!("node start {}", node["name"].as_str().unwrap()));
     }
     cluster.run_command("manager recover");
-    assert!(cluster.run_command("snapshot list").contains(&format!("recovered-{id}")));
+    let snapshots = cluster.run_json("snapshot list");
+    assert!(snapshots.as_array().unwrap().iter().any(|it| it["id"] == id && it["name"] == "kept"));
     assert_eq!(cluster.export_snapshot(&id), expected);
     assert_eq!(cluster.get_gold_gain(&payee), 4);
 }

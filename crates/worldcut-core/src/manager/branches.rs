@@ -5,10 +5,11 @@ use std::fmt;
 
 use super::join_names;
 use crate::defect::{Defect, Defects};
-use crate::ids::{Epoch, Generation, NodeId, ShardId};
+use crate::ids::{Epoch, Generation, NodeId, Role, ShardId};
 use crate::inventory::{Inventory, Relation};
-use crate::lineage::HistoryId;
+use crate::lineage::{Cause, History, HistoryId};
 use crate::placement::{Pins, Placement};
+use crate::protocol::admin::{RecoveryChoice, SnapshotInfo};
 use crate::protocol::control::StoreStatus;
 
 /// No store trails the newest snapshot of its generation by this many epochs and still has a path
@@ -71,6 +72,10 @@ impl fmt::Display for Branch {
 pub(super) struct Branches<'a> {
     /// Those of the stores whose disks are not empty.
     inventories: BTreeMap<NodeId, &'a Inventory>,
+    /// Those of them that have read all their files, and so prove what they do not have.
+    witnesses: BTreeSet<NodeId>,
+    /// The snapshots, of any history, that a store knows to be complete.
+    complete_epochs: BTreeSet<Epoch>,
     /// The branches that no other accounts for. There is at least one.
     pub branches: Vec<Branch>,
     defects: Defects,
@@ -83,22 +88,26 @@ impl<'a> Branches<'a> {
         statuses: impl IntoIterator<Item = (NodeId, &'a StoreStatus)>,
         defects: Defects,
     ) -> Self {
-        let mut inventories = BTreeMap::new();
-        let mut histories = BTreeMap::from([(catalog.get_id(), catalog.clone())]);
-        let statuses = Vec::from_iter(statuses);
-        let copies = statuses.iter().filter_map(|(_, status)| status.inventory.as_ref());
-        let placements = copies.filter_map(|it| it.catalog_copy.placement.as_deref());
-        let newest_placement = placements.fold(&catalog.placement, |newest, placement| {
-            std::cmp::max_by_key(newest, placement, |it| (it.first_epoch, it.version))
+        let (mut inventories, mut witnesses) = (BTreeMap::new(), BTreeSet::new());
+        let mut complete_epochs = BTreeSet::new();
+        let mut histories = BTreeMap::from([(catalog.get_id(), catalog)]);
+        let mut statuses = Vec::from_iter(
+            statuses
+                .into_iter()
+                .filter_map(|(store, status)| Some((store, status, status.inventory.as_deref()?))),
+        );
+        // A guess uses every placement, and the guesses for lower epochs.
+        statuses.sort_by_key(|(_, status, inventory)| {
+            inventory.catalog_copy.placement.is_none().then_some(status.newest_known.1)
         });
-        for (store, status) in statuses {
-            let Some(inventory) = status.inventory.as_deref() else { continue };
-            let copy = &inventory.catalog_copy;
+        for (store, status, inventory) in statuses {
+            let (copy, complete) = (&inventory.catalog_copy, status.newest_known.1);
             let placement = match &copy.placement {
                 Some(placement) => Placement::clone(placement),
-                None if status.newest_known.1 == 0 => continue,
-                None => guess_placement(newest_placement, status.newest_known.1),
+                None if complete == 0 => continue,
+                None => guess_placement(&histories, complete),
             };
+            complete_epochs.extend(copy.pins.snapshots.iter().chain(&[complete, placement.base]));
             let mut branch = Branch::new(placement, status.newest_known);
             (branch.pins, branch.stores) = (copy.pins.clone(), vec![store]);
             match histories.get_mut(&branch.get_id()) {
@@ -106,11 +115,13 @@ impl<'a> Branches<'a> {
                 None => drop(histories.insert(branch.get_id(), branch)),
             }
             inventories.insert(store, inventory);
+            witnesses.extend(status.read_error.is_none().then_some(store));
         }
         // An empty catalog is no alternative to what a store has.
         let is_empty = |it: &Branch| it.generation == 0 && !inventories.is_empty();
         histories.retain(|_, branch| !is_empty(branch));
-        let mut result = Self { inventories, branches: Vec::new(), defects };
+        let mut result =
+            Self { inventories, witnesses, complete_epochs, branches: Vec::new(), defects };
         for (id, branch) in &histories {
             let is_successor = |other: &&Branch| {
                 other.get_id() != *id && other.placement.lineage.find_history(*id).is_some()
@@ -140,55 +151,83 @@ impl<'a> Branches<'a> {
         // Without the last generation's placement, an epoch may be one that a rollback abandoned.
         let is_last_generation = branch.placement.generation == branch.generation
             && !self.defects.contains(Defect::RecoverRecordedSnapshot);
-        let is_whole = |epoch: &Epoch| self.list_missing_shards(branch, *epoch).next().is_none();
+        let is_whole = |epoch: &Epoch| self.is_whole(branch, *epoch);
         candidates.rfind(is_whole).filter(|_| is_last_generation).unwrap_or(branch.snapshot)
     }
 
     /// Lists the shards for which no store has a path to `epoch`.
-    pub(super) fn list_missing_shards(
-        &self,
-        branch: &Branch,
-        epoch: Epoch,
-    ) -> impl Iterator<Item = ShardId> {
+    fn list_missing_shards(&self, branch: &Branch, epoch: Epoch) -> impl Iterator<Item = ShardId> {
         branch.placement.topology.map.list_shards().filter(move |shard| {
             let mut held = self.inventories.values().filter_map(|it| it.epochs.get(shard));
             !held.any(|epochs| epochs.contains(&epoch))
         })
     }
 
+    pub(super) fn is_whole(&self, branch: &Branch, epoch: Epoch) -> bool {
+        self.list_missing_shards(branch, epoch).next().is_none()
+    }
+
+    /// Lists the stores of the topology of `branch` that cannot show what they have acknowledged.
+    pub(super) fn list_unproven_stores(&self, branch: &Branch) -> Vec<NodeId> {
+        let stores = branch.placement.topology.list_nodes(Role::Store);
+        stores.filter(|store| !self.witnesses.contains(store)).collect()
+    }
+
+    /// Returns the name and time of retained snapshot `id`, if a store has them.
+    pub(super) fn find_snapshot_info(&self, id: Epoch) -> Option<&SnapshotInfo> {
+        let mut snapshots = self.inventories.values().flat_map(|it| it.retained_snapshots.iter());
+        snapshots.find(|info| info.id == id)
+    }
+
     /// Returns the only branch, if enough stores have reported to prove that none has a newer
     /// snapshot. Otherwise it says what may be lost.
+    ///
+    /// The known groups decide nothing: any two stores may have become the quorum of every group,
+    /// while the others were down.
     pub(super) fn find_proven(&self) -> Result<&Branch, String> {
         let branch = self.find_branch(None)?;
-        let mut missing = BTreeSet::new();
-        for index in BTreeSet::from_iter(branch.placement.shards.iter().map(|shard| shard.group)) {
-            let group = &branch.placement.groups[index as usize];
-            let holders = group.list_holders();
-            let silent = Vec::from_iter(holders.filter(|it| !self.inventories.contains_key(it)));
-            if silent.len() >= group.get_quorum() {
-                missing.extend(silent);
-            }
-        }
-        if missing.is_empty() || self.defects.contains(Defect::RecoverWithoutProof) {
+        let missing = self.list_unproven_stores(branch);
+        if branch.placement.groups.iter().all(|group| missing.len() < group.get_quorum())
+            || self.defects.contains(Defect::RecoverWithoutProof)
+        {
             return Ok(branch);
         }
         Err(format!(
-            "durable actions after snapshot {} may be only on {}, which are down or have empty \
-             disks; start them, or give those actions up with `manager recover --accept-data-loss`",
+            "durable actions after snapshot {} may be only on {}, which are down, have empty disks \
+             or cannot read all their files; start or repair them, or give those actions up with \
+             `manager recover --accept-data-loss`",
             branch.snapshot,
             join_names(missing)
         ))
     }
 
-    /// Returns the branch that an operator chose, if the stores can supply all of it.
-    pub(super) fn find_chosen(&self, id: Option<HistoryId>) -> Result<&Branch, String> {
-        let branch = self.find_branch(id)?;
-        let shards = Vec::from_iter(self.list_missing_shards(branch, branch.snapshot));
-        if shards.is_empty() {
-            return Ok(branch);
+    /// Returns the branch that an operator chose, with a snapshot of which the stores have all.
+    pub(super) fn find_chosen(&self, choice: RecoveryChoice) -> Result<Branch, String> {
+        let branch = self.find_branch(choice.history)?;
+        // The newest epoch that is whole would not do, since a rollback may have abandoned it.
+        let mut older = Vec::from_iter(self.complete_epochs.iter().copied().filter(|it| *it > 0));
+        let lineage = &branch.placement.lineage;
+        let head = lineage.locate(branch.snapshot);
+        older.retain(|epoch| {
+            choice.accepts_data_loss
+                && (branch.pins.snapshots.contains(epoch)
+                    || lineage.is_ancestor(lineage.locate(*epoch), head))
+        });
+        // A snapshot that a restore has replaced is the last resort.
+        older.sort_by_key(|epoch| lineage.is_ancestor(lineage.locate(*epoch), head));
+        let mut candidates = older.into_iter().chain([branch.snapshot]);
+        if let Some(snapshot) = candidates.rfind(|epoch| self.is_whole(branch, *epoch)) {
+            return Ok(Branch { snapshot, ..branch.clone() });
         }
-        let (shards, snapshot, id) = (join_names(shards), branch.snapshot, branch.get_id());
-        Err(format!("no running store has shards {shards} of snapshot {snapshot} of history {id}"))
+        let shards = join_names(self.list_missing_shards(branch, branch.snapshot));
+        let advice = match choice.accepts_data_loss {
+            true => "and no earlier snapshot is whole",
+            false => "and only `--accept-data-loss` resumes from an earlier one",
+        };
+        let (snapshot, id) = (branch.snapshot, branch.get_id());
+        Err(format!(
+            "no running store has shards {shards} of snapshot {snapshot} of history {id}, {advice}"
+        ))
     }
 
     fn find_branch(&self, id: Option<HistoryId>) -> Result<&Branch, String> {
@@ -211,8 +250,19 @@ impl<'a> Branches<'a> {
 
 /// Returns a stand-in for a store's placement, which is damaged or absent, as in format 1. Any other
 /// is newer.
-fn guess_placement(newest: &Placement, complete: Epoch) -> Placement {
+fn guess_placement(histories: &BTreeMap<HistoryId, Branch>, complete: Epoch) -> Placement {
+    let newest =
+        histories.values().max_by_key(|it| (it.placement.first_epoch, it.placement.version));
+    let Branch { placement: newest, snapshot, .. } = newest.expect("the catalog has a history");
     let mut placement = Placement { generation: 0, version: 0, base: 0, ..newest.clone() };
     placement.lineage.truncate_after(complete);
+    if newest.generation > 0 && complete > newest.first_epoch.max(*snapshot) + MAX_EPOCH_LAG {
+        // No known history has come near that epoch, so it is taken for a sibling of the newest.
+        let current = *newest.lineage.get_current();
+        placement.first_epoch = complete;
+        placement.lineage.set_end(current.id, Some((newest.generation, current.base.epoch)));
+        let (id, cause) = (HistoryId(complete), Cause::ColdStart);
+        placement.lineage.add_history(History { id, cause, first_epoch: complete, ..current });
+    }
     placement
 }

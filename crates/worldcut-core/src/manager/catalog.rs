@@ -109,6 +109,8 @@ pub(super) enum Change {
     SetProbation(NodeId, Probation),
     /// Adds nodes to the placement of a catalog that `is_recovered`, which it remains.
     ExtendTopology(Arc<Topology>),
+    /// Sets [`Catalog::is_recovered`] without an operator.
+    StartRecovery,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -197,6 +199,7 @@ impl Catalog {
             Change::RecordBackup(time_ms) => self.backup_unix_time_ms = Some(time_ms),
             Change::SetOperation(key, operation) => self.set_operation(key, operation),
             Change::SetIdCount(count) => self.id_count = self.id_count.max(count),
+            Change::StartRecovery => self.is_recovered = true,
             Change::RecordFork => (self.is_recovered, self.is_forked) = (true, true),
         }
     }

@@ -301,7 +301,7 @@ pub(super) fn start_generation(
 ///
 /// Until then the generation does not run. Otherwise that recovery could miss its snapshots, or
 /// continue an epoch that it abandoned, with actions that were reported as lost. A recovery queries
-/// all holders but one of every shard, so the quorum of any one shard is enough.
+/// all stores but one, so the quorum of any one shard is enough.
 pub(super) fn is_generation_recorded(
     LeaderContext { placement, health, leader_id, .. }: LeaderContext,
 ) -> bool {

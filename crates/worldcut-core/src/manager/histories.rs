@@ -10,6 +10,11 @@ use crate::defect::{Defect, Defects};
 use crate::ids::Incarnation;
 use crate::lineage::{Cause, History, HistoryId, Lineage};
 use crate::placement::Placement;
+use crate::protocol::session::ConnectionId;
+
+/// With these, 2^55 Raft terms add under 2^30 to a connection's term, and a leader has 2^38 ids.
+const MAX_PLAIN_TERM_COUNT: u64 = 1 << 28;
+const COUNTER_TERM_BITS: u32 = 26;
 
 /// The leader that begins a history. No other leader, in any copy of the world, equals it.
 #[derive(Clone, Copy)]
@@ -45,14 +50,40 @@ impl LeaderId {
         });
     }
 
-    /// Returns the term of this leader's connection ids. Raft terms start again when the catalog is
-    /// lost, but a history skips more epochs than its ancestors had terms, so this exceeds the term
-    /// of every saved connection.
-    pub(super) fn get_connection_term(self, lineage: &Lineage) -> u64 {
+    /// Returns the id that precedes this leader's connection ids. Raft terms start again when the
+    /// catalog is lost, but a history skips more epochs than its ancestors' connections had terms, so
+    /// this exceeds the id of every saved connection.
+    pub(super) fn get_first_connection(self, lineage: &Lineage) -> ConnectionId {
         if self.defects.contains(Defect::ReuseConnectionTerms) {
-            return self.term;
+            return ConnectionId { term: self.term, counter: 0 };
         }
         let history = lineage.get_current();
-        history.first_epoch + self.term.saturating_sub(history.first_term)
+        let term_count = self.term.saturating_sub(history.first_term);
+        if term_count < MAX_PLAIN_TERM_COUNT {
+            return ConnectionId { term: history.first_epoch + term_count, counter: 0 };
+        }
+        // A forced leader that stopped before its recovery has left its wall-clock term to this
+        // history. The low bits of that term move to the top of the counter, which keeps the order.
+        ConnectionId {
+            term: history.first_epoch + MAX_PLAIN_TERM_COUNT + (term_count >> COUNTER_TERM_BITS),
+            counter: term_count << (u64::BITS - COUNTER_TERM_BITS),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_connections_of_a_history_precede_those_of_the_next_despite_a_wall_clock_term() {
+        const WALL_CLOCK_TERM: u64 = 7 << 50;
+        let (incarnation, defects) = (0, Defects::default());
+        let terms = [2, 3, WALL_CLOCK_TERM - 1, WALL_CLOCK_TERM, WALL_CLOCK_TERM + 1];
+        let leaders = terms.map(|term| LeaderId { incarnation, term, defects });
+        let ids = leaders.map(|leader| leader.get_first_connection(&Lineage::default()));
+        assert!(ids.is_sorted_by(|earlier, later| earlier < later), "{ids:?}");
+        let min_skipped_epoch_count = 1 << 30;
+        assert!(ids.iter().all(|id| id.term < min_skipped_epoch_count), "{ids:?}");
     }
 }

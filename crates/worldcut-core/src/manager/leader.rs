@@ -2,10 +2,12 @@
 
 mod proposals;
 mod requests;
+mod snapshot_names;
 mod statuses;
 
 use std::time::Duration;
 
+use self::snapshot_names::SnapshotNames;
 use super::admin::Admin;
 use super::broadcast::Broadcaster;
 use super::catalog::{Catalog, RequestKey};
@@ -57,6 +59,7 @@ pub(super) struct Leader {
     splitter: Splitter,
     standbys: Standbys,
     retention: Retention,
+    snapshot_names: SnapshotNames,
     admin: Admin,
     unconfirmed_requests: ConfirmationQueue<(RequestKey, AdminRequest)>,
     queries: Queries,
@@ -102,6 +105,8 @@ impl Leader {
                 unix_time_ms,
                 staleness: None,
                 has_found_fork: false,
+                needs_recovery: false,
+                recovery_cause: None,
                 inventory_request_time: Duration::ZERO,
             },
             applied_index: 0,
@@ -117,6 +122,7 @@ impl Leader {
             splitter: Splitter::default(),
             standbys: Standbys::default(),
             retention: Retention::default(),
+            snapshot_names: SnapshotNames::default(),
             admin: Admin::default(),
             unconfirmed_requests: ConfirmationQueue::default(),
             queries: Queries::default(),
@@ -210,6 +216,7 @@ impl Leader {
         let catalog = &raft_node.catalog;
         if catalog.is_recovered {
             (self.observed.has_found_fork, self.observed.staleness) = (false, None);
+            self.observed.needs_recovery = false;
         }
         self.requested_epoch = orders::get_requested_epoch(catalog);
         let Some(placement) = &catalog.placement else { return };
@@ -267,7 +274,13 @@ impl Leader {
             self.serve_admin_request(now, key, request, raft_node, effects);
         }
         deadline = deadline.min(self.queries.get_deadline());
+        raft_node.stale_term = self.observed.staleness.as_ref().map(|_| self.term);
         let is_authoritative = self.observed.is_authoritative(&raft_node.catalog);
+        if let Some(context) = self.observed.get_context(&raft_node.catalog)
+            && is_authoritative
+        {
+            self.snapshot_names.poll(now, context, effects);
+        }
         if is_authoritative && !self.is_placement_pending {
             deadline = deadline.min(self.cut_if_due(now));
         }

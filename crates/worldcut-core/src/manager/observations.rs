@@ -47,6 +47,11 @@ pub(super) struct Observations {
     pub staleness: Option<(String, Duration)>,
     /// A store has proved a fork, and the catalog has not recorded that yet.
     pub has_found_fork: bool,
+    /// A store has a higher generation of a history that saved nothing, and the catalog has not
+    /// recorded yet that the next one must start from the stores.
+    pub needs_recovery: bool,
+    /// Why this leader has started a recovery without an operator.
+    pub recovery_cause: Option<String>,
     /// Since this value of [`Health::clock`], stores have been asked for their inventories.
     pub inventory_request_time: Duration,
 }
@@ -76,6 +81,9 @@ impl Observations {
 
     /// Returns whether the leader may act on `catalog` as the newest one.
     pub(super) fn is_authoritative(&self, catalog: &Catalog) -> bool {
-        self.staleness.is_none() && !self.has_found_fork && !catalog.is_recovered
+        self.staleness.is_none()
+            && !self.has_found_fork
+            && !self.needs_recovery
+            && !catalog.is_recovered
     }
 }

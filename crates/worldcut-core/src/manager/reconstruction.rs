@@ -9,10 +9,12 @@ use super::failover::{Targets, assign_lost_shards};
 use super::generations::{
     StartError, build_initial_placement, list_live_servers, start_generation,
 };
+use super::health::Health;
 use super::join_names;
 use super::observations::Observations;
 use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, Role};
+use crate::inventory::Relation;
 use crate::lineage::Cause;
 use crate::placement::Placement;
 use crate::protocol::admin::{RecoveryChoice, SnapshotInfo};
@@ -46,7 +48,7 @@ fn build_empty_placement(topology: &Arc<Topology>, settings: &Settings) -> Place
     Placement { generation: 0, version: 0, ..build_initial_placement(topology, settings) }
 }
 
-pub(super) fn collect_branches<'a>(observed: &'a Observations, catalog: &Catalog) -> Branches<'a> {
+fn collect_branches<'a>(observed: &'a Observations, catalog: &Catalog) -> Branches<'a> {
     let Observations { config, health, .. } = observed;
     let placement = catalog.placement.as_deref().cloned();
     let placement =
@@ -59,20 +61,42 @@ pub(super) fn collect_branches<'a>(observed: &'a Observations, catalog: &Catalog
     )
 }
 
-fn select_branch<'a>(
-    branches: &'a Branches,
+/// Says whether `choice` would let the leader's recovery finish.
+pub(super) fn check_choice(
+    observed: &Observations,
+    catalog: &Catalog,
+    choice: RecoveryChoice,
+) -> Result<(), String> {
+    select_branch(&collect_branches(observed, catalog), Some(choice), catalog.is_forked).map(drop)
+}
+
+fn select_branch(
+    branches: &Branches,
     choice: Option<RecoveryChoice>,
     is_forked: bool,
-) -> Result<(&'a Branch, Cause), String> {
-    // The store that proved a fork may have stopped again.
+) -> Result<(Branch, Cause), String> {
     let proven = if is_forked { Err(branches.describe_fork()) } else { branches.find_proven() };
-    match (proven, choice) {
-        (Ok(branch), None | Some(RecoveryChoice { history: None })) => {
-            Ok((branch, Cause::Recovery))
+    let choice = match (proven, choice) {
+        (Ok(branch), None) => return Ok((branch.clone(), Cause::Recovery)),
+        (Ok(branch), Some(RecoveryChoice { history: None, .. }))
+            if branches.is_whole(branch, branch.snapshot) =>
+        {
+            return Ok((branch.clone(), Cause::Recovery));
         }
-        (Err(reason), None) => Err(reason),
-        (_, Some(choice)) => Ok((branches.find_chosen(choice.history)?, Cause::Fork)),
+        (Err(reason), None) => return Err(reason),
+        (_, Some(choice)) => choice,
+    };
+    let branch = branches.find_chosen(choice)?;
+    let missing = branches.list_unproven_stores(&branch);
+    if is_forked && branches.branches.len() == 1 && !missing.is_empty() && !choice.accepts_data_loss
+    {
+        return Err(format!(
+            "the other branch, with its retained snapshots, may be on {}; start them, or give it up \
+             with `--accept-data-loss`",
+            join_names(missing)
+        ));
     }
+    Ok((branch, Cause::Fork))
 }
 
 /// The lost managers may have committed more than the catalog has, so the world continues from the
@@ -99,6 +123,7 @@ pub(super) fn plan_generation(
     }
     let (branch, cause) =
         select_branch(&branches, choice, catalog.is_forked).map_err(StartError::Blocked)?;
+    let branch = &branch;
     let mut next = build_placement(observed, catalog, &branches, branch, cause);
     let member_plan = list_live_servers(&next.topology, health);
     next.members = member_plan.list_members(health, next.version);
@@ -108,7 +133,7 @@ pub(super) fn plan_generation(
     assign_lost_shards(&mut next, &BTreeSet::new(), &Targets::new(), catalog);
     let description = match cause {
         Cause::Fork => format!("an operator chose history {}", branch.get_id()),
-        _ => "an operator ran `manager recover`".into(),
+        _ => observed.recovery_cause.clone().unwrap_or("an operator ran `manager recover`".into()),
     };
     let mut changes =
         start_generation(catalog, observed.unix_time_ms, next, &member_plan, description);
@@ -156,8 +181,12 @@ fn build_placement(
     let stores = health.stores.values().map(|record| &record.status);
     let stores = stores.map(|it| (it.newest_known.0, it.newest_known.1, it.placement_version));
     let gateways = health.gateways.values().map(|it| (it.generation, 0, it.placement_version));
-    let placements = branches.branches.iter().map(|branch| &branch.placement);
-    let placements = Vec::from_iter(placements.chain(catalog.placement.as_deref()));
+    let mut last_placements = Vec::from_iter(branches.branches.iter().map(|it| &it.placement));
+    if cause == Cause::Fork {
+        last_placements.extend(list_absent_branches(health, branch));
+    }
+    let placements = last_placements.iter().copied().chain(catalog.placement.as_deref());
+    let placements = Vec::from_iter(placements);
     let known = placements.iter().map(|it| (it.generation, it.first_epoch, it.version));
     for (generation, epoch, version) in servers.chain(stores).chain(gateways).chain(known) {
         next.generation = next.generation.max(generation + SKIPPED_GENERATIONS);
@@ -166,7 +195,7 @@ fn build_placement(
     }
     placements.iter().for_each(|placement| next.lineage.merge(&placement.lineage));
     // An open end accepts whatever a store that returns later knows of that history.
-    branches.branches.iter().for_each(|branch| next.lineage.set_end(branch.get_id(), None));
+    last_placements.iter().for_each(|it| next.lineage.set_end(it.get_id().0, None));
     if cause == Cause::Recovery {
         next.lineage.set_end(branch.get_id(), Some((branch.generation, branch.snapshot)));
     }
@@ -187,8 +216,19 @@ fn update_addresses(saved: &Topology, current: &Topology) -> Arc<Topology> {
     Arc::new(topology)
 }
 
-/// Keeps the snapshots that `chosen` had pinned, and the last one of each branch that is given up.
-/// Why each was kept is lost, so only an operator removes them.
+/// Lists the placements of stores that are down and had a branch that `chosen` lacks.
+fn list_absent_branches<'a>(health: &'a Health, chosen: &Branch) -> Vec<&'a Placement> {
+    let absent = health.stores.iter().filter(|(store, _)| !health.is_up(**store));
+    let placements = absent.filter_map(|(_, record)| {
+        let copy = &record.status.inventory.as_ref()?.catalog_copy;
+        let relation = copy.compare(record.status.newest_known.1, &chosen.placement.lineage);
+        copy.placement.as_deref().filter(|_| relation == Relation::Diverged)
+    });
+    placements.collect()
+}
+
+/// Keeps the snapshots that `chosen` had pinned, and of each branch that is given up the last one
+/// and the pinned ones that are whole. Only an operator removes those that the catalog lacks.
 fn adopt_snapshots(
     catalog: &Catalog,
     branches: &Branches,
@@ -196,7 +236,10 @@ fn adopt_snapshots(
     cause: Cause,
 ) -> Vec<Change> {
     let keep = |prefix: &str, id: Epoch| {
-        let info = SnapshotInfo { id, name: Some(format!("{prefix}-{id}")), ..Default::default() };
+        let known = catalog.find_snapshot(id).or(branches.find_snapshot_info(id));
+        let mut info = known.cloned().unwrap_or(SnapshotInfo { id, ..Default::default() });
+        let saved_name = branches.find_snapshot_info(id).and_then(|it| it.name.clone());
+        info.name = info.name.or(saved_name).or_else(|| Some(format!("{prefix}-{id}")));
         Change::Keep(KeptSnapshot { info, hold: Hold::Manual })
     };
     // The stores that are left of a branch may know of a pin for which they lack layers.
@@ -205,43 +248,18 @@ fn adopt_snapshots(
     let is_released = |id: &&Epoch| cause == Cause::Recovery && !pins.contains(id);
     let released = catalog.kept.keys().filter(is_released).map(|id| Change::Release(*id));
     let unknown = pins.iter().filter(|id| !catalog.kept.contains_key(id));
-    let abandoned = branches.branches.iter().filter(|branch| {
-        branch.snapshot != chosen.snapshot && branches.find_chosen(Some(branch.get_id())).is_ok()
+    let others = branches.branches.iter().filter(|branch| branch.get_id() != chosen.get_id());
+    let abandoned = others.flat_map(|branch| {
+        let is_unknown = |id: &Epoch| !catalog.kept.contains_key(id) && !pins.contains(id);
+        let last = Some(branch.snapshot).filter(|id| *id != chosen.snapshot);
+        let ids = branch.pins.snapshots.iter().copied().filter(is_unknown).chain(last);
+        ids.filter(|id| branches.is_whole(branch, *id))
     });
     released
         .chain(unknown.map(|id| keep("recovered", *id)))
-        .chain(abandoned.map(|branch| keep("abandoned", branch.snapshot)))
+        .chain(abandoned.map(|id| keep("abandoned", id)))
         .collect()
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::inventory::Inventory;
-    use crate::lineage::{HistoryId, Lineage};
-    use crate::topology::{Machine, WorldMap};
-
-    #[test]
-    fn a_store_with_a_damaged_placement_is_no_branch_of_its_own() {
-        let machines = (0..3).map(|rack| Machine { host: format!("host-{rack}"), rack });
-        let topology = Arc::new(Topology::new(machines.collect(), WorldMap::new(3, 1), |_| 0));
-        let mut placement = build_initial_placement(&topology, &Settings::default());
-        placement.lineage = Lineage::new(HistoryId(7));
-        let statuses = topology.list_nodes(Role::Store).map(|store| {
-            let mut inventory = Box::<Inventory>::default();
-            inventory.catalog_copy.placement = (store.index > 0).then(|| placement.clone().into());
-            (
-                store,
-                StoreStatus {
-                    newest_known: (1, 9),
-                    inventory: Some(inventory),
-                    ..Default::default()
-                },
-            )
-        });
-        assert_eq!(
-            check_recovery(&topology, &Settings::default(), &statuses.collect(), None),
-            Ok(())
-        );
-    }
-}
+mod tests;

@@ -48,12 +48,13 @@ impl Tickets {
         effects: &mut Effects<Event>,
     ) {
         let Some(rounds) = rounds.filter(|rounds| rounds.is_cut_known) else { return };
-        let term = leader_id.get_connection_term(&rounds.placement.lineage);
+        let ConnectionId { term, counter } =
+            leader_id.get_first_connection(&rounds.placement.lineage);
         let mean_connection_count = LazyCell::new(|| compute_mean_connection_count(health));
         while let Some(request) = self.waiting.pop_confirmed(raft_node) {
             let first = Ticket {
                 term: leader_id.term,
-                connection: ConnectionId { term, counter: self.issued_count + 1 },
+                connection: ConnectionId { term, counter: counter + self.issued_count + 1 },
                 generation: rounds.placement.generation,
                 epoch: rounds.cut + 1,
                 mean_connection_count: *mean_connection_count,

@@ -69,6 +69,7 @@ pub enum AdminRequest {
     /// Quarantines the handler with `tag` on all objects, or releases it on all. Answered by `Done`.
     SetQuarantine { tag: u32, is_quarantined: bool },
     /// Ends a recovery that waits for an operator. Answered by `Done` once a generation has started.
+    /// It has no effect once the tool stops repeating it.
     FinishRecovery(RecoveryChoice),
     /// Reports that a backup has snapshot `id`, which completed at `unix_time_ms`. Answered by
     /// `Done`.
@@ -80,6 +81,15 @@ pub enum AdminRequest {
 pub struct RecoveryChoice {
     /// The branch to continue. It may be omitted if the stores know only one.
     pub history: Option<HistoryId>,
+    /// The stores that are missing will not return, so an earlier snapshot of the branch will do.
+    pub accepts_data_loss: bool,
+}
+
+impl RecoveryChoice {
+    /// Returns the choice of the newest snapshot of history `id`.
+    pub fn from_history(id: HistoryId) -> Self {
+        Self { history: Some(id), accepts_data_loss: false }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -90,6 +90,8 @@ pub enum Message {
     /// Tool to a gateway, which disconnects its clients, refuses others for `duration`, and answers
     /// with `AdminReply::Done`. Its router keeps running.
     SuspendClients { request_id: u64, duration: std::time::Duration },
+    /// Leader to a store: the snapshots that only an operator removes.
+    RetainedSnapshots(Arc<Vec<admin::SnapshotInfo>>),
 }
 
 /// A class of messages with its own connections, so that one class never queues behind another.
@@ -114,6 +116,7 @@ impl Message {
             Self::Directive(_)
                 | Self::Placement(_)
                 | Self::Preload(_)
+                | Self::RetainedSnapshots(_)
                 | Self::ServerStatus(_)
                 | Self::BatchTotal(_)
                 | Self::StoreStatus(_)

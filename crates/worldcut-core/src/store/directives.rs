@@ -30,6 +30,9 @@ impl Store {
         }
         self.is_status_due |= previous.is_none_or(|previous| previous.term < directive.term);
         self.leader = Some((from, directive));
+        if let Some(history) = self.catalog.get_history() {
+            self.recovery_file.follow_directive(history, &directive);
+        }
         self.update_requirements(now);
     }
 

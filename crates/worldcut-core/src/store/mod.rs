@@ -23,6 +23,7 @@ mod policy;
 mod prefetch;
 mod reader;
 mod recovery;
+mod recovery_file;
 mod repair;
 mod reports;
 mod requirements;
@@ -53,6 +54,7 @@ use self::index::Index;
 use self::log_cache::LogCache;
 pub use self::reader::ArchiveReader;
 use self::recovery::Recovery;
+use self::recovery_file::RecoveryFile;
 use self::repair::Repairer;
 use self::reports::Reports;
 use self::requirements::Requirements;
@@ -81,6 +83,7 @@ enum Event {
     Scrubbed(ScrubStep),
     Rechecked(Vec<Arc<StoredBlock>>),
     CatalogWritten(io::Result<u64>),
+    RecoveryFileWritten(io::Result<()>),
     /// A job with no result.
     Finished,
 }
@@ -108,6 +111,7 @@ pub struct Store {
     recovering_until: Time,
     log_cache: LogCache,
     catalog: CatalogFile,
+    recovery_file: RecoveryFile,
     /// The leader's history lacks snapshots that this store has, so the store takes no part in it.
     is_diverged: bool,
     /// See [`Recovery::unconfirmed`]. They lead every log frame until one succeeds.
@@ -159,6 +163,7 @@ impl Store {
             last_without_backlog: Time::ZERO,
             recovering_until: Time::ZERO,
             log_cache: LogCache::default(),
+            recovery_file: RecoveryFile::open(disk.clone())?,
             catalog: CatalogFile::open(disk)?,
             is_diverged: false,
             unconfirmed: recovery.unconfirmed,
@@ -259,6 +264,7 @@ impl Node for Store {
                 let grant = self.budget.handle_report(now, from, report);
                 effects.sends.extend(grant.map(|grant| (from, Message::BulkGrant(grant))));
             }
+            Message::RetainedSnapshots(snapshots) => self.recovery_file.set_snapshots(snapshots),
             Message::Probe(probe) => probe.forward(effects),
             Message::Fetched(reply) => self.repairer.handle_reply(now, from, reply),
             Message::Directive(directive) => self.handle_directive(now, from, directive),
@@ -285,6 +291,7 @@ impl Node for Store {
                 self.is_status_due |= result.is_ok() && !self.catalog.is_generation_synced();
                 self.catalog.handle_write(result, effects);
             }
+            Event::RecoveryFileWritten(result) => self.recovery_file.handle_write(result),
             Event::Finished => {}
         }
     }
@@ -295,6 +302,7 @@ impl Node for Store {
 
     fn poll(&mut self, now: Time, effects: &mut Effects<StoreEvent>) -> Time {
         self.budget.advance_time(now);
+        self.recovery_file.poll(now >= self.next_heartbeat, effects);
         if now >= self.next_heartbeat {
             self.run_heartbeat(now, effects);
         }
@@ -313,6 +321,7 @@ impl Node for Store {
             deadline = deadline.min(self.bulk.get_deadline());
         }
         if let Some((leader, _)) = self.leader
+            && !self.is_fence_unsaved()
             && std::mem::take(&mut self.is_status_due)
         {
             effects.send(leader, Message::StoreStatus(Box::new(self.build_status())));

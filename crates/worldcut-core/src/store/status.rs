@@ -31,18 +31,25 @@ impl Store {
             written_bytes: self.files.get_written_bytes(),
             repaired_bytes: self.repairer.fetched_bytes,
             corrupt_block_count: self.scrubber.corrupt_block_count,
-            disk_error: self.disk_error.clone(),
+            disk_error: self.disk_error.clone().or_else(|| self.describe_fence()),
             read_error: self.catalog.read_error.clone(),
         }
     }
 
     pub(super) fn build_inventory(&self) -> Box<Inventory> {
-        let complete = self.watermark.complete;
+        let copy = &self.catalog.copy;
+        // Without its placement, the store cannot tell which of its epochs are pinned.
+        let newest_count = copy.placement.as_ref().map_or(usize::MAX, |_| INVENTORY_EPOCH_COUNT);
+        let complete = copy.pins.snapshots.iter().copied().chain([self.watermark.complete]);
         let epochs = self.index.graphs.iter().map(|(shard, graph)| {
-            let newest = graph.list_reachable(Epoch::MAX).take(INVENTORY_EPOCH_COUNT);
-            (*shard, newest.chain(graph.is_reachable(complete).then_some(complete)).collect())
+            let newest = graph.list_reachable(Epoch::MAX).take(newest_count);
+            (*shard, newest.chain(complete.clone().filter(|it| graph.is_reachable(*it))).collect())
         });
-        Box::new(Inventory { catalog_copy: self.catalog.copy.clone(), epochs: epochs.collect() })
+        Box::new(Inventory {
+            catalog_copy: copy.clone(),
+            epochs: epochs.collect(),
+            retained_snapshots: self.recovery_file.get_snapshots(),
+        })
     }
 
     /// Returns the groups of which the store holds all that it can get, with what it cannot.

@@ -30,7 +30,7 @@ impl Store {
     ) {
         let is_bulk = write.is_bulk();
         let appender = if is_bulk { &self.bulk } else { &self.log };
-        if write.generation < self.generation || appender.is_full() {
+        if write.generation < self.generation || appender.is_full() || self.is_fenced() {
             return;
         }
         // The durable copy lets a restarted store accept writes before it hears from the leader.
@@ -113,6 +113,9 @@ impl Store {
         let (Some(requirements), Some((leader, _))) = (&self.requirements, self.leader) else {
             return;
         };
+        if self.is_fenced() {
+            return;
+        }
         let layers = waiters.iter().flat_map(Waiter::list_ended_layers).copied();
         let report = self.reports.build_report(layers, requirements, |shard, epoch| {
             self.index.get_graph(shard).is_reachable(epoch)
@@ -123,6 +126,7 @@ impl Store {
 
     fn notify_waiter(&mut self, waiter: Waiter, effects: &mut Effects<StoreEvent>) {
         match waiter {
+            Waiter::Writer { .. } if self.is_fenced() => {}
             Waiter::Writer {
                 node,
                 generation,

@@ -294,6 +294,13 @@ impl Checker {
     }
 
     fn record_store_status(&mut self, store: NodeId, status: &StoreStatus) {
+        // The leader starts a recovery by itself for a store that alone knows of an earlier one.
+        let own = status.inventory.as_ref().and_then(|it| it.catalog_copy.get_lineage());
+        if own.zip(self.catalog.get_placement()).is_some_and(|(own, placement)| {
+            placement.lineage.find_history(own.get_current().id).is_none()
+        }) {
+            self.causes.record_recovery();
+        }
         let groups = self.catalog.get_placement().into_iter().flat_map(|current| &current.groups);
         let group_count = groups.filter(|group| group.stores.contains(&store)).count();
         match status.corrupt_block_count > 0 && status.whole_groups.len() == group_count {

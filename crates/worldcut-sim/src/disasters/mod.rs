@@ -8,7 +8,7 @@ use std::time::Duration;
 pub use procedures::{Backup, DiskImages};
 use worldcut_core::ids::{Epoch, NodeId, Role};
 use worldcut_core::lineage::{Cause, HistoryId};
-use worldcut_core::protocol::admin::{AdminRequest, RecoveryChoice};
+use worldcut_core::protocol::admin::{AdminRequest, ClusterState, RecoveryChoice};
 
 use crate::check::{Check, Violation, ensure};
 use crate::simulation::{LIVENESS_TIMEOUT, Simulation};
@@ -110,13 +110,13 @@ impl Simulation {
         let delay = self.random.draw_duration(self.plan.load_duration / 2);
         self.power_on(&late_nodes, delay);
         self.run_for(delay)?;
-        // The late store alone may know of recoveries that saved nothing. It then blocks the cluster.
+        // The late store alone may know of recoveries that saved nothing. If one of them adopted an
+        // epoch that never completed, that is a fork.
         if was_recovering && late_store.is_some() {
             self.run_for(Duration::from_secs(1))?;
             let status = self.get_status()?;
-            if status.is_catalog_stale {
-                return self.recover_without_loss(&managers);
-            } else if status.is_recovery_pending {
+            if matches!(status.state, ClusterState::Blocked { reason } if reason.contains("forked"))
+            {
                 let current = (self.get_history(), self.get_newest_snapshot().epoch);
                 return self.choose_history(current)?.map_err(|it| Check::Liveness.fail(it));
             }
@@ -177,7 +177,7 @@ impl Simulation {
         (id, epoch): (HistoryId, Epoch),
     ) -> Result<Result<(), String>, Violation> {
         let count = self.checker.catalog.get_recovery_count();
-        if let Err(reason) = self.finish_recovery(RecoveryChoice { history: Some(id) })? {
+        if let Err(reason) = self.finish_recovery(RecoveryChoice::from_history(id))? {
             return Ok(Err(reason));
         }
         self.wait_for_recovery(count)?;

@@ -1,5 +1,7 @@
 //! Recoveries, forks, restores and backups.
 
+mod recoveries;
+
 use std::time::Duration;
 
 use worldcut_client::Outcome;
@@ -172,7 +174,7 @@ fn prove_fork(simulation: &mut Simulation, images: &DiskImages) -> Result<[Histo
 }
 
 fn choose_and_finish(mut simulation: Simulation, history: HistoryId) -> Result {
-    assert_eq!(simulation.finish_recovery(RecoveryChoice { history: Some(history) })?, Ok(()));
+    assert_eq!(simulation.finish_recovery(RecoveryChoice::from_history(history))?, Ok(()));
     simulation.finish().map(drop)
 }
 

@@ -10,6 +10,7 @@ mod listener;
 mod lookup;
 mod metrics;
 mod overview;
+mod polls;
 mod reader;
 mod records;
 mod reports;

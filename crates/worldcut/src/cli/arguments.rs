@@ -330,7 +330,7 @@ pub(super) enum ManagerCommand {
         /// Run the same command on each survivor's machine [default: the running local managers]
         #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
         survivors: Vec<NodeId>,
-        /// Resume even though missing stores may hold newer durable actions
+        /// Resume from the newest whole snapshot, though missing stores may hold newer durable actions
         #[arg(long)]
         accept_data_loss: bool,
         /// Continue this branch of a forked history, and give up the others

@@ -74,8 +74,8 @@ pub(super) async fn run_admin_command(
             run_machine_command(cluster, admin, options, command, build_game).await
         }
         AdminCommand::Manager(ManagerCommand::Recover { survivors, accept_data_loss, history }) => {
-            let choice =
-                (accept_data_loss || history.is_some()).then_some(RecoveryChoice { history });
+            let choice = RecoveryChoice { history, accepts_data_loss: accept_data_loss };
+            let choice = (accept_data_loss || history.is_some()).then_some(choice);
             cluster.recover_managers(admin, &survivors, choice).await?;
             cluster
                 .wait_until_running(&admin.with_progress(start_progress("loading shards")))

@@ -102,12 +102,27 @@ impl Cluster {
 }
 
 /// Returns false if a recovery has already forced a quorum, and fails if an intact one exists.
+///
+/// A timeout proves nothing about the leader, which only this command may be unable to reach.
 async fn needs_forced_quorum(admin: &AdminClient) -> Result<bool> {
-    match admin.with_timeout(QUORUM_PROBE_TIMEOUT).get_status().await {
-        Ok(status) if status.is_recovery_pending => Ok(false),
-        Ok(status) if !status.is_catalog_stale => {
-            bail!("the managers have a quorum, led by {}; nothing was changed", status.leader)
+    let mut report = None;
+    // A leader that was elected during the first attempt answers the second.
+    for _ in 0..2 {
+        match admin.with_timeout(QUORUM_PROBE_TIMEOUT).get_status().await {
+            Ok(status) if status.is_recovery_pending => return Ok(false),
+            Ok(status) if status.is_catalog_stale => return Ok(true),
+            Ok(status) => {
+                bail!("the managers have a quorum, led by {}; nothing was changed", status.leader)
+            }
+            Err(_) => report = admin.find_reported_leader().await,
         }
-        _ => Ok(true),
+        if report.is_none() {
+            break;
+        }
     }
+    let Some((manager, leader)) = report else { return Ok(true) };
+    bail!(
+        "the managers have a quorum: {manager} hears its leader, {leader}, which does not answer this \
+         command; restart {leader} if that lasts; nothing was changed"
+    )
 }

@@ -5,6 +5,7 @@
 
 mod backoff;
 mod election;
+mod forced_quorum;
 mod image;
 mod membership;
 mod raft_node;
@@ -19,6 +20,7 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 
+use self::forced_quorum::ForcedQuorum;
 use self::image::{Image, LogPosition, Protobuf};
 pub(super) use self::raft_node::RaftNode;
 use self::restart::{PeerState, Restart};
@@ -33,9 +35,6 @@ use crate::protocol::Message;
 
 /// The time after a disk error before the manager tries to join again.
 const DISK_RETRY_DELAY: Duration = Duration::from_millis(500);
-
-/// Lets the wall clock outrun the terms that repeated recoveries skip.
-const RECOVERY_TERMS_PER_MS: u64 = 1 << 12;
 
 #[derive(Serialize, Deserialize)]
 enum PeerMessage {
@@ -114,14 +113,10 @@ impl Consensus {
         let image = Image::read_file(&*disk)?;
         let managers = config.topology.list_nodes(Role::Manager);
         let voter_count = config.settings.manager.get_voter_count(config.topology.machines.len());
-        let mut image = image.unwrap_or_else(|| Image::new(managers, voter_count));
-        if survivors.as_ref().is_some_and(|survivors| survivors.first() == Some(&config.id)) {
-            // Running nodes ignore a term below one that they have seen, and an empty log has none.
-            let term = &mut image.hard_state.0.term;
-            *term = (*term).max(options.unix_time_ms * RECOVERY_TERMS_PER_MS);
-        }
+        let image = image.unwrap_or_else(|| Image::new(managers, voter_count));
+        let forced = survivors.map(|it| ForcedQuorum::new(config.id, it, options.unix_time_ms));
         let mut rng = Pcg64Mcg::seed_from_u64(config.incarnation);
-        let restart = Restart::new(config.id, rng.random(), image, Time::ZERO, survivors);
+        let restart = Restart::new(config.id, rng.random(), image, Time::ZERO, forced);
         Ok(Self {
             config,
             may_create_world: options.may_create_world,
@@ -269,6 +264,7 @@ impl Consensus {
     /// Joins Raft if the restart rule allows it, and otherwise writes any fence that is due.
     fn advance_restart(&mut self, now: Time, effects: &mut Effects<Event>) {
         let Phase::Restarted(restart) = &mut self.phase else { return };
+        restart.expire_recovery(now);
         if self.is_writing || now < restart.earliest_join_time {
             return;
         }

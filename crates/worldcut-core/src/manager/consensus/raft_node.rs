@@ -45,6 +45,8 @@ pub(crate) struct RaftNode {
     /// Follows the commit index even where the library's own applied index waits for the local
     /// disk, so that a leader's slow disk delays nothing.
     pub applied_index: u64,
+    /// The term in which this manager, as the leader, has found its catalog stale.
+    pub stale_term: Option<u64>,
     disk: Arc<dyn Disk>,
     rng: Pcg64Mcg,
     start_time: Time,
@@ -100,6 +102,7 @@ impl RaftNode {
             applied_index: image.get_checkpoint_index(),
             led_term: image.hard_state.0.term,
             node: RawNode::new(&config, image, &logger).expect("the configuration is valid"),
+            stale_term: None,
             disk,
             rng,
             start_time: now,
@@ -144,7 +147,8 @@ impl RaftNode {
             Some(leader) if self.is_in_contact(now, leader) => PeerRole::Follower,
             _ => PeerRole::Leaderless,
         };
-        PeerState { term: self.get_term(), synced_term: self.synced_term, role }
+        let is_catalog_stale = self.is_leader() && self.stale_term == Some(self.get_term());
+        PeerState { term: self.get_term(), synced_term: self.synced_term, role, is_catalog_stale }
     }
 
     /// Rejects the leaders and candidates of every term below `term` from now on.

@@ -19,10 +19,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use raft::prelude::ConfState;
 use serde::{Deserialize, Serialize};
 
-use super::image::{INITIAL_POSITION, Image, LogPosition, build_checkpoint, replace_file};
+use super::forced_quorum::ForcedQuorum;
+use super::image::{INITIAL_POSITION, Image, replace_file};
 use super::{PeerMessage, send_to_peer, to_raft_id};
 use crate::disk::Disk;
 use crate::ids::NodeId;
@@ -33,9 +33,6 @@ const QUERY_PERIOD: Duration = Duration::from_millis(100);
 
 /// The last reply of a candidate that has died could name a term that never gets a leader.
 const REPLY_LIFETIME: Duration = Duration::from_secs(2);
-
-/// Added to the term and index by `manager recover`, to pass any that the lost managers reached.
-const FORCED_POSITION_STEP: LogPosition = (1 << 20, 1 << 32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum PeerRole {
@@ -55,6 +52,8 @@ pub(super) struct PeerState {
     /// The highest term that it has made durable since it last restarted or joined.
     pub synced_term: u64,
     pub role: PeerRole,
+    /// It leads, and a node has shown that its catalog is not the newest.
+    pub is_catalog_stale: bool,
 }
 
 /// Returns the size of a restart quorum: 3 of 3 voters, 3 of 4, or 4 of 5.
@@ -81,8 +80,9 @@ pub(super) struct Restart {
     writing_term: Option<u64>,
     pub earliest_join_time: Time,
     pub next_query_time: Time,
-    /// See [`crate::manager::ManagerOptions::forced_voters`].
-    survivors: Option<BTreeSet<NodeId>>,
+    forced: Option<ForcedQuorum>,
+    /// What `forced` was waiting for when it timed out.
+    recovery_failure: Option<String>,
 }
 
 impl Restart {
@@ -91,7 +91,7 @@ impl Restart {
         nonce: u64,
         image: Image,
         earliest_join_time: Time,
-        survivors: Option<BTreeSet<NodeId>>,
+        forced: Option<ForcedQuorum>,
     ) -> Self {
         let is_empty = image.get_position() == INITIAL_POSITION;
         Self {
@@ -107,13 +107,24 @@ impl Restart {
             writing_term: None,
             earliest_join_time,
             next_query_time: earliest_join_time,
-            survivors,
+            forced,
+            recovery_failure: None,
+        }
+    }
+
+    /// Continues as an ordinary restart once a recovery has timed out.
+    pub(super) fn expire_recovery(&mut self, now: Time) {
+        if let Some(forced) = self.forced.take_if(|forced| forced.advance_time(now)) {
+            let reason = forced.find_wait_reason(&self.replies);
+            let failure = format!("{} {}", self.id, reason.as_deref().unwrap_or("was paused"));
+            tracing::warn!("`manager recover` timed out: {failure}");
+            self.recovery_failure = Some(failure);
         }
     }
 
     pub(super) fn get_state(&self) -> PeerState {
         let (term, synced_term) = (self.image.hard_state.0.term, self.synced_term);
-        PeerState { term, synced_term, role: self.role }
+        PeerState { term, synced_term, role: self.role, is_catalog_stale: false }
     }
 
     pub(super) fn send_queries(
@@ -168,7 +179,8 @@ impl Restart {
             self.count_voters(voters, |state| state.role > PeerRole::Wiped) > voters.len() / 2
         };
         if self.image.list_voter_sets().iter().all(has_majority) {
-            let state = PeerState { term: 0, synced_term: u64::MAX, role: PeerRole::Wiped };
+            let (synced_term, role) = (u64::MAX, PeerRole::Wiped);
+            let state = PeerState { term: 0, synced_term, role, is_catalog_stale: false };
             self.handle_reply(now, peer, self.nonce, state, None);
         }
     }
@@ -176,7 +188,7 @@ impl Restart {
     /// Returns whether a fence is all that this manager lacks. While a peer follows a leader it waits
     /// for that leader's reply instead. An empty log cannot use a fence: its voters are a guess.
     pub(super) fn needs_fence(&self) -> bool {
-        self.survivors.is_none()
+        self.forced.is_none()
             && self.image.get_position() > INITIAL_POSITION
             && self.get_newest_role() < Some(PeerRole::Follower)
             && self.has_restart_quorum(|_| true)
@@ -222,10 +234,19 @@ impl Restart {
 
     /// Returns why this manager may not join yet, or `None` if it may.
     pub(super) fn find_wait_reason(&self, may_create_world: bool) -> Option<String> {
-        let missing = match &self.survivors {
-            Some(survivors) => self.list_missing_survivors(survivors),
-            None => self.list_missing_voters(),
-        };
+        if let Some(forced) = &self.forced {
+            let reason = forced.find_wait_reason(&self.replies)?;
+            return Some(format!("{} {reason}, for `manager recover`", self.id));
+        }
+        let reason = self.find_ordinary_wait_reason(may_create_world)?;
+        Some(match &self.recovery_failure {
+            Some(failure) => format!("`manager recover` timed out: {failure}. Now {reason}"),
+            None => reason,
+        })
+    }
+
+    fn find_ordinary_wait_reason(&self, may_create_world: bool) -> Option<String> {
+        let missing = self.list_missing_voters();
         if !missing.is_empty() {
             return Some(format!(
                 "{} has restarted and waits for {}; if they are lost, run `manager recover`",
@@ -234,7 +255,7 @@ impl Restart {
             ));
         }
         let is_empty = self.image.get_position() == INITIAL_POSITION;
-        (is_empty && !may_create_world && self.survivors.is_none()).then(|| {
+        (is_empty && !may_create_world).then(|| {
             "the managers' catalog is empty although the world exists; \
              restore a manager's data directory, or run `manager recover`"
                 .to_string()
@@ -288,57 +309,30 @@ impl Restart {
         }
     }
 
-    /// The first survivor collects the others' logs; they wait until it leads.
-    fn list_missing_survivors(&self, survivors: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-        let peers = survivors.iter().copied().filter(|survivor| *survivor != self.id);
-        if self.is_forcing_quorum() {
-            return peers.filter(|peer| !self.replies.contains_key(peer)).collect();
-        }
-        let is_leader = |peer: &NodeId| {
-            self.replies.get(peer).is_some_and(|state| state.role == PeerRole::Leader)
-        };
-        let has_leader = survivors.iter().any(is_leader);
-        peers.take(1).filter(|_| !has_leader).collect()
-    }
-
-    fn is_forcing_quorum(&self) -> bool {
-        self.survivors.as_ref().is_some_and(|survivors| survivors.first() == Some(&self.id))
-    }
-
     /// Returns the state with which this manager joins Raft.
     pub(super) fn build_image(&self) -> Image {
-        let mut image = match self.is_forcing_quorum() {
-            true => self.force_quorum(),
-            false => self.image.clone(),
+        let mut image = match self.forced.as_ref().filter(|forced| forced.is_first_survivor()) {
+            Some(forced) => forced.build_image(&self.image),
+            None => self.image.clone(),
         };
         // A vote for itself bars a vote for another, and does not make it a candidate.
         image.hard_state.0.vote = to_raft_id(self.id);
         image
     }
-
-    /// Commits the whole log, with this manager as the only voter. As the leader it then adds the
-    /// others.
-    fn force_quorum(&self) -> Image {
-        let mut catalog = self.image.decode_catalog();
-        for entry in &self.image.entries {
-            super::apply_entry(&mut catalog, &entry.0);
-        }
-        catalog.is_recovered = true;
-        let term = self.image.hard_state.0.term + FORCED_POSITION_STEP.0;
-        let index = self.image.get_position().1 + FORCED_POSITION_STEP.1;
-        let members = ConfState::from(([to_raft_id(self.id)], []));
-        Image::from_checkpoint(build_checkpoint(&catalog, (term, index), members))
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use raft::prelude::ConfState;
+
+    use super::super::image::build_checkpoint;
     use super::*;
     use crate::disk::MemoryDisk;
     use crate::ids::Role;
 
     const NONCE: u64 = 7;
-    const FOLLOWER: PeerState = PeerState { term: 4, synced_term: 4, role: PeerRole::Follower };
+    const FOLLOWER: PeerState =
+        PeerState { term: 4, synced_term: 4, role: PeerRole::Follower, is_catalog_stale: false };
     const LEADER: PeerState = PeerState { role: PeerRole::Leader, ..FOLLOWER };
     const RESTARTED: PeerState = PeerState { role: PeerRole::Restarted, ..FOLLOWER };
     const WIPED: PeerState = PeerState { role: PeerRole::Wiped, ..FOLLOWER };

@@ -96,10 +96,15 @@ impl Leader {
         if self.observed.has_found_fork {
             return Some(vec![Change::RecordFork]);
         }
+        if self.observed.needs_recovery {
+            return Some(vec![Change::StartRecovery]);
+        }
         if self.observed.staleness.is_some() {
             return None;
         }
         let changes = self.recovery.plan_changes(&self.observed, catalog, &self.options);
+        // The command repeats its choice while it runs. One that has ended must decide nothing.
+        self.recovery.choice = None;
         let delay = self.recovery.get_review_delay(&self.observed.health);
         self.next_review_time = now + delay.min(REVIEW_PERIOD);
         changes

@@ -80,15 +80,12 @@ impl Leader {
                 Some(AdminReply::Snapshots(retention::list_snapshots(&raft_node.catalog)))
             }
             AdminRequest::FinishRecovery(choice) if raft_node.catalog.is_recovered => {
-                let branches = reconstruction::collect_branches(observed, &raft_node.catalog);
+                let result = reconstruction::check_choice(observed, &raft_node.catalog, choice);
                 let has_inventory_timed_out = observed.health.clock
                     > observed.inventory_request_time + observed.health.timeout;
-                match branches.find_chosen(choice.history) {
-                    Err(reason) if has_inventory_timed_out => {
-                        return Some(AdminReply::Failed(reason));
-                    }
-                    Err(_) => {}
-                    Ok(_) => self.recovery.choice = Some(choice),
+                self.recovery.choice = result.is_ok().then_some(choice);
+                if let Some(reason) = result.err().filter(|_| has_inventory_timed_out) {
+                    return Some(AdminReply::Failed(reason));
                 }
                 Some(AdminReply::Pending { finished_steps: 0, total_steps: 1 })
             }

@@ -48,7 +48,9 @@ impl Leader {
         let relation = status.inventory.as_ref().zip(catalog.placement.as_ref()).map(
             |(inventory, placement)| inventory.catalog_copy.compare(complete, &placement.lineage),
         );
-        if relation != Some(Relation::Diverged) {
+        if relation == Some(Relation::Covered) && is_ahead_in_unknown_history(status, catalog) {
+            self.request_recovery(store, catalog);
+        } else if relation != Some(Relation::Diverged) {
             self.check_staleness(store, status.placement_version, status.newest_known, catalog);
         } else if !catalog.is_recovered
             && !self.observed.has_found_fork
@@ -57,6 +59,16 @@ impl Leader {
             tracing::error!("{store} has snapshot {complete}, which this history does not know");
             (self.observed.has_found_fork, self.next_review_time) = (true, Time::ZERO);
             self.observed.inventory_request_time = self.observed.health.clock;
+        }
+    }
+
+    /// A store follows no generation below its own, so the world needs one above that of `store`.
+    fn request_recovery(&mut self, store: NodeId, catalog: &Catalog) {
+        if self.observed.is_authoritative(catalog) {
+            let cause = format!("{store} has a later generation of a history that saved nothing");
+            (self.observed.needs_recovery, self.observed.recovery_cause) = (true, Some(cause));
+            self.observed.inventory_request_time = self.observed.health.clock;
+            self.next_review_time = Time::ZERO;
         }
     }
 
@@ -94,4 +106,15 @@ impl Leader {
             self.observed.rounds.iter_mut().for_each(Rounds::set_recorded);
         }
     }
+}
+
+/// Returns whether a store's history is not in the catalog's lineage, and its numbers keep it from
+/// following the catalog's placement.
+fn is_ahead_in_unknown_history(status: &StoreStatus, catalog: &Catalog) -> bool {
+    let lineage = status.inventory.as_ref().and_then(|it| it.catalog_copy.get_lineage());
+    lineage.zip(catalog.placement.as_ref()).is_some_and(|(lineage, placement)| {
+        placement.lineage.find_history(lineage.get_current().id).is_none()
+            && (status.placement_version >= placement.version
+                || status.newest_known.0 > placement.generation)
+    })
 }

@@ -1,5 +1,7 @@
 //! Failover, the restart rule, disk faults, standbys and `manager recover`.
 
+mod forced_quorum;
+
 use std::collections::BTreeSet;
 use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;

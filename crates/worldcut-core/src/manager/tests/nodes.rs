@@ -112,7 +112,7 @@ impl FakeNode {
                                 .unwrap_or_default(),
                             placement: self.placement.clone(),
                         },
-                        epochs: BTreeMap::new(),
+                        ..Inventory::default()
                     })),
                     whole_groups: held.map(|(index, _)| index).collect(),
                     ..StoreStatus::default()

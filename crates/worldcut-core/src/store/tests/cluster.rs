@@ -261,6 +261,10 @@ impl Cluster {
         blocks
     }
 
+    pub(super) fn post_message(&mut self, store: usize, message: Message) {
+        self.messages.push((DRIVER, get_store_id(store), message));
+    }
+
     /// Sends `blocks` to `stores` once, and returns the `write_id`.
     pub(super) fn post_write(&mut self, stores: &[usize], blocks: &[Block]) -> u64 {
         self.next_id += 1;

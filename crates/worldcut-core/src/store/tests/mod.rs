@@ -2,6 +2,7 @@ mod authorization;
 mod changes;
 mod cluster;
 mod durability;
+mod fence;
 mod fetching;
 mod fuzz;
 mod pacing;

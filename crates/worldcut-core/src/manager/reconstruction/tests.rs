@@ -1,0 +1,62 @@
+//! What the stores' statuses prove.
+
+use super::*;
+use crate::inventory::Inventory;
+use crate::lineage::{HistoryId, Lineage};
+use crate::topology::{Machine, WorldMap};
+
+fn build_topology() -> Arc<Topology> {
+    let machines = (0..3).map(|rack| Machine { host: format!("host-{rack}"), rack });
+    Arc::new(Topology::new(machines.collect(), WorldMap::new(3, 1), |_| 0))
+}
+
+/// Returns the status of a store that has all of snapshot `epoch`, and knows that it is complete.
+fn build_status(epoch: Epoch, has_placement: bool) -> StoreStatus {
+    let topology = build_topology();
+    let mut placement = build_initial_placement(&topology, &Settings::default());
+    placement.lineage = Lineage::new(HistoryId(7));
+    let mut inventory = Box::<Inventory>::default();
+    inventory.catalog_copy.placement = has_placement.then(|| placement.into());
+    inventory.epochs = topology.map.list_shards().map(|shard| (shard, vec![epoch])).collect();
+    let read_error = (!has_placement).then(|| "pins is damaged".into());
+    let (newest_known, inventory) = ((1, epoch), Some(inventory));
+    StoreStatus { newest_known, inventory, read_error, ..Default::default() }
+}
+
+/// `statuses` are those of the first stores. The others are silent.
+fn check_statuses(statuses: Vec<StoreStatus>) -> Result<(), String> {
+    let topology = build_topology();
+    let statuses = topology.list_nodes(Role::Store).zip(statuses).collect();
+    check_recovery(&topology, &Settings::default(), &statuses, None)
+}
+
+#[test]
+fn a_store_with_a_damaged_placement_is_no_branch_of_its_own() {
+    let statuses = [false, true, true].map(|has_placement| build_status(9, has_placement));
+    assert_eq!(check_statuses(statuses.into()), Ok(()));
+}
+
+#[test]
+fn a_store_that_could_not_read_a_file_proves_nothing() {
+    let intact = build_status(9, true);
+    assert_eq!(check_statuses(vec![intact.clone(), intact.clone()]), Ok(()));
+    let unread = StoreStatus { read_error: Some("cannot read 1.log".into()), ..intact.clone() };
+    // The second may have been alone with the silent store in recording a restore.
+    for damaged in [unread, build_status(9, false)] {
+        let result = check_statuses(vec![intact.clone(), damaged]);
+        assert!(result.as_ref().is_err_and(|it| it.contains("store-1, store-2")), "{result:?}");
+    }
+}
+
+#[test]
+fn a_store_without_a_placement_and_far_ahead_has_another_history() {
+    let [own, other] = [build_status(9, true), build_status(1 << 33, false)];
+    for statuses in [vec![own.clone(), own.clone(), other.clone()], vec![other.clone(), own, other]]
+    {
+        let reason = check_statuses(statuses).expect_err("the recovery gives up a branch");
+        assert!(
+            reason.contains("has forked") && reason.matches(" epochs ").count() == 2,
+            "{reason}"
+        );
+    }
+}

@@ -1,0 +1,121 @@
+//! What a store saves for `manager recover` beside its placement: a fence, and snapshots' names.
+//!
+//! A recovery continues from the inventories that stores report to it. If the old leader still ran
+//! and completed a snapshot afterwards, that would be lost. So a store saves the term of a leader
+//! that asks for its inventory before it answers, and then acknowledges no write of the same history
+//! until a leader of at least that term directs it.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Event, Store, StoreEvent};
+use crate::disk::{Disk, RecordFile, decode_record};
+use crate::lineage::HistoryId;
+use crate::node::{Effects, JobClass};
+use crate::protocol::admin::SnapshotInfo;
+use crate::protocol::control::Directive;
+
+const FILE: RecordFile =
+    RecordFile { name: "recovery", temporary_name: "recovery.new", version: 1 };
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Contents {
+    /// The fenced history, and the lowest term that may continue it.
+    fence: Option<(HistoryId, u64)>,
+    snapshots: Arc<Vec<SnapshotInfo>>,
+}
+
+pub(super) struct RecoveryFile {
+    disk: Arc<dyn Disk>,
+    contents: Contents,
+    is_dirty: bool,
+    is_writing: bool,
+    /// The last write failed. The next heartbeat repeats it.
+    has_failed: bool,
+}
+
+fn read_contents(disk: &dyn Disk) -> io::Result<Option<Contents>> {
+    let Some((_, records)) = FILE.read(disk)? else { return Ok(None) };
+    decode_record(&mut records.as_slice())
+}
+
+impl RecoveryFile {
+    /// The leader sends the names again, and a running recovery its directive, so a file that cannot
+    /// be read does not keep the store from starting.
+    pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let contents = match read_contents(&*disk) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read {}", FILE.name);
+                Contents::default()
+            }
+            Ok(contents) => contents.unwrap_or_default(),
+        };
+        Ok(Self { disk, contents, is_dirty: false, is_writing: false, has_failed: false })
+    }
+
+    pub(super) fn get_snapshots(&self) -> Arc<Vec<SnapshotInfo>> {
+        self.contents.snapshots.clone()
+    }
+
+    pub(super) fn set_snapshots(&mut self, snapshots: Arc<Vec<SnapshotInfo>>) {
+        self.is_dirty |= self.contents.snapshots != snapshots;
+        self.contents.snapshots = snapshots;
+    }
+
+    fn get_fence_term(&self, history: Option<HistoryId>) -> Option<u64> {
+        self.contents.fence.filter(|(fenced, _)| Some(*fenced) == history).map(|(_, term)| term)
+    }
+
+    /// Sets or lifts the fence of `history`, which is the store's own.
+    pub(super) fn follow_directive(&mut self, history: HistoryId, directive: &Directive) {
+        let fence_term = self.get_fence_term(Some(history));
+        if directive.generation == 0 && fence_term < Some(directive.term) {
+            (self.contents.fence, self.is_dirty) = (Some((history, directive.term)), true);
+        } else if directive.generation > 0
+            && directive.history == history
+            && fence_term.is_some_and(|term| term <= directive.term)
+        {
+            (self.contents.fence, self.is_dirty) = (None, true);
+        }
+    }
+
+    /// Starts a write if the file is out of date and none is running.
+    pub(super) fn poll(&mut self, is_heartbeat: bool, effects: &mut Effects<StoreEvent>) {
+        if self.is_dirty && !self.is_writing && (is_heartbeat || !self.has_failed) {
+            (self.is_dirty, self.is_writing) = (false, true);
+            let (disk, bytes) = (self.disk.clone(), FILE.encode(&self.contents));
+            effects.spawn(JobClass::Urgent, move || {
+                StoreEvent(Event::RecoveryFileWritten(FILE.replace(&*disk, &bytes)))
+            });
+        }
+    }
+
+    /// The log's own writes report a failing disk.
+    pub(super) fn handle_write(&mut self, result: io::Result<()>) {
+        (self.is_writing, self.has_failed) = (false, result.is_err());
+        self.is_dirty |= self.has_failed;
+    }
+}
+
+impl Store {
+    /// Returns whether the store must acknowledge no write.
+    pub(super) fn is_fenced(&self) -> bool {
+        self.recovery_file.get_fence_term(self.catalog.get_history()).is_some()
+    }
+
+    /// Returns whether the status must wait for the fence's write. A store whose writes fail reports
+    /// all the same, since a recovery may need its data.
+    pub(super) fn is_fence_unsaved(&self) -> bool {
+        let file = &self.recovery_file;
+        self.is_fenced() && (file.is_dirty || file.is_writing) && !file.has_failed
+    }
+
+    /// Describes a fence against the current leader, which should then replace this store.
+    pub(super) fn describe_fence(&self) -> Option<String> {
+        let directive = self.get_directive().filter(|_| self.is_fenced())?;
+        Some(format!("a `manager recover` has fenced the leader of term {}", directive.term))
+    }
+}

@@ -1,0 +1,40 @@
+//! Once a store has reported to a recovery, the old leader can complete nothing on it.
+
+use super::cluster::Cluster;
+use super::{SECOND, build_cluster};
+use crate::protocol::Message;
+use crate::protocol::control::Directive;
+
+/// Sends store 0 the directive of a leader that has no generation yet.
+fn start_recovery(cluster: &mut Cluster) {
+    cluster.post_message(0, Message::Directive(Directive { term: 2, ..Directive::default() }));
+}
+
+#[test]
+fn a_store_that_reports_to_a_recovery_acknowledges_no_write_of_the_old_generation() {
+    let mut cluster = build_cluster(1, 5);
+    let delta = cluster.build_snapshot(false);
+    cluster.post_write(&[0], &delta);
+    start_recovery(&mut cluster);
+    for _ in 0..5 {
+        assert!(cluster.send_write(&[0], &delta).is_empty());
+    }
+    assert!(cluster.get_status(0).inventory.is_some());
+}
+
+#[test]
+fn the_fence_outlasts_a_restart_and_ends_with_a_later_leader() {
+    let mut cluster = build_cluster(2, 5);
+    start_recovery(&mut cluster);
+    cluster.run_for(SECOND);
+    cluster.start_store(0);
+    cluster.run_for(SECOND);
+    let delta = cluster.build_snapshot(false);
+    assert!(cluster.send_write(&[0], &delta).is_empty());
+    let (generation, placement_version) = (cluster.placement.generation, cluster.placement.version);
+    let complete = cluster.complete;
+    let directive =
+        Directive { term: 3, generation, placement_version, complete, ..Directive::default() };
+    cluster.post_message(0, Message::Directive(directive));
+    assert!(!cluster.send_write(&[0], &delta).is_empty());
+}

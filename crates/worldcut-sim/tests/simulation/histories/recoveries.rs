@@ -1,0 +1,185 @@
+//! `manager recover` proves that nothing durable is missing, or changes nothing.
+
+use std::time::Duration;
+
+use worldcut_core::ids::{Epoch, NodeId, Role};
+use worldcut_core::lineage::HistoryId;
+use worldcut_core::protocol::Message;
+use worldcut_core::protocol::admin::{AdminReply, AdminRequest, RecoveryChoice};
+use worldcut_sim::{Fault, Plan, Simulation, StopMode};
+
+use super::{lose_catalog, pay_durably, prove_fork};
+use crate::support::*;
+
+const DATA_LOSS: RecoveryChoice = RecoveryChoice { history: None, accepts_data_loss: true };
+
+fn list_stores<const COUNT: usize>(indices: [u32; COUNT]) -> [NodeId; COUNT] {
+    indices.map(|index| NodeId::new(Role::Store, index))
+}
+
+fn start_machines(machine_count: u32) -> Result<Simulation> {
+    let mut plan = Plan { machine_count, server_count: machine_count, ..build_manual_plan() };
+    plan.settings.manager.voter_count = Some(3);
+    start_cluster(plan)
+}
+
+fn retain_snapshot(simulation: &mut Simulation, name: &str) -> Result<Epoch> {
+    let (is_full, is_retained, name) = (false, true, Some(name.to_owned()));
+    let request =
+        simulation.send_admin_request(AdminRequest::CreateSnapshot { is_full, is_retained, name });
+    Ok(wait_for_snapshot(simulation, request)?.epoch)
+}
+
+fn find_snapshot_name(simulation: &mut Simulation, id: Epoch) -> Result<Option<String>> {
+    let request = simulation.send_admin_request(AdminRequest::ListSnapshots);
+    let reply = simulation.wait_for_reply(request)?;
+    let AdminReply::Snapshots(snapshots) = reply else { panic!("unexpected {reply:?}") };
+    Ok(snapshots.into_iter().find(|info| info.id == id).and_then(|info| info.name))
+}
+
+/// Returns a blocked cluster in which store 0 has the first of the two histories.
+fn create_fork() -> Result<(Simulation, [HistoryId; 2])> {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let images = simulation.copy_disks();
+    pay_durably(&mut simulation, 0)?;
+    let histories = prove_fork(&mut simulation, &images)?;
+    Ok((simulation, histories))
+}
+
+#[test]
+fn two_silent_stores_may_hold_groups_that_the_others_never_saw() -> Result {
+    let mut simulation = start_machines(6)?;
+    let (late_stores, early_stores) = (list_stores([0, 3]), list_stores([1, 2, 4, 5]));
+    simulation.power_off(&early_stores);
+    simulation.run_for(milliseconds(5_000))?;
+    pay_durably(&mut simulation, 0)?;
+    lose_catalog(&mut simulation, &late_stores);
+    let result = simulation.recover_managers(&MANAGERS, None)?;
+    assert!(result.as_ref().is_err_and(|it| it.contains("only on store-0, store-3")), "{result:?}");
+    simulation.power_on(&late_stores[..1], Duration::ZERO);
+    assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+    wait_for_completion(&mut simulation)?;
+    simulation.power_on(&simulation.list_nodes(), Duration::ZERO);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn accepting_data_loss_resumes_from_the_newest_snapshot_that_is_whole() -> Result {
+    let mut simulation = start_machines(4)?;
+    retain_snapshot(&mut simulation, "older")?;
+    let retained = retain_snapshot(&mut simulation, "newer")?;
+    pay_durably(&mut simulation, 0)?;
+    simulation.run_for(milliseconds(1_000))?;
+    let shared = simulation.get_newest_snapshot().epoch;
+    simulation.power_off(&STORES[2..]);
+    pay_durably(&mut simulation, 0)?;
+    simulation.run_for(milliseconds(1_000))?;
+    lose_catalog(&mut simulation, &STORES[..2]);
+    assert_eq!(simulation.recover_managers(&MANAGERS, Some(DATA_LOSS))?, Ok(()));
+    assert_eq!(simulation.get_placement().base, shared);
+    assert!(simulation.get_placement().pinned.contains(&retained));
+    wait_for_completion(&mut simulation)
+}
+
+#[test]
+fn a_choice_that_is_no_longer_repeated_takes_no_effect() -> Result {
+    let (mut simulation, [late, running]) = create_fork()?;
+    simulation.power_off(&SERVERS);
+    simulation.run_for(milliseconds(3_000))?;
+    simulation.send_admin_request(AdminRequest::FinishRecovery(RecoveryChoice::from_history(late)));
+    simulation.run_for(milliseconds(1_000))?;
+    // This interrupts the command.
+    simulation.power_off(&SERVERS);
+    simulation.power_on(&SERVERS, milliseconds(1_000));
+    simulation.run_for(milliseconds(6_000))?;
+    assert_eq!(simulation.get_history(), running);
+    assert!(get_blocked_reason(&mut simulation)?.contains("has forked"));
+    Ok(())
+}
+
+#[test]
+fn the_retained_snapshots_of_a_branch_outlive_its_abandonment() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let images = simulation.copy_disks();
+    let id = retain_snapshot(&mut simulation, "evidence")?;
+    pay_durably(&mut simulation, 0)?;
+    let [_, running] = prove_fork(&mut simulation, &images)?;
+    assert_eq!(simulation.finish_recovery(RecoveryChoice::from_history(running))?, Ok(()));
+    assert_eq!(find_snapshot_name(&mut simulation, id)?.as_deref(), Some("evidence"));
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn the_name_of_a_snapshot_outlives_every_catalog() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let id = retain_snapshot(&mut simulation, "release")?;
+    pay_durably(&mut simulation, 0)?;
+    lose_catalog(&mut simulation, &STORES[..1]);
+    assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+    wait_for_completion(&mut simulation)?;
+    assert_eq!(find_snapshot_name(&mut simulation, id)?.as_deref(), Some("release"));
+    Ok(())
+}
+
+#[test]
+fn a_choice_holds_although_the_store_that_proved_the_fork_was_down() -> Result {
+    let (mut simulation, [_, running]) = create_fork()?;
+    simulation.power_off(&STORES[..1]);
+    simulation.run_for(milliseconds(3_000))?;
+    let choice = RecoveryChoice::from_history(running);
+    let result = simulation.finish_recovery(choice)?;
+    assert!(result.as_ref().is_err_and(|it| it.contains("store-0")), "{result:?}");
+    let choice = RecoveryChoice { accepts_data_loss: true, ..choice };
+    assert_eq!(simulation.finish_recovery(choice)?, Ok(()));
+    simulation.power_on(&STORES[..1], Duration::ZERO);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn a_late_store_that_alone_knows_of_recoveries_needs_no_operator() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    pay_durably(&mut simulation, 0)?;
+    simulation.hold_messages(|_, to, message| {
+        STORES[1..].contains(&to) && matches!(message, Message::Placement(_))
+    });
+    for _ in 0..2 {
+        let history = simulation.get_history();
+        lose_catalog(&mut simulation, &[]);
+        assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+        simulation.run_until("a history begins", |it| it.get_history() != history)?;
+        simulation.run_for(milliseconds(1_000))?;
+    }
+    lose_catalog(&mut simulation, &STORES[..1]);
+    simulation.discard_messages();
+    assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
+    wait_for_completion(&mut simulation)?;
+    simulation.power_on(&STORES[..1], Duration::ZERO);
+    simulation.run_for(milliseconds(1_000))?;
+    pay_durably(&mut simulation, 0)?;
+    simulation.finish().map(drop)
+}
+
+#[test]
+#[should_panic(expected = "the world resumed from old disks")]
+fn known_issue_a_cold_start_from_old_disks_does_not_wait_for_the_current_store() {
+    let mut simulation = start_cluster(build_manual_plan()).unwrap();
+    let (images, history) = (simulation.copy_disks(), simulation.get_history());
+    pay_durably(&mut simulation, 0).unwrap();
+    simulation.start_from_stale_disks(&images, &STORES[..1]).unwrap();
+    simulation.run_for(milliseconds(10_000)).unwrap();
+    assert_eq!(simulation.get_history(), history, "the world resumed from old disks");
+}
+
+#[test]
+#[should_panic(expected = "no copy of the durable payment is left")]
+fn known_issue_a_durable_action_does_not_outlive_both_its_disks_and_its_server() {
+    let mut simulation = start_cluster(build_manual_plan()).unwrap();
+    simulation.power_off(&STORES[2..]);
+    pay_durably(&mut simulation, 0).unwrap();
+    simulation.inject_fault(Fault::Stop(SERVERS.into(), StopMode::Crash), milliseconds(100));
+    simulation.power_off(&STORES);
+    simulation.replace_disks(&STORES[..2], None);
+    simulation.power_on(&STORES, milliseconds(100));
+    let has_resumed = has_progress(&mut simulation, milliseconds(20_000)).unwrap();
+    assert!(has_resumed, "no copy of the durable payment is left");
+}
