@@ -120,6 +120,15 @@ fn register_signed(game: &mut Game) {
     game.add_default_handler(pass_gold);
 }
 
+fn register_unsigned(game: &mut Game) {
+    game.add_component::<OldHealth>();
+    game.add_operator_action("start", |context, Start| context.call(get_zone(0), Start, &[]));
+    game.add_default_handler(|context, Start| {
+        context.set((), OldHealth(25));
+        context.reply(())
+    });
+}
+
 /// Releases that differ only in the code of a handler.
 fn register_code<const RELEASE: u32>(game: &mut Game) {
     #[derive(Serialize, Deserialize, Message)]
@@ -303,6 +312,32 @@ fn check_rolling_patch(root: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Two builds give one version of a component different layouts, each in its own history.
+fn check_reused_version(root: &Path) -> Result<()> {
+    let [original, unsigned, corrected] =
+        ["first", "unsigned", "signed"].map(|name| Release::install(root, name));
+    let (original, unsigned, corrected) = (original?, unsigned?, corrected?);
+    original.run_json("up --detach --no-restart --set cluster.shards_per_server=1")?;
+    let before_patch = original.run_json("snapshot create")?["id"].take();
+    original.run_json("down")?;
+    unsigned.run_json("up --detach --no-restart")?;
+    let cluster = Cluster::open(&original.directory)?;
+    let start = cluster.run_operator_action(json!({"kind": "start"}));
+    tokio::runtime::Runtime::new()?.block_on(start)?;
+    let patched = unsigned.run_json("snapshot create")?["id"].take();
+    let repair = format!("repair component {} --tag 2 --from-snapshot {patched}", get_zone(0));
+    unsigned.run_json(&repair)?;
+    unsigned.run_json("down")?;
+
+    corrected.run_json(&format!("up --detach --no-restart --restore {before_patch}"))?;
+    corrected.expect_error(&repair, "`self` was u8 and is now i8")?;
+    let history = corrected.run_json(&format!("snapshot history {}", get_zone(0)))?;
+    let entries = history.as_array().context("no history")?;
+    ensure!(entries.iter().all(|entry| entry["components"] == json!({})), "{history}");
+    ensure!(entries.iter().any(|entry| entry["object"]["payload"][0]["tag"] == 2), "{history}");
+    Ok(())
+}
+
 fn run_test(check: fn(&Path) -> Result<()>) -> Result<()> {
     let root = tempfile::tempdir()?;
     let result = check(root.path());
@@ -314,6 +349,7 @@ fn main() -> ExitCode {
         Some("old") => worldcut::run_cli(register_old),
         Some("new") => worldcut::run_cli(register_new),
         Some("signed") => worldcut::run_cli(register_signed),
+        Some("unsigned") => worldcut::run_cli(register_unsigned),
         Some("first") => worldcut::run_cli(register_code::<1>),
         Some("second") => worldcut::run_cli(register_code::<2>),
         Some("broken") => worldcut::run_cli(register_broken),
@@ -326,6 +362,10 @@ fn main() -> ExitCode {
             let trials = vec![
                 build_trial("a_patch_is_checked_and_loses_nothing", check_patch),
                 build_trial("a_rolling_patch_replaces_every_node", check_rolling_patch),
+                build_trial(
+                    "a_row_of_another_layout_is_not_repaired_or_shown",
+                    check_reused_version,
+                ),
             ];
             // A fork during another thread's copy of an executable would keep that file busy.
             let arguments = Arguments { test_threads: Some(1), ..Arguments::from_args() };

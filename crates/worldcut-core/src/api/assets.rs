@@ -128,6 +128,7 @@ impl Context<'_> {
 
     /// Replaces the data of an item in any of this object's pockets. It travels with the item.
     pub fn set_item_data<D: Stored>(&mut self, item: ItemId, data: D) -> Result<()> {
+        self.game.assert_registered::<D>(D::TAG, "add_type");
         let pocket = decode_item_row(self.read_item_row(item)?).pocket;
         self.write_item(item, pocket, self.game.encode_value(&data, &mut Vec::new()));
         Ok(())
@@ -158,6 +159,7 @@ impl Context<'_> {
 
     /// Creates an item in the main pocket.
     pub fn mint_item<D: Stored>(&mut self, data: D, reason: u16) -> Result<ItemId> {
+        self.game.assert_registered::<D>(D::TAG, "add_type");
         let item = ItemId(self.generate_id()?.0);
         self.write_item(item, MAIN_POCKET, self.game.encode_value(&data, &mut Vec::new()));
         self.executor.staging.mints.push((Holding::Item(item), reason));

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Blob, Component, Error, Game, Key, MAX_TAG, Message, Origin, Result, ZONE_KIND};
 use crate::codec;
 use crate::columns::{Column, Word};
+use crate::compatibility::assert_round_trip;
 use crate::ids::{MAX_IDS_PER_EPOCH, ObjectId, Tick, UniqueId, get_serial_offset, pack_unique_id};
 use crate::protocol::session::Principal;
 use crate::quarantine::HandlerId;
@@ -130,7 +131,8 @@ impl<'a> Context<'a> {
     /// Adds or replaces a component's row.
     ///
     /// # Panics
-    /// If `C` is not registered: its tag could then be another type's too.
+    /// If `C` is not registered: its tag could then be another type's too. Also if `value` would not
+    /// read back, as with `skip_serializing_if`.
     pub fn set<C: Component>(&mut self, key: C::Key, value: C) {
         assert!(
             self.game.check_tag_owner::<C>(C::TAG),
@@ -138,7 +140,10 @@ impl<'a> Context<'a> {
             type_name::<C>()
         );
         let key = RowKey::new(const { get_row_tag(C::TAG) }, key.to_u64());
-        self.write_row(key, &(C::VERSION, value));
+        let row = Value::encode(&(C::VERSION, &value), &mut self.executor.scratch);
+        let stored = Typed::from_row(C::TAG, &row).expect("the row starts with a version");
+        assert_round_trip(&value, stored.bytes.0);
+        self.executor.staging.rows.write_row(key, row);
     }
 
     /// Removes a component's row and returns it, or returns a `not_found` error.
@@ -154,7 +159,11 @@ impl<'a> Context<'a> {
     }
 
     /// Creates or replaces this object's blob of type `B` at `key`.
+    ///
+    /// # Panics
+    /// If `B` is not registered.
     pub fn set_blob<B: Blob>(&mut self, key: u64, bytes: &[u8]) {
+        self.game.assert_registered::<B>(B::TAG, "add_blob");
         // The leading 0 is the version that starts every component's row.
         let value = Value::from_parts(&[&[0], bytes], &mut self.executor.scratch);
         let row_key = self.get_blob_key::<B>(key);

@@ -2,15 +2,16 @@
 
 use std::any::{TypeId, type_name};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::panic::catch_unwind;
 
 use foldhash::fast::FixedState;
 use serde_json::Value as Json;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Blob, Component, Context, Error, Message, Outcome, Result, Sender, Stored, Zone};
-use super::{MAX_TAG, MAX_VIEW_RADIUS};
+use super::{Key, MAX_TAG, MAX_VIEW_RADIUS};
 use crate::codec;
-use crate::compatibility::{Build, Layout, Layouts};
+use crate::compatibility::{Build, Layout, Layouts, Signatures};
 use crate::quarantine::HandlerId;
 use crate::rows::Typed;
 
@@ -43,6 +44,12 @@ pub(crate) struct TypeEntry {
     trace_layout: Option<fn() -> Layout>,
 }
 
+impl TypeEntry {
+    pub(crate) fn is_blob(&self) -> bool {
+        self.trace_layout.is_none()
+    }
+}
+
 /// A game: its stored types, handlers and systems.
 ///
 /// Registration panics on a mistake that no input can cause, such as two types with one tag.
@@ -51,6 +58,11 @@ pub struct Game {
     /// The engine's own types are registered, so no further one may have a tag above [`MAX_TAG`].
     has_builtins: bool,
     pub(crate) types: Map<u32, TypeEntry>,
+    /// The type that has each tag, and its name. An action's type is here, but not in `types`.
+    tag_owners: Map<u32, (TypeId, &'static str)>,
+    /// By a component's tag: returns whether its key type represents a stored key.
+    key_checks: Map<u32, fn(u64) -> bool>,
+    pub(crate) signatures: Signatures,
     /// The tags of the components that mirrors include.
     pub(crate) visible_tags: BTreeSet<u32>,
     /// The tags of the components that only their object's player sees.
@@ -80,6 +92,9 @@ impl Game {
             parameters,
             has_builtins: false,
             types: Map::default(),
+            tag_owners: Map::default(),
+            key_checks: Map::default(),
+            signatures: Signatures::default(),
             visible_tags: BTreeSet::new(),
             owner_only_tags: BTreeSet::new(),
             view_policy: None,
@@ -128,6 +143,9 @@ impl Game {
     pub fn add_component<C: Component>(&mut self) {
         const { assert!(C::TAG <= MAX_TAG, "the tag of a component is above MAX_TAG") };
         self.add_type::<C>();
+        self.key_checks.insert(C::TAG, |key| C::Key::from_u64(key).to_u64() == key);
+        let key_name = C::Key::STORED_NAME.map(|name| ((C::TAG, C::VERSION), name.to_owned()));
+        self.signatures.keys.extend(key_name);
         const { assert!(!(C::VISIBLE && C::OWNER_ONLY), "a visible component is not owner_only") };
         self.visible_tags.extend(C::VISIBLE.then_some(C::TAG));
         self.owner_only_tags.extend(C::OWNER_ONLY.then_some(C::TAG));
@@ -148,6 +166,7 @@ impl Game {
         handler: impl Fn(&mut Context, M) -> Outcome<M> + Send + Sync + 'static,
     ) {
         self.check_tag::<M>();
+        self.reserve_tag::<M>(M::TAG);
         self.name_handler::<M>();
         self.add_type::<M::Reply>();
         let handler: ActionHandler = Box::new(move |context, fields| {
@@ -210,6 +229,8 @@ impl Game {
         self.add_type::<C>();
         self.add_type::<R>();
         self.name_handler::<C>();
+        self.signatures.sent_replies.insert(C::TAG, C::Reply::TAG);
+        self.signatures.received_replies.insert(C::TAG, R::TAG);
         let handler: Continuation = Box::new(move |context, continuation, reply| {
             context.call_game(C::TAG, |context| {
                 let reply = reply.and_then(|reply| reply.decode());
@@ -286,12 +307,18 @@ impl Game {
                 .iter()
                 .filter_map(|(tag, entry)| Some(((*tag, entry.version), entry.trace_layout?()))),
         );
+        let handlers = BTreeSet::from_iter(
+            (self.handlers.iter())
+                .flat_map(|(tag, it)| it.iter().map(move |(kind, _)| (tag, kind))),
+        );
+        let tick_handlers = BTreeSet::from_iter(self.tick_handlers.keys());
+        let interface = (types, &self.layouts, &self.signatures, handlers, tick_handlers);
         self.build = Some(Build {
             program_hash: xxh3_64_with_seed(
                 self.parameters.to_string().as_bytes(),
                 executable_hash,
             ),
-            type_hash: xxh3_64(&codec::encode(&(types, &self.layouts))),
+            type_hash: xxh3_64(&codec::encode(&interface)),
         });
     }
 
@@ -300,11 +327,47 @@ impl Game {
         self.build
     }
 
-    /// Returns the type's name and the JSON form of a stored row of the component with `tag`.
+    /// Returns the type's name and the JSON form of a stored row of the component with `tag`. The
+    /// name has its module path only if another type shares it.
     #[doc(hidden)]
     pub fn decode_component(&self, tag: u32, row: &[u8]) -> Result<(&'static str, Vec<u8>)> {
         let json = self.convert_to_json(Typed::from_row(tag, row)?)?;
-        Ok((super::shorten_type_name(self.types[&tag].name), json))
+        let path = self.types[&tag].name;
+        let name = super::shorten_type_name(path);
+        // The engine's own types are never components.
+        let mut others =
+            self.types.iter().filter(|(other, _)| **other != tag && **other <= MAX_TAG);
+        let is_shared = others.any(|(_, entry)| super::shorten_type_name(entry.name) == name);
+        Ok((if is_shared { path } else { name }, json))
+    }
+
+    /// Fails if the component with `tag` could not address a row with `key`.
+    pub(crate) fn check_key(&self, tag: u32, key: u64) -> Result<()> {
+        match self.key_checks.get(&tag) {
+            Some(&is_valid) if !catch_unwind(|| is_valid(key)).unwrap_or(false) => Err(Error::new(
+                Error::UNREADABLE,
+                format!("its key type cannot hold the key {key}"),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails unless continuation `C` is registered, and receives the reply of request `M`. The
+    /// request would otherwise take effect, and its reply be lost.
+    pub(crate) fn check_continuation<M: Message, C: Message>(&self) -> Result<()> {
+        let (code, cause) = match self.signatures.received_replies.get(&C::TAG) {
+            Some(tag) if *tag == M::Reply::TAG => return Ok(()),
+            Some(_) => (Error::INTERNAL, format!("does not receive {}", type_name::<M::Reply>())),
+            None => (Error::UNSUPPORTED, "is not registered".into()),
+        };
+        Err(Error::new(code, format!("continuation {} {cause}", type_name::<C>())))
+    }
+
+    /// Panics unless `T` has registered `tag` through `method`. The next build's check would refuse
+    /// a world with a value of it.
+    pub(crate) fn assert_registered<T: 'static>(&self, tag: u32, method: &str) {
+        let name = type_name::<T>();
+        assert!(self.check_tag_owner::<T>(tag), "call `game.{method}::<{name}>` before storing it");
     }
 
     /// Returns whether objects of `kind`, or of some kind if that is `None`, handle message `tag`.
@@ -338,8 +401,15 @@ impl Game {
     ) {
         let (id, name) = (TypeId::of::<T>(), type_name::<T>());
         let entry = TypeEntry { id, name, version, check_value, convert_to_json, trace_layout };
-        let entry = self.types.entry(tag).or_insert(entry);
-        assert!(entry.id == id, "{name} and {} both have tag {tag}", entry.name);
+        self.reserve_tag::<T>(tag);
+        self.types.entry(tag).or_insert(entry);
+    }
+
+    /// Panics if another type has `tag`.
+    fn reserve_tag<T: 'static>(&mut self, tag: u32) {
+        let (id, name) = (TypeId::of::<T>(), type_name::<T>());
+        let (owner_id, owner_name) = *self.tag_owners.entry(tag).or_insert((id, name));
+        assert!(owner_id == id, "{name} and {owner_name} both have tag {tag}");
     }
 
     /// Panics if `T` has a tag that is reserved for the engine, and is not the engine's type.
@@ -381,6 +451,7 @@ impl Game {
         self.add_type::<M>();
         self.name_handler::<M>();
         self.add_type::<M::Reply>();
+        self.signatures.sent_replies.insert(M::TAG, M::Reply::TAG);
         let handlers = self.handlers.entry(M::TAG).or_default();
         let is_new = handlers.iter().all(|(other, _)| *other != kind);
         assert!(is_new, "the handler of {} for {kind:?} is registered twice", type_name::<M>());

@@ -98,6 +98,7 @@ impl Context<'_> {
         attach: &[Asset],
         continuation: C,
     ) -> Outcome<C> {
+        self.game.check_continuation::<M, C>()?;
         let mut buffer = Vec::new();
         let continuation = Some(self.game.encode_value(&continuation, &mut buffer));
         self.start_call(to, &request, attach, continuation).map(|()| Step(PhantomData))
@@ -134,6 +135,7 @@ impl Context<'_> {
     /// Runs this object's handler for `message` after `delay_ticks`. The timer is saved with the
     /// object and migrates with it.
     pub fn start_timer<M: Message>(&mut self, delay_ticks: u64, message: M) -> TimerId {
+        self.game.assert_registered::<M>(M::TAG, "add_handler");
         let id = self.generate_internal_id();
         let due = self.get_tick().saturating_add(delay_ticks.max(1));
         let mut buffer = Vec::new();

@@ -157,6 +157,7 @@ fn replace_component(context: &mut Context, type_tag: u32, rows: &[(u64, Vec<u8>
     context.executor.staging.outbox_rows.push((record_key, record));
     old_keys.into_iter().for_each(|key| context.remove_row(RowKey::new(row_tag, key)));
     for (key, row) in rows {
+        context.game.check_key(type_tag, *key)?;
         (entry.check_value)(Typed::from_row(type_tag, row)?)?;
         let value = Value::from(&row[..]);
         context.executor.staging.rows.write_row(RowKey::new(row_tag, *key), value);

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Error, Game, Result};
 use crate::codec::{self, Slice};
+use crate::compatibility::assert_round_trip;
 use crate::ids::{ItemId, ObjectId, UniqueId};
 use crate::rows::Typed;
 
@@ -83,6 +84,10 @@ pub trait Message: Stored {
 
 /// The key of a component's row. Rows are ordered by the `u64` form.
 pub trait Key: Copy + 'static {
+    /// Identifies one of the engine's key types in the archive.
+    #[doc(hidden)]
+    const STORED_NAME: Option<&'static str> = None;
+
     /// Returns the key as it is stored.
     fn to_u64(self) -> u64;
     /// Reverses [`Self::to_u64`].
@@ -92,6 +97,8 @@ pub trait Key: Copy + 'static {
 macro_rules! implement_key {
     ($($type:ty: $to_u64:expr, $from_u64:expr;)*) => {$(
         impl Key for $type {
+            const STORED_NAME: Option<&'static str> = Some(stringify!($type));
+
             fn to_u64(self) -> u64 {
                 ($to_u64)(self)
             }
@@ -137,10 +144,13 @@ implement_stored!(
 );
 
 impl<'a> Typed<'a> {
-    /// Encodes `value` into `buffer`, replacing its contents.
+    /// Encodes `value` into `buffer`, replacing its contents. Panics unless it would read back.
     pub(crate) fn encode<T: Stored>(value: &T, buffer: &'a mut Vec<u8>) -> Self {
         buffer.clear();
         codec::encode_into(value, buffer);
+        if T::TAG <= MAX_TAG {
+            assert_round_trip(value, buffer);
+        }
         Self { tag: T::TAG, version: T::VERSION, bytes: Slice(buffer) }
     }
 

@@ -5,6 +5,13 @@
 //! comparison per shard.
 
 mod layout;
+#[cfg(test)]
+mod patch_tests;
+mod record;
+mod round_trip;
+mod signatures;
+#[cfg(test)]
+mod write_tests;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -13,37 +20,28 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::layout::{Layout, Layouts};
+pub use self::record::TypeRecord;
+pub(crate) use self::record::record_layouts;
+use self::record::{LAYOUTS_KEY, SIGNATURES_KEY};
+pub(crate) use self::round_trip::assert_round_trip;
+pub(crate) use self::signatures::Signatures;
 use crate::api::{CallRow, Game, Result, TimerRow};
 use crate::archive::MessageLog;
 use crate::codec;
 use crate::ids::ObjectId;
 use crate::rows::{Body, Envelope, ItemRow, Meta, RowKey, Typed, tag};
-use crate::world::{Shard, Value};
 
 /// The zone object's row that holds its shard's [`Build`].
 pub const BUILD_KEY: RowKey = RowKey::new(tag::BUILD, 0);
-/// The zone object's row with the layout of every tag and version that its shard has run.
-const LAYOUTS_KEY: RowKey = RowKey::new(tag::BUILD, 1);
 
 /// Identifies the program that runs a game.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Build {
     /// A hash of the executable and the game's parameters.
     pub program_hash: u64,
-    /// A hash of the tags, versions and layouts of the stored types.
+    /// A hash of the tags, versions and layouts of the stored types, and of the signatures of the
+    /// handlers. Two builds can exchange messages only if it is equal.
     pub type_hash: u64,
-}
-
-/// Adds the layouts of `game` to those of `shard`, which may still have values of other versions.
-pub(crate) fn record_layouts(shard: &mut Shard, game: &Game) {
-    let zone_object = ObjectId::from_zone(shard.id);
-    let stored = shard.table.get_row(zone_object, LAYOUTS_KEY);
-    let mut layouts = stored.map_or_else(Layouts::new, |row| {
-        codec::decode(row).expect("the compatibility check has decoded this row")
-    });
-    layouts.extend(game.layouts.clone());
-    let row = Value::encode(&layouts, &mut Vec::new());
-    shard.table.write_row(zone_object, LAYOUTS_KEY, Some(row));
 }
 
 /// Where a stored value is, which decides the handler that it needs.
@@ -107,9 +105,16 @@ impl CompatibilityReport {
         rows: impl Iterator<Item = (ObjectId, RowKey, &'a [u8])>,
         in_flight: &MessageLog,
     ) -> Result<Self> {
-        let mut checker = Checker { game, report: Self::default() };
+        let mut checker = Checker {
+            game,
+            report: Self::default(),
+            stored: TypeRecord::default(),
+            zone_object: None,
+            unanswered: BTreeMap::new(),
+        };
         checker.check_rows(rows)?;
         in_flight.iter().try_for_each(|message| checker.check_message(message))?;
+        checker.check_record();
         Ok(checker.report)
     }
 
@@ -137,6 +142,12 @@ impl CompatibilityReport {
 struct Checker<'a> {
     game: &'a Game,
     report: CompatibilityReport,
+    stored: TypeRecord,
+    /// The object that holds `stored`.
+    zone_object: Option<ObjectId>,
+    /// The first object and the count of the continuations and requests whose reply is awaited, by
+    /// tag, version and usage.
+    unanswered: BTreeMap<(u32, u16, Usage), (ObjectId, u64)>,
 }
 
 impl Checker<'_> {
@@ -153,7 +164,11 @@ impl Checker<'_> {
                     continue;
                 }
                 tag::BUILD if key == LAYOUTS_KEY => {
-                    self.check_layouts(object, &codec::decode(row)?);
+                    (self.stored.layouts, self.zone_object) = (codec::decode(row)?, Some(object));
+                    continue;
+                }
+                tag::BUILD if key == SIGNATURES_KEY => {
+                    self.stored.signatures = codec::decode(row)?;
                     continue;
                 }
                 tag::PARKED => {
@@ -163,11 +178,19 @@ impl Checker<'_> {
                 tag::ITEM => (Usage::Item, codec::decode::<ItemRow>(row)?.data),
                 tag::TIMER => (Usage::Timer, codec::decode::<TimerRow>(row)?.message),
                 tag::CALL => match codec::decode::<CallRow>(row)?.continuation {
-                    Some(continuation) => (Usage::Continuation, continuation),
+                    Some(continuation) => {
+                        self.count_unanswered(object, Usage::Continuation, continuation);
+                        (Usage::Continuation, continuation)
+                    }
                     None => continue,
                 },
                 tag::FIRST_COMPONENT.. => {
-                    (Usage::Component, Typed::from_row(key.tag - tag::FIRST_COMPONENT, row)?)
+                    let value = Typed::from_row(key.tag - tag::FIRST_COMPONENT, row)?;
+                    if let Err(error) = self.game.check_key(value.tag, key.key) {
+                        let id = (value.tag, value.version, Usage::Component);
+                        self.add_failure(id, (object, 1), error.message.into());
+                    }
+                    (Usage::Component, value)
                 }
                 _ => continue,
             };
@@ -176,14 +199,37 @@ impl Checker<'_> {
         Ok(())
     }
 
-    fn check_layouts(&mut self, object: ObjectId, stored: &Layouts) {
-        for (&(tag, version), layout) in &self.game.layouts {
-            let stored = stored.get(&(tag, version));
-            let Some(cause) = stored.and_then(|old| layout.find_conflict(old)) else { continue };
-            let (usage, type_name) = (Usage::Layout, Some(self.game.types[&tag].name));
-            let found = Incompatibility { tag, version, usage, type_name, count: 1, object, cause };
-            self.report.add_incompatibility(found);
+    fn count_unanswered(&mut self, object: ObjectId, usage: Usage, value: Typed) {
+        self.unanswered.entry((value.tag, value.version, usage)).or_insert((object, 0)).1 += 1;
+    }
+
+    /// Compares the game's layouts and signatures with those that the shard has recorded.
+    fn check_record(&mut self) {
+        let Some(zone_object) = self.zone_object else { return };
+        let mut current = TypeRecord::default();
+        current.add_game(self.game);
+        for &(tag, version) in current.layouts.keys() {
+            if let Some(cause) = current.find_conflict(&self.stored, (tag, version)) {
+                self.add_failure((tag, version, Usage::Layout), (zone_object, 1), cause);
+            }
         }
+        for (id @ (tag, _, usage), values) in std::mem::take(&mut self.unanswered) {
+            let stored = &self.stored.signatures;
+            if let Some(cause) = current.signatures.find_reply_conflict(stored, usage, tag) {
+                self.add_failure(id, values, cause);
+            }
+        }
+    }
+
+    fn add_failure(
+        &mut self,
+        (tag, version, usage): (u32, u16, Usage),
+        (object, count): (ObjectId, u64),
+        cause: String,
+    ) {
+        let type_name = self.game.types.get(&tag).map(|entry| entry.name);
+        let found = Incompatibility { tag, version, usage, type_name, count, object, cause };
+        self.report.add_incompatibility(found);
     }
 
     /// The kind of a message's target is in another shard, so any kind's handler suffices.
@@ -191,7 +237,12 @@ impl Checker<'_> {
         let Envelope { to, cargo, body, .. } = codec::decode(message)?;
         cargo.items.iter().for_each(|(_, data)| self.check_value(to, None, Usage::Item, *data));
         match body {
-            Body::Request { message, .. } => self.check_value(to, None, Usage::Request, message),
+            Body::Request { message, call, .. } => {
+                if call.is_some() {
+                    self.count_unanswered(to, Usage::Request, message);
+                }
+                self.check_value(to, None, Usage::Request, message);
+            }
             Body::Reply { outcome: Ok(value), .. } => {
                 self.check_value(to, None, Usage::Reply, value);
             }
@@ -210,15 +261,13 @@ impl Checker<'_> {
     fn check_value(&mut self, object: ObjectId, kind: Option<&str>, usage: Usage, value: Typed) {
         self.report.value_count += 1;
         let Err(cause) = self.decode_value(kind, usage, value) else { return };
-        let Typed { tag, version, .. } = value;
-        let type_name = self.game.types.get(&tag).map(|entry| entry.name);
-        let found = Incompatibility { tag, version, usage, type_name, count: 1, object, cause };
-        self.report.add_incompatibility(found);
+        self.add_failure((value.tag, value.version, usage), (object, 1), cause);
     }
 
     fn decode_value(&self, kind: Option<&str>, usage: Usage, value: Typed) -> Result<(), String> {
         let entry = self.game.types.get(&value.tag).ok_or("no registered type has this tag")?;
-        if value.version > entry.version {
+        // A blob may hold the rows of a retired component, which has had any version.
+        if value.version > entry.version && !entry.is_blob() {
             return Err(format!("this build has only version {}", entry.version));
         }
         let decoded = catch_unwind(AssertUnwindSafe(|| (entry.check_value)(value)));
@@ -242,6 +291,7 @@ mod tests {
     use crate::codec::Slice;
     use crate::ids::{ItemId, ShardId};
     use crate::rows::Cargo;
+    use crate::world::Shard;
 
     const OBJECT: ObjectId = ObjectId(7);
     const VALUE: Typed = Typed { tag: 1, version: 0, bytes: Slice(&[5]) };

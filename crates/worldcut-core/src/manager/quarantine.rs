@@ -21,9 +21,11 @@ const MAX_REMEMBERED_INTERRUPTIONS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Quarantine {
-    /// The handlers that have been fatal under this leader, which then releases none by itself.
-    /// Until a snapshot completes, each rollback makes the build look new again.
+    /// The handlers that have been fatal under this leader.
     pub fatal_handlers: BTreeSet<HandlerId>,
+    /// The servers' program hashes when each of `fatal_handlers` was first reviewed. Until a snapshot
+    /// completes, each rollback makes such a build look new again.
+    fatal_builds: BTreeMap<HandlerId, BTreeSet<u64>>,
     /// The last report of each handler that has stalled a server.
     stalls: BTreeMap<HandlerId, Stall>,
     /// Newest first, with one for each process.
@@ -90,12 +92,11 @@ impl Quarantine {
                 quarantined.insert(HandlerId { object: HandlerId::ALL_OBJECTS, tag });
             }
         }
-        let is_released = !quarantined.is_empty()
-            && self.fatal_handlers.is_empty()
-            && placement.shards.iter().all(|shard| {
-                let status = health.get_member_status(placement, shard.server);
-                status.is_some_and(|status| status.has_new_build)
-            });
+        self.record_fatal_builds(health);
+        let is_released = !quarantined.is_empty() && self.is_patched(context);
+        if is_released {
+            self.fatal_handlers.clear();
+        }
         quarantined.retain(|it| !is_released || it.object == HandlerId::ALL_OBJECTS_BY_OPERATOR);
         for handler in quarantined.difference(&placement.quarantined) {
             tracing::error!("quarantining {handler}, which hung or ended a server");
@@ -103,5 +104,31 @@ impl Quarantine {
         self.last_quarantined.clone_from(&quarantined);
         (quarantined != placement.quarantined)
             .then(|| edit_placement(placement, |next| next.quarantined = quarantined))
+    }
+
+    fn record_fatal_builds(&mut self, health: &Health) {
+        self.fatal_builds.retain(|handler, _| self.fatal_handlers.contains(handler));
+        for handler in &self.fatal_handlers {
+            let builds = self.fatal_builds.entry(*handler).or_default();
+            if builds.is_empty() {
+                builds.extend(health.servers.values().filter_map(|it| it.status.program_hash));
+            }
+        }
+    }
+
+    /// Returns whether every owner runs one build, which is not the one whose handlers were fatal.
+    fn is_patched(&self, LeaderContext { placement, health, .. }: LeaderContext) -> bool {
+        let owners = placement.shards.iter().map(|shard| shard.server);
+        let statuses = owners.map(|server| health.get_member_status(placement, server));
+        let Some(statuses) = statuses.collect::<Option<Vec<_>>>() else { return false };
+        let hashes = BTreeSet::from_iter(statuses.iter().map(|status| status.program_hash));
+        match Vec::from_iter(hashes)[..] {
+            // In a rolling patch, the last servers get their shards from those that have the patch.
+            [Some(hash)] => {
+                statuses.iter().any(|status| status.has_new_build)
+                    && self.fatal_builds.values().all(|builds| !builds.contains(&hash))
+            }
+            _ => false,
+        }
     }
 }

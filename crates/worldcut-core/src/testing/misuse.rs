@@ -1,5 +1,7 @@
 //! Game code that misuses the API, and players who push it to its limits.
 
+use std::cell::Cell;
+
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::json;
 
@@ -39,6 +41,7 @@ type RunHandler = fn(&mut Context, Run) -> crate::api::Outcome<Run>;
 /// Returns a world, and a player with 10 gold. `handler` serves both the action and the request.
 fn create_world(handler: RunHandler) -> (TestWorld, ObjectId) {
     let mut world = TestWorld::new(|game| {
+        game.add_blob::<Filler>();
         game.add_action("run", handler);
         game.add_default_handler(handler);
     });
@@ -255,8 +258,19 @@ struct Fatal;
 
 impl<'de> Deserialize<'de> for Fatal {
     fn deserialize<D: Deserializer<'de>>(_: D) -> Result<Self, D::Error> {
-        panic!("deserialized")
+        assert!(IS_WRITING.get(), "deserialized");
+        Ok(Self)
     }
+}
+
+thread_local!(static IS_WRITING: Cell<bool> = const { Cell::new(false) });
+
+/// Lets a [`Fatal`] pass the check with which `write` decodes what it has encoded.
+fn write_fatal<T>(write: impl FnOnce() -> T) -> T {
+    IS_WRITING.set(true);
+    let result = write();
+    IS_WRITING.set(false);
+    result
 }
 
 #[derive(Serialize, Deserialize, Message)]
@@ -269,9 +283,9 @@ fn a_quarantine_covers_the_deserialization_of_actions_and_replies() {
         game.add_action("fatal", |cx, Fatal| cx.reply(Fatal));
         game.add_action("call", |cx, GetFatal| cx.call(cx.get_id(), GetFatal, &[]));
         game.add_action("call_then", |cx, GetFatal| {
-            cx.call_then(cx.get_id(), GetFatal, &[], Fatal)
+            write_fatal(|| cx.call_then(cx.get_id(), GetFatal, &[], Fatal))
         });
-        game.add_default_handler(|cx, GetFatal| cx.reply(Fatal));
+        game.add_default_handler(|cx, GetFatal| write_fatal(|| cx.reply(Fatal)));
         game.add_continuation(|cx, Fatal, _: Result<Fatal>| cx.reply(Fatal));
     });
     let object = world.create_object(ShardId(0), "player", |_| Ok(()));

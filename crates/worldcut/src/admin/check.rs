@@ -6,14 +6,19 @@ use anyhow::Result;
 use tokio::task::spawn_blocking;
 use worldcut_core::api::Game;
 use worldcut_core::codec;
-use worldcut_core::compatibility::{BUILD_KEY, Build, CompatibilityReport};
+use worldcut_core::compatibility::{BUILD_KEY, Build, CompatibilityReport, TypeRecord};
 use worldcut_core::ids::{ObjectId, ShardId};
 
 use super::SnapshotReader;
 
 impl SnapshotReader {
+    /// Returns what `shard` has recorded about the types of the builds that have run it.
+    pub(crate) async fn read_type_record(&self, shard: ShardId) -> Result<TypeRecord> {
+        Ok(TypeRecord::from_image(shard, &self.read_shard(shard).await?)?)
+    }
+
     /// Checks every stored value as a server that runs `game` would before it starts. Also returns
-    /// whether every shard was last run by a build with the same tags and versions.
+    /// whether every shard was last run by a build with the same types and handlers.
     pub async fn check_game(&self, game: Arc<Game>) -> Result<(CompatibilityReport, bool)> {
         let check_shard = |reader: Self, shard: ShardId| {
             let game = game.clone();

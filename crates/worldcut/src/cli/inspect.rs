@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail, ensure};
 use serde_json::{Value as Json, json};
 use worldcut_core::api::{Game, REPAIR_REASON};
+use worldcut_core::compatibility::TypeRecord;
 use worldcut_core::ids::{Currency, Epoch, ItemId, ObjectId};
 
 use super::Options;
@@ -57,7 +58,10 @@ pub(super) async fn check_rolling_upgrade(admin: &AdminClient, game: Game) -> Re
     if let Some(cause) = report.describe_failure() {
         bail!("this build cannot read the stored world: {cause}");
     }
-    ensure!(has_same_types, "this build changes stored types, so install it with `down` and `up`");
+    ensure!(
+        has_same_types,
+        "this build changes stored types or the set of handlers, so install it with `down` and `up`"
+    );
     Ok(())
 }
 
@@ -123,6 +127,12 @@ pub(super) async fn print_history(
     let snapshots = admin.list_snapshots().await?.into_iter().filter(|info| info.is_retained);
     let ids = snapshots.map(|info| info.id).filter(|id| (since..newest_id).contains(id));
     let ids: Vec<_> = ids.chain([newest_id]).collect();
+    ensure!(
+        object.get_home().to_index() < newest.placement.shards.len(),
+        "{object} is not an id of this world"
+    );
+    let mut types = newest.read_type_record(object.get_home()).await?;
+    types.add_game(game);
     let progress = start_progress("reading snapshots");
     progress.set_length(ids.len() as u64);
     let (mut previous, mut entries, mut rows) = (None, Vec::new(), Vec::new());
@@ -137,7 +147,9 @@ pub(super) async fn print_history(
         let [assets, gained, lost, tags] = format_change(&change);
         let gold = record.as_ref().map_or("destroyed".into(), |r| r.assets.gold.to_string());
         rows.push([id.to_string(), format_time(unix_time_ms), gold, assets, gained, lost, tags]);
-        let components = record.as_mut().map(|record| take_components(game, record)).transpose()?;
+        let stored_types = reader.read_type_record(object.get_home()).await?;
+        let components = record.as_mut().map(|it| take_components(game, &types, &stored_types, it));
+        let components = components.transpose()?;
         entries.push(json!({
             "snapshot": id,
             "unix_time_ms": unix_time_ms,
@@ -152,18 +164,23 @@ pub(super) async fn print_history(
     print_result(options, entries, format_table(header, rows))
 }
 
-/// Decodes the payload, by type name and then by key. Rows that `game` cannot read stay in it.
+/// Decodes the payload, by type name and then by key. Rows that `game` cannot read stay in it,
+/// and so do those whose `stored_types` conflict with its `types`.
 fn take_components(
     game: &Game,
+    types: &TypeRecord,
+    stored_types: &TypeRecord,
     record: &mut ObjectRecord,
 ) -> Result<BTreeMap<&'static str, BTreeMap<String, Json>>> {
     let mut components = BTreeMap::<_, BTreeMap<_, _>>::new();
     for row in record.payload.take().unwrap_or_default() {
-        match game.decode_component(row.tag, &row.decode_bytes()) {
-            Ok((name, json)) => {
+        let bytes = row.decode_bytes();
+        let has_conflict = types.find_row_conflict(stored_types, row.tag, &bytes).is_some();
+        match (!has_conflict).then(|| game.decode_component(row.tag, &bytes)) {
+            Some(Ok((name, json))) => {
                 components.entry(name).or_default().insert(row.key, serde_json::from_slice(&json)?);
             }
-            Err(_) => record.payload.get_or_insert_default().push(row),
+            _ => record.payload.get_or_insert_default().push(row),
         }
     }
     Ok(components)

@@ -1,6 +1,6 @@
 //! The `repair` commands.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use worldcut_core::api::{Repair, RepairObject};
@@ -110,13 +110,34 @@ async fn build_repair(admin: &AdminClient, command: RepairCommand) -> Result<(Ob
             assets.into_repair(Some(to))
         }
         RepairCommand::Component { object, tag, from_snapshot } => {
-            let record =
-                admin.open_snapshot(Some(from_snapshot)).await?.find_object(object).await?;
-            let record = record
-                .with_context(|| format!("snapshot {from_snapshot} has no object {object}"))?;
-            let rows = record.payload.into_iter().flatten().filter(|row| row.tag == tag);
-            let rows = rows.map(|row| Ok((row.key.parse()?, row.decode_bytes())));
-            (object, Repair::SetComponent { tag, rows: rows.collect::<Result<_>>()? })
+            let rows = read_component_rows(admin, object, tag, from_snapshot).await?;
+            (object, Repair::SetComponent { tag, rows })
         }
     })
+}
+
+/// Returns the keys and bytes of a component's rows in snapshot `id`. Fails if the running build
+/// could misread them.
+async fn read_component_rows(
+    admin: &AdminClient,
+    object: ObjectId,
+    tag: u32,
+    id: Epoch,
+) -> Result<Vec<(u64, Vec<u8>)>> {
+    let source = admin.open_snapshot(Some(id)).await?;
+    let record = source.find_object(object).await?;
+    let record = record.with_context(|| format!("snapshot {id} has no object {object}"))?;
+    let stored_types = source.read_type_record(object.get_home()).await?;
+    // A new snapshot has the types of the running build, which may not be this one.
+    admin.create_snapshot(false, false, None).await?;
+    let types = admin.open_snapshot(None).await?.read_type_record(object.get_home()).await?;
+    let rows = record.payload.into_iter().flatten().filter(|row| row.tag == tag);
+    rows.map(|row| {
+        let bytes = row.decode_bytes();
+        if let Some(cause) = types.find_row_conflict(&stored_types, tag, &bytes) {
+            bail!("component {tag} has changed since snapshot {id} without a new version: {cause}");
+        }
+        Ok((row.key.parse()?, bytes))
+    })
+    .collect()
 }

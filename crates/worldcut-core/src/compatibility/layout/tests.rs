@@ -87,6 +87,33 @@ fn a_change_is_found_after_a_value_that_validates_itself() {
     assert_found_at!(Account<N>, "self.level");
     assert_found_at!((NonZeroU8, Tree<u8>, IpAddr, Duration, char, N), "self.5");
     assert_found_at!((N, Email, u8), "self.0");
+    assert_found_at!((Email, N), "self.1");
+}
+
+/// Accepts none of the tracer's samples.
+#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[serde(try_from = "String")]
+struct CouponCode;
+
+impl TryFrom<String> for CouponCode {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.starts_with("COUPON-").then_some(Self).ok_or("no prefix")
+    }
+}
+
+#[test]
+fn a_change_is_found_in_the_values_of_a_map_whose_keys_reject_every_sample() {
+    assert_found_at!(BTreeMap<CouponCode, N>, "self.value");
+    assert_found_at!(HashMap<CouponCode, Vec<N>>, "self.value.element");
+}
+
+#[test]
+#[should_panic(expected = "the change of the second element is not found")]
+fn known_issue_a_change_is_found_after_a_tuple_element_that_rejects_every_sample() {
+    let conflict = find_conflict::<(CouponCode, u32), (CouponCode, i32)>();
+    assert!(conflict.is_some(), "the change of the second element is not found");
 }
 
 #[test]

@@ -11,12 +11,32 @@ use serde::de::value::{BorrowedStrDeserializer, Error, U32Deserializer};
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Deserializer, Error as _, Visitor};
 
 use super::Format;
+use crate::codec;
 
-/// A tuple's element or a map's value is reached only past the values before it. Each of those is
-/// decoded from one repeated byte: 0 suits most types, 1 a `NonZero`, and 16 a UUID.
+/// A tuple's element is reached only past the values before it. Each of those is decoded from one
+/// repeated byte, or else from one of [`SAMPLE_TEXTS`]: 0 suits most types, 1 a `NonZero`, and 16 a
+/// UUID.
 const MAX_SAMPLE_BYTE: u8 = 32;
+/// For the types that are parsed from a string.
+const SAMPLE_TEXTS: [&str; 9] = [
+    "a",
+    "player",
+    "1",
+    "1.0.0",
+    "127.0.0.1",
+    "player@example.com",
+    "https://example.com/",
+    "2020-01-01",
+    "2020-01-01T00:00:00Z",
+];
 /// This also bounds the depth of a recursive sample.
 const SAMPLE_LENGTH: usize = 1024;
+
+static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
+    let patterns = (0..=MAX_SAMPLE_BYTE).map(|byte| vec![byte]);
+    let patterns = patterns.chain(SAMPLE_TEXTS.map(codec::encode));
+    patterns.map(|pattern| pattern.into_iter().cycle().take(SAMPLE_LENGTH).collect()).collect()
+});
 
 /// What the value at a path requests.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -32,8 +52,8 @@ struct Search {
     request: Option<Request>,
     /// The steps whose struct has a handwritten visitor that does not accept fields by name.
     positional_steps: BTreeSet<usize>,
-    /// By step and position. The default is 0.
-    sample_bytes: BTreeMap<(usize, usize), u8>,
+    /// The index in [`SAMPLES`], by step and position. The default is 0.
+    sample_indices: BTreeMap<(usize, usize), usize>,
     /// The choice to change if this attempt fails now.
     last_choice: Option<Choice>,
 }
@@ -65,9 +85,9 @@ impl Search {
         match self.last_choice.take() {
             Some(Choice::FieldName { step }) => self.positional_steps.insert(step),
             Some(Choice::Sample { step, position }) => {
-                let byte = self.sample_bytes.entry((step, position)).or_default();
-                *byte += 1;
-                *byte <= MAX_SAMPLE_BYTE
+                let index = self.sample_indices.entry((step, position)).or_default();
+                *index += 1;
+                *index < SAMPLES.len()
             }
             None => false,
         }
@@ -221,16 +241,13 @@ impl Step<'_> {
     }
 
     fn visit_child<'de, S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Error> {
-        static SAMPLES: LazyLock<Vec<[u8; SAMPLE_LENGTH]>> =
-            LazyLock::new(|| (0..=MAX_SAMPLE_BYTE).map(|byte| [byte; _]).collect());
-
         let (step, position) = (self.path.len(), self.position);
         self.position += 1;
         match position.cmp(&self.target) {
             Ordering::Less => {
                 self.search.last_choice = Some(Choice::Sample { step, position });
-                let byte = self.search.sample_bytes.get(&(step, position)).copied().unwrap_or(0);
-                let mut decoder = postcard::Deserializer::from_bytes(&SAMPLES[usize::from(byte)]);
+                let index = self.search.sample_indices.get(&(step, position)).copied().unwrap_or(0);
+                let mut decoder = postcard::Deserializer::from_bytes(&SAMPLES[index]);
                 seed.deserialize(&mut decoder).or_else(|_| end_attempt())
             }
             Ordering::Equal => seed.deserialize(self.enter_target()),
@@ -260,6 +277,20 @@ impl<'de> de::MapAccess<'de> for Step<'_> {
         let Some(name) = self.field_name.take() else { return self.visit_child(seed).map(Some) };
         self.position = self.target;
         seed.deserialize(BorrowedStrDeserializer::new(name)).map(Some)
+    }
+
+    /// A visitor that takes whole entries, as the standard maps do, needs no sample of the key.
+    fn next_entry_seed<K: DeserializeSeed<'de>, V: DeserializeSeed<'de>>(
+        &mut self,
+        key: K,
+        value: V,
+    ) -> Result<Option<(K::Value, V::Value)>, Error> {
+        if self.field_name.is_none() && (self.position, self.target) == (0, 1) {
+            self.position = self.target;
+            return self.visit_child(value).and_then(|_| end_attempt());
+        }
+        let key = self.next_key_seed(key)?;
+        key.map(|key| Ok((key, self.next_value_seed(value)?))).transpose()
     }
 
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Error> {

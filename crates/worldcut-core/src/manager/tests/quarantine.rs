@@ -15,6 +15,12 @@ fn report_handler(cluster: &mut Cluster, server_index: u32, fault: HandlerFault)
     matches!(cluster.run_request(AdminRequest::ReportHandler(report)), AdminReply::Done)
 }
 
+fn set_build(cluster: &mut Cluster, server_index: u32, program_hash: u64, has_new_build: bool) {
+    cluster.edit_server_status(to_server(server_index), move |status| {
+        (status.program_hash, status.has_new_build) = (Some(program_hash), has_new_build);
+    });
+}
+
 #[test]
 fn a_fatal_handler_costs_one_rollback_even_if_its_server_does_not_exit() {
     let mut cluster = Cluster::launch(3, 3);
@@ -58,10 +64,12 @@ fn stalls_quarantine_no_handler_while_most_servers_are_starved() {
 #[test]
 fn a_quarantine_outlasts_a_cold_start_and_ends_with_a_new_build() {
     let mut cluster = Cluster::launch(3, 3);
-    cluster.edit_server_status(to_server(0), |status| status.fatal_handler = Some(HANDLER));
+    cluster.edit_server_status(to_server(0), |status| {
+        (status.program_hash, status.fatal_handler) = (Some(2), Some(HANDLER));
+    });
     cluster.run_for(SECOND);
     for index in 0..3 {
-        cluster.edit_server_status(to_server(index), |status| status.has_new_build = true);
+        set_build(&mut cluster, index, 2, true);
     }
     cluster.run_for(SECOND);
     assert!(cluster.get_placement().quarantined.contains(&HANDLER));
@@ -72,7 +80,7 @@ fn a_quarantine_outlasts_a_cold_start_and_ends_with_a_new_build() {
     assert_eq!(cluster.get_placement().generation, 2);
     for index in 0..3 {
         assert!(cluster.get_placement().quarantined.contains(&HANDLER));
-        cluster.edit_server_status(to_server(index), |status| status.has_new_build = true);
+        set_build(&mut cluster, index, 2, true);
         cluster.run_for(SECOND);
     }
     assert!(cluster.get_placement().quarantined.is_empty());
@@ -125,8 +133,26 @@ fn a_quarantine_by_an_operator_outlasts_a_new_build() {
     let mut cluster = Cluster::launch(3, 3);
     cluster.run_request(AdminRequest::SetQuarantine { tag: HANDLER.tag, is_quarantined: true });
     for index in 0..3 {
-        cluster.edit_server_status(to_server(index), |status| status.has_new_build = true);
+        set_build(&mut cluster, index, 2, true);
     }
     cluster.run_for(SECOND);
     assert!(HANDLER.is_quarantined(&cluster.get_placement().quarantined));
+}
+
+#[test]
+fn a_quarantine_ends_once_a_rolling_patch_has_reached_every_owner() {
+    let mut cluster = Cluster::launch(3, 3);
+    (0..3).for_each(|index| set_build(&mut cluster, index, 1, false));
+    cluster.run_for(SECOND);
+    assert!(report_handler(&mut cluster, 0, HandlerFault::Fatal));
+    cluster.run_for(5 * SECOND);
+    // Only the first server has loaded a shard from the old build.
+    for index in 0..3 {
+        set_build(&mut cluster, (index + 1) % 3, 2, index == 0);
+        cluster.run_for(SECOND);
+        let placement = cluster.get_placement();
+        let has_old_owner = (index + 2..4)
+            .any(|old| placement.shards.iter().any(|shard| shard.server == to_server(old % 3)));
+        assert_eq!(placement.quarantined.contains(&HANDLER), has_old_owner, "{index}");
+    }
 }

@@ -1,0 +1,69 @@
+//! What a shard records about the types of the builds that have run it.
+
+use super::{Layouts, Signatures};
+use crate::api::{Game, Result};
+use crate::archive::ShardImage;
+use crate::codec;
+use crate::ids::{ObjectId, ShardId};
+use crate::rows::{RowKey, Typed, tag};
+use crate::world::{Shard, Value};
+
+/// The zone object's row with the layout of every tag and version that its shard has run.
+pub(super) const LAYOUTS_KEY: RowKey = RowKey::new(tag::BUILD, 1);
+/// The zone object's row with its shard's [`Signatures`].
+pub(super) const SIGNATURES_KEY: RowKey = RowKey::new(tag::BUILD, 2);
+
+/// The layouts and signatures of one shard. Either is empty if an earlier engine last ran it.
+#[derive(Default)]
+pub struct TypeRecord {
+    pub(super) layouts: Layouts,
+    pub(super) signatures: Signatures,
+}
+
+impl TypeRecord {
+    pub fn from_image(shard: ShardId, image: &ShardImage) -> Result<Self> {
+        let zone_object = ObjectId::from_zone(shard);
+        Self::from_rows(|key| image.rows.get(&(zone_object, key)).map(|row| &row[..]))
+    }
+
+    fn from_rows<'a>(get_row: impl Fn(RowKey) -> Option<&'a [u8]>) -> Result<Self> {
+        Ok(Self {
+            layouts: get_row(LAYOUTS_KEY).map(codec::decode).transpose()?.unwrap_or_default(),
+            signatures: get_row(SIGNATURES_KEY).map(codec::decode).transpose()?.unwrap_or_default(),
+        })
+    }
+
+    /// Adds the types of `game`, and keeps the other versions, of which values may remain.
+    pub fn add_game(&mut self, game: &Game) {
+        self.layouts.extend(game.layouts.clone());
+        let mut keys = std::mem::take(&mut self.signatures.keys);
+        keys.extend(game.signatures.keys.clone());
+        self.signatures = Signatures { keys, ..game.signatures.clone() };
+    }
+
+    /// Describes a difference through which these types could misread `row`, a row of the component
+    /// with `tag` from a shard with the `stored` record.
+    pub fn find_row_conflict(&self, stored: &Self, tag: u32, row: &[u8]) -> Option<String> {
+        self.find_conflict(stored, (tag, Typed::from_row(tag, row).ok()?.version))
+    }
+
+    /// `id` is a tag and a version.
+    pub(super) fn find_conflict(&self, stored: &Self, id: (u32, u16)) -> Option<String> {
+        let layouts = self.layouts.get(&id).zip(stored.layouts.get(&id));
+        let conflict = layouts.and_then(|(new, old)| new.find_conflict(old));
+        conflict.or_else(|| self.signatures.find_key_conflict(&stored.signatures, id))
+    }
+}
+
+/// Adds the types of `game` to the record of `shard`.
+pub(crate) fn record_layouts(shard: &mut Shard, game: &Game) {
+    let zone_object = ObjectId::from_zone(shard.id);
+    let get_row = |key| shard.table.get_row(zone_object, key).map(|row| &row[..]);
+    let mut record =
+        TypeRecord::from_rows(get_row).expect("the compatibility check has decoded these rows");
+    record.add_game(game);
+    let layouts = Value::encode(&record.layouts, &mut Vec::new());
+    shard.table.write_row(zone_object, LAYOUTS_KEY, Some(layouts));
+    let signatures = Value::encode(&record.signatures, &mut Vec::new());
+    shard.table.write_row(zone_object, SIGNATURES_KEY, Some(signatures));
+}
