@@ -85,7 +85,7 @@ impl<'a> Context<'a> {
 
     /// Returns world time, which is saved and is comparable between servers.
     pub fn get_tick(&self) -> Tick {
-        self.executor.tick
+        self.shard.summary.tick
     }
 
     /// Returns whether a client is connected to this object.

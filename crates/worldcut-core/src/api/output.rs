@@ -126,7 +126,7 @@ impl Context<'_> {
 
     fn stage_notification(&mut self, event: Notification) {
         let Some(connection) = self.shard.table.indexes.connections.get(&self.id) else { return };
-        let (generation, tick) = (self.executor.generation, self.executor.tick);
+        let (generation, tick) = (self.executor.generation, self.get_tick());
         let json = serde_json::to_vec(&NotificationFrame { generation, tick, event });
         let json = json.expect("the event is valid JSON").into();
         let kind = EventKind::Update { actor: self.id, json };

@@ -35,7 +35,7 @@ impl Zone<'_> {
 
     /// Returns the current tick.
     pub fn get_tick(&self) -> Tick {
-        self.dispatcher.executor.tick
+        self.dispatcher.shard.summary.tick
     }
 
     /// Returns the server that runs `shard` now. Game rules should not depend on it.
@@ -70,7 +70,8 @@ impl Zone<'_> {
 
     /// Lists the objects of this zone that have a position, in no particular order.
     pub fn list_positions(&self) -> impl Iterator<Item = (ObjectId, Position)> {
-        self.dispatcher.shard.table.indexes.positions.list_positions()
+        let positions = self.dispatcher.shard.table.indexes.positions.list_positions();
+        positions.filter(|(id, _)| !self.dispatcher.has_had_tick(*id))
     }
 
     /// Like [`Context::find_nearby`], around any `center` in this zone.
@@ -96,6 +97,7 @@ impl Zone<'_> {
             }
             if is_whole_zone
                 && self.dispatcher.shard.is_in_own_zone(map, position)
+                && !self.dispatcher.has_had_tick(id)
                 && let Some(slot) = self.dispatcher.shard.table.find_object(id)
             {
                 self.dispatcher.shard.table.write_word(
@@ -113,12 +115,15 @@ impl Zone<'_> {
     /// Returns the id and kind of a uniformly chosen object, which may be the zone's own.
     #[inline]
     pub fn pick_random_object(&mut self) -> (ObjectId, &str) {
-        let (table, executor) = (&self.dispatcher.shard.table, &mut *self.dispatcher.executor);
-        let slot = executor.process.random_slots.take_slot(
-            self.dispatcher.shard.id,
-            table,
-            &mut executor.process.random,
-        );
+        // The zone's own object never migrates, so the loop ends.
+        let slot = loop {
+            let (shard, process) = (&*self.dispatcher.shard, &mut self.dispatcher.executor.process);
+            let slot = process.random_slots.take_slot(shard.id, &shard.table, &mut process.random);
+            if !self.dispatcher.has_had_tick(shard.table.get_slot(slot).0) {
+                break slot;
+            }
+        };
+        let table = &self.dispatcher.shard.table;
         let (id, object) = table.get_slot(slot);
         (id, table.get_kind(object).expect("the objects that are here have the lowest slots"))
     }
@@ -137,7 +142,8 @@ impl Zone<'_> {
         _ = table.get_objects().prefetch_entries(table.indexes.connections.keys().copied());
         let connections = table.indexes.connections.iter();
         let generation = self.dispatcher.executor.generation;
-        connections.filter(move |(_, row)| row.generation == generation).map(|(id, _)| *id)
+        let players = connections.filter(move |(_, row)| row.generation == generation);
+        players.map(|(id, _)| *id).filter(|id| !self.dispatcher.has_had_tick(*id))
     }
 
     /// Runs `handler` atomically on an object of this zone.

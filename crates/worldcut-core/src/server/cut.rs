@@ -140,7 +140,6 @@ impl Server {
         let mut part = OpenPart { epoch, shards: Vec::new(), in_flight };
         for owned in self.shards.values_mut() {
             if self.executor.owns_shard(owned.shard.id) {
-                owned.shard.summary.tick = self.executor.tick;
                 part.shards.push(owned.cut(epoch));
             }
         }

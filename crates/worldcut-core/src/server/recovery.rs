@@ -146,6 +146,9 @@ impl Server {
             self.executor.push_message(peek_shard(message), message);
         }
         self.executor.tick = self.executor.tick.max(tail.summary.tick);
+        if self.placement.as_ref().is_some_and(|placement| epoch > placement.base) {
+            owned.shard.mirrors.has_moved = true;
+        }
         self.shards.insert_sorted(owned.shard.id, owned);
         self.run.inbox.release_held();
         self.reporter.request_status();

@@ -24,6 +24,12 @@ const TICK_MARGIN: Duration = Duration::from_millis(10);
 /// A tick defers its remaining timers and tick handlers once those have taken this long.
 const HANDLER_BUDGET: Duration = Duration::from_millis(20);
 
+/// A shard that has missed ticks, in a move or a pause, runs them while the server's tick has taken
+/// less than this. A server whose regular tick takes longer is overloaded, and its shards skip them.
+const CATCH_UP_BUDGET: Duration = Duration::from_millis(30);
+/// A shard skips the missed ticks beyond this many.
+const MAX_MISSED_TICKS: u64 = 200;
+
 /// Tick handlers are timed together for about this long. A reading of the clock takes a fifth of
 /// the time of a simple one.
 const BATCH_TIME: Duration = Duration::from_micros(20);
@@ -44,6 +50,10 @@ pub(super) struct Ticker {
     /// The shards that have yet to finish the current tick, last first.
     pending_shards: Vec<ShardId>,
     progress: BTreeMap<ShardId, TickProgress>,
+    /// Every shard has had its regular tick, and `pending_shards` make up for missed ones.
+    is_catching_up: bool,
+    /// The last tick left no time for missed ones.
+    is_overloaded: bool,
     /// The time that the current tick's steps have taken, and the part of it outside systems.
     work_time: Duration,
     handler_time: Duration,
@@ -121,7 +131,7 @@ impl Server {
             let mut progress = std::mem::take(self.run.ticker.progress.entry(shard).or_default());
             while step.has_time() {
                 if self.continue_shard_tick(shard, &mut progress, &coarse_clock, step).is_none() {
-                    self.run.ticker.pending_shards.pop();
+                    self.finish_shard_tick(self.run.ticker.work_time + (step.now - start));
                     break;
                 }
             }
@@ -135,6 +145,29 @@ impl Server {
         ticker.last_end = step.now;
         // No later moment is further from the next tick.
         Some(Duration::MAX)
+    }
+
+    /// Ends the tick of the last pending shard. After the last one, those that are behind tick again.
+    fn finish_shard_tick(&mut self, work_time: Duration) {
+        let ticker = &mut self.run.ticker;
+        ticker.pending_shards.pop();
+        let has_time = work_time < CATCH_UP_BUDGET;
+        if ticker.is_catching_up && !has_time {
+            ticker.pending_shards.clear();
+        }
+        if ticker.is_in_tick() {
+            return;
+        }
+        // One long tick can be a pause of the process.
+        ticker.is_overloaded =
+            !ticker.is_catching_up && !has_time && ticker.previous_work_time >= CATCH_UP_BUDGET;
+        ticker.is_catching_up = true;
+        for (&id, owned) in self.shards.iter_mut().filter(|_| has_time) {
+            if owned.shard.summary.tick < self.executor.tick && self.executor.owns_shard(id) {
+                owned.shard.is_catching_up = true;
+                ticker.pending_shards.push(id);
+            }
+        }
     }
 
     fn start_tick(&mut self, now: Time, due: Time) {
@@ -156,6 +189,13 @@ impl Server {
         run.inbox.deferred.decay_costs();
         run.tick_queue.deferred.decay_costs();
         self.run.ticker.journal_bytes = self.sum_journal_bytes();
+        let max_missed = if self.run.ticker.is_overloaded { 0 } else { MAX_MISSED_TICKS };
+        let first_tick = self.executor.tick.saturating_sub(max_missed);
+        for (_, owned) in self.shards.iter_mut().filter(|(id, _)| self.executor.owns_shard(**id)) {
+            owned.shard.summary.tick = owned.shard.summary.tick.max(first_tick);
+            owned.shard.is_catching_up = false;
+        }
+        self.run.ticker.is_catching_up = false;
         self.executor.tick += 1;
         if self.run.admission.count_sends() * SHARDS_PER_MISS > self.executor.owners.len() {
             self.executor.prefetch_routes();

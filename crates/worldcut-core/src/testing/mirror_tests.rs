@@ -218,3 +218,60 @@ fn mirrors_converge_after_lost_packets_shard_moves_splits_and_rollbacks() {
         check_searches(&mut world, &monsters, seed);
     }
 }
+
+fn move_monster(world: &mut TestWorld, monster: ObjectId, x: f32) {
+    world.run_handler(monster, |context| context.set_position(Position { x, y: 50.0 })).unwrap();
+}
+
+#[test]
+fn an_object_that_is_destroyed_just_after_a_crossing_disappears_at_once() {
+    let mut world = create_world(16, 0);
+    let [observer, arrow] =
+        [90.0, 99.0].map(|x| create_monster(&mut world, Position { x, y: 50.0 }));
+    run_reliable_rounds(&mut world, 3);
+    move_monster(&mut world, arrow, 105.0);
+    assert_eq!(list_seen(&mut world, observer).len(), 1);
+    world.run_handler(arrow, |context| context.destroy_object()).unwrap();
+    assert_eq!(list_seen(&mut world, observer), []);
+}
+
+#[test]
+fn an_emigrant_stays_in_sight_while_its_old_shard_moves() {
+    let mut world = create_world(16, 0);
+    let [observer, walker] =
+        [(95.0, 105.0), (99.0, 95.0)].map(|(x, y)| create_monster(&mut world, Position { x, y }));
+    run_reliable_rounds(&mut world, 3);
+    world.run_handler(walker, |cx| cx.set_position(Position { x: 105.0, y: 95.0 })).unwrap();
+    let moved = &mut world.shards[0];
+    moved.mirrors = Mirrors::default();
+    moved.mirrors.has_moved = true;
+    world.take_snapshot();
+    // The moved shard reports before the walker's new one does.
+    let (game, shard, executor) = (&world.game, &mut world.shards[0], &mut world.executor);
+    Dispatcher { game, shard, executor }.refresh_mirrors(RADIUS);
+    let sets = std::mem::take(&mut world.executor.border_sets);
+    deliver_sets(&mut world, sets);
+    assert_eq!(list_seen(&mut world, observer).len(), 1);
+
+    world.run_handler(walker, |context| context.destroy_object()).unwrap();
+    run_reliable_rounds(&mut world, 3);
+    assert_eq!(list_seen(&mut world, observer), []);
+}
+
+#[test]
+fn a_split_hides_no_neighbor_in_a_game_without_views() {
+    let mut world = create_world(16, 0);
+    let positions = (0..10).map(|index| Position { x: 30.0 + 3.0 * index as f32, y: 50.0 });
+    let monsters = Vec::from_iter(positions.map(|position| create_monster(&mut world, position)));
+    world.split_zone(ShardId(0), ShardId(10));
+    world.finish_splits();
+    assert!(monsters.iter().any(|id| world.find_shard(*id) == Some(ShardId(10))));
+    world.run_ticks(2);
+    check_searches(&mut world, &monsters, 0);
+
+    world.merge_zone(ShardId(0));
+    world.finish_splits();
+    world.run_handler(monsters[9], |context| context.destroy_object()).unwrap();
+    world.run_ticks(4);
+    check_searches(&mut world, &monsters[..9], 0);
+}

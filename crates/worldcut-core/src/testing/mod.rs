@@ -19,6 +19,8 @@ mod splits;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
+mod tick_tests;
+#[cfg(test)]
 mod unique_ids;
 #[cfg(test)]
 mod view_tests;
@@ -206,7 +208,6 @@ impl TestWorld {
         let (mut held, mut expected) = (Totals::default(), Totals::default());
         for shard in &mut self.shards {
             shard.table.rotate_journal();
-            shard.summary.tick = self.executor.tick;
             held.add_totals(&shard.count_holdings().expect("only the engine writes asset rows"));
             expected.add_totals(&shard.summary.ledger.net);
         }

@@ -234,6 +234,7 @@ fn the_players_of_a_gateway_that_never_answers_go_offline() {
         for _ in 0..tick_count {
             fixture.world.executor.tick += 1;
             fixture.world.run_system(HOME, |zone| {
+                zone.dispatcher.shard.summary.tick += 1;
                 zone.dispatcher.check_connections();
                 zone.dispatcher.executor.events.clear();
             });

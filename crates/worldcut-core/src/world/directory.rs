@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::arrivals::{ARRIVAL_KEY, decode_arrival};
 use super::dispatch::Dispatcher;
 use super::session::pack_results;
 use super::{Invocation, Value};
@@ -82,8 +83,9 @@ impl Dispatcher<'_> {
                 EventKind::Departed,
             ));
         }
-        self.record_departure(id);
-        let rows = pack_results(self.take_object_rows(id));
+        self.record_departure(id, target);
+        let mut rows = pack_results(self.take_object_rows(id));
+        self.shard.add_arrival_row(&mut rows);
         let meta: Meta = codec::decode(&rows[0].1).expect("only the engine writes meta rows");
         let migration_count = meta.migration_count;
         let new_meta = codec::encode(&Meta { migration_count: migration_count + 1, ..meta });
@@ -100,6 +102,9 @@ impl Dispatcher<'_> {
     pub(super) fn install_object(&mut self, id: ObjectId, rows: &[(RowKey, Slice)]) {
         let values = rows.iter().map(|(key, bytes)| (*key, Some(Value::from(bytes.0))));
         self.shard.table.write_rows(id, values);
+        if let Some(row) = self.shard.table.get_row(id, ARRIVAL_KEY) {
+            self.record_immigrant(id, decode_arrival(row).source);
+        }
         if id.get_home() == self.shard.id {
             return self.set_location(id, None);
         }
@@ -111,6 +116,7 @@ impl Dispatcher<'_> {
     pub(super) fn remove_destroyed_object(&mut self, id: ObjectId) {
         self.take_object_rows(id);
         self.executor.destructions.add_object(id, self.executor.epoch);
+        self.executor.border_sets.extend(self.shard.mirrors.report_destruction(self.shard.id, id));
         Arc::make_mut(&mut self.shard.summary.ledger).record_destruction(Holding::Object(id), 0);
         if id.get_home() != self.shard.id {
             self.send_body(id.get_home(), id, Body::Tombstone);

@@ -60,7 +60,8 @@ impl Dispatcher<'_> {
         object: ObjectId,
         handler: impl FnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
-        let slot = self.shard.table.find_object(object).ok_or_else(|| {
+        let slot = self.shard.table.find_object(object).filter(|_| !self.has_had_tick(object));
+        let slot = slot.ok_or_else(|| {
             Error::new(Error::NOT_FOUND, "the object of a system's handler is not in its zone")
         })?;
         let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);

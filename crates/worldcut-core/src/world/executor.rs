@@ -42,6 +42,8 @@ pub(crate) struct ProcessState {
     pub random_slots: RandomSlots,
     pub hints: Hints,
     pub statistics: Statistics,
+    /// The game has called [`crate::api::Zone::refresh_views`].
+    pub has_views: bool,
 }
 
 /// A rollback resets every field but `process`, `server` and `map`.
@@ -60,7 +62,10 @@ pub(crate) struct Executor {
     pub complete: Epoch,
     pub destructions: Destructions,
     pub unanswered_checks: UnansweredChecks,
+    /// The tick up to which the shards run. Each has its own in its summary.
     pub tick: Tick,
+    /// A tick handler or a system is running.
+    pub is_in_tick_function: bool,
     pub lineage: Lineage,
     pub quarantined: BTreeSet<HandlerId>,
     pub pressure: Pressure,
@@ -92,6 +97,7 @@ impl Executor {
             random_slots: RandomSlots::default(),
             hints: Hints::default(),
             statistics: Statistics::default(),
+            has_views: false,
         };
         Self {
             process,
@@ -105,6 +111,7 @@ impl Executor {
             destructions: Destructions::default(),
             unanswered_checks: UnansweredChecks::default(),
             tick: 0,
+            is_in_tick_function: false,
             lineage: Lineage::default(),
             quarantined: BTreeSet::new(),
             pressure: Pressure::Normal,

@@ -6,6 +6,7 @@ use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 
 use super::Value;
+use super::arrivals::{ARRIVAL_KEY, decode_arrival};
 use super::object::get_row_bytes;
 use super::positions::Positions;
 use super::session::{CONNECTION_KEY, ConnectionRow};
@@ -24,6 +25,8 @@ pub(crate) struct Indexes {
     pub positions: Positions,
     /// The zone of each object that is in another zone than this shard's own.
     pub offloaded_objects: IndexMap<ObjectId, ShardId, FixedState>,
+    /// The last tick that each object which has just migrated had before.
+    pub arrivals: IndexMap<ObjectId, Tick, FixedState>,
     /// The zones of the world that are not whole.
     pub splits: BTreeMap<ShardId, Split>,
     /// Connections that have not been closed. Those of an earlier generation are stale.
@@ -68,6 +71,9 @@ impl Indexes {
                     id,
                     after.and_then(|row| codec::decode(row).ok()),
                 );
+            }
+            tag::LOCATION if key == ARRIVAL_KEY => {
+                set_entry(&mut self.arrivals, id, after.map(|row| decode_arrival(row).tick));
             }
             tag::SESSIONS if key == CONNECTION_KEY => {
                 let row = after.and_then(|row| codec::decode::<ConnectionRow>(row).ok());

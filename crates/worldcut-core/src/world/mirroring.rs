@@ -19,7 +19,7 @@ use super::mirrors::{Mirror, MirrorStore};
 use super::positions::PositionChange;
 use super::prefetch::PREFETCH_COUNT;
 use super::table::Table;
-use crate::api::BORDER_HYSTERESIS;
+use crate::api::{BORDER_HYSTERESIS, MAX_VIEW_RADIUS};
 use crate::ids::{Epoch, ObjectId, ShardId, Tick};
 use crate::rows::tag;
 use crate::topology::{Area, Position, WorldMap, ZONE_SIZE};
@@ -50,8 +50,16 @@ pub(crate) struct BorderSet {
 #[derive(Clone, Serialize, Deserialize)]
 enum Content {
     /// Turns version `base` of the set, or an empty set if that is `None`, into `version`,
-    /// which has no object if `is_empty`.
-    Update { base: Option<Version>, version: Version, is_empty: bool, delta: Delta },
+    /// which has no object if `is_empty`. See [`Mirrors::has_moved`] for `keeps_copies`.
+    Update {
+        base: Option<Version>,
+        version: Version,
+        is_empty: bool,
+        keeps_copies: bool,
+        delta: Delta,
+    },
+    /// An emigrant of the receiver no longer exists, so no newer copy of it will come.
+    Destroyed(ObjectId),
     /// Asks for the full set. `missed` is the version of an update that did not apply.
     Request { missed: Option<Version> },
 }
@@ -77,12 +85,19 @@ pub(crate) struct Mirrors {
     round_count: u64,
     /// Each neighbor's first set has arrived, or is overdue. Until then a view could have a gap.
     pub(super) is_complete: bool,
+    /// The shard has come from another server, without its `departures`. Its neighbors therefore keep
+    /// their old copies until it [is complete](Self::is_complete), when the new holders have reported them.
+    pub has_moved: bool,
     sources: BTreeMap<ShardId, Source>,
     /// The sources whose full set the next round requests, and the version that did not apply.
     missed: BTreeMap<ShardId, Option<Version>>,
     subscribers: BTreeMap<ShardId, Subscriber>,
     /// Recent emigrants. `store` has them too, with this shard as their source.
     departures: BTreeMap<ObjectId, Departure>,
+    /// The source and tick of each recent immigrant, which that shard may still show.
+    immigrants: BTreeMap<ObjectId, (ShardId, Tick)>,
+    /// The objects of [`Content::Destroyed`], which the next round reports to their own sources.
+    destroyed: Vec<ObjectId>,
     /// The tick in which `departures` were last checked for expiry.
     departure_check_tick: Tick,
     /// The emigrants that the last round reported.
@@ -187,9 +202,9 @@ impl BorderSet {
 
 impl Mirrors {
     /// Takes a neighbor's packet. Packets can be lost, repeated and reordered.
-    pub(crate) fn accept_set(&mut self, BorderSet { from, content, .. }: BorderSet) {
+    pub(crate) fn accept_set(&mut self, BorderSet { to, from, content }: BorderSet) {
         match content {
-            Content::Update { base, version, is_empty, delta } => {
+            Content::Update { base, version, is_empty, keeps_copies, delta } => {
                 let known = self.sources.get(&from).map(|source| source.version);
                 if known > Some(version) {
                     return;
@@ -197,13 +212,19 @@ impl Mirrors {
                     if base.is_some() && base != known {
                         self.missed.insert(from, Some(version));
                         return;
-                    } else if base != known {
+                    } else if base != known && !keeps_copies {
                         self.store.remove_source(from);
                     }
                     self.apply_delta(from, delta);
                 }
                 let expiry_round = (!is_empty).then_some(self.round_count + EXPIRY_ROUNDS);
                 self.sources.insert(from, Source { version, expiry_round });
+            }
+            Content::Destroyed(id) => {
+                if self.departures.remove(&id).is_some() {
+                    self.store.remove_copy(to, id);
+                }
+                self.destroyed.extend(self.immigrants.contains_key(&id).then_some(id));
             }
             Content::Request { missed } => {
                 // A full set after `missed` may still be on its way.
@@ -214,6 +235,12 @@ impl Mirrors {
                 }
             }
         }
+    }
+
+    /// Returns the packet for the source of the destroyed object `id`, if it is a recent immigrant.
+    pub(super) fn report_destruction(&mut self, from: ShardId, id: ObjectId) -> Option<BorderSet> {
+        let (to, _) = self.immigrants.remove(&id)?;
+        Some(BorderSet { to, from, content: Content::Destroyed(id) })
     }
 
     fn apply_delta(&mut self, source: ShardId, Delta { operations, mirrors }: Delta) {
@@ -241,6 +268,9 @@ impl Mirrors {
             self.missed.extend(unknown.map(|shard| (*shard, None)));
         } else if !self.is_complete {
             self.is_complete = unknown.next().is_none() || self.round_count > STARTUP_ROUNDS;
+        }
+        if self.is_complete && std::mem::take(&mut self.has_moved) {
+            self.subscribers.values_mut().for_each(|subscriber| subscriber.version = None);
         }
         let is_expired = |_: &ShardId, source: &mut Source| {
             source.expiry_round.is_some_and(|round| round <= self.round_count)
@@ -313,8 +343,9 @@ impl Shard {
 
     /// Forgets the emigrants that have expired or returned, or that a neighbor now reports.
     fn drop_outdated_departures(&mut self, tick: Tick) {
-        let Mirrors { store, departures, departure_check_tick, .. } = &mut self.mirrors;
+        let Mirrors { store, departures, immigrants, departure_check_tick, .. } = &mut self.mirrors;
         *departure_check_tick = tick;
+        immigrants.retain(|_, (_, arrival_tick)| tick < *arrival_tick + DEPARTURE_TICKS);
         departures.retain(|id, departure| {
             let newest = store.get_mirror(*id);
             let is_outdated = tick >= departure.tick + DEPARTURE_TICKS
@@ -331,9 +362,33 @@ impl Shard {
 impl Dispatcher<'_> {
     /// Runs one round, for observers that see as far as `radius`.
     pub(crate) fn refresh_mirrors(&mut self, radius: f32) {
+        self.executor.process.has_views = true;
+        self.run_mirror_round(self.shard.list_neighbors(self.executor.map, radius));
+    }
+
+    /// Runs a round among the cells of split zones if the game runs none, so that a split hides no
+    /// object from the others of its zone.
+    pub(super) fn refresh_cell_mirrors(&mut self) {
+        let shard = &mut *self.shard;
+        let is_due = shard.summary.tick.is_multiple_of(2) || shard.mirrors.round_count == 0;
+        let is_idle = shard.mirrors.round_count == 0 && shard.is_whole_zone();
+        if self.executor.process.has_views || shard.is_catching_up || is_idle || !is_due {
+            return;
+        }
+        let map = self.executor.map;
+        let cells = shard.list_own_splits().flat_map(|split| split.list_cells(map));
+        let holders = BTreeSet::from_iter(cells.map(|(holder, _)| holder));
+        let mut neighbors = shard.list_neighbors(map, MAX_VIEW_RADIUS);
+        neighbors.retain(|neighbor, _| holders.contains(neighbor));
+        self.run_mirror_round(neighbors);
+    }
+
+    fn run_mirror_round(&mut self, neighbors: BTreeMap<ShardId, Vec<Region>>) {
         let (game, from, sets) = (self.game, self.shard.id, &mut self.executor.border_sets);
+        for id in std::mem::take(&mut self.shard.mirrors.destroyed) {
+            sets.extend(self.shard.mirrors.report_destruction(from, id));
+        }
         self.shard.drop_outdated_departures(self.executor.tick);
-        let neighbors = self.shard.list_neighbors(self.executor.map, radius);
         let (table, mirrors) = (&mut self.shard.table, &mut self.shard.mirrors);
         mirrors.update_neighbors(neighbors);
         for (to, missed) in std::mem::take(&mut mirrors.missed) {
@@ -368,22 +423,33 @@ impl Dispatcher<'_> {
             copy_count += if base.is_none() { delta.mirrors.len() } else { 0 };
             let version = base.filter(|_| delta.operations.is_empty()).unwrap_or(new_version);
             subscriber.version = Some(version);
-            let is_empty = subscriber.object_count == 0;
+            let keeps_copies = mirrors.has_moved;
+            let is_empty = subscriber.object_count == 0 && !keeps_copies;
             if version == new_version || is_heartbeat_due && !is_empty {
-                let content = Content::Update { base, version, is_empty, delta };
+                let content = Content::Update { base, version, is_empty, keeps_copies, delta };
                 sets.push(BorderSet { to, from, content });
             }
         }
     }
 
-    /// Keeps showing an object that is about to emigrate.
-    pub(super) fn record_departure(&mut self, id: ObjectId) {
-        let (shard, tick) = (&mut *self.shard, self.executor.tick);
-        // Rounds may have stopped, so they cannot be what bounds the departures.
-        if tick >= shard.mirrors.departure_check_tick + DEPARTURE_TICKS {
-            shard.drop_outdated_departures(tick);
+    /// Rounds may have stopped, so they cannot be what bounds the departures and immigrants.
+    fn limit_migration_records(&mut self) {
+        if self.executor.tick >= self.shard.mirrors.departure_check_tick + DEPARTURE_TICKS {
+            self.shard.drop_outdated_departures(self.executor.tick);
         }
-        if shard.mirrors.round_count > 0
+    }
+
+    pub(super) fn record_immigrant(&mut self, id: ObjectId, source: ShardId) {
+        self.limit_migration_records();
+        self.shard.mirrors.immigrants.insert(id, (source, self.executor.tick));
+    }
+
+    /// Keeps showing an object that is about to emigrate to `target`.
+    pub(super) fn record_departure(&mut self, id: ObjectId, target: ShardId) {
+        self.limit_migration_records();
+        let (shard, tick) = (&mut *self.shard, self.executor.tick);
+        let has_rounds = self.executor.process.has_views && shard.mirrors.round_count > 0;
+        if (has_rounds || shard.mirrors.subscribers.contains_key(&target))
             && let Some(position) = shard.table.get_position(id)
             && let Some(object) = shard.table.get_object(id)
         {

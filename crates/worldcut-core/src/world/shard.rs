@@ -23,6 +23,8 @@ pub(crate) struct Shard {
     pub summary: Summary,
     pub mirrors: Mirrors,
     pub views: Views,
+    /// The current tick makes up for a missed one, so it follows the last without a pause.
+    pub is_catching_up: bool,
     /// The generation of the last [`Dispatcher::check_connections`].
     pub checked_generation: Generation,
     /// Objects that another shard should hold, as of the last search. Each is checked again.
@@ -40,6 +42,7 @@ impl Shard {
             summary: Summary::default(),
             mirrors: Mirrors::default(),
             views: Views::default(),
+            is_catching_up: false,
             checked_generation: 0,
             misplaced: Vec::new(),
             epoch_id_count: Cell::default(),

@@ -71,11 +71,14 @@ impl Dispatcher<'_> {
             match phase {
                 Phase::Finished => {
                     *phase = Phase::Timers;
+                    self.shard.summary.tick += 1;
+                    self.shard.remove_past_arrivals();
+                    self.refresh_cell_mirrors();
                     self.migrate_misplaced_objects();
                     self.check_connections();
                     let start = timer_cursor.take().map_or(Unbounded, Excluded);
                     let timers = self.shard.table.indexes.timers.range((start, Unbounded));
-                    for timer in timers.take_while(|timer| timer.0 <= self.executor.tick) {
+                    for timer in timers.take_while(|timer| timer.0 <= self.shard.summary.tick) {
                         tasks.push(TickTask::Timer(timer.1, timer.2));
                         if tasks.len() == MAX_LISTED_TIMER_COUNT {
                             *timer_cursor = Some(*timer);
@@ -86,6 +89,9 @@ impl Dispatcher<'_> {
                 Phase::Timers => {
                     *phase = Phase::TickHandlers;
                     ticking_objects.extend(self.shard.table.list_ticking());
+                    if !self.shard.table.indexes.arrivals.is_empty() {
+                        ticking_objects.retain(|(id, _)| !self.shard.has_had_tick(*id));
+                    }
                     ticking_objects.reverse();
                     prefetch_last_chunk(&self.shard.table, ticking_objects);
                 }
@@ -135,6 +141,7 @@ impl Dispatcher<'_> {
 
     pub(crate) fn run_tick_task(&mut self, task: TickTask) {
         let game = self.game;
+        self.executor.is_in_tick_function = true;
         match task {
             TickTask::Timer(object, id) => self.fire_timer(object, id),
             TickTask::TickHandler(object) => {
@@ -159,6 +166,7 @@ impl Dispatcher<'_> {
                 }
             }
         }
+        self.executor.is_in_tick_function = false;
     }
 
     /// Runs a timer's handler and removes the timer. Under overload or quarantine it stays due.

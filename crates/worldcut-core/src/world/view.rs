@@ -46,6 +46,10 @@ impl Views {
 impl Dispatcher<'_> {
     /// See [`crate::api::Zone::refresh_views`].
     pub(crate) fn refresh_views(&mut self, radius: f32, max_object_count: usize) {
+        // Mirrors expire by the number of rounds, so those must not come in a burst.
+        if self.shard.is_catching_up {
+            return;
+        }
         let limits = Limits { radius: radius.clamp(0.0, MAX_VIEW_RADIUS), max_object_count };
         self.refresh_mirrors(limits.radius);
         // If game code panics, the half-updated state is dropped, and every stream restarts.

@@ -63,6 +63,10 @@ pub struct Snapshot {
     /// The gold and the items in objects' pockets.
     pub gold: BTreeMap<ObjectId, i64>,
     pub item_owners: BTreeMap<ItemId, ObjectId>,
+    /// The amount of each currency, in objects and in flight.
+    pub supplies: BTreeMap<Currency, i128>,
+    /// The sum of the shards' ticks.
+    pub tick_sum: u64,
     pub in_flight_count: u64,
     pub parked_count: u64,
     /// Shard 0's copy of the split of each zone that was ever split.
@@ -113,7 +117,8 @@ pub(super) fn recount_snapshot<'a>(
     generation: Generation,
     images: impl Iterator<Item = &'a ShardImage> + Clone,
 ) -> Result<Snapshot, Violation> {
-    let snapshot = Snapshot { epoch, generation, ..Snapshot::default() };
+    let tick_sum = images.clone().map(|image| image.tail.summary.tick).sum();
+    let snapshot = Snapshot { epoch, generation, tick_sum, ..Snapshot::default() };
     let mut recount = Recount { snapshot, ..Recount::default() };
     let result = recount.count_shards(images.clone());
     let result = result.and_then(|()| recount.check_objects(plan));
@@ -122,7 +127,7 @@ pub(super) fn recount_snapshot<'a>(
     let result =
         result.and_then(|()| check_splits(plan.get_map(), images.clone(), &mut recount.snapshot));
     match result.and_then(|()| recount.check_ledgers(images)) {
-        Ok(()) => Ok(recount.snapshot),
+        Ok(()) => Ok(Snapshot { supplies: recount.currencies, ..recount.snapshot }),
         Err(Violation { check, detail }) => Err(check.fail(format!("snapshot {epoch}: {detail}"))),
     }
 }

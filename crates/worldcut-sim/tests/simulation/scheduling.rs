@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use worldcut_core::ids::{ObjectId, ShardId};
+use worldcut_core::protocol::admin::AdminRequest;
 use worldcut_sim::game::{Operation, Work};
-use worldcut_sim::{Plan, Simulation};
+use worldcut_sim::{Fault, Plan, Simulation};
 
 use crate::support::*;
 
@@ -142,5 +143,31 @@ fn senders_adapt_to_the_delay_of_a_receiver_with_half_the_needed_capacity() -> R
 fn senders_adapt_to_the_delay_of_an_inbox_of_cheap_messages() -> Result {
     let backlog = measure_backlog(REMOTE_PLAYER, 5_000, 19)?;
     assert!((milliseconds(150)..milliseconds(600)).contains(&backlog), "{backlog:?}");
+    Ok(())
+}
+
+/// Each run of the game's system mints one unit, so the supply counts the ticks of all shards.
+#[test]
+fn a_shard_makes_up_for_the_ticks_of_a_move_or_a_pause() -> Result {
+    let mut simulation = start_cluster(Plan { credits_per_tick: 1, ..build_manual_plan() })?;
+    let count_skipped_ticks = |simulation: &mut Simulation| -> Result<i128> {
+        simulation.run_for(milliseconds(600))?;
+        let snapshot = take_snapshot(simulation)?;
+        Ok(i128::from(snapshot.tick_sum) - snapshot.supplies.values().sum::<i128>())
+    };
+    let expected = count_skipped_ticks(&mut simulation)?;
+    for server in SERVERS.repeat(2) {
+        for request in
+            [AdminRequest::DrainServer { server }, AdminRequest::UndrainServer { server }]
+        {
+            let request = simulation.send_admin_request(request);
+            simulation.wait_for_reply(request)?;
+        }
+        assert_eq!(count_skipped_ticks(&mut simulation)?, expected, "after a drain of {server}");
+    }
+    for server in SERVERS {
+        simulation.inject_fault(Fault::Pause(vec![server]), milliseconds(400));
+        assert_eq!(count_skipped_ticks(&mut simulation)?, expected, "after a pause of {server}");
+    }
     Ok(())
 }

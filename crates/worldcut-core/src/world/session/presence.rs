@@ -36,8 +36,8 @@ impl Dispatcher<'_> {
     /// Periodically asks each connection's gateway whether it still has it, and closes those that
     /// have not attached again since a rollback before the previous check, or whose gateway is gone.
     pub(crate) fn check_connections(&mut self) {
-        let is_due =
-            (self.executor.tick + u64::from(self.shard.id.0)).is_multiple_of(CHECK_PERIOD_TICKS);
+        let is_due = (self.shard.summary.tick + u64::from(self.shard.id.0))
+            .is_multiple_of(CHECK_PERIOD_TICKS);
         if !is_due {
             return;
         }

@@ -1,0 +1,77 @@
+//! An object that migrates between shards whose ticks are not simultaneous.
+
+use serde::{Deserialize, Serialize};
+
+use super::*;
+use crate::api::Position;
+
+/// The ticks in which the tick handler, and two systems, have seen an object.
+#[derive(Default, Serialize, Deserialize, Component)]
+#[worldcut(tag = 1, crate = crate::api)]
+struct Visits([Vec<u64>; 3]);
+
+fn record_visit(context: &mut Context, index: usize) -> Result<()> {
+    let mut visits: Visits = context.find(())?.unwrap_or_default();
+    visits.0[index].push(context.get_tick());
+    context.set((), visits);
+    Ok(())
+}
+
+fn run_shard_tick(world: &mut TestWorld, shard: ShardId) {
+    let mut progress = TickProgress::default();
+    world.run_system(shard, |zone| while !zone.dispatcher.run_tick_step(&mut progress) {});
+}
+
+#[test]
+fn no_tick_sees_a_migrating_object_twice() {
+    let mut world = TestWorld::new(|game| {
+        game.add_component::<Visits>();
+        game.add_tick_handler("player", |context| record_visit(context, 0));
+        game.add_system(|zone| {
+            for id in Vec::from_iter(zone.list_players()) {
+                zone.run_handler(id, |context| record_visit(context, 1)).unwrap();
+            }
+        });
+        game.add_system(|zone| {
+            for (id, _) in Vec::from_iter(zone.list_positions()) {
+                zone.run_handler(id, |context| record_visit(context, 2)).unwrap();
+            }
+        });
+    });
+    let [early, late] = [ShardId(0), ShardId(1)];
+    let player = world.create_object(early, "player", |context| {
+        context.set_ticking(true);
+        context.set_position(Position { x: 50.0, y: 50.0 })
+    });
+    world.connect_client(player, Principal::Player);
+    (0..3).for_each(|_| run_shard_tick(&mut world, early));
+    world.run_handler(player, |cx| cx.set_position(Position { x: 150.0, y: 50.0 })).unwrap();
+    world.deliver_all_messages();
+    run_shard_tick(&mut world, late);
+    world.take_snapshot();
+    world.roll_back();
+    (0..4).for_each(|_| run_shard_tick(&mut world, late));
+    let Visits(visits) = world.get_component(player, ()).unwrap();
+    assert_eq!(visits, [[1, 2, 3, 4, 5]; 3]);
+    assert!(world.shards[late.to_index()].table.indexes.arrivals.is_empty());
+}
+
+#[test]
+#[should_panic(expected = "the object has missed a tick")]
+fn known_issue_an_object_that_migrates_to_an_earlier_shard_misses_no_tick() {
+    let mut world = TestWorld::new(|game| {
+        game.add_component::<Visits>();
+        game.add_tick_handler("monster", |context| record_visit(context, 0));
+    });
+    let [early, late] = [ShardId(0), ShardId(1)];
+    let monster = world.create_object(late, "monster", |context| {
+        context.set_ticking(true);
+        Ok(())
+    });
+    [late, early, early].into_iter().for_each(|shard| run_shard_tick(&mut world, shard));
+    world.run_handler(monster, |context| context.migrate_to(early)).unwrap();
+    world.deliver_all_messages();
+    run_shard_tick(&mut world, early);
+    let Visits([visits, ..]) = world.get_component(monster, ()).unwrap();
+    assert_eq!(visits, [1, 2, 3], "the object has missed a tick");
+}

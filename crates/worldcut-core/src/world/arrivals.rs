@@ -1,0 +1,61 @@
+//! Keeps an object that has just migrated out of the ticks that it has already had.
+//!
+//! Shards run one tick at different moments. A migration therefore carries the last tick of its
+//! source, and the target's tick handlers and systems skip the object up to that tick.
+
+use serde::{Deserialize, Serialize};
+
+use super::dispatch::Dispatcher;
+use super::{Shard, Value};
+use crate::codec;
+use crate::ids::{ObjectId, ShardId, Tick};
+use crate::rows::{RowKey, tag};
+
+/// The key of an [`Arrival`]. It is a row, so that it outlasts a rollback and a move of the shard.
+pub(super) const ARRIVAL_KEY: RowKey = RowKey::new(tag::LOCATION, 1);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Arrival {
+    pub source: ShardId,
+    /// The last tick that has seen the object.
+    pub tick: Tick,
+}
+
+impl Shard {
+    /// Adds the [`Arrival`] to the sorted `rows` of an object that leaves this shard.
+    pub(super) fn add_arrival_row(&self, rows: &mut Vec<(RowKey, Value)>) {
+        let mut arrival = Arrival { source: self.id, tick: self.summary.tick };
+        let index = rows.partition_point(|(key, _)| *key < ARRIVAL_KEY);
+        if rows.get(index).is_some_and(|(key, _)| *key == ARRIVAL_KEY) {
+            arrival.tick = arrival.tick.max(decode_arrival(&rows.remove(index).1).tick);
+        }
+        rows.insert(index, (ARRIVAL_KEY, Value::encode(&arrival, &mut Vec::new())));
+    }
+
+    /// Returns whether `id` has had this shard's current tick in another shard.
+    #[inline]
+    pub(super) fn has_had_tick(&self, id: ObjectId) -> bool {
+        self.table.indexes.arrivals.get(&id).is_some_and(|tick| *tick >= self.summary.tick)
+    }
+
+    /// Removes the rows that no longer hide their objects.
+    pub(super) fn remove_past_arrivals(&mut self) {
+        let past =
+            self.table.indexes.arrivals.iter().filter(|(_, tick)| **tick < self.summary.tick);
+        for id in Vec::from_iter(past.map(|(id, _)| *id)) {
+            self.table.write_row(id, ARRIVAL_KEY, None);
+        }
+    }
+}
+
+pub(super) fn decode_arrival(row: &[u8]) -> Arrival {
+    codec::decode(row).expect("only the engine writes arrival rows")
+}
+
+impl Dispatcher<'_> {
+    /// Returns whether the running tick handler or system must treat `id` as not yet here.
+    #[inline]
+    pub(crate) fn has_had_tick(&self, id: ObjectId) -> bool {
+        self.executor.is_in_tick_function && self.shard.has_had_tick(id)
+    }
+}

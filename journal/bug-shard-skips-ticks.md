@@ -1,0 +1,18 @@
+# A moving shard skipped ticks
+
+**Found by** an independent model tester of the game API.
+
+**How it showed.** During drains, a system ran fewer times than the tick advanced. One that acts on every hundredth tick
+lost whole periods.
+
+**Cause.** The tick was a counter of the server. A shard took it over on arrival, and a paused server took over the
+leader's.
+
+**Fix.** Each shard has its own tick, in its summary, and runs every number up to the server's. Missed ticks follow the
+regular ones while the server's tick has taken under 30 ms. An overloaded server still skips them, since it would
+otherwise fall behind without bound. Such ticks send no views, because mirrors expire by rounds. A cut that falls inside
+a shard's tick still ends that tick early for a shard that moves.
+
+**Test.** `a_shard_makes_up_for_the_ticks_of_a_move_or_a_pause`.
+
+**Cost.** After a move or a pause, a few ticks can take up to 30 ms longer.
