@@ -23,6 +23,7 @@ use crate::gateway::run_gateway;
 use crate::runtime::{FaultHooks, FileDisk, bind_public_listener, run_node, run_server};
 
 const CREATION_POLL_PERIOD: Duration = Duration::from_millis(100);
+const DIRECTORY_CHECK_PERIOD: Duration = Duration::from_secs(1);
 const MARKER_RETRY_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -133,7 +134,19 @@ impl NodeProcess {
     }
 
     fn open_disk(&self) -> Result<Arc<dyn Disk>> {
-        Ok(Arc::new(FileDisk::open(&self.cluster.get_data_directory(self.config.id), &self.hooks)?))
+        let (id, path) = (self.config.id, self.cluster.get_data_directory(self.config.id));
+        let disk = FileDisk::open(&path, &self.hooks)?;
+        let disk = Arc::new(if id.role == Role::Manager { disk.with_reserve() } else { disk });
+        let watched_disk = disk.clone();
+        // The next start reads the new directory, as after a volume was mounted late.
+        std::thread::Builder::new().name("data-directory".into()).spawn(move || {
+            while !watched_disk.is_replaced() {
+                std::thread::sleep(DIRECTORY_CHECK_PERIOD);
+            }
+            tracing::error!(node = %id, "exiting, because {} is now another directory", path.display());
+            std::process::exit(1);
+        })?;
+        Ok(disk)
     }
 
     fn open_manager(&self, options: NodeOptions) -> Result<Manager> {

@@ -1,15 +1,22 @@
 //! A [`Disk`] in a directory of the local file system.
 
+mod reserve;
+
 use std::collections::HashMap;
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, IoSlice, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use rustix::fs::{Access, XattrFlags, access, fgetxattr, fsetxattr};
+use rustix::fs::{
+    Access, AtFlags, Dir, FileType, Mode, OFlags, XattrFlags, access, fgetxattr, fsetxattr, openat,
+    renameat, statat, unlinkat,
+};
+use rustix::io::Errno;
 use worldcut_core::disk::Disk;
 
+use self::reserve::Reserve;
 use super::faults::{FaultHooks, convert_delay};
 
 /// With fault hooks enabled, this extended attribute holds the durable length of its file.
@@ -19,15 +26,24 @@ const SYNCED_LENGTH_ATTRIBUTE: &str = "user.worldcut.synced_length";
 const MAX_OPEN_FILE_COUNT: usize = 256;
 
 /// A data directory, locked against other processes for the lifetime of this value.
+///
+/// Every operation is relative to the open `directory`. A later mount can make `path` name another,
+/// whose files this process has not read.
 pub struct FileDisk {
     path: PathBuf,
     directory: File,
     files: Mutex<HashMap<String, Arc<OpenFile>>>,
     hooks: FaultHooks,
+    reserve: Option<Reserve>,
 }
+
+/// Reads need no write access, so they work on a read-only file system.
+const READ: OFlags = OFlags::RDONLY;
+const APPEND: OFlags = OFlags::RDWR.union(OFlags::APPEND).union(OFlags::CREATE);
 
 struct OpenFile {
     file: File,
+    flags: OFlags,
     /// Held during `fsync`, since the kernel reports a failed write-back to one caller only.
     sync_state: Mutex<SyncState>,
 }
@@ -56,7 +72,39 @@ impl FileDisk {
             io::Error::new(error.kind(), message)
         };
         let directory = lock_directory(path).map_err(add_path)?;
-        Ok(Self { path: path.into(), directory, files: Mutex::default(), hooks: hooks.clone() })
+        Ok(Self {
+            path: path.into(),
+            directory,
+            files: Mutex::default(),
+            hooks: hooks.clone(),
+            reserve: None,
+        })
+    }
+
+    /// Sets space aside, which appends use once another program has filled the file system.
+    pub fn with_reserve(self) -> Self {
+        Self { reserve: Reserve::open(&self.directory), ..self }
+    }
+
+    /// Returns whether the path now names another directory, as it does after a mount.
+    pub fn is_replaced(&self) -> bool {
+        let get_id = |directory: fs::Metadata| (directory.dev(), directory.ino());
+        match (self.path.metadata(), self.directory.metadata()) {
+            (Ok(named), Ok(open)) => get_id(named) != get_id(open),
+            _ => false,
+        }
+    }
+
+    /// Runs `write`, which needs `byte_count` bytes, again after each part of the reserve is freed.
+    fn write_with_reserve<T>(
+        &self,
+        byte_count: usize,
+        mut write: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        match &self.reserve {
+            Some(reserve) => reserve.retry_write(byte_count as u64, write),
+            None => write(),
+        }
     }
 
     /// Simulates a power loss after a node with fault hooks was killed: truncates each file in
@@ -64,7 +112,7 @@ impl FileDisk {
     pub fn discard_unsynced(path: &Path) -> io::Result<()> {
         let disk = Self::open(path, &FaultHooks::default())?;
         for (name, length) in disk.list_files()? {
-            let file = &disk.get_file(&name, false)?.file;
+            let file = &disk.get_file(&name, APPEND)?.file;
             if let Some(synced_length) = read_synced_length(file) {
                 file.set_len(synced_length.min(length))?;
             }
@@ -72,22 +120,21 @@ impl FileDisk {
         Ok(())
     }
 
-    fn get_file(&self, name: &str, may_create: bool) -> io::Result<Arc<OpenFile>> {
+    fn get_file(&self, name: &str, flags: OFlags) -> io::Result<Arc<OpenFile>> {
         let mut files = self.files.lock().unwrap();
-        if let Some(file) = files.get(name) {
+        if let Some(file) = files.get(name).filter(|file| file.flags.contains(flags)) {
             return Ok(file.clone());
         }
         if files.len() >= MAX_OPEN_FILE_COUNT {
             files.retain(|_, file| Arc::strong_count(file) > 1 || !file.is_clean());
         }
-        let path = self.path.join(name);
-        let file = OpenOptions::new().read(true).append(true).create(may_create).open(path)?;
+        let file = open_file(&self.directory, name, flags)?;
         let length = file.metadata()?.len();
-        if self.hooks.is_enabled() && read_synced_length(&file).is_none() {
+        if flags == APPEND && self.hooks.is_enabled() && read_synced_length(&file).is_none() {
             write_synced_length(&file, length)?;
         }
         let sync_state = Mutex::new(SyncState { has_failed: false, length });
-        let file = Arc::new(OpenFile { file, sync_state });
+        let file = Arc::new(OpenFile { file, flags, sync_state });
         files.insert(name.to_owned(), file.clone());
         Ok(file)
     }
@@ -100,12 +147,15 @@ impl FileDisk {
 impl Disk for FileDisk {
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
         let mut files = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
+        for entry in Dir::read_from(&self.directory)? {
             let entry = entry?;
-            match (entry.file_name().into_string(), entry.metadata()) {
-                (Ok(name), Ok(file)) if file.is_file() => files.push((name, file.len())),
-                (_, Err(error)) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                _ => {}
+            let Ok(name) = entry.file_name().to_str() else { continue };
+            match statat(&self.directory, name, AtFlags::SYMLINK_NOFOLLOW) {
+                Ok(file) if FileType::from_raw_mode(file.st_mode).is_file() => {
+                    files.push((name.to_owned(), file.st_size as u64));
+                }
+                Ok(_) | Err(Errno::NOENT) => {}
+                Err(error) => return Err(error.into()),
             }
         }
         files.sort_unstable();
@@ -121,14 +171,15 @@ impl Disk for FileDisk {
 
     fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
         if self.hooks.read_faults(|faults| faults.fill_disk) {
-            return Err(rustix::io::Errno::NOSPC.into());
+            return Err(Errno::NOSPC.into());
         }
-        let mut file = &self.get_file(name, true)?.file;
+        let mut file = &self.write_with_reserve(0, || self.get_file(name, APPEND))?.file;
         let slices = slices.iter().filter(|slice| !slice.is_empty());
         let mut slices: Vec<_> = slices.map(|slice| IoSlice::new(slice)).collect();
         let mut remaining = slices.as_mut_slice();
         while !remaining.is_empty() {
-            match file.write_vectored(remaining)? {
+            let remaining_bytes = remaining.iter().map(|slice| slice.len()).sum();
+            match self.write_with_reserve(remaining_bytes, || file.write_vectored(remaining))? {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
                 byte_count => IoSlice::advance_slices(&mut remaining, byte_count),
             }
@@ -137,14 +188,14 @@ impl Disk for FileDisk {
     }
 
     fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let file = &self.get_file(name, false)?.file;
+        let file = &self.get_file(name, READ)?.file;
         let mut bytes = vec![0; length];
         file.read_exact_at(&mut bytes, offset)?;
         Ok(bytes)
     }
 
     fn sync_file(&self, name: &str) -> io::Result<()> {
-        let OpenFile { file, sync_state } = &*self.get_file(name, false)?;
+        let OpenFile { file, sync_state, .. } = &*self.get_file(name, READ)?;
         let mut state = sync_state.lock().unwrap();
         if state.has_failed {
             return Err(io::Error::other(format!("an earlier fsync of {name} failed")));
@@ -161,19 +212,20 @@ impl Disk for FileDisk {
 
     #[cfg(target_os = "linux")]
     fn release_cache(&self, name: &str) {
-        if let Ok(open) = self.get_file(name, false) {
+        if let Ok(open) = self.get_file(name, READ) {
             _ = rustix::fs::fadvise(&open.file, 0, None, rustix::fs::Advice::DontNeed);
         }
     }
 
     fn sync_directory(&self) -> io::Result<()> {
         self.delay_sync();
+        self.reserve.iter().for_each(Reserve::refill);
         self.directory.sync_all()
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
         let mut files = self.files.lock().unwrap();
-        fs::rename(self.path.join(old_name), self.path.join(new_name))?;
+        renameat(&self.directory, old_name, &self.directory, new_name)?;
         let replaced = match files.remove(old_name) {
             Some(file) => files.insert(new_name.to_owned(), file),
             None => files.remove(new_name),
@@ -184,13 +236,17 @@ impl Disk for FileDisk {
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        // Closing the last descriptor frees the file's blocks, so it must happen outside the lock.
-        let _file = self.get_file(name, false)?;
-        let mut files = self.files.lock().unwrap();
-        fs::remove_file(self.path.join(name))?;
-        files.remove(name);
+        // Removing the name or closing the last descriptor frees the file's blocks, so both happen
+        // outside the lock.
+        unlinkat(&self.directory, name, AtFlags::empty())?;
+        let removed = self.files.lock().unwrap().remove(name);
+        drop(removed);
         Ok(())
     }
+}
+
+fn open_file(directory: &File, name: &str, flags: OFlags) -> io::Result<File> {
+    Ok(openat(directory, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
 }
 
 fn lock_directory(path: &Path) -> io::Result<File> {
@@ -264,6 +320,38 @@ mod tests {
         }
         let files = disk.files.lock().unwrap();
         assert!(files.len() <= MAX_OPEN_FILE_COUNT && files.contains_key("unsynced"));
+    }
+
+    #[test]
+    fn another_directory_at_the_same_path_is_noticed_and_left_unchanged() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("data");
+        let disk = FileDisk::open(&path, &FaultHooks::default()).unwrap();
+        disk.append("log", &[b"own"]).unwrap();
+        assert!(!disk.is_replaced());
+        fs::rename(&path, directory.path().join("hidden")).unwrap();
+        fs::create_dir(&path).unwrap();
+        let names = ["log", "pins", "pins.new"];
+        names.iter().for_each(|name| fs::write(path.join(name), "other").unwrap());
+
+        disk.append("pins.new", &[b"own"]).unwrap();
+        disk.rename_file("pins.new", "pins").unwrap();
+        disk.remove_file("log").unwrap();
+        assert!(names.iter().all(|name| fs::read(path.join(name)).is_ok_and(|it| it == b"other")));
+        assert_eq!(disk.list_files().unwrap(), [("pins".into(), 3)]);
+        assert!(disk.is_replaced());
+    }
+
+    #[test]
+    fn a_read_needs_no_write_access_and_a_later_append_gets_it() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("log"), "a").unwrap();
+        let disk = FileDisk::open(directory.path(), &FaultHooks::default()).unwrap();
+        assert_eq!(disk.read_at("log", 0, 1).unwrap(), b"a");
+        let flags = rustix::fs::fcntl_getfl(&disk.files.lock().unwrap()["log"].file).unwrap();
+        assert_eq!(flags & OFlags::RWMODE, OFlags::RDONLY);
+        disk.append("log", &[b"b"]).unwrap();
+        assert_eq!(disk.read_at("log", 0, 2).unwrap(), b"ab");
     }
 
     #[test]
