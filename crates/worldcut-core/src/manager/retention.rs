@@ -19,6 +19,9 @@ const DAILY_COUNT: usize = 30;
 /// Bounds the snapshots of the last day when `retention.period_s` is very short.
 const MAX_PERIODIC_COUNT: u64 = 24 * 60;
 
+/// A snapshot that is early by `retention.period_s` divided by this counts as on time.
+const JITTER_DIVISOR: u64 = 100;
+
 /// How long a pin keeps a snapshot readable.
 const LEASE_DURATION: Duration = Duration::from_secs(60);
 /// The same while space is limited, for a pin that no reader has confirmed. Each `snapshot list`
@@ -56,9 +59,24 @@ pub(super) fn retain_if_due(context: LeaderContext, info: &SnapshotInfo) -> Opti
         // The space of a removed snapshot can take this long to become free.
         period_s = period_s.max(LEASE_DURATION.as_secs());
     }
-    let is_due = last
-        .is_none_or(|last| last.info.unix_time_ms.abs_diff(info.unix_time_ms) / 1000 >= period_s);
+    let (period_ms, interval_ms) =
+        (period_s.saturating_mul(1000), context.settings.snapshot.interval_ms);
+    let is_due = last.is_none_or(|last| {
+        is_next_period(last.info.unix_time_ms, info.unix_time_ms, period_ms, interval_ms)
+    });
     is_due.then(|| Change::Keep(KeptSnapshot { info: info.clone(), hold: Hold::Automatic }))
+}
+
+/// Returns whether a snapshot at `time_ms` is the one to retain after that at `last_time_ms`.
+///
+/// Snapshots differ in how long they take, so it may be early by up to half of `interval_ms`, which
+/// the next one would be late by. If that is more than a little, it must be in another period of
+/// the clock, or the count of retained snapshots would cover less than a day.
+fn is_next_period(last_time_ms: u64, time_ms: u64, period_ms: u64, interval_ms: u64) -> bool {
+    let early_ms = period_ms.saturating_sub(last_time_ms.abs_diff(time_ms));
+    early_ms <= interval_ms.min(period_ms) / 2
+        && (early_ms <= period_ms / JITTER_DIVISOR
+            || last_time_ms / period_ms != time_ms / period_ms)
 }
 
 /// Retains the world that the restore of snapshot `restored_id` replaces, so that the restore can be
@@ -204,6 +222,22 @@ fn list_expired<'a>(snapshots: &[&'a SnapshotInfo], period_s: u64) -> Vec<&'a Sn
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Returns how many of `times_ms` are retained, with a period and an interval of five minutes.
+    fn count_retained(mut times_ms: Vec<u64>) -> usize {
+        times_ms.dedup_by(|time_ms, last_ms| !is_next_period(*last_ms, *time_ms, 300_000, 300_000));
+        times_ms.len()
+    }
+
+    #[test]
+    fn each_period_has_one_retained_snapshot_when_the_interval_equals_it() {
+        for (phase_ms, jitter_ms) in [(1_000, 1), (1_000, 20_000), (299_500, 1_000)] {
+            let times_ms = (0..100).map(|index| phase_ms + index * 300_000 + index % 2 * jitter_ms);
+            assert_eq!(count_retained(times_ms.collect()), 100, "{phase_ms}, {jitter_ms}");
+        }
+        // Snapshots that servers request in between add none.
+        assert_eq!(count_retained((0..3_000).map(|index| index * 10_000).collect()), 100);
+    }
 
     #[test]
     fn forty_days_leave_a_day_of_periodic_snapshots_and_a_month_of_daily_ones() {
