@@ -278,11 +278,14 @@ impl<'a> Planner<'a> {
             }
         } else if group.stores.iter().all(|store| is_whole(store) && supersedes_retiring(store)) {
             // A store that may have the last copy of a snapshot stays, until it is dead and removed.
+            // One that lacks it may be running on a substitute for a disk that will return.
             let pins = group.stores.iter().filter_map(|it| health.get_unavailable_pins(*it, index));
             group.retiring.retain(|store| {
                 let is_dead = health.get_silence(*store) > health.timeout * REPLACEMENT_TIMEOUTS;
-                pins.clone().any(|pins| pins.possible_sources.contains(store))
-                    && !(is_dead && catalog.is_departing(*store))
+                pins.clone().any(|pins| {
+                    !catalog.is_departing(*store)
+                        || pins.possible_sources.contains(store) && !is_dead
+                })
             });
         }
     }

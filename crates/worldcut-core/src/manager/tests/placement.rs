@@ -264,3 +264,23 @@ fn a_retiring_store_stays_while_it_may_have_the_last_copy_of_a_snapshot() {
     assert_eq!(groups[0].retiring, [to_store(0)]);
     assert!(groups[1..].iter().all(|group| group.retiring.is_empty()));
 }
+
+#[test]
+fn a_retiring_store_on_an_empty_disk_stays_until_a_lost_snapshot_is_found() {
+    let mut cluster = Cluster::launch(6, 6);
+    for store in (1..6).map(to_store) {
+        cluster.edit_store_status(store, |status| {
+            status.unavailable_pins.entry(0).or_default().snapshots.insert(2);
+        });
+    }
+    cluster.kill_node(to_store(0));
+    cluster.run_for(30 * SECOND);
+    cluster.start_node(to_store(0));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_placement().groups[0].retiring, [to_store(0)]);
+    for store in (1..6).map(to_store) {
+        cluster.edit_store_status(store, |status| status.unavailable_pins.clear());
+    }
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.get_placement().groups[0].retiring.is_empty());
+}
