@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{Block, LayerId};
 use crate::ids::{Epoch, NodeId, ShardId};
+use crate::lineage::{HistoryId, SnapshotRef};
 use crate::node::Time;
 use crate::protocol::Message;
 use crate::protocol::storage::{FetchReply, FetchReplyBody, FetchRequest, MAX_FETCH_WINDOW};
@@ -37,6 +38,7 @@ pub struct Fetch {
     shard: ShardId,
     origins: Vec<Epoch>,
     to: Epoch,
+    history: HistoryId,
     stores: Vec<Candidate>,
     next_store_index: usize,
     /// The sequence number of the last request.
@@ -101,7 +103,13 @@ impl Stream {
 impl Fetch {
     /// Starts a fetch that prefers `stores` in the given order. `fetch_id` must differ from that
     /// of the node's other fetches.
-    pub fn new(fetch_id: u64, shard: ShardId, from: Epoch, to: Epoch, stores: Vec<NodeId>) -> Self {
+    pub fn new(
+        fetch_id: u64,
+        shard: ShardId,
+        from: Epoch,
+        to: SnapshotRef,
+        stores: Vec<NodeId>,
+    ) -> Self {
         Self::from_origins(fetch_id, shard, vec![from], to, stores)
     }
 
@@ -110,7 +118,7 @@ impl Fetch {
         fetch_id: u64,
         shard: ShardId,
         origins: Vec<Epoch>,
-        to: Epoch,
+        to: SnapshotRef,
         stores: Vec<NodeId>,
     ) -> Self {
         let build_candidate = |id| Candidate {
@@ -124,7 +132,8 @@ impl Fetch {
             fetch_id,
             shard,
             origins,
-            to,
+            to: to.epoch,
+            history: to.history,
             stores: stores.into_iter().map(build_candidate).collect(),
             next_store_index: 0,
             sequence: 0,
@@ -214,9 +223,9 @@ impl Fetch {
         sends: &mut Vec<(NodeId, Message)>,
     ) {
         self.sequence += 1;
-        let Self { fetch_id, sequence, shard, to, .. } = *self;
+        let Self { fetch_id, sequence, shard, to, history, .. } = *self;
         let origins = self.origins.clone();
-        let request = FetchRequest { fetch_id, sequence, shard, origins, to, chunks };
+        let request = FetchRequest { fetch_id, sequence, shard, origins, to, history, chunks };
         sends.push((store, Message::Fetch(request)));
     }
 

@@ -19,6 +19,10 @@ type InodeNumber = u64;
 struct State {
     random: Pcg64Mcg,
     error_probability: f64,
+    /// Reads of the files whose names end with the string fail, if they overlap the range.
+    unreadable: Option<(String, Range<u64>)>,
+    max_append_bytes: usize,
+    is_removal_failing: bool,
     capacity_bytes: Option<u64>,
     inodes: BTreeMap<InodeNumber, Inode>,
     next_inode: InodeNumber,
@@ -112,6 +116,9 @@ impl MemoryDisk {
         Self(Mutex::new(State {
             random: Pcg64Mcg::seed_from_u64(seed),
             error_probability: 0.0,
+            unreadable: None,
+            max_append_bytes: usize::MAX,
+            is_removal_failing: false,
             capacity_bytes: None,
             inodes: BTreeMap::new(),
             next_inode: 0,
@@ -129,6 +136,21 @@ impl MemoryDisk {
     /// Makes each append and sync fail with `probability`; 1.0 models a full disk.
     pub fn set_error_probability(&self, probability: f64) {
         self.lock_state().error_probability = probability;
+    }
+
+    /// Makes reads of `offsets` fail in the files whose names end with `suffix`, instead of those of
+    /// the previous call. An empty range ends the errors.
+    pub fn set_unreadable(&self, suffix: &str, offsets: Range<u64>) {
+        self.lock_state().unreadable = (!offsets.is_empty()).then(|| (suffix.into(), offsets));
+    }
+
+    /// Makes each append of more than `byte_count` bytes fail, as a nearly used quota does.
+    pub fn set_max_append_bytes(&self, byte_count: usize) {
+        self.lock_state().max_append_bytes = byte_count;
+    }
+
+    pub fn set_removal_failing(&self, is_failing: bool) {
+        self.lock_state().is_removal_failing = is_failing;
     }
 
     /// Sets the size from which [`Disk::measure_free_bytes`] subtracts the files. No append fails.
@@ -238,7 +260,10 @@ impl Disk for MemoryDisk {
             state.change_directory(number, None, Some(name));
         }
         let mut bytes = slices.concat();
-        let result = state.inject_error();
+        let result = match bytes.len() > state.max_append_bytes {
+            true => Err(io::ErrorKind::QuotaExceeded.into()),
+            false => state.inject_error(),
+        };
         if result.is_err() {
             bytes.truncate(state.random.random_range(0..=bytes.len()));
         }
@@ -248,6 +273,13 @@ impl Disk for MemoryDisk {
 
     fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut state = self.lock_state();
+        if let Some((suffix, offsets)) = &state.unreadable
+            && name.ends_with(suffix)
+            && offset < offsets.end
+            && offsets.start < offset + length as u64
+        {
+            return Err(io::Error::other("injected read error"));
+        }
         let rest = state.find_inode(name)?.bytes.get(offset as usize..);
         let bytes = rest.and_then(|rest| rest.get(..length));
         bytes.map(Vec::from).ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
@@ -282,6 +314,9 @@ impl Disk for MemoryDisk {
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let mut state = self.lock_state();
         let inode = state.find_inode_number(name)?;
+        if state.is_removal_failing {
+            return Err(io::Error::other("injected removal error"));
+        }
         state.change_directory(inode, Some(name), None);
         Ok(())
     }

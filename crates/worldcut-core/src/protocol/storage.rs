@@ -4,12 +4,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::{Block, LayerId};
 use crate::ids::{Epoch, Generation, ShardId};
+use crate::lineage::HistoryId;
 
 /// Asks a store to make blocks durable. A store ignores an older generation.
 ///
 /// A server uses a [`LayerId`] for one sequence of blocks only, so a repeated block is identical.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
+    /// The history of `generation`.
+    pub history: HistoryId,
     pub generation: Generation,
     pub write_id: u64,
     /// Either deltas of several shards, or blocks of one base.
@@ -49,6 +52,8 @@ pub struct FetchRequest {
     pub shard: ShardId,
     pub origins: Vec<Epoch>,
     pub to: Epoch,
+    /// The history of snapshot `to`. A sibling history may have a snapshot of the same number.
+    pub history: HistoryId,
     /// The chunks to send; `None` closes the stream and has no reply.
     pub chunks: Option<Vec<u32>>,
 }

@@ -342,7 +342,13 @@ impl Server {
             let stores = rank_stores(self.config.id, shard, loader.failure_count, placement);
             // Compaction or repair may have left a store with only a base that is past the preload.
             let origins = [0].into_iter().chain(loader.get_epoch()).collect();
-            let fetch = Fetch::from_origins(loader.id, shard, origins, goal, stores);
+            let fetch = Fetch::from_origins(
+                loader.id,
+                shard,
+                origins,
+                placement.lineage.locate(goal),
+                stores,
+            );
             loader.download = Some(Download { fetch, goal, queue: DecodeQueue::default() });
             return;
         }

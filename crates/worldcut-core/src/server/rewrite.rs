@@ -212,7 +212,8 @@ impl Server {
             group.stores.iter().map(|store| (*store, Upload::new([]))).collect()
         });
         for block in base.blocks.drain(..) {
-            let write = self.run.uploader.build_write(placement.generation, vec![block]);
+            let generation = (placement.lineage.get_current().id, placement.generation);
+            let write = self.run.uploader.build_write(generation, vec![block]);
             uploads.values_mut().for_each(|upload| upload.push_write(write.clone()));
         }
         drop_failed_uploads(uploads, group, now);

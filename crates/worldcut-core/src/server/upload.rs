@@ -7,6 +7,7 @@ use super::part::EncodedPart;
 use super::{Effects, Server};
 use crate::archive::Block;
 use crate::ids::{Epoch, Generation, NodeId};
+use crate::lineage::HistoryId;
 use crate::node::Time;
 use crate::placement::{Placement, ReplicaGroup};
 use crate::protocol::Message;
@@ -138,9 +139,13 @@ impl Uploader {
         Self { parts: VecDeque::new(), last_write_id: run_id.rotate_left(40) }
     }
 
-    pub(super) fn build_write(&mut self, generation: Generation, blocks: Vec<Block>) -> Write {
+    pub(super) fn build_write(
+        &mut self,
+        (history, generation): (HistoryId, Generation),
+        blocks: Vec<Block>,
+    ) -> Write {
         self.last_write_id = self.last_write_id.wrapping_add(1);
-        Write { generation, write_id: self.last_write_id, blocks }
+        Write { history, generation, write_id: self.last_write_id, blocks }
     }
 
     pub(super) fn add_part(&mut self, part: EncodedPart, placement: &Placement) {
@@ -152,7 +157,10 @@ impl Uploader {
                 |write: &Write| write.blocks.iter().map(|b| b.bytes.len()).sum::<usize>();
             match writes.last_mut().filter(|write| count_bytes(write) < TARGET_WRITE_BYTES) {
                 Some(write) => write.blocks.push(block),
-                None => writes.push(self.build_write(placement.generation, vec![block])),
+                None => writes.push(self.build_write(
+                    (placement.lineage.get_current().id, placement.generation),
+                    vec![block],
+                )),
             }
         }
         if !groups.is_empty() {
@@ -273,7 +281,10 @@ mod tests {
         let mut uploader = Uploader::new(0);
         Upload::new((0..block_count).map(|index| {
             let is_last = index + 1 == block_count;
-            uploader.build_write(1, vec![Block { layer, index, is_last, bytes: Bytes::new() }])
+            uploader.build_write(
+                (HistoryId(0), 1),
+                vec![Block { layer, index, is_last, bytes: Bytes::new() }],
+            )
         }))
     }
 

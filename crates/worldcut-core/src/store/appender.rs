@@ -66,6 +66,8 @@ struct CurrentFile {
 pub(super) struct Commit {
     pub file: Arc<File>,
     pub watermark: Watermark,
+    /// The size of the frame's blocks.
+    pub byte_count: usize,
     pub waiters: Vec<Waiter>,
     pub result: io::Result<Vec<Arc<StoredBlock>>>,
 }
@@ -121,6 +123,10 @@ impl Appender {
         self.queue_bytes >= MAX_QUEUE_BYTES
     }
 
+    pub(super) fn is_writing(&self) -> bool {
+        self.is_writing
+    }
+
     /// Returns whether the next frame is already full.
     pub(super) fn has_backlog(&self) -> bool {
         self.queue_bytes >= self.max_frame_bytes
@@ -173,6 +179,16 @@ impl Appender {
         self.queue.push_back(QueuedWrite { records, byte_count, waiter });
     }
 
+    /// Makes `records` part of the next frame.
+    pub(super) fn prepend_records(&mut self, records: Vec<Record>) {
+        if self.queue.is_empty() {
+            return self.enqueue(records, None);
+        }
+        self.pending.extend(records.iter().map(|record| (record.entry.key, record.entry.index)));
+        self.queue[0].records.splice(..0, records);
+        self.due_time = Time::ZERO;
+    }
+
     /// Starts the next frame if none is being written.
     pub(super) fn poll(
         &mut self,
@@ -184,12 +200,13 @@ impl Appender {
         if self.is_writing {
             return;
         }
-        self.close_finished_file(now, effects);
+        let max_file_bytes = files.space.get_max_file_bytes();
+        self.close_finished_file(now, max_file_bytes, effects);
         if now < self.get_deadline() {
             return;
         }
         let (mut records, mut waiters, mut frame_bytes) = (Vec::new(), Vec::new(), 0);
-        while frame_bytes < self.max_frame_bytes
+        while (frame_bytes as u64) < max_file_bytes.min(self.max_frame_bytes as u64)
             && let Some(write) = self.queue.pop_front()
         {
             frame_bytes += write.byte_count;
@@ -213,14 +230,21 @@ impl Appender {
         });
         let (file, defects) = (current.file.clone(), self.defects);
         effects.spawn(self.class, move || {
+            let byte_count = records.iter().map(|record| record.bytes.len()).sum();
             let result = frame::write_frame(&file, watermark, records, defects);
-            StoreEvent(Event::Committed(Commit { file, watermark, waiters, result }))
+            StoreEvent(Event::Committed(Commit { file, watermark, byte_count, waiters, result }))
         });
     }
 
-    fn close_finished_file(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
+    fn close_finished_file(
+        &mut self,
+        now: Time,
+        max_length: u64,
+        effects: &mut Effects<StoreEvent>,
+    ) {
         let finished = self.current.take_if(|current| {
-            now >= current.deadline || current.file.length.load(Relaxed) >= current.max_length
+            now >= current.deadline
+                || current.file.length.load(Relaxed) >= current.max_length.min(max_length)
         });
         if let Some(CurrentFile { file, .. }) = finished {
             file.is_open.store(false, Relaxed);

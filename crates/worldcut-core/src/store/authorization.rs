@@ -22,7 +22,7 @@ pub(super) const BASE_TIMEOUT: Duration = Duration::from_mins(30);
 
 /// Returns whether `server` owns the shard of each block in the epoch at which its layer ends.
 pub(super) fn is_authorized(placement: &Placement, server: NodeId, write: &Write) -> bool {
-    write.generation == placement.generation
+    (write.history, write.generation) == (placement.lineage.get_current().id, placement.generation)
         && write.blocks.iter().all(|block| {
             let LayerId { shard, to, .. } = block.layer;
             shard.to_index() < placement.shards.len()

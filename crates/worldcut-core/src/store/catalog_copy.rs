@@ -2,12 +2,13 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::{Event, StoreEvent};
 use crate::disk::{Disk, RecordFile, decode_record};
 use crate::inventory::CatalogCopy;
 use crate::lineage::HistoryId;
-use crate::node::{Effects, JobClass};
+use crate::node::{Effects, JobClass, Time};
 use crate::placement::Placement;
 
 /// Format 1 has only the pins.
@@ -19,8 +20,12 @@ pub(super) struct CatalogFile {
     pub copy: CatalogCopy,
     /// The size of the file.
     pub byte_count: u64,
-    /// Why the file that the store found at its start could not be read.
-    pub read_error: Option<String>,
+    /// The store has adopted another history than that of the file that it found at its start.
+    pub has_changed_history: bool,
+    loss: Option<Loss>,
+    /// The error of the last write, if it failed.
+    pub write_error: Option<String>,
+    write_start_time: Option<Time>,
     is_dirty: bool,
     /// The generations of the copy that is being written, and of the durable one.
     writing_generation: Option<GenerationKey>,
@@ -33,7 +38,16 @@ fn get_generation(copy: &CatalogCopy) -> GenerationKey {
     copy.placement.as_ref().map(|it| (it.lineage.get_current().id, it.generation))
 }
 
-fn read_copy(disk: &dyn Disk) -> io::Result<Option<CatalogCopy>> {
+/// The contents of the file, if it exists and is intact.
+pub(super) type CatalogRead = io::Result<Option<CatalogCopy>>;
+
+/// Why the store does not know the contents of the file that it had before its start.
+enum Loss {
+    Unread(io::Error),
+    Damaged,
+}
+
+fn read_copy(disk: &dyn Disk) -> CatalogRead {
     let Some((version, records)) = FILE.read(disk)? else { return Ok(None) };
     let records = &mut records.as_slice();
     match version {
@@ -43,25 +57,65 @@ fn read_copy(disk: &dyn Disk) -> io::Result<Option<CatalogCopy>> {
 }
 
 impl CatalogFile {
-    pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let (copy, read_error) = match read_copy(&*disk) {
+    /// `has_archive` says whether other files prove that the store has had a placement.
+    pub(super) fn open(disk: Arc<dyn Disk>, has_archive: bool) -> io::Result<Self> {
+        let read = match read_copy(&*disk) {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
-            // The next placement replaces a file that cannot be read.
-            Err(error) => (None, Some(format!("cannot read {}: {error}", FILE.name))),
-            Ok(copy) => (copy, None),
+            read => read,
         };
-        let byte_count = copy.as_ref().map_or(0, |copy| FILE.encode(copy).len() as u64);
-        // A file that an earlier process renamed may not be durable yet.
-        let (is_dirty, copy) = (copy.is_some(), copy.unwrap_or_default());
-        Ok(Self {
+        let is_expected = has_archive || disk.list_files()?.iter().any(|it| it.0 == FILE.name);
+        let mut file = Self {
             disk,
-            copy,
-            byte_count,
-            read_error,
-            is_dirty,
+            copy: CatalogCopy::default(),
+            byte_count: 0,
+            has_changed_history: false,
+            loss: None,
+            write_error: None,
+            write_start_time: None,
+            is_dirty: false,
             writing_generation: None,
             synced_generation: None,
+        };
+        if is_expected {
+            file.handle_read(read);
+        }
+        Ok(file)
+    }
+
+    /// Returns the work of a job that reads the file again, if its last read failed.
+    pub(super) fn prepare_read(&self) -> Option<impl FnOnce() -> CatalogRead + use<>> {
+        let disk = self.disk.clone();
+        self.is_unread().then_some(move || read_copy(&*disk))
+    }
+
+    pub(super) fn handle_read(&mut self, read: CatalogRead) {
+        match read {
+            _ if self.copy.placement.is_some() => {}
+            Ok(Some(copy)) => {
+                self.byte_count = FILE.encode(&copy).len() as u64;
+                // A file that an earlier process renamed may not be durable yet.
+                (self.copy, self.loss, self.is_dirty) = (copy, None, true);
+            }
+            Ok(None) => self.loss = Some(Loss::Damaged),
+            Err(error) => self.loss = Some(Loss::Unread(error)),
+        }
+    }
+
+    pub(super) fn is_unread(&self) -> bool {
+        matches!(self.loss, Some(Loss::Unread(_)))
+    }
+
+    /// Describes why the history of the store's layers is unknown, if it is.
+    pub(super) fn describe_loss(&self) -> Option<String> {
+        self.loss.as_ref().map(|loss| match loss {
+            Loss::Unread(error) => format!("cannot read {}: {error}", FILE.name),
+            Loss::Damaged => format!("{} is damaged or missing", FILE.name),
         })
+    }
+
+    /// Returns for how long heartbeats have seen the current write running.
+    pub(super) fn measure_write_duration(&mut self, now: Time) -> Option<Duration> {
+        self.writing_generation.map(|_| now - *self.write_start_time.get_or_insert(now))
     }
 
     pub(super) fn get_history(&self) -> Option<HistoryId> {
@@ -90,7 +144,8 @@ impl CatalogFile {
                 (&old.pinned, &old.groups, &old.topology, old.world)
                     != (&placement.pinned, &placement.groups, &placement.topology, placement.world)
             });
-        self.copy = copy;
+        self.has_changed_history |= !is_same_history;
+        (self.copy, self.loss) = (copy, None);
     }
 
     /// Starts a write if the file is out of date and none is running.
@@ -106,21 +161,22 @@ impl CatalogFile {
         }
     }
 
-    /// `result` has the new size of the file. The log's own writes report a failing disk.
+    /// `result` has the new size of the file.
     pub(super) fn handle_write(
         &mut self,
         result: io::Result<u64>,
         effects: &mut Effects<StoreEvent>,
     ) {
         let generation = self.writing_generation.take().flatten();
+        self.write_start_time = None;
         match result {
             Ok(byte_count) => {
                 (self.byte_count, self.synced_generation) = (byte_count, generation);
-                self.read_error = None;
+                self.write_error = None;
                 self.poll(effects);
             }
             Err(error) => {
-                tracing::debug!(%error, "cannot write the copy of the catalog");
+                self.write_error = Some(format!("cannot write {}: {error}", FILE.name));
                 self.is_dirty = true;
             }
         }

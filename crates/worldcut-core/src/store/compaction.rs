@@ -35,13 +35,20 @@ const INVALID_SHARD_DELAY: Duration = Duration::from_secs(60);
 pub(super) struct Compactor {
     pass_delay: Duration,
     fold_budget: FoldBudget,
-    is_running: bool,
+    running_plan: Option<RunningPlan>,
     next_start: Time,
     pause_end: Time,
     /// Where the next plan continues, if the last one reached its size limit.
     next_shard: Option<ShardId>,
     /// For each shard whose merge failed, the time of the next attempt.
     invalid_shards: BTreeMap<ShardId, Time>,
+}
+
+struct RunningPlan {
+    file: Arc<File>,
+    /// The length of `file`, and when it was first seen to have it.
+    length: u64,
+    progress_time: Time,
 }
 
 /// The outcome of a plan. A merge that fails leaves its inputs in place.
@@ -61,7 +68,7 @@ impl Compactor {
         Self {
             pass_delay,
             fold_budget: FoldBudget::new(settings.fold_percent),
-            is_running: false,
+            running_plan: None,
             next_start: Time::ZERO,
             pause_end: Time::ZERO,
             next_shard: None,
@@ -74,6 +81,16 @@ impl Compactor {
         self.pause_end = self.pause_end.max(time);
     }
 
+    /// Returns for how long the running plan has written nothing.
+    pub(super) fn measure_stall(&mut self, now: Time) -> Option<Duration> {
+        let plan = self.running_plan.as_mut()?;
+        let length = plan.file.length.load(Relaxed);
+        if length != plan.length {
+            (plan.length, plan.progress_time) = (length, now);
+        }
+        Some(now - plan.progress_time)
+    }
+
     /// Returns whether a file is draining or space is low, and `budget` admits a plan.
     pub(super) fn admit_plan(
         &self,
@@ -82,7 +99,7 @@ impl Compactor {
         files: &mut FileTable,
         budget: &mut Budget,
     ) -> bool {
-        if self.is_running || now < self.next_start {
+        if self.running_plan.is_some() || now < self.next_start {
             return false;
         }
         files.mark_sparse_files();
@@ -109,17 +126,23 @@ impl Compactor {
         // A plan frees nothing until all its output is written.
         let free_bytes = files.space.get_free_bytes().unwrap_or(u64::MAX);
         let free_bytes = free_bytes.saturating_sub(SHARED_RESERVE_BYTES);
-        let plan =
-            (files.space.is_low().then(|| Plan::reclaim_files(files, index, free_bytes / 2)))
-                .filter(|plan| plan.input_bytes > 0)
-                .unwrap_or_else(|| self.build_plan(now, index, requirements, free_bytes));
+        let max_bytes = (free_bytes / 2).min(files.space.get_max_file_bytes());
+        self.fold_budget.free_bytes = files.space.get_unreserved_bytes();
+        self.fold_budget.max_reclaimable_bytes = 2 * files.space.get_max_file_bytes();
+        let plan = (files
+            .space
+            .is_low()
+            .then(|| Plan::reclaim_files(files, index, max_bytes, free_bytes)))
+        .filter(|plan| plan.input_bytes > 0)
+        .unwrap_or_else(|| self.build_plan(now, index, requirements, max_bytes, free_bytes));
         if plan.input_bytes == 0 {
             self.next_start = now + self.pass_delay;
             return;
         }
-        self.is_running = true;
+        let file = files.create_file(FileKind::Pack);
+        self.running_plan = Some(RunningPlan { file: file.clone(), length: 0, progress_time: now });
         let writer = PackWriter {
-            file: files.create_file(FileKind::Pack),
+            file,
             watermark: requirements.get_watermark(),
             variant,
             records: Vec::new(),
@@ -134,9 +157,10 @@ impl Compactor {
         now: Time,
         index: &mut Index,
         requirements: &Requirements,
+        max_bytes: u64,
         free_bytes: u64,
     ) -> Plan {
-        let max_bytes = (free_bytes / 2).clamp(1, MAX_PLAN_BYTES);
+        let max_bytes = max_bytes.clamp(1, MAX_PLAN_BYTES);
         let mut plan = Plan::default();
         for (shard, graph) in index.graphs.range_mut(self.next_shard.take().unwrap_or_default()..) {
             if plan.input_bytes >= max_bytes {
@@ -159,7 +183,7 @@ impl Compactor {
     }
 
     pub(super) fn handle_outcome(&mut self, now: Time, outcome: &Outcome) {
-        self.is_running = false;
+        self.running_plan = None;
         self.fold_budget.add_merged_bytes(outcome.merged_bytes);
         if self.next_shard.is_none() || outcome.write_error.is_some() {
             self.next_start = now + self.pass_delay;

@@ -42,6 +42,9 @@ impl Store {
         new: Arc<Placement>,
         effects: &mut Effects<StoreEvent>,
     ) {
+        if self.must_read_before_adopting(now, &new) || !self.is_covered_by_number(&new) {
+            return;
+        }
         let relation = self.catalog.copy.compare(self.watermark.complete, &new.lineage);
         if relation == Relation::Diverged && !std::mem::replace(&mut self.is_diverged, true) {
             let (snapshot, history) = (self.watermark.complete, new.lineage.get_current().id);
@@ -65,6 +68,20 @@ impl Store {
                 self.handle_write(now, server, write, effects);
             }
         }
+    }
+
+    /// A store that has lost its lineage can compare only numbers, and the open end of `placement`'s
+    /// history would cover any. So this returns whether that history has reached the store's.
+    fn is_covered_by_number(&self, placement: &Placement) -> bool {
+        let Watermark { generation, complete, .. } = self.watermark;
+        let has_reached = |(_, directive): (NodeId, Directive)| {
+            directive.history == placement.lineage.get_current().id
+                && directive.generation == generation
+                && directive.complete >= complete
+        };
+        self.catalog.describe_loss().is_none()
+            || complete < placement.first_epoch
+            || self.leader.is_some_and(has_reached)
     }
 
     /// Returns the newest directive, if it is of the store's own history.
@@ -95,6 +112,7 @@ impl Store {
             }
         };
         requirements.placement = placement.clone();
+        requirements.has_unread_data = self.has_unread_layers(None);
         requirements.record_complete(now, directive.complete);
         if is_new {
             self.index.graphs.values_mut().for_each(|graph| requirements.check_pins(graph));

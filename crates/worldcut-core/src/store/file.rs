@@ -8,12 +8,15 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use super::frame::Entry;
 use super::space::Space;
 use crate::archive::Block;
 use crate::disk::Disk;
+use crate::node::Time;
 
+const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Files that are mostly garbage stay until that garbage is this fraction of the archive. The rest
 /// of such a file usually becomes garbage soon, and then it need not be moved.
 const MAX_SPARSE_GARBAGE_FRACTION: f64 = 1.0 / 16.0;
@@ -102,21 +105,23 @@ impl File {
     }
 
     /// Removes the file. Every layer is a true statement about the past, so a removal that a power
-    /// loss undoes is harmless, and needs no directory sync.
-    pub(super) fn remove(&self) {
-        let mut result = self.disk.remove_file(&self.name);
+    /// loss undoes is harmless, and needs no directory sync. Returns whether the file is gone.
+    pub(super) fn remove(&self) -> bool {
+        let remove_file = |name: &str| match self.disk.remove_file(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        };
+        let mut result = remove_file(&self.name);
         if self.is_damaged.load(Relaxed) {
             // A damaged file must not come back without its marker.
             result = result.and_then(|()| self.disk.sync_directory());
-            result = result.and_then(|()| self.disk.remove_file(&self.get_marker_name()));
+            result = result.and_then(|()| remove_file(&self.get_marker_name()));
         }
         self.space.measure_free_bytes(&*self.disk);
-        match result {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                tracing::warn!(file = self.name, %error, "cannot remove an archive file");
-            }
-            _ => {}
+        if let Err(error) = &result {
+            tracing::warn!(file = self.name, %error, "cannot remove an archive file");
         }
+        result.is_ok()
     }
 }
 
@@ -131,6 +136,8 @@ pub(super) struct StoredBlock {
 pub(super) struct ReadError {
     pub block: Arc<StoredBlock>,
     pub cause: String,
+    /// The block fails its checksum. Otherwise it may be intact.
+    pub is_corrupt: bool,
 }
 
 impl StoredBlock {
@@ -148,12 +155,12 @@ impl StoredBlock {
 
     /// Reads the block and verifies its checksum.
     pub(super) fn read(self: &Arc<Self>) -> Result<Block, ReadError> {
-        let build_error = |cause: String| ReadError { block: self.clone(), cause };
+        let build_error = |cause, is_corrupt| ReadError { block: self.clone(), cause, is_corrupt };
         let bytes =
             self.file.disk.read_at(&self.file.name, self.offset, self.entry.length as usize);
-        let bytes = bytes.map_err(|error| build_error(error.to_string()))?;
+        let bytes = bytes.map_err(|error| build_error(error.to_string(), false))?;
         let block = self.entry.build_block(bytes.into());
-        block.verify().map_err(|error| build_error(error.to_string()))?;
+        block.verify().map_err(|error| build_error(error.to_string(), true))?;
         Ok(block)
     }
 
@@ -173,6 +180,8 @@ impl Drop for StoredBlock {
 pub(super) struct FileTable {
     disk: Arc<dyn Disk>,
     files: BTreeMap<u64, Arc<File>>,
+    /// Each with the time of the next attempt.
+    failed_removals: Vec<(Time, Arc<File>)>,
     last_number: u64,
     written_bytes: Arc<AtomicU64>,
     pub space: Arc<Space>,
@@ -183,6 +192,7 @@ impl FileTable {
         Self {
             disk,
             files: BTreeMap::new(),
+            failed_removals: Vec::new(),
             last_number: 0,
             written_bytes: Arc::default(),
             space: Arc::default(),
@@ -233,9 +243,15 @@ impl FileTable {
     }
 
     /// Takes the files that nothing refers to, for removal.
-    pub(super) fn take_unused_files(&mut self) -> Vec<Arc<File>> {
+    pub(super) fn take_unused_files(&mut self, now: Time) -> Vec<Arc<File>> {
         let unused = self.files.extract_if(.., |_, file| Arc::strong_count(file) == 1);
-        unused.map(|(_, file)| file).collect()
+        let failed = self.failed_removals.extract_if(.., |(retry_time, _)| now >= *retry_time);
+        unused.map(|(_, file)| file).chain(failed.map(|(_, file)| file)).collect()
+    }
+
+    /// Takes back the `files` whose removal has failed.
+    pub(super) fn retry_removals(&mut self, now: Time, files: Vec<Arc<File>>) {
+        self.failed_removals.extend(files.into_iter().map(|it| (now + REMOVAL_RETRY_DELAY, it)));
     }
 
     /// Marks the closed files that are less than half live, once their garbage exceeds

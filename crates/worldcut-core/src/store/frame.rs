@@ -135,11 +135,27 @@ pub(super) fn write_frame(
 }
 
 /// Marks a file whose frames were all synced as closed. The mark only saves work at a restart, so
-/// it needs no sync and may fail.
+/// it may fail. It is synced because a disk keeps the descriptor of a file with unsynced bytes.
 pub(super) fn write_trailer(file: &File) {
-    if let Err(error) = file.append(&[&encode_prefix(&Directory::default())]) {
+    let result = file.append(&[&encode_prefix(&Directory::default())]);
+    if let Err(error) = result.and_then(|()| file.disk.sync_file(&file.name)) {
         tracing::debug!(file = file.name, %error, "cannot append a trailer");
     }
+}
+
+/// Returns whether an intact frame lies between `offset` and `limit`, which proves that the bytes at
+/// `offset` were synced. Such a frame is not indexed, since it could also be part of a game's value.
+pub(super) fn has_later_frame(file: &File, offset: u64, limit: u64) -> io::Result<bool> {
+    let bytes = file.disk.read_at(&file.name, offset, (limit - offset) as usize)?;
+    let headers = (offset..).zip(bytes.windows(HEADER_BYTES));
+    for (start, _) in headers.filter(|(_, header)| header[4..].starts_with(MAGIC)) {
+        match Frame::read(file, start, limit) {
+            Ok(_) => return Ok(true),
+            Err(FrameError::Io(error)) => return Err(error),
+            Err(_) => {}
+        }
+    }
+    Ok(false)
 }
 
 /// The directory of a frame on disk.

@@ -7,7 +7,9 @@ use rand::RngExt;
 
 use super::compaction::Outcome;
 use super::{Store, StoreEvent};
+use crate::archive::LayerId;
 use crate::bulk::Work;
+use crate::ids::ShardId;
 use crate::node::{Effects, Time};
 
 /// How often garbage collection visits each shard in the lifetime of one log file. Each heartbeat
@@ -46,7 +48,7 @@ impl Store {
         let lengths = outcome.blocks.iter().map(|block| u64::from(block.entry.length));
         self.budget.charge_bytes(Work::Compaction, lengths.sum());
         if let Some(error) = &outcome.write_error {
-            self.record_disk_error(error);
+            self.record_write_failure(now, error, 0);
         }
         for error in outcome.read_errors {
             self.scrubber.handle_read_error(error, &mut self.index);
@@ -85,11 +87,38 @@ impl Store {
             }
         });
         if phase == 0 {
-            let is_whole = |shard: &_| requirements.is_whole(self.index.get_graph(*shard));
-            if requirements.assigned_shards.iter().all(is_whole) {
-                self.scrubber.release_suspects();
-            }
+            self.release_damaged_data(now);
         }
+    }
+
+    /// Lets go of the damaged and unread data that the store no longer needs.
+    fn release_damaged_data(&mut self, now: Time) {
+        let Some(requirements) = &self.requirements else { return };
+        let is_replaced =
+            |shard, epoch| requirements.is_replaced(shard, self.index.get_graph(shard), epoch);
+        self.scrubber.release_suspects(|layer| is_replaced(layer.shard, layer.to));
+        if requirements.placement.topology.map.list_shards().all(|shard| is_replaced(shard, 0)) {
+            self.scrubber.scanned_damage.files.clear();
+            self.read_retry.release_files(now);
+        }
+        // Damage to older snapshots hides no newer one.
+        let has_head = |shard: &_| requirements.find_head(self.index.get_graph(*shard)).is_some();
+        let is_open =
+            |(layer, _): (LayerId, _)| requirements.is_after(layer.to, requirements.complete);
+        if requirements.assigned_shards.iter().all(has_head)
+            && !self.scrubber.list_suspects().any(is_open)
+        {
+            self.scrubber.scanned_damage.description = None;
+        }
+    }
+
+    /// Returns whether a read has failed, so that the index may lack intact layers of `shard`, or of
+    /// any shard if that is `None`.
+    pub(super) fn has_unread_layers(&self, shard: Option<ShardId>) -> bool {
+        let is_unread = |(layer, is_corrupt): (LayerId, bool)| {
+            !is_corrupt && shard.is_none_or(|shard| shard == layer.shard)
+        };
+        self.read_retry.get_error().is_some() || self.scrubber.list_suspects().any(is_unread)
     }
 
     /// Leaves the processors to the clients' backlog. A rollback also makes every closed log old

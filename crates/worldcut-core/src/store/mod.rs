@@ -13,6 +13,7 @@ mod batching;
 mod catalog_copy;
 mod compaction;
 mod directives;
+mod disk_errors;
 mod file;
 mod frame;
 mod index;
@@ -21,12 +22,14 @@ mod maintenance;
 mod merge;
 mod policy;
 mod prefetch;
+mod read_retry;
 mod reader;
 mod recovery;
 mod recovery_file;
 mod repair;
 mod reports;
 mod requirements;
+mod scan;
 mod scrub;
 mod space;
 mod status;
@@ -48,10 +51,12 @@ use self::authorization::{ImmutableEpochs, PendingWrites};
 use self::batching::Arrivals;
 use self::catalog_copy::CatalogFile;
 use self::compaction::{Compactor, Outcome};
+use self::disk_errors::WriteFailure;
 use self::file::{File, FileKind, FileTable, StoredBlock};
 use self::frame::{Record, Watermark};
 use self::index::Index;
 use self::log_cache::LogCache;
+use self::read_retry::{Attempt, ReadRetry};
 pub use self::reader::ArchiveReader;
 use self::recovery::Recovery;
 use self::recovery_file::RecoveryFile;
@@ -84,6 +89,9 @@ enum Event {
     Rechecked(Vec<Arc<StoredBlock>>),
     CatalogWritten(io::Result<u64>),
     RecoveryFileWritten(io::Result<()>),
+    ReadRetried(Attempt),
+    /// Has the files whose removal failed.
+    Removed(Vec<Arc<File>>),
     /// A job with no result.
     Finished,
 }
@@ -104,8 +112,11 @@ pub struct Store {
     compactor: Compactor,
     repairer: Repairer,
     scrubber: Scrubber,
+    read_retry: ReadRetry,
     /// The bulk budget of the store's machine.
     budget: Budget,
+    /// When the world last ran with no snapshot open.
+    last_without_open_snapshot: Time,
     /// When at most one log last waited for compaction.
     last_without_backlog: Time,
     recovering_until: Time,
@@ -127,6 +138,7 @@ pub struct Store {
     watermark: Watermark,
     /// The newest watermark on disk, and the file that is kept because it holds it.
     synced_watermark: (Watermark, Option<Arc<File>>),
+    write_failure: Option<WriteFailure>,
     disk_error: Option<String>,
     heartbeat_count: u64,
     next_heartbeat: Time,
@@ -155,16 +167,18 @@ impl Store {
             arrivals: Arrivals::default(),
             reports: Reports::default(),
             bulk: Appender::new(FileKind::Bulk, &config, Pcg64Mcg::from_rng(&mut random)),
-            streams: Streams::new(random.random()),
+            streams: Streams::new(random.random(), config.settings.failure.get_timeout()),
             compactor: Compactor::new(&config.settings.store),
             repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
-            scrubber: Scrubber::new(&config.settings.store, recovery.suspect_files),
+            scrubber: Scrubber::new(&config.settings.store, recovery.scanned_damage),
+            read_retry: ReadRetry::new(recovery.unread_files),
             budget: Budget::new(&config.settings.store),
+            last_without_open_snapshot: Time::ZERO,
             last_without_backlog: Time::ZERO,
             recovering_until: Time::ZERO,
             log_cache: LogCache::default(),
             recovery_file: RecoveryFile::open(disk.clone())?,
-            catalog: CatalogFile::open(disk)?,
+            catalog: CatalogFile::open(disk, recovery.watermark.complete > 0)?,
             is_diverged: false,
             unconfirmed: recovery.unconfirmed,
             displaced_blocks: recovery.displaced_blocks,
@@ -174,6 +188,7 @@ impl Store {
             generation: recovery.watermark.generation,
             watermark: recovery.watermark,
             synced_watermark: (recovery.watermark, recovery.watermark_file),
+            write_failure: None,
             disk_error: None,
             heartbeat_count: 0,
             next_heartbeat: Time::ZERO,
@@ -191,11 +206,17 @@ impl Store {
         request: FetchRequest,
         effects: &mut Effects<StoreEvent>,
     ) {
+        // The store may yet learn of the history, so it does not answer that it lacks the snapshot.
+        let snapshot = self.catalog.copy.get_lineage().map(|lineage| lineage.locate(request.to));
+        if snapshot.is_none_or(|snapshot| snapshot.history != request.history) {
+            return;
+        }
         let class = self.classify_fetch(client, request.shard);
         if !matches!(class, ReadClass::Paced(_)) {
             self.yield_to_recovery(now);
         }
-        let graph = self.index.get_graph(request.shard);
+        let graph =
+            (self.index.get_graph(request.shard), !self.has_unread_layers(Some(request.shard)));
         self.streams.handle_request(now, client, request, class, graph, effects);
     }
 
@@ -212,7 +233,10 @@ impl Store {
         self.streams.expire_streams(now);
         self.pending_writes.expire_writes(now);
         self.immutable_epochs.advance_time(now, self.watermark);
+        self.start_read_retry(now, effects);
+        let has_unread_data = self.has_unread_layers(None);
         if let Some(requirements) = &mut self.requirements {
+            requirements.has_unread_data = has_unread_data;
             requirements.is_low_on_space = self.files.space.is_low();
             requirements.advance_time(
                 now,
@@ -222,14 +246,14 @@ impl Store {
         self.sweep_shards(now);
         self.update_urgencies(now);
         self.start_background_work(now, effects);
-        self.check_log(now);
+        self.check_disk(now);
         self.catalog.poll(effects);
-        let unused_files = self.files.take_unused_files();
+        let mut unused_files = self.files.take_unused_files(now);
         self.files.space.set_archive_bytes(self.files.get_disk_bytes());
         if !unused_files.is_empty() {
             effects.spawn(JobClass::Background, move || {
-                unused_files.iter().for_each(|file| file.remove());
-                StoreEvent(Event::Finished)
+                unused_files.retain(|file| !file.remove());
+                StoreEvent(Event::Removed(unused_files))
             });
         }
     }
@@ -292,6 +316,8 @@ impl Node for Store {
                 self.catalog.handle_write(result, effects);
             }
             Event::RecoveryFileWritten(result) => self.recovery_file.handle_write(result),
+            Event::ReadRetried(attempt) => self.read_retry.finished_attempt = Some(attempt),
+            Event::Removed(failed_files) => self.files.retry_removals(now, failed_files),
             Event::Finished => {}
         }
     }
@@ -306,6 +332,7 @@ impl Node for Store {
         if now >= self.next_heartbeat {
             self.run_heartbeat(now, effects);
         }
+        self.apply_read_retry(now);
         self.log.poll(now, self.get_frame_watermark(), &mut self.files, effects);
         let mut deadline = self.streams.poll(now, &mut self.budget, effects);
         if std::mem::take(&mut self.is_repair_due)
@@ -316,7 +343,7 @@ impl Node for Store {
         let (budget, sends) = (&mut self.budget, &mut effects.sends);
         deadline = deadline.min(self.repairer.poll(now, budget, &mut self.bulk, sends));
         deadline = deadline.min(self.reports.poll(now, self.watermark.complete, effects));
-        if self.unconfirmed.is_empty() {
+        if self.unconfirmed.is_empty() && self.read_retry.finished_attempt.is_none() {
             self.bulk.poll(now, self.get_frame_watermark(), &mut self.files, effects);
             deadline = deadline.min(self.bulk.get_deadline());
         }

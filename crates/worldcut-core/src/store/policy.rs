@@ -29,8 +29,8 @@ const MIN_JOINED_FAN_IN: usize = 32;
 /// times the size of the rest. Until then, the release of the pins between them has freed nothing.
 const LOW_SPACE_TIER_RATIO: u64 = 4;
 /// A full store copies at most this many live bytes to free one. The garbage that this leaves is
-/// smaller than compaction's reserve.
-const MAX_RECLAIM_RATIO: u64 = 16;
+/// a quarter of compaction's reserve.
+const MAX_RECLAIM_RATIO: u64 = 32;
 /// The same for a store that is only low on space.
 const LOW_SPACE_RECLAIM_RATIO: u64 = 4;
 const MAX_COVER_RANGES: usize = 32;
@@ -48,13 +48,21 @@ pub(super) struct FoldBudget {
     merged_bytes: u64,
     /// The bytes of old bases that may still be replaced. The last one may exceed it.
     remaining_bytes: u64,
-    /// The disk has no space to replace a larger base.
-    pub max_base_bytes: u64,
+    /// The space that the new bases of a plan may still take. They may free nothing.
+    pub free_bytes: u64,
+    /// A full store can empty a file that has up to this many live bytes.
+    pub max_reclaimable_bytes: u64,
 }
 
 impl FoldBudget {
     pub(super) fn new(fold_percent: u64) -> Self {
-        Self { fold_percent, merged_bytes: 0, remaining_bytes: 0, max_base_bytes: u64::MAX }
+        Self {
+            fold_percent,
+            merged_bytes: 0,
+            remaining_bytes: 0,
+            free_bytes: u64::MAX,
+            max_reclaimable_bytes: u64::MAX,
+        }
     }
 
     pub(super) fn add_merged_bytes(&mut self, byte_count: u64) {
@@ -67,6 +75,22 @@ impl FoldBudget {
             std::mem::take(&mut self.merged_bytes) * 100 / self.fold_percent.max(1);
     }
 
+    /// Returns `segment` without its base, if a new base would spend compaction's reserve while other
+    /// shards keep the file of the old one.
+    fn exclude_shared_base<'a, 'b>(&mut self, segment: &'b [Step<'a>]) -> &'b [Step<'a>] {
+        let Some(base) = segment.first().filter(|step| step.from == 0).map(|step| step.layer)
+        else {
+            return segment;
+        };
+        let max_live_bytes = base.byte_count.saturating_add(self.max_reclaimable_bytes);
+        if base.blocks.iter().all(|block| block.file.live_bytes.load(Relaxed) <= max_live_bytes) {
+            return segment;
+        }
+        let is_admitted = base.byte_count <= self.free_bytes;
+        self.free_bytes = self.free_bytes.saturating_sub(base.byte_count);
+        &segment[usize::from(!is_admitted)..]
+    }
+
     /// Returns whether `steps` are a base and deltas that become a new base now. Unless `is_head`,
     /// they must be overdue: such a base serves only its pin, which is often the next to be released.
     fn admit_fold(&mut self, steps: &[Step], is_head: bool) -> bool {
@@ -75,10 +99,12 @@ impl FoldBudget {
         };
         let factor = if is_head && self.remaining_bytes > 0 { 1 } else { OVERDUE_FOLD_FACTOR };
         let percent = self.fold_percent.saturating_mul(factor);
+        let input_bytes: u64 = steps.iter().map(|step| step.layer.byte_count).sum();
         let is_admitted = base.layer.byte_count.saturating_mul(percent)
             <= 100 * sum_merged_bytes(deltas)
-            && base.layer.byte_count <= self.max_base_bytes;
+            && base.layer.byte_count <= self.free_bytes;
         if is_admitted {
+            self.free_bytes = self.free_bytes.saturating_sub(input_bytes);
             self.remaining_bytes = self.remaining_bytes.saturating_sub(base.layer.byte_count);
         }
         is_admitted
@@ -124,8 +150,14 @@ impl Plan {
     /// Returns a plan that moves all live blocks out of the files with the largest share of garbage.
     ///
     /// A file has blocks of many shards, so plans that go shard by shard can use up the last free
-    /// space before they have emptied any. This one always frees more than it writes.
-    pub(super) fn reclaim_files(files: &FileTable, index: &Index, max_bytes: u64) -> Self {
+    /// space before they have emptied any. This one always frees more than it writes. It moves
+    /// up to `max_bytes`, or one file of up to `free_bytes`.
+    pub(super) fn reclaim_files(
+        files: &FileTable,
+        index: &Index,
+        max_bytes: u64,
+        free_bytes: u64,
+    ) -> Self {
         let get_live_bytes = |file: &File| file.live_bytes.load(Relaxed);
         let ratio = if files.space.is_full() { MAX_RECLAIM_RATIO } else { LOW_SPACE_RECLAIM_RATIO };
         let mut candidates = Vec::from_iter(files.list_files().filter(|file| {
@@ -137,7 +169,8 @@ impl Plan {
         });
         let mut byte_count = 0;
         candidates.retain(|file| {
-            let fits = byte_count + get_live_bytes(file) <= max_bytes;
+            let limit = if byte_count == 0 { free_bytes } else { max_bytes };
+            let fits = byte_count + get_live_bytes(file) <= limit;
             byte_count += if fits { get_live_bytes(file) } else { 0 };
             fits
         });
@@ -211,7 +244,7 @@ pub(super) fn select_merges<'a>(
     free_bytes: u64,
 ) -> Vec<Vec<Step<'a>>> {
     let paths = graph.find_kept_paths();
-    let head = requirements.find_head(graph);
+    let head = requirements.find_newest(graph);
     let roots = requirements.placement.pinned.iter().copied().chain(head);
     let boundaries = find_boundaries(graph, &paths, roots);
     let is_boundary = |epoch| boundaries.contains(&epoch);
@@ -226,9 +259,12 @@ pub(super) fn select_merges<'a>(
         segment.reverse();
         let segment = keep_settled(segment);
         let is_head = Some(end) == head;
-        if requirements.is_low_on_space && !is_head && may_free_space(&segment) {
+        if requirements.is_low_on_space
+            && let steps = budget.exclude_shared_base(&segment)
+            && may_free_space(steps)
+        {
             // There may not be the space for the output of a second merge.
-            return vec![find_fitting_run(&segment, free_bytes).to_vec()];
+            return vec![find_fitting_run(steps, free_bytes).to_vec()];
         }
         // The head gets a base of its own, even across pins, or restores would slow down with age.
         let fold = if is_head { keep_settled(paths.build_path(end)) } else { segment.clone() };

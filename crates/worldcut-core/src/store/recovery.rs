@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::file::{File, FileTable, StoredBlock, parse_file_name};
-use super::frame::{Frame, FrameError, Record, Watermark};
+use super::frame::{Record, Watermark};
 use super::index::Index;
+use super::read_retry::UnreadFile;
+use super::scan::FileScan;
 use crate::disk::Disk;
 use crate::node::Time;
 
@@ -23,8 +25,8 @@ pub(super) struct Recovery {
     pub unconfirmed: Vec<Record>,
     /// The earlier copies of `unconfirmed` blocks. Each may be the only durable one.
     pub displaced_blocks: Vec<Arc<StoredBlock>>,
-    /// The files that have a damage marker, or could not be read to their end.
-    pub suspect_files: Vec<Arc<File>>,
+    pub scanned_damage: ScannedDamage,
+    pub unread_files: Vec<UnreadFile>,
 }
 
 impl Recovery {
@@ -37,7 +39,8 @@ impl Recovery {
             watermark_file: None,
             unconfirmed: Vec::new(),
             displaced_blocks: Vec::new(),
-            suspect_files: Vec::new(),
+            scanned_damage: ScannedDamage::default(),
+            unread_files: Vec::new(),
         };
         // Names sort by number, so a block that was copied is indexed at its newest location.
         for (name, length) in listing.iter().cloned() {
@@ -47,46 +50,68 @@ impl Recovery {
                 let marker = file.get_marker_name();
                 if listing.binary_search_by(|(name, _)| name.cmp(&marker)).is_ok() {
                     file.is_damaged.store(true, Relaxed);
-                    recovery.suspect_files.push(file.clone());
                 }
-                recovery.read_file(&file, length)?;
+                recovery.add_scan(FileScan::read(&file, 0)?);
             }
         }
         Ok(recovery)
     }
 
-    fn read_file(&mut self, file: &Arc<File>, length: u64) -> io::Result<()> {
-        let (mut offset, mut last_blocks) = (0, Vec::new());
-        while offset < length {
-            let frame = match Frame::read(file, offset, length) {
-                Ok(frame) => frame,
-                Err(error @ FrameError::UnsupportedVersion(_)) => {
-                    let message = format!("file {}: {error}", file.name);
-                    return Err(io::Error::new(io::ErrorKind::Unsupported, message));
-                }
-                Err(error) => {
-                    tracing::warn!(file = file.name, offset, %error, "ignoring the rest of a file");
-                    self.suspect_files.push(file.clone());
-                    break;
-                }
-            };
-            if frame.watermark >= self.watermark {
-                (self.watermark, self.watermark_file) = (frame.watermark, Some(file.clone()));
-            }
-            file.synced_length.store(offset, Relaxed);
-            offset = frame.end;
-            let mut blocks = frame.locate_blocks(file);
-            blocks.retain(|block| !file.is_damaged.load(Relaxed) || block.read().is_ok());
-            let synced_blocks = std::mem::replace(&mut last_blocks, blocks);
-            self.index.insert_blocks(Time::ZERO, synced_blocks);
+    fn add_scan(&mut self, scan: FileScan) {
+        let file = &scan.file;
+        if let Some(watermark) = scan.watermark.filter(|watermark| *watermark >= self.watermark) {
+            (self.watermark, self.watermark_file) = (watermark, Some(file.clone()));
         }
-        last_blocks.retain(|stored| {
-            let Ok(block) = stored.read() else { return false };
-            self.displaced_blocks.extend(self.index.find_block(&stored.entry).cloned());
-            self.unconfirmed.push(Record { entry: stored.entry.clone(), bytes: block.bytes });
-            true
-        });
-        self.index.insert_blocks(Time::ZERO, last_blocks);
-        Ok(())
+        self.unread_files.extend(UnreadFile::from_scan(&scan));
+        self.scanned_damage.add_scan(&scan);
+        let (records, displaced_blocks) = index_scan(scan, Time::ZERO, &mut self.index);
+        self.unconfirmed.extend(records);
+        self.displaced_blocks.extend(displaced_blocks);
     }
+}
+
+/// What scans have found to fail a checksum.
+#[derive(Default)]
+pub(super) struct ScannedDamage {
+    /// The files that have a damage marker or invalid bytes.
+    pub files: Vec<Arc<File>>,
+    /// Describes damage that is more than a torn write.
+    pub description: Option<String>,
+}
+
+impl ScannedDamage {
+    pub(super) fn add_scan(&mut self, scan: &FileScan) {
+        let FileScan { file, has_invalid_bytes, is_corrupt, .. } = scan;
+        if *has_invalid_bytes {
+            tracing::warn!(
+                file = file.name,
+                is_corrupt,
+                "ignoring a torn or corrupt part of a file"
+            );
+        }
+        if *has_invalid_bytes || file.is_damaged.load(Relaxed) {
+            self.files.push(file.clone());
+        }
+        if *is_corrupt {
+            self.description = Some(format!("{} is corrupt", file.name));
+        }
+    }
+}
+
+/// Adds the blocks of `scan` to `index`. Returns what it adds to [`Recovery::unconfirmed`] and to
+/// [`Recovery::displaced_blocks`].
+pub(super) fn index_scan(
+    scan: FileScan,
+    now: Time,
+    index: &mut Index,
+) -> (Vec<Record>, Vec<Arc<StoredBlock>>) {
+    let FileScan { file, last_offset, synced_blocks, last_blocks, .. } = scan;
+    file.synced_length.fetch_max(last_offset, Relaxed);
+    let locate_block = |(offset, entry)| StoredBlock::new(&file, offset, entry);
+    index.insert_blocks(now, synced_blocks.into_iter().map(locate_block).collect());
+    let displaced_blocks = last_blocks.iter().filter_map(|(_, it)| index.find_block(&it.entry));
+    let displaced_blocks = displaced_blocks.cloned().collect();
+    let entries = last_blocks.iter().map(|(offset, record)| (*offset, record.entry.clone()));
+    index.insert_blocks(now, entries.map(locate_block).collect());
+    (last_blocks.into_iter().map(|(_, record)| record).collect(), displaced_blocks)
 }

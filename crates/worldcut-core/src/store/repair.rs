@@ -174,6 +174,7 @@ impl Repairer {
         let rotation = self.random.random_range(0..stores.len().max(1));
         stores.rotate_left(rotation);
         let fetch_id = self.random.random();
+        let to = requirements.placement.lineage.locate(to);
         let fetch = Fetch::from_origins(fetch_id, shard, origins, to, stores);
         let variant = self.random.random_range(1..=u64::MAX);
         self.repairs.insert(fetch_id, Repair { shard, target, fetch, variant });

@@ -24,6 +24,8 @@ pub(super) struct Requirements {
     /// When `complete` last increased.
     pub last_completion: Time,
     pub is_low_on_space: bool,
+    /// A read has failed, so the index may lack layers that are intact.
+    pub has_unread_data: bool,
     id: NodeId,
     /// Each `complete` received since the generation or the groups changed, oldest first.
     history: VecDeque<(Time, Epoch)>,
@@ -55,6 +57,7 @@ impl Requirements {
             assigned_shards,
             last_completion: now,
             is_low_on_space: false,
+            has_unread_data: false,
             id,
             history,
             recent: complete,
@@ -97,12 +100,16 @@ impl Requirements {
         epoch <= self.horizon || epoch < self.placement.first_epoch
     }
 
-    /// Returns the newest recent complete snapshot that `graph` holds.
-    pub(super) fn find_head(&self, graph: &Graph) -> Option<Epoch> {
+    /// Returns the newest complete snapshot of this generation that `graph` holds, or else its base.
+    pub(super) fn find_newest(&self, graph: &Graph) -> Option<Epoch> {
         let Placement { base, first_epoch, .. } = *self.placement;
         let newest = graph.list_reachable(self.complete).next().filter(|e| *e >= first_epoch);
-        let head = newest.or_else(|| graph.is_reachable(base).then_some(base));
-        head.filter(|head| *head >= self.recent)
+        newest.or_else(|| graph.is_reachable(base).then_some(base))
+    }
+
+    /// Returns the result of [`Self::find_newest`], if it is recent.
+    pub(super) fn find_head(&self, graph: &Graph) -> Option<Epoch> {
+        self.find_newest(graph).filter(|head| *head >= self.recent)
     }
 
     pub(super) fn list_missing_pins(&self, graph: &Graph) -> impl Iterator<Item = Epoch> {
@@ -130,6 +137,18 @@ impl Requirements {
         self.find_head(graph).is_some() && self.list_missing_pins(graph).next().is_none()
     }
 
+    /// Returns whether the store may drop a damaged layer of `shard` that ends at `epoch`. A retiring
+    /// store repairs nothing, and may have the last copy.
+    pub(super) fn is_replaced(&self, shard: ShardId, graph: &Graph, epoch: Epoch) -> bool {
+        let Some(placement) = self.placement.shards.get(shard.to_index()) else { return false };
+        let group = &self.placement.groups[placement.group as usize];
+        match self.find_head(graph) {
+            _ if !group.stores.contains(&self.id) => !group.retiring.contains(&self.id),
+            Some(head) => self.is_whole(graph) && !self.is_after(epoch, head),
+            None => false,
+        }
+    }
+
     /// Returns whether the store may forget `shard`. A server may know a newer placement than this
     /// one, so a shard with a write for an open epoch stays.
     pub(super) fn is_released(&self, shard: ShardId, graph: &Graph) -> bool {
@@ -140,7 +159,7 @@ impl Requirements {
     }
 
     /// Returns whether `epoch` may descend from the complete snapshot `head`.
-    fn is_after(&self, epoch: Epoch, head: Epoch) -> bool {
+    pub(super) fn is_after(&self, epoch: Epoch, head: Epoch) -> bool {
         epoch > head && epoch >= self.placement.first_epoch
     }
 
@@ -152,12 +171,13 @@ impl Requirements {
             let is_from_server = key.variant == LayerKey::SERVER_VARIANT;
             let is_abandoned = is_from_server && key.id.to < self.placement.first_epoch;
             let is_active = now < last_insertion + PARTIAL_LAYER_TIMEOUT;
-            !is_abandoned && (is_active || self.is_after(key.id.to, self.complete))
+            self.has_unread_data
+                || !is_abandoned && (is_active || self.is_after(key.id.to, self.complete))
         });
-        // A store that is behind keeps everything, unless that is what keeps it from catching up.
-        let stale_head =
-            || graph.list_reachable(self.complete).next().filter(|_| self.is_low_on_space);
-        let Some(head) = self.find_head(graph).or_else(stale_head) else { return };
+        // A store that lacks this generation keeps everything, unless that keeps it from catching up.
+        let must_free_space = self.is_low_on_space && !self.has_unread_data;
+        let stale_head = || graph.list_reachable(self.complete).next().filter(|_| must_free_space);
+        let Some(head) = self.find_newest(graph).or_else(stale_head) else { return };
         let last_missing_pin = self.list_missing_pins(graph).last().unwrap_or(0);
         // A repair of a pin after the head starts at the head. With little space, such a pin keeps
         // no earlier layer: otherwise merges would free none of their inputs, and fill the disk.

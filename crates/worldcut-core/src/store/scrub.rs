@@ -9,7 +9,9 @@ use bytes::Bytes;
 use super::file::{File, FileTable, ReadError, StoredBlock};
 use super::frame::{Entry, Frame, FrameError};
 use super::index::Index;
+use super::recovery::ScannedDamage;
 use super::{Event, StoreEvent};
+use crate::archive::LayerId;
 use crate::bulk::{Budget, Work};
 use crate::node::{Effects, JobClass, Time};
 use crate::settings::StoreSettings;
@@ -21,6 +23,7 @@ const RECHECK_PERIOD: Duration = Duration::from_secs(1);
 /// A layer that was taken out of the index because of `bad_block`.
 struct Suspect {
     bad_block: Arc<StoredBlock>,
+    is_corrupt: bool,
     blocks: Vec<Arc<StoredBlock>>,
 }
 
@@ -46,7 +49,9 @@ pub(super) struct Scrubber {
     /// Damaged data stays on disk until repair has replaced it: it may be the last copy, and a
     /// read error may be transient.
     suspects: Vec<Suspect>,
-    suspect_files: Vec<Arc<File>>,
+    pub scanned_damage: ScannedDamage,
+    /// When the running step began.
+    pub read_start_time: Option<Time>,
     /// `None` while a recheck runs.
     next_recheck: Option<Time>,
     pub corrupt_block_count: u64,
@@ -89,7 +94,7 @@ fn verify_frame(
 }
 
 impl Scrubber {
-    pub(super) fn new(settings: &StoreSettings, suspect_files: Vec<Arc<File>>) -> Self {
+    pub(super) fn new(settings: &StoreSettings, scanned_damage: ScannedDamage) -> Self {
         Self {
             period: Duration::from_millis(settings.scrub_period_ms),
             cursor: (0, 0),
@@ -97,7 +102,8 @@ impl Scrubber {
             next_step: Some(Time::ZERO),
             next_pass: Time::ZERO,
             suspects: Vec::new(),
-            suspect_files,
+            scanned_damage,
+            read_start_time: None,
             next_recheck: Some(Time::ZERO),
             corrupt_block_count: 0,
         }
@@ -137,7 +143,7 @@ impl Scrubber {
         if number != self.cursor.0 {
             self.cursor = (number, 0);
         }
-        self.next_step = None;
+        (self.next_step, self.read_start_time) = (None, Some(now));
         let (file, offset) = (file.clone(), self.cursor.1);
         effects.spawn(JobClass::Background, move || {
             StoreEvent(Event::Scrubbed(ScrubStep::run(file, offset)))
@@ -145,7 +151,7 @@ impl Scrubber {
     }
 
     pub(super) fn handle_step(&mut self, now: Time, step: ScrubStep, index: &mut Index) {
-        self.next_step = Some(now);
+        (self.next_step, self.read_start_time) = (Some(now), None);
         let (number, file) = (self.cursor.0, step.file);
         self.cursor = step.next_offset.map_or((number + 1, 0), |offset| (number, offset));
         // The index still locates the blocks, so moving them out of the file repairs a frame.
@@ -158,7 +164,7 @@ impl Scrubber {
             let is_same = |b: &&Arc<StoredBlock>| Arc::ptr_eq(&b.file, &file) && b.offset == offset;
             if let Some(block) = index.find_block(&entry).filter(is_same).cloned() {
                 let cause = "the block fails its checksum".to_owned();
-                self.handle_read_error(ReadError { block, cause }, index);
+                self.handle_read_error(ReadError { block, cause, is_corrupt: true }, index);
             }
         }
     }
@@ -166,7 +172,7 @@ impl Scrubber {
     /// Takes the layer of a bad block out of the index, which starts a repair if it is needed.
     pub(super) fn handle_read_error(
         &mut self,
-        ReadError { block, cause }: ReadError,
+        ReadError { block, cause, is_corrupt }: ReadError,
         index: &mut Index,
     ) {
         block.file.is_damaged.store(true, Relaxed);
@@ -177,7 +183,9 @@ impl Scrubber {
         };
         tracing::warn!(file = block.file.name, layer = ?key.id, cause, "dropping a damaged layer");
         self.corrupt_block_count += 1;
-        self.suspects.push(Suspect { blocks: graph.remove_damaged_layer(key), bad_block: block });
+        self.scanned_damage.description = Some(format!("{}: {cause}", block.file.name));
+        let blocks = graph.remove_damaged_layer(key);
+        self.suspects.push(Suspect { bad_block: block, is_corrupt, blocks });
     }
 
     /// Returns to the index the layers whose bad blocks have become readable.
@@ -194,9 +202,13 @@ impl Scrubber {
         }
     }
 
-    /// Releases the damaged data, once the store is whole without it.
-    pub(super) fn release_suspects(&mut self) {
-        self.suspects.clear();
-        self.suspect_files.clear();
+    /// Lists the layers that were taken out of the index, and whether each is known to be corrupt.
+    pub(super) fn list_suspects(&self) -> impl Iterator<Item = (LayerId, bool)> {
+        self.suspects.iter().map(|suspect| (suspect.bad_block.entry.key.id, suspect.is_corrupt))
+    }
+
+    /// Releases the damaged layers for which `is_replaced` holds.
+    pub(super) fn release_suspects(&mut self, is_replaced: impl Fn(LayerId) -> bool) {
+        self.suspects.retain(|suspect| !is_replaced(suspect.bad_block.entry.key.id));
     }
 }

@@ -20,6 +20,9 @@ pub(super) const SHARED_RESERVE_BYTES: u64 = 4 << 20;
 /// Compaction alone may use free space of the archive's size divided by this, up to the maximum.
 const COMPACTION_RESERVE_DIVISOR: u64 = 8;
 const MAX_COMPACTION_RESERVE_BYTES: u64 = 2 << 30;
+/// A file takes at most compaction's reserve on a full disk, divided by this.
+const FILES_PER_RESERVE: u64 = 8;
+const MIN_FILE_BYTES: u64 = 4 << 10;
 const UNLIMITED: u64 = u64::MAX;
 
 impl StoreStatus {
@@ -76,6 +79,16 @@ impl Space {
     pub(super) fn get_unreserved_bytes(&self) -> u64 {
         let reserved_bytes = SHARED_RESERVE_BYTES + self.get_compaction_reserve();
         self.free_bytes.load(Relaxed).saturating_sub(reserved_bytes)
+    }
+
+    /// Returns the size at which a file is closed. A full store gains space only by emptying a whole
+    /// file, and compaction's reserve must take what is live in it.
+    pub(super) fn get_max_file_bytes(&self) -> u64 {
+        let capacity =
+            self.free_bytes.load(Relaxed).saturating_add(self.archive_bytes.load(Relaxed));
+        let reserve =
+            capacity.saturating_sub(SHARED_RESERVE_BYTES) / (COMPACTION_RESERVE_DIVISOR + 1);
+        (reserve.min(MAX_COMPACTION_RESERVE_BYTES) / FILES_PER_RESERVE).max(MIN_FILE_BYTES)
     }
 
     fn get_compaction_reserve(&self) -> u64 {

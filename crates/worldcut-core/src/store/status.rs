@@ -32,7 +32,9 @@ impl Store {
             repaired_bytes: self.repairer.fetched_bytes,
             corrupt_block_count: self.scrubber.corrupt_block_count,
             disk_error: self.disk_error.clone().or_else(|| self.describe_fence()),
-            read_error: self.catalog.read_error.clone(),
+            read_error: (self.catalog.describe_loss())
+                .or_else(|| self.read_retry.get_error().cloned())
+                .or_else(|| self.scrubber.scanned_damage.description.clone()),
         }
     }
 

@@ -46,7 +46,7 @@ struct Stream {
     class: ReadClass,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct ChunkId {
     key: StreamKey,
     stream_id: u64,
@@ -62,7 +62,9 @@ pub(super) struct Streams {
     streams: BTreeMap<StreamKey, Stream>,
     last_stream_id: u64,
     queues: BTreeMap<ReadClass, VecDeque<ChunkId>>,
-    read_count: usize,
+    /// The start time of each running read.
+    reads: BTreeMap<ChunkId, Time>,
+    read_timeout: Duration,
 }
 
 /// Divides the smallest path that answers `request` into chunks. Returns none if there is no path.
@@ -93,22 +95,37 @@ fn send_reply(
 
 impl Streams {
     /// Stream ids follow `seed`, which is random so that they differ between restarts.
-    pub(super) fn new(seed: u64) -> Self {
+    pub(super) fn new(seed: u64, read_timeout: Duration) -> Self {
         Self {
             streams: BTreeMap::new(),
             last_stream_id: seed,
             queues: BTreeMap::new(),
-            read_count: 0,
+            reads: BTreeMap::new(),
+            read_timeout,
         }
     }
 
+    /// Returns the start time of the oldest running read.
+    pub(super) fn get_read_start_time(&self) -> Option<Time> {
+        self.reads.values().copied().min()
+    }
+
+    /// Returns whether the fetch `key` waits for a read that has exceeded `read_timeout`.
+    fn is_stalled(&self, now: Time, key: StreamKey) -> bool {
+        let mut overdue = self.reads.iter().filter(|(_, time)| now > **time + self.read_timeout);
+        overdue.clone().count() == MAX_CONCURRENT_READS || overdue.any(|(id, _)| id.key == key)
+    }
+
+    /// A store that cannot tell whether or when it can supply a path does not answer. The client then
+    /// asks the other stores, and still counts this one as a possible source. `is_graph_complete`
+    /// says whether `graph` has every intact layer on the disk.
     pub(super) fn handle_request(
         &mut self,
         now: Time,
         client: NodeId,
         request: FetchRequest,
         class: ReadClass,
-        graph: &Graph,
+        (graph, is_graph_complete): (&Graph, bool),
         effects: &mut Effects<StoreEvent>,
     ) {
         let (key, sequence) = ((client, request.fetch_id), request.sequence);
@@ -124,7 +141,10 @@ impl Streams {
             Stream { id, query, chunks, pending: BTreeSet::new(), deadline: now, class }
         });
         if stream.chunks.is_empty() {
-            return send_reply(key, FetchReplyBody::Unavailable { sequence }, effects);
+            if is_graph_complete {
+                send_reply(key, FetchReplyBody::Unavailable { sequence }, effects);
+            }
+            return;
         }
         let (stream_id, chunk_count) = (stream.id, stream.chunks.len() as u32);
         if let Some(queue) = self.queues.get_mut(&stream.class).filter(|_| stream.class != class) {
@@ -137,12 +157,14 @@ impl Streams {
                 self.queues.entry(class).or_default().push_back(ChunkId { key, stream_id, index });
             }
         }
-        let pending = stream.pending.iter().copied().collect();
-        send_reply(
-            key,
-            FetchReplyBody::Open { sequence, stream_id, chunk_count, pending },
-            effects,
-        );
+        if !self.is_stalled(now, key) {
+            let pending = stream.pending.iter().copied().collect();
+            send_reply(
+                key,
+                FetchReplyBody::Open { sequence, stream_id, chunk_count, pending },
+                effects,
+            );
+        }
         (stream.deadline, stream.class) = (now + STREAM_TIMEOUT, class);
         self.streams.insert(key, stream);
     }
@@ -160,7 +182,7 @@ impl Streams {
     ) -> Time {
         let (mut queues, mut deadline) = (std::mem::take(&mut self.queues), Time::MAX);
         for (class, queue) in &mut queues {
-            while self.read_count < MAX_CONCURRENT_READS
+            while self.reads.len() < MAX_CONCURRENT_READS
                 && let Some(&id) = queue.front()
             {
                 if let ReadClass::Paced(work) = *class {
@@ -171,14 +193,20 @@ impl Streams {
                     }
                 }
                 queue.pop_front();
-                self.start_read(id, budget, effects);
+                self.start_read(now, id, budget, effects);
             }
         }
         self.queues = queues;
         deadline
     }
 
-    fn start_read(&mut self, id: ChunkId, budget: &mut Budget, effects: &mut Effects<StoreEvent>) {
+    fn start_read(
+        &mut self,
+        now: Time,
+        id: ChunkId,
+        budget: &mut Budget,
+        effects: &mut Effects<StoreEvent>,
+    ) {
         let Some(stream) = self.find_stream(id) else { return };
         let chunk = stream.chunks[id.index as usize].clone();
         let class = match stream.class {
@@ -190,7 +218,7 @@ impl Streams {
                 JobClass::Background
             }
         };
-        self.read_count += 1;
+        self.reads.insert(id, now);
         effects.spawn(class, move || {
             let blocks =
                 chunk.iter().map(|(from, stored)| Ok(stored.read_or_mark()?.with_from(*from)));
@@ -205,7 +233,7 @@ impl Streams {
         ChunkRead { id, result }: ChunkRead,
         effects: &mut Effects<StoreEvent>,
     ) -> Result<(), ReadError> {
-        self.read_count -= 1;
+        self.reads.remove(&id);
         let Some(stream) = self.find_stream(id) else { return result.map(drop) };
         stream.pending.remove(&id.index);
         let blocks = result.inspect_err(|_| drop(self.streams.remove(&id.key)))?;
@@ -216,5 +244,9 @@ impl Streams {
 
     pub(super) fn expire_streams(&mut self, now: Time) {
         self.streams.retain(|_, stream| now < stream.deadline);
+        // While every read hangs, nothing else removes the chunks of streams that have ended.
+        let is_open =
+            |id: &ChunkId| self.streams.get(&id.key).is_some_and(|it| it.id == id.stream_id);
+        self.queues.values_mut().for_each(|queue| queue.retain(is_open));
     }
 }

@@ -11,7 +11,7 @@ use crate::bulk::Work;
 use crate::ids::{Epoch, NodeId, Role, ShardId};
 use crate::node::Time;
 
-/// When no snapshot has completed for this long, snapshots may be waiting for a repair.
+/// When a snapshot has been awaited for this long, it may be waiting for a repair.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The logs may exceed the size of the other files by this many times `store.segment_bytes`.
 const EXTRA_SEGMENT_COUNT: u64 = 8;
@@ -34,10 +34,12 @@ impl Store {
 
     pub(super) fn update_urgencies(&mut self, now: Time) {
         let has_play = self.get_directive().is_some_and(|it| it.is_running && !it.is_idle);
-        let is_stalled = self
-            .requirements
-            .as_ref()
-            .is_none_or(|requirements| now >= requirements.last_completion + STALL_TIMEOUT);
+        if has_play && self.get_directive().is_some_and(|it| it.cut <= it.complete) {
+            self.last_without_open_snapshot = now;
+        }
+        let is_stalled = self.requirements.as_ref().is_none_or(|requirements| {
+            now >= requirements.last_completion.max(self.last_without_open_snapshot) + STALL_TIMEOUT
+        });
         for (work, is_unpaced) in [
             (Work::Repair, is_stalled),
             (Work::RepairRead, is_stalled),

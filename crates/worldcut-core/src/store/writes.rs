@@ -1,8 +1,5 @@
 //! The write path: accepts a server's blocks, and acknowledges or reports them once they are synced.
 
-use std::io;
-use std::time::Duration;
-
 use super::appender::{Commit, Waiter};
 use super::authorization::is_authorized;
 use super::batching;
@@ -17,8 +14,6 @@ use crate::node::{Effects, JobClass, Time};
 use crate::protocol::Message;
 use crate::protocol::bulk::Signal;
 use crate::protocol::storage::{Write, Written};
-
-const EMPTY_FRAME_DELAY: Duration = Duration::from_millis(500);
 
 impl Store {
     pub(super) fn handle_write(
@@ -38,7 +33,7 @@ impl Store {
         if !placement.is_some_and(|placement| is_authorized(placement, node, &write)) {
             return self.pending_writes.push_write(now, node, write);
         }
-        let Write { generation, write_id, mut blocks } = write;
+        let Write { generation, write_id, mut blocks, .. } = write;
         let is_invalid = |b: &&Block| b.layer.from >= b.layer.to || b.verify().is_err();
         if let Some(block) = blocks.iter().find(is_invalid) {
             return tracing::warn!(%node, layer = ?block.layer, "ignoring a write: invalid block");
@@ -84,12 +79,12 @@ impl Store {
                 } else if !self.unconfirmed.is_empty() {
                     appender.enqueue(self.unconfirmed.clone(), None);
                 }
-                return self.record_disk_error(&error);
+                return self.record_write_failure(now, &error, commit.byte_count);
             }
         };
         appender.handle_success(now, blocks, &mut self.index);
-        self.disk_error = None;
         let duration = appender.get_frame_duration(now);
+        self.record_write_success(now, commit.byte_count);
         if is_log {
             self.budget.record_delay(Signal::Log, duration);
             if self.log_cache.record_frame(now, duration) && now >= self.recovering_until {
@@ -163,26 +158,5 @@ impl Store {
                 && requirements.find_head(graph).is_some_and(|head| head > layer.to)
         });
         graph.has_written_base(layer.to) && (graph.is_reachable(layer.to) || is_superseded)
-    }
-
-    pub(super) fn check_log(&mut self, now: Time) {
-        // A hung disk returns no error, and the leader must not evict the servers that wait for it.
-        let timeout = self.config.settings.failure.get_timeout();
-        if self.log.is_overdue(now, timeout) {
-            let message = format!("a write is taking longer than failure.timeout_ms ({timeout:?})");
-            self.record_disk_error(&io::Error::other(message));
-        }
-        // An empty frame saves the watermark of an idle world, and probes a disk that has failed.
-        let needs_frame = self.synced_watermark.0 < self.watermark || self.disk_error.is_some();
-        if needs_frame && self.log.is_idle_for(now, EMPTY_FRAME_DELAY) {
-            self.log.enqueue(Vec::new(), None);
-        }
-    }
-
-    pub(super) fn record_disk_error(&mut self, error: &io::Error) {
-        if self.disk_error.replace(error.to_string()).is_none() {
-            tracing::error!(%error, "cannot write to the archive");
-            self.is_status_due = true;
-        }
     }
 }

@@ -235,7 +235,8 @@ impl SnapshotReader {
     ) -> Result<Option<S>> {
         let connection = &self.admin.connection;
         let mut mailbox = connection.open_mailbox();
-        let mut fetch = Fetch::from_origins(mailbox.id, shard, origins, self.snapshot.id, stores);
+        let to = self.placement.lineage.locate(self.snapshot.id);
+        let mut fetch = Fetch::from_origins(mailbox.id, shard, origins, to, stores);
         let mut sink = S::default();
         let start = Instant::now();
         let mut progressed_at = start;

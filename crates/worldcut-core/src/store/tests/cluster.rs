@@ -11,9 +11,10 @@ use rand_pcg::Pcg64Mcg;
 use super::changes::build_random_layer;
 use crate::archive::{Block, Fetch, FetchEvent, LayerId, ShardImage};
 use crate::defect::Defects;
-use crate::disk::MemoryDisk;
+use crate::disk::{Disk, MemoryDisk};
 use crate::ids::{Epoch, NodeId, Role, ShardId};
-use crate::node::{Effects, Job, Node, NodeConfig, Time};
+use crate::lineage::{History, HistoryId};
+use crate::node::{Effects, Job, JobClass, Node, NodeConfig, Time};
 use crate::placement::{Placement, ReplicaGroup, ShardPlacement};
 use crate::protocol::Message;
 use crate::protocol::bulk::{BulkReport, Signal};
@@ -26,6 +27,7 @@ use crate::topology::{Machine, Topology, WorldMap};
 pub(super) const SHARDS: [ShardId; 2] = [ShardId(0), ShardId(1)];
 /// Store 3 starts as a spare.
 pub(super) const STORE_COUNT: usize = 4;
+const MAX_FETCH_DURATION: Duration = Duration::from_secs(60);
 const STEP: Duration = Duration::from_millis(5);
 /// The sender of every directive and fetch, and the first owner of every shard.
 const DRIVER: NodeId = NodeId::new(Role::Server, 0);
@@ -36,7 +38,8 @@ pub(super) fn get_store_id(index: usize) -> NodeId {
 
 struct Process {
     store: Store,
-    jobs: Vec<Job<StoreEvent>>,
+    /// Each with the time at which it was spawned.
+    jobs: Vec<(Time, Job<StoreEvent>)>,
     events: Vec<StoreEvent>,
 }
 
@@ -52,6 +55,12 @@ pub(super) struct Cluster {
     pub settings: StoreSettings,
     /// The delay of ticks that the servers on each store's machine report.
     pub tick_delays: [Duration; STORE_COUNT],
+    /// Jobs of this store and class do not run.
+    pub hung_jobs: Option<(usize, JobClass)>,
+    /// How long each job of store 0 takes at least.
+    pub job_duration: Duration,
+    /// The newest cut of a busy world. With `None`, the world does not run.
+    pub cut: Option<Epoch>,
     pub placement: Placement,
     /// The sender of later writes.
     pub writer: NodeId,
@@ -73,6 +82,10 @@ pub(super) struct Cluster {
 impl Cluster {
     /// Starts the stores, with no data.
     pub(super) fn new(seed: u64) -> Self {
+        Self::with_shard_count(seed, SHARDS.len())
+    }
+
+    pub(super) fn with_shard_count(seed: u64, shard_count: usize) -> Self {
         let machines = vec![Machine { host: "localhost".into(), rack: 0 }; STORE_COUNT];
         let stores = (0..3).map(get_store_id).collect();
         let placement = Placement {
@@ -83,9 +96,13 @@ impl Cluster {
             first_epoch: 1,
             world: None,
             lineage: Default::default(),
-            topology: Arc::new(Topology::new(machines, WorldMap::new(1, 2), |_| 0)),
+            topology: Arc::new(Topology::new(
+                machines,
+                WorldMap::new(1, shard_count as u32),
+                |_| 0,
+            )),
             members: BTreeMap::new(),
-            shards: vec![ShardPlacement { server: DRIVER, group: 0 }; SHARDS.len()],
+            shards: vec![ShardPlacement { server: DRIVER, group: 0 }; shard_count],
             groups: vec![ReplicaGroup { stores, retiring: Vec::new() }],
             handoff: None,
             pinned: BTreeSet::new(),
@@ -106,11 +123,14 @@ impl Cluster {
             fault_probability: 0.0,
             max_row_bytes: 200,
             tick_delays: Default::default(),
+            hung_jobs: None,
+            job_duration: Duration::ZERO,
+            cut: None,
             placement,
             writer: DRIVER,
             complete: 0,
             is_placement_sent: true,
-            snapshots: BTreeMap::from([(0, vec![ShardImage::default(); SHARDS.len()])]),
+            snapshots: BTreeMap::from([(0, vec![ShardImage::default(); shard_count])]),
             block_bytes: 0,
             now: Time::ZERO,
             processes: (0..STORE_COUNT).map(|_| None).collect(),
@@ -170,6 +190,21 @@ impl Cluster {
         });
     }
 
+    /// Begins a history from the newest snapshot, as a cold start does.
+    pub(super) fn start_history(&mut self, id: HistoryId) {
+        let end = (self.placement.generation, self.complete);
+        self.start_generation(self.complete);
+        let Placement { lineage, base, generation, first_epoch, .. } = &mut self.placement;
+        let (base, parent) = (lineage.locate(*base), *lineage.get_current());
+        lineage.set_end(parent.id, Some(end));
+        let (first_generation, first_epoch) = (*generation, *first_epoch);
+        lineage.add_history(History { id, base, first_generation, first_epoch, ..parent });
+    }
+
+    pub(super) fn list_file_names(&self, index: usize) -> Vec<String> {
+        self.disks[index].list_files().unwrap().into_iter().map(|(name, _)| name).collect()
+    }
+
     fn get_next_epoch(&self) -> Epoch {
         self.placement.first_epoch.max(self.complete + 1)
     }
@@ -210,13 +245,18 @@ impl Cluster {
             for event in events.extract_if(.., |_| self.random.random_bool(0.8)) {
                 store.handle_event(self.now, event, &mut effects);
             }
-            let ready_jobs = jobs.extract_if(.., |_| self.random.random_bool(0.8));
-            events.extend(ready_jobs.map(|job| (job.work)()));
+            let duration = if index == 0 { self.job_duration } else { Duration::ZERO };
+            let ready_jobs = jobs.extract_if(.., |(time, job)| {
+                self.random.random_bool(0.8)
+                    && self.now >= *time + duration
+                    && self.hung_jobs != Some((index, job.class))
+            });
+            events.extend(ready_jobs.map(|(_, job)| (job.work)()));
             let delays = [(Signal::Tick, self.tick_delays[index])].into();
             let report = Message::BulkReport(BulkReport { delays, ..BulkReport::default() });
             store.handle_message(self.now, DRIVER, report, &mut effects);
             store.poll(self.now, &mut effects);
-            jobs.append(&mut effects.jobs);
+            jobs.extend(effects.jobs.into_iter().map(|job| (self.now, job)));
             let sends = effects.sends.into_iter();
             self.messages.extend(sends.map(|(to, message)| (get_store_id(index), to, message)));
         }
@@ -225,6 +265,9 @@ impl Cluster {
     fn broadcast_catalog(&mut self) {
         let directive = Directive {
             term: 1,
+            history: self.placement.lineage.get_current().id,
+            is_running: self.cut.is_some(),
+            cut: self.cut.unwrap_or(0),
             generation: self.placement.generation,
             placement_version: self.placement.version,
             complete: self.complete,
@@ -252,7 +295,7 @@ impl Cluster {
         let (from, to) = (if is_full { 0 } else { self.complete }, self.get_next_epoch());
         let mut images = self.snapshots[&from].clone();
         let mut blocks = Vec::new();
-        for (shard, image) in SHARDS.into_iter().zip(&mut images) {
+        for (shard, image) in (0..).map(ShardId).zip(&mut images) {
             let layer = LayerId { shard, from, to };
             blocks.extend(build_random_layer(&mut self.random, layer, image, self.max_row_bytes));
         }
@@ -269,7 +312,8 @@ impl Cluster {
     pub(super) fn post_write(&mut self, stores: &[usize], blocks: &[Block]) -> u64 {
         self.next_id += 1;
         let generation = self.placement.generation;
-        let write = Write { generation, write_id: self.next_id, blocks: blocks.to_vec() };
+        let history = self.placement.lineage.get_current().id;
+        let write = Write { history, generation, write_id: self.next_id, blocks: blocks.to_vec() };
         for store in stores {
             self.messages.push((self.writer, get_store_id(*store), Message::Write(write.clone())));
         }
@@ -337,10 +381,12 @@ impl Cluster {
     ) -> Option<ShardImage> {
         self.next_id += 1;
         let stores = stores.iter().copied().map(get_store_id).collect();
-        let mut fetch = Fetch::new(self.next_id, shard, from, to, stores);
+        let mut fetch =
+            Fetch::new(self.next_id, shard, from, self.placement.lineage.locate(to), stores);
         let origin = self.snapshots[&from][shard.to_index()].clone();
-        let (mut image, mut last_available) = (origin.clone(), self.now);
+        let (mut image, mut last_available, start) = (origin.clone(), self.now, self.now);
         while self.now < last_available + Duration::from_secs(2) {
+            assert!(self.now < start + MAX_FETCH_DURATION, "the fetch neither ends nor fails");
             let event = fetch.take_event();
             let mut sends = Vec::new();
             fetch.poll(self.now, &mut sends);

@@ -5,6 +5,7 @@ use super::cluster::{Cluster, SHARDS};
 use crate::archive::{Fetch, FetchEvent, LayerId};
 use crate::disk::Disk;
 use crate::ids::{NodeId, Role};
+use crate::lineage::SnapshotRef;
 use crate::node::Time;
 use crate::protocol::Message;
 use crate::protocol::storage::{FetchReply, FetchReplyBody};
@@ -72,7 +73,8 @@ fn a_slow_reader_keeps_a_snapshot_that_has_been_superseded() {
 fn urgent_fetches_share_the_widest_window() {
     for (fetch_count, expected_window) in [(1, 16), (2, 8), (24, 4)] {
         let (store, mut sends) = (NodeId::new(Role::Store, 0), Vec::new());
-        let mut fetch = Fetch::new(1, BASE.shard, BASE.from, BASE.to, vec![store]);
+        let to = SnapshotRef { epoch: BASE.to, ..SnapshotRef::default() };
+        let mut fetch = Fetch::new(1, BASE.shard, BASE.from, to, vec![store]);
         fetch.share_max_window(fetch_count);
         fetch.poll(Time::ZERO, &mut sends);
         let pending = vec![0, 1, 2, 3];

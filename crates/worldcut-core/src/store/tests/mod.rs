@@ -1,12 +1,16 @@
 mod authorization;
 mod changes;
 mod cluster;
+mod disk_errors;
 mod durability;
 mod fence;
 mod fetching;
 mod fuzz;
+mod histories;
 mod pacing;
+mod read_errors;
 mod retention;
+mod space;
 
 use std::time::Duration;
 

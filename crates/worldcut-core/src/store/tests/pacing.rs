@@ -137,3 +137,14 @@ fn compaction_keeps_up_with_fast_writes_although_ticks_stay_late() {
 fn a_repair_is_not_paced_once_snapshots_have_stopped() {
     build_cluster_with_new_replica(REPAIR_BYTES_PER_S).assert_replicas_converge();
 }
+
+#[test]
+fn a_repair_is_paced_between_infrequent_snapshots_until_one_is_awaited() {
+    let mut cluster = build_cluster_with_new_replica(REPAIR_BYTES_PER_S);
+    cluster.cut = Some(cluster.complete);
+    cluster.run_for(8 * SECOND);
+    let repaired_bytes = cluster.get_status(SPARE).repaired_bytes;
+    assert!(repaired_bytes < 9 * REPAIR_BYTES_PER_S + MAX_FETCH_WINDOW_BYTES, "{repaired_bytes}");
+    cluster.cut = Some(cluster.complete + 1);
+    cluster.assert_replicas_converge();
+}

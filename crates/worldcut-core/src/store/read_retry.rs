@@ -1,0 +1,170 @@
+//! Reads again the files whose reads failed at the start. Until that succeeds, the store does not
+//! know what it has: it reports a `read_error`, keeps the files, and tells no fetch that it
+//! lacks a snapshot.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::catalog_copy::CatalogRead;
+use super::file::File;
+use super::frame::Entry;
+use super::recovery::index_scan;
+use super::scan::FileScan;
+use super::{Event, Store, StoreEvent};
+use crate::node::{Effects, JobClass, Time};
+use crate::placement::Placement;
+
+/// The delay between two attempts is the time since the start, within these limits.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
+/// How long a store with unread files stays out of a new history, of which they may prove a fork.
+pub(super) const ADOPTION_DELAY: Duration = Duration::from_secs(30);
+/// How long an unread file is kept, even if the store is whole without it.
+pub(super) const MIN_UNREAD_FILE_AGE: Duration = Duration::from_mins(10);
+
+pub(super) struct UnreadFile {
+    file: Arc<File>,
+    /// The offset of the frame from which to read.
+    offset: u64,
+    error: String,
+    /// The offsets of the blocks from there on that have been read.
+    indexed_offsets: BTreeSet<u64>,
+}
+
+impl UnreadFile {
+    /// Returns what `scan` left unread. A file that does not exist has nothing.
+    pub(super) fn from_scan(scan: &FileScan) -> Option<Self> {
+        let failure =
+            scan.failure.as_ref().filter(|it| it.error.kind() != io::ErrorKind::NotFound)?;
+        let error = format!("cannot read {}: {}", scan.file.name, failure.error);
+        tracing::warn!("{error}");
+        let offsets = scan.synced_blocks.iter().map(|(offset, _)| *offset);
+        let offsets = offsets.chain(scan.last_blocks.iter().map(|(offset, _)| *offset));
+        let indexed_offsets = offsets.filter(|offset| *offset > failure.offset).collect();
+        Some(Self { file: scan.file.clone(), offset: failure.offset, error, indexed_offsets })
+    }
+}
+
+/// The outcome of one attempt.
+pub(super) struct Attempt {
+    /// One for each of [`ReadRetry::files`].
+    scans: Vec<io::Result<FileScan>>,
+    catalog: Option<CatalogRead>,
+}
+
+pub(super) struct ReadRetry {
+    files: Vec<UnreadFile>,
+    /// The time of the first heartbeat.
+    start_time: Option<Time>,
+    /// `None` from the start of an attempt until it has been applied.
+    next_attempt_time: Option<Time>,
+    /// An attempt that waits for the frames that are being written.
+    pub finished_attempt: Option<Attempt>,
+}
+
+impl ReadRetry {
+    pub(super) fn new(files: Vec<UnreadFile>) -> Self {
+        Self {
+            files,
+            start_time: None,
+            next_attempt_time: Some(Time::ZERO),
+            finished_attempt: None,
+        }
+    }
+
+    pub(super) fn get_error(&self) -> Option<&String> {
+        self.files.first().map(|file| &file.error)
+    }
+
+    fn get_uptime(&self, now: Time) -> Duration {
+        now - self.start_time.unwrap_or(now)
+    }
+
+    /// Gives the files up, once the store is whole without them and has tried for long enough.
+    pub(super) fn release_files(&mut self, now: Time) {
+        if self.get_uptime(now) >= MIN_UNREAD_FILE_AGE && self.next_attempt_time.is_some() {
+            self.files.clear();
+        }
+    }
+}
+
+impl Store {
+    fn has_unread_files(&self) -> bool {
+        !self.read_retry.files.is_empty() || self.catalog.is_unread()
+    }
+
+    /// Returns whether the store should first read its files, which may show that `placement` lacks
+    /// a complete snapshot.
+    pub(super) fn must_read_before_adopting(&self, now: Time, placement: &Placement) -> bool {
+        self.has_unread_files()
+            && self.catalog.get_history() != Some(placement.lineage.get_current().id)
+            && self.read_retry.get_uptime(now) < ADOPTION_DELAY
+    }
+
+    pub(super) fn start_read_retry(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
+        self.read_retry.start_time.get_or_insert(now);
+        if !self.has_unread_files()
+            || self.read_retry.next_attempt_time.take_if(|time| now >= *time).is_none()
+        {
+            return;
+        }
+        let files = self.read_retry.files.iter().map(|it| (it.file.clone(), it.offset));
+        let (files, read_catalog) = (Vec::from_iter(files), self.catalog.prepare_read());
+        effects.spawn(JobClass::Urgent, move || {
+            let scans = files.iter().map(|(file, offset)| FileScan::read(file, *offset)).collect();
+            StoreEvent(Event::ReadRetried(Attempt { scans, catalog: read_catalog.map(|it| it()) }))
+        });
+    }
+
+    /// Indexes what an attempt has read. That waits until no frame is being written, whose
+    /// acknowledgements would count the unconfirmed blocks.
+    pub(super) fn apply_read_retry(&mut self, now: Time) {
+        let is_writing = self.log.is_writing() || self.bulk.is_writing();
+        let Some(attempt) = self.read_retry.finished_attempt.take_if(|_| !is_writing) else {
+            return;
+        };
+        let delay = self.read_retry.get_uptime(now).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        self.read_retry.next_attempt_time = Some(now + delay);
+        for (old, scan) in std::mem::take(&mut self.read_retry.files).into_iter().zip(attempt.scans)
+        {
+            match scan {
+                Ok(scan) => self.add_late_scan(now, old, scan),
+                Err(error) => {
+                    self.read_retry.files.push(UnreadFile { error: error.to_string(), ..old });
+                }
+            }
+        }
+        if let Some(read) = attempt.catalog {
+            self.catalog.handle_read(read);
+        }
+        (self.is_status_due, self.is_repair_due) = (true, true);
+    }
+
+    fn add_late_scan(&mut self, now: Time, old: UnreadFile, mut scan: FileScan) {
+        if let Some(mut new) = UnreadFile::from_scan(&scan) {
+            new.indexed_offsets.extend(old.indexed_offsets.range(new.offset..));
+            self.read_retry.files.push(new);
+        }
+        self.scrubber.scanned_damage.add_scan(&scan);
+        // A watermark is only comparable within the history in which it was written.
+        if let Some(watermark) = scan.watermark.filter(|_| !self.catalog.has_changed_history) {
+            self.watermark = self.watermark.max(watermark);
+            self.generation = self.generation.max(watermark.generation);
+            if watermark > self.synced_watermark.0 {
+                self.synced_watermark = (watermark, Some(scan.file.clone()));
+            }
+        }
+        let is_new = |offset: &u64, entry: &Entry| {
+            !old.indexed_offsets.contains(offset) && self.index.find_block(entry).is_none()
+        };
+        scan.synced_blocks.retain(|(offset, entry)| is_new(offset, entry));
+        scan.last_blocks.retain(|(offset, record)| is_new(offset, &record.entry));
+        let (records, _) = index_scan(scan, now, &mut self.index);
+        if !records.is_empty() {
+            self.unconfirmed.extend(records.iter().cloned());
+            self.log.prepend_records(records);
+        }
+    }
+}

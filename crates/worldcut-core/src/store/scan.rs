@@ -1,0 +1,105 @@
+//! Reads the frames of one file, and tells a failed read from a torn or corrupt frame.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::file::File;
+use super::frame::{Entry, Frame, FrameError, Record, Watermark, has_later_frame};
+
+/// A read that failed. The bytes may be intact.
+pub(super) struct ReadFailure {
+    /// The offset of the frame from which the file must be read again.
+    pub offset: u64,
+    pub error: io::Error,
+}
+
+pub(super) struct FileScan {
+    pub file: Arc<File>,
+    pub watermark: Option<Watermark>,
+    /// The offset of the last frame that was read. The frames before it have been synced.
+    pub last_offset: u64,
+    /// The blocks before that frame, with their offsets.
+    pub synced_blocks: Vec<(u64, Entry)>,
+    /// The intact blocks of that frame.
+    pub last_blocks: Vec<(u64, Record)>,
+    pub failure: Option<ReadFailure>,
+    /// Some bytes fail their checksum, as those of a torn write do.
+    pub has_invalid_bytes: bool,
+    /// Some of those had been synced, so they may have been acknowledged.
+    pub is_corrupt: bool,
+}
+
+impl FileScan {
+    /// Reads `file` from the frame at `offset` to its end.
+    ///
+    /// # Errors
+    /// If a frame has a format version that this build cannot read.
+    pub(super) fn read(file: &Arc<File>, mut offset: u64) -> io::Result<Self> {
+        let mut scan = Self {
+            file: file.clone(),
+            watermark: None,
+            last_offset: offset,
+            synced_blocks: Vec::new(),
+            last_blocks: Vec::new(),
+            failure: None,
+            has_invalid_bytes: false,
+            is_corrupt: false,
+        };
+        let (length, mut last_entries) = (file.length.load(Relaxed), Vec::new());
+        while offset < length {
+            match Frame::read(file, offset, length) {
+                Ok(frame) => {
+                    scan.add_synced_blocks(std::mem::replace(&mut last_entries, frame.entries));
+                    scan.watermark = scan.watermark.max(Some(frame.watermark));
+                    scan.last_offset = std::mem::replace(&mut offset, frame.end);
+                    continue;
+                }
+                Err(error @ FrameError::UnsupportedVersion(_)) => {
+                    let message = format!("file {}: {error}", file.name);
+                    return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+                }
+                Err(FrameError::Io(error)) => scan.record_failure(error),
+                Err(FrameError::Corrupt) => {
+                    scan.has_invalid_bytes = true;
+                    match has_later_frame(file, offset, length) {
+                        Ok(has_frame) => scan.is_corrupt |= has_frame,
+                        Err(error) => scan.record_failure(error),
+                    }
+                }
+            }
+            break;
+        }
+        let is_marked = file.is_damaged.load(Relaxed);
+        for (offset, entry) in last_entries {
+            let record = scan.read_record(offset, entry, is_marked);
+            scan.last_blocks.extend(record.map(|record| (offset, record)));
+        }
+        Ok(scan)
+    }
+
+    /// Adds the blocks of the frame at `last_offset`, which is followed by another.
+    fn add_synced_blocks(&mut self, mut blocks: Vec<(u64, Entry)>) {
+        if self.file.is_damaged.load(Relaxed) {
+            blocks
+                .retain(|(offset, entry)| self.read_record(*offset, entry.clone(), true).is_some());
+        }
+        self.synced_blocks.append(&mut blocks);
+    }
+
+    /// Returns the block at `offset`, if it can be read and is intact.
+    fn read_record(&mut self, offset: u64, entry: Entry, is_synced: bool) -> Option<Record> {
+        let bytes = self.file.disk.read_at(&self.file.name, offset, entry.length as usize);
+        let block = entry.build_block(bytes.map_err(|it| self.record_failure(it)).ok()?.into());
+        if block.verify().is_err() {
+            self.has_invalid_bytes = true;
+            self.is_corrupt |= is_synced;
+            return None;
+        }
+        Some(Record { entry, bytes: block.bytes })
+    }
+
+    fn record_failure(&mut self, error: io::Error) {
+        self.failure.get_or_insert(ReadFailure { offset: self.last_offset, error });
+    }
+}

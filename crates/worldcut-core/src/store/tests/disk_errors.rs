@@ -1,0 +1,97 @@
+//! Disks that hang, or fail only some operations.
+
+use super::cluster::{Cluster, get_store_id};
+use super::{SECOND, build_cluster};
+use crate::disk::Disk;
+use crate::node::JobClass;
+
+#[test]
+fn a_fetch_leaves_a_store_whose_reads_hang() {
+    let mut cluster = build_cluster(1, 5);
+    cluster.run_for(SECOND);
+    cluster.hung_jobs = Some((0, JobClass::Urgent));
+    let start = cluster.now;
+    assert!(cluster.can_restore(&[0, 1], cluster.complete));
+    assert!(cluster.now - start < 7 * SECOND, "each of two shards may take one failure timeout");
+    assert!(!cluster.can_restore(&[0], cluster.complete));
+    assert!(cluster.get_status(0).disk_error.is_some_and(|error| error.starts_with("a read")));
+
+    cluster.hung_jobs = None;
+    assert!(cluster.can_restore(&[0], cluster.complete));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_status(0).disk_error, None);
+}
+
+#[test]
+fn a_fetch_completes_from_the_only_store_although_each_read_exceeds_the_timeout() {
+    let mut cluster = build_cluster(1, 5);
+    cluster.job_duration = 4 * SECOND;
+    assert!(cluster.can_restore(&[0], cluster.complete));
+}
+
+#[test]
+fn a_hung_bulk_write_is_a_disk_error_that_the_log_does_not_clear() {
+    let mut cluster = Cluster::new(1);
+    cluster.settings.scrub_period_ms = 600_000;
+    cluster.start_store(0);
+    cluster.complete_snapshots(2);
+    cluster.run_for(3 * SECOND);
+    cluster.hung_jobs = Some((0, JobClass::Background));
+    cluster.complete_snapshot(true);
+    cluster.run_for(9 * SECOND);
+    cluster.complete_snapshots(3);
+    assert!(
+        cluster.get_status(0).disk_error.is_some_and(|error| error.starts_with("a bulk write"))
+    );
+}
+
+#[test]
+fn pins_that_cannot_be_written_are_a_disk_error() {
+    let mut cluster = build_cluster(1, 5);
+    cluster.run_for(3 * SECOND);
+    cluster.disks[0].set_max_append_bytes(40);
+    cluster.change_placement(|placement| placement.groups[0].retiring.push(get_store_id(3)));
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.get_status(0).disk_error.is_some_and(|error| error.contains("pins")));
+    cluster.disks[0].set_max_append_bytes(usize::MAX);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_status(0).disk_error, None);
+}
+
+#[test]
+fn an_empty_frame_does_not_hide_that_every_delta_fails() {
+    let mut cluster = build_cluster(1, 5);
+    cluster.run_for(3 * SECOND);
+    cluster.disks[0].set_max_append_bytes(40);
+    let blocks = cluster.build_snapshot(false);
+    for _ in 0..10 {
+        assert!(cluster.send_write(&[0], &blocks).is_empty());
+        cluster.run_for(2 * SECOND);
+        assert!(cluster.get_status(0).disk_error.is_some());
+    }
+    // A replaced store gets no writes, and must be able to take a group again.
+    cluster.disks[0].set_max_append_bytes(usize::MAX);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_status(0).disk_error, None);
+}
+
+#[test]
+fn a_closed_file_has_no_unsynced_bytes_that_would_keep_its_descriptor_open() {
+    let mut cluster = build_cluster(1, 100);
+    cluster.run_for(5 * SECOND);
+    let lengths = cluster.disks[0].list_files().unwrap().into_iter().map(|(_, length)| length);
+    let synced_bytes: usize = cluster.disks[0].list_durable_files().values().sum();
+    assert_eq!(lengths.sum::<u64>(), synced_bytes as u64);
+}
+
+#[test]
+fn a_removal_that_has_failed_is_repeated() {
+    let mut cluster = build_cluster(1, 0);
+    cluster.disks[0].set_removal_failing(true);
+    cluster.complete_snapshots(200);
+    cluster.run_for(3 * SECOND);
+    cluster.disks[0].set_removal_failing(false);
+    cluster.run_for(6 * SECOND);
+    let lengths = cluster.disks[0].list_files().unwrap().into_iter().map(|(_, length)| length);
+    assert_eq!(lengths.sum::<u64>(), cluster.get_status(0).disk_bytes);
+}

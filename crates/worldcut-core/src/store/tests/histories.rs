@@ -1,0 +1,56 @@
+//! A store takes no snapshot of one history for that of a sibling with the same number.
+
+use super::cluster::Cluster;
+use super::{SECOND, build_cluster};
+use crate::lineage::HistoryId;
+
+/// Returns a cluster whose stores have `count` snapshots of one history, and whose leader has just
+/// begun a sibling with the same generation and epochs. The stores get no placement of it.
+fn build_forked_cluster(count: usize) -> Cluster {
+    let mut cluster = build_cluster(1, 3);
+    let (placement, complete) = (cluster.placement.clone(), cluster.complete);
+    cluster.start_history(HistoryId(1));
+    cluster.complete_snapshots(count);
+    cluster.run_for(SECOND);
+    (cluster.placement, cluster.complete, cluster.is_placement_sent) = (placement, complete, false);
+    cluster.start_history(HistoryId(2));
+    cluster.run_for(SECOND);
+    cluster.start_store(0);
+    cluster
+}
+
+#[test]
+fn a_store_serves_no_snapshot_of_a_sibling_history() {
+    let mut cluster = build_forked_cluster(1);
+    let blocks = cluster.build_snapshot(false);
+    assert!(!cluster.can_restore(&[0], blocks[0].layer.to));
+}
+
+#[test]
+fn a_store_acknowledges_no_write_of_a_sibling_history() {
+    let mut cluster = build_forked_cluster(1);
+    let blocks = cluster.build_snapshot(false);
+    assert!(cluster.send_write(&[0], &blocks).is_empty());
+}
+
+#[test]
+fn a_store_that_has_lost_its_pins_stays_out_of_a_history_that_has_not_reached_its_snapshot() {
+    let mut cluster = build_forked_cluster(10);
+    cluster.disks[0].corrupt_byte("pins", 20);
+    cluster.start_store(0);
+    cluster.is_placement_sent = true;
+    cluster.run_for(5 * SECOND);
+    let status = cluster.get_status(0);
+    assert_eq!(status.inventory.map(|it| it.catalog_copy.placement), Some(None));
+    assert_eq!(status.read_error.as_deref(), Some("pins is damaged or missing"));
+}
+
+#[test]
+fn a_store_that_has_lost_its_pins_rejoins_its_own_history() {
+    let mut cluster = build_cluster(1, 10);
+    cluster.run_for(SECOND);
+    cluster.disks[0].corrupt_byte("pins", 20);
+    cluster.start_store(0);
+    cluster.assert_replicas_converge();
+    assert_eq!(cluster.get_status(0).read_error, None);
+}

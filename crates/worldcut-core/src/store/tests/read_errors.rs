@@ -1,0 +1,144 @@
+//! A read that fails proves neither that data is missing nor that it is corrupt.
+
+use std::ops::Range;
+
+use super::cluster::{Cluster, get_store_id};
+use super::{SECOND, build_cluster};
+use crate::disk::Disk;
+use crate::lineage::HistoryId;
+use crate::store::read_retry::{ADOPTION_DELAY, MIN_UNREAD_FILE_AGE};
+use crate::store::recovery::Recovery;
+
+const WHOLE_FILE: Range<u64> = 0..u64::MAX;
+
+/// Returns a cluster in which only store 0 has the data, with its deltas in one unclosed log.
+fn build_cluster_with_last_copy() -> Cluster {
+    let mut cluster = Cluster::new(1);
+    cluster.settings.segment_bytes = 1 << 20;
+    cluster.start_store(0);
+    cluster.kill_store(2);
+    cluster.complete_snapshots(6);
+    (0..2).for_each(|store| cluster.kill_store(store));
+    cluster
+}
+
+fn restart_with_read_errors(cluster: &mut Cluster, suffix: &str, offsets: Range<u64>) {
+    cluster.disks[0].set_unreadable(suffix, offsets);
+    cluster.start_store(0);
+}
+
+fn assert_store_resumes(cluster: &mut Cluster) {
+    cluster.disks[0].set_unreadable("", 0..0);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.can_restore(&[0], cluster.complete), "the store does not resume");
+    assert_eq!(cluster.get_status(0).read_error, None);
+    cluster.disks[0].lose_power();
+    cluster.start_store(0);
+    assert!(cluster.can_restore(&[0], cluster.complete));
+}
+
+#[test]
+fn a_store_reports_keeps_and_later_serves_whichever_part_of_a_log_it_could_not_read() {
+    for sixteenth in 0..=16 {
+        let mut cluster = build_cluster_with_last_copy();
+        let files = cluster.disks[0].list_files().unwrap();
+        let (name, length) = files.iter().rfind(|(name, _)| name.ends_with(".log")).unwrap();
+        let start = (length - 1) * sixteenth / 16;
+        restart_with_read_errors(&mut cluster, name, start..*length);
+        cluster.run_for(20 * SECOND);
+        assert!(cluster.list_file_names(0).contains(name), "offset {start}");
+        assert!(cluster.get_status(0).read_error.is_some_and(|error| error.contains(name)));
+        assert_store_resumes(&mut cluster);
+    }
+}
+
+#[test]
+fn a_retiring_store_keeps_its_unread_files_without_a_time_limit() {
+    let mut cluster = build_cluster_with_last_copy();
+    cluster.change_placement(|placement| {
+        placement.groups[0].stores[0] = get_store_id(3);
+        placement.groups[0].retiring = vec![get_store_id(0)];
+    });
+    cluster.kill_store(3);
+    restart_with_read_errors(&mut cluster, ".bulk", WHOLE_FILE);
+    cluster.run_for(MIN_UNREAD_FILE_AGE + 5 * SECOND);
+    assert_store_resumes(&mut cluster);
+}
+
+#[test]
+fn a_retiring_store_keeps_a_block_whose_read_fails_and_stays_a_possible_source() {
+    let mut cluster = build_cluster_with_last_copy();
+    let pin = cluster.pin_snapshot();
+    cluster.change_placement(|placement| {
+        placement.groups[0].stores = vec![get_store_id(2), get_store_id(3)];
+        placement.groups[0].retiring = vec![get_store_id(0)];
+    });
+    cluster.start_store(0);
+    cluster.disks[0].set_unreadable(".bulk", WHOLE_FILE);
+    cluster.start_store(2);
+    cluster.complete_snapshot(true);
+    cluster.run_for(10 * SECOND);
+    let sources = &cluster.get_status(3).unavailable_pins[&0].possible_sources;
+    assert!(sources.contains(&get_store_id(0)), "{sources:?}");
+    cluster.disks[0].set_unreadable("", 0..0);
+    cluster.assert_replicas_converge();
+    assert!(cluster.can_restore(&[3], pin));
+}
+
+#[test]
+fn a_file_that_stays_unreadable_is_repaired_and_finally_removed() {
+    let mut cluster = build_cluster(1, 5);
+    let name = cluster.list_file_names(0).into_iter().find(|it| it.ends_with(".bulk")).unwrap();
+    restart_with_read_errors(&mut cluster, &name, WHOLE_FILE);
+    cluster.assert_replicas_converge();
+    assert!(cluster.list_file_names(0).contains(&name));
+    (1..4).for_each(|store| cluster.kill_store(store));
+    cluster.run_for(MIN_UNREAD_FILE_AGE + 5 * SECOND);
+    assert!(!cluster.list_file_names(0).contains(&name));
+    assert_eq!(cluster.get_status(0).read_error, None);
+}
+
+#[test]
+fn unreadable_pins_are_not_replaced_before_they_have_been_read() {
+    let mut cluster = build_cluster(1, 5);
+    cluster.pin_snapshot();
+    cluster.run_for(SECOND);
+    let expected = cluster.placement.get_pins();
+    restart_with_read_errors(&mut cluster, "pins", WHOLE_FILE);
+    cluster.placement.pinned.clear();
+    cluster.placement.version -= 1;
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_status(0).read_error.is_some_and(|error| error.contains("pins")));
+    assert_store_resumes(&mut cluster);
+    cluster.start_store(0);
+    assert_eq!(cluster.get_status(0).inventory.unwrap().catalog_copy.pins, expected);
+}
+
+#[test]
+fn a_store_with_a_bad_sector_joins_a_new_history_after_a_delay() {
+    for suffix in ["pins", "1.bulk"] {
+        let mut cluster = build_cluster(1, 5);
+        restart_with_read_errors(&mut cluster, suffix, WHOLE_FILE);
+        cluster.start_history(HistoryId(1));
+        cluster.run_for(ADOPTION_DELAY - SECOND);
+        assert_eq!(cluster.get_status(0).placement_version, 0, "{suffix}");
+        cluster.run_for(2 * SECOND);
+        cluster.assert_replicas_converge();
+    }
+}
+
+#[test]
+fn a_corrupt_frame_is_reported_and_a_torn_one_is_not() {
+    let mut cluster = build_cluster_with_last_copy();
+    let name = cluster.list_file_names(0).into_iter().rfind(|it| it.ends_with(".log")).unwrap();
+    cluster.disks[0].append(&name, &[&[7; 40]]).unwrap();
+    let describe_damage = |cluster: &Cluster| {
+        Recovery::read(cluster.disks[0].clone()).unwrap().scanned_damage.description
+    };
+    assert_eq!(describe_damage(&cluster), None);
+    cluster.disks[0].corrupt_byte(&name, 0);
+    (0..3).for_each(|store| cluster.start_store(store));
+    assert_eq!(cluster.get_status(0).read_error, Some(format!("{name} is corrupt")));
+    cluster.assert_replicas_converge();
+    assert_eq!(cluster.get_status(0).read_error, None);
+}
