@@ -103,12 +103,9 @@ impl Store {
         }
         // Damage to older snapshots hides no newer one.
         let has_head = |shard: &_| requirements.find_head(self.index.get_graph(*shard)).is_some();
-        let is_open =
-            |(layer, _): (LayerId, _)| requirements.is_after(layer.to, requirements.complete);
-        if requirements.assigned_shards.iter().all(has_head)
-            && !self.scrubber.list_suspects().any(is_open)
-        {
-            self.scrubber.scanned_damage.description = None;
+        if requirements.assigned_shards.iter().all(has_head) {
+            self.scrubber.scanned_damage.corrupt_file_name = None;
+            self.scrubber.scanned_damage.corrupt_layers.clear();
         }
     }
 

@@ -1,5 +1,6 @@
 //! Rebuilds the index from the frame directories on disk.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,6 +10,7 @@ use super::frame::{Record, Watermark};
 use super::index::Index;
 use super::read_retry::UnreadFile;
 use super::scan::FileScan;
+use crate::archive::LayerId;
 use crate::disk::Disk;
 use crate::node::Time;
 
@@ -75,26 +77,25 @@ impl Recovery {
 pub(super) struct ScannedDamage {
     /// The files that have a damage marker or invalid bytes.
     pub files: Vec<Arc<File>>,
-    /// Describes damage that is more than a torn write.
-    pub description: Option<String>,
+    /// The name of a file with a corrupt frame.
+    pub corrupt_file_name: Option<String>,
+    pub corrupt_layers: BTreeSet<LayerId>,
 }
 
 impl ScannedDamage {
     pub(super) fn add_scan(&mut self, scan: &FileScan) {
-        let FileScan { file, has_invalid_bytes, is_corrupt, .. } = scan;
-        if *has_invalid_bytes {
-            tracing::warn!(
-                file = file.name,
-                is_corrupt,
-                "ignoring a torn or corrupt part of a file"
-            );
+        let file = &scan.file;
+        if scan.has_invalid_bytes {
+            tracing::warn!(file = file.name, "ignoring a torn or corrupt part of a file");
         }
-        if *has_invalid_bytes || file.is_damaged.load(Relaxed) {
+        if scan.has_invalid_bytes || file.is_damaged.load(Relaxed) {
             self.files.push(file.clone());
         }
-        if *is_corrupt {
-            self.description = Some(format!("{} is corrupt", file.name));
+        if scan.has_corrupt_frame {
+            self.corrupt_file_name = Some(file.name.clone());
+            file.is_damaged.store(true, Relaxed);
         }
+        self.corrupt_layers.extend(&scan.corrupt_layers);
     }
 }
 

@@ -159,7 +159,7 @@ impl Requirements {
     }
 
     /// Returns whether `epoch` may descend from the complete snapshot `head`.
-    pub(super) fn is_after(&self, epoch: Epoch, head: Epoch) -> bool {
+    fn is_after(&self, epoch: Epoch, head: Epoch) -> bool {
         epoch > head && epoch >= self.placement.first_epoch
     }
 

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::file::File;
 use super::frame::{Entry, Frame, FrameError, Record, Watermark, has_later_frame};
+use crate::archive::LayerId;
 
 /// A read that failed. The bytes may be intact.
 pub(super) struct ReadFailure {
@@ -26,8 +27,10 @@ pub(super) struct FileScan {
     pub failure: Option<ReadFailure>,
     /// Some bytes fail their checksum, as those of a torn write do.
     pub has_invalid_bytes: bool,
-    /// Some of those had been synced, so they may have been acknowledged.
-    pub is_corrupt: bool,
+    /// They include a frame that had been synced, so unknown blocks are lost.
+    pub has_corrupt_frame: bool,
+    /// The layers of the synced blocks among them.
+    pub corrupt_layers: Vec<LayerId>,
 }
 
 impl FileScan {
@@ -44,7 +47,8 @@ impl FileScan {
             last_blocks: Vec::new(),
             failure: None,
             has_invalid_bytes: false,
-            is_corrupt: false,
+            has_corrupt_frame: false,
+            corrupt_layers: Vec::new(),
         };
         let (length, mut last_entries) = (file.length.load(Relaxed), Vec::new());
         while offset < length {
@@ -63,7 +67,7 @@ impl FileScan {
                 Err(FrameError::Corrupt) => {
                     scan.has_invalid_bytes = true;
                     match has_later_frame(file, offset, length) {
-                        Ok(has_frame) => scan.is_corrupt |= has_frame,
+                        Ok(has_frame) => scan.has_corrupt_frame = has_frame,
                         Err(error) => scan.record_failure(error),
                     }
                 }
@@ -93,7 +97,7 @@ impl FileScan {
         let block = entry.build_block(bytes.map_err(|it| self.record_failure(it)).ok()?.into());
         if block.verify().is_err() {
             self.has_invalid_bytes = true;
-            self.is_corrupt |= is_synced;
+            self.corrupt_layers.extend(is_synced.then_some(entry.key.id));
             return None;
         }
         Some(Record { entry, bytes: block.bytes })

@@ -183,7 +183,6 @@ impl Scrubber {
         };
         tracing::warn!(file = block.file.name, layer = ?key.id, cause, "dropping a damaged layer");
         self.corrupt_block_count += 1;
-        self.scanned_damage.description = Some(format!("{}: {cause}", block.file.name));
         let blocks = graph.remove_damaged_layer(key);
         self.suspects.push(Suspect { bad_block: block, is_corrupt, blocks });
     }

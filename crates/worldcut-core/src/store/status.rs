@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Store;
 use super::requirements::has_same_replicas;
+use crate::archive::LayerId;
 use crate::ids::Epoch;
 use crate::inventory::Inventory;
 use crate::protocol::control::{MAX_OPEN_SNAPSHOTS, StoreStatus, UnavailablePins};
@@ -34,8 +35,25 @@ impl Store {
             disk_error: self.disk_error.clone().or_else(|| self.describe_fence()),
             read_error: (self.catalog.describe_loss())
                 .or_else(|| self.read_retry.get_error().cloned())
-                .or_else(|| self.scrubber.scanned_damage.description.clone()),
+                .or_else(|| self.describe_damage()),
         }
+    }
+
+    /// Describes damage that may hide a snapshot which the store has acknowledged.
+    fn describe_damage(&self) -> Option<String> {
+        let damage = &self.scrubber.scanned_damage;
+        if let Some(name) = &damage.corrupt_file_name {
+            return Some(format!("{name} is corrupt"));
+        }
+        let is_superseded = |layer: &LayerId| {
+            let graph = self.index.get_graph(layer.shard);
+            let newest = graph.list_reachable(Epoch::MAX).next();
+            graph.is_reachable(layer.to) || newest >= Some(layer.to.max(self.watermark.complete))
+        };
+        let suspects = self.scrubber.list_suspects().map(|(layer, _)| layer);
+        let layer =
+            suspects.chain(damage.corrupt_layers.iter().copied()).find(|it| !is_superseded(it))?;
+        Some(format!("shard {} of snapshot {} is corrupt or unreadable", layer.shard, layer.to))
     }
 
     pub(super) fn build_inventory(&self) -> Box<Inventory> {

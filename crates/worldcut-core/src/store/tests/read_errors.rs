@@ -78,6 +78,7 @@ fn a_retiring_store_keeps_a_block_whose_read_fails_and_stays_a_possible_source()
     cluster.start_store(2);
     cluster.complete_snapshot(true);
     cluster.run_for(10 * SECOND);
+    assert!(cluster.get_status(0).read_error.is_some());
     let sources = &cluster.get_status(3).unavailable_pins[&0].possible_sources;
     assert!(sources.contains(&get_store_id(0)), "{sources:?}");
     cluster.disks[0].set_unreadable("", 0..0);
@@ -133,7 +134,7 @@ fn a_corrupt_frame_is_reported_and_a_torn_one_is_not() {
     let name = cluster.list_file_names(0).into_iter().rfind(|it| it.ends_with(".log")).unwrap();
     cluster.disks[0].append(&name, &[&[7; 40]]).unwrap();
     let describe_damage = |cluster: &Cluster| {
-        Recovery::read(cluster.disks[0].clone()).unwrap().scanned_damage.description
+        Recovery::read(cluster.disks[0].clone()).unwrap().scanned_damage.corrupt_file_name
     };
     assert_eq!(describe_damage(&cluster), None);
     cluster.disks[0].corrupt_byte(&name, 0);
