@@ -91,9 +91,9 @@ def get_value(action: Action) -> Json | None:
 
 
 def get_earliest_epoch(action: Action) -> int:
-    """Returns an epoch before which the action has no effect. A restore of an earlier one revokes it."""
+    """Returns an epoch before which the action has no effect, also if that one is restored."""
     if action.outcome == "durable" and action.result:
-        return int(action.result.get("start_epoch", action.result["epoch"]))
+        return int(action.result["start_epoch" if "start_epoch" in action.result else "epoch"])
     return action.seen_epoch
 
 

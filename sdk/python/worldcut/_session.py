@@ -42,7 +42,7 @@ class Status(enum.StrEnum):
     LOST = "lost"
     """The action has no effect, now or later. It is safe to submit it again."""
     REVOKED = "revoked"
-    """The world has gone back to a snapshot from before the action started, so it has no effect."""
+    """The world went back to a snapshot from before the action started. It has no effect."""
     UNKNOWN = "unknown"
     """The action may have taken effect, at most once."""
 
@@ -62,7 +62,7 @@ class Sync:
     generation: int
     actor: str
     restored: int | None
-    """A durable result is revoked if `start_epoch` is above this, and unknown if only `epoch` is."""
+    """A durable result is revoked if `start_epoch` is above this, and unknown if `epoch` is."""
     history_lost: bool
     """The world may lack any of the actions that were reported as durable."""
 

@@ -14,7 +14,13 @@ interface ActionError {
  * succeeded, but that error has replaced its `value` by `null`.
  */
 export type ActionResult<T = unknown> =
-  | { ok: true; start_epoch: number; epoch: number; value: T; value_error?: ActionError }
+  | {
+      ok: true;
+      start_epoch: number;
+      epoch: number;
+      value: T;
+      value_error?: ActionError;
+    }
   | { ok: false; start_epoch: number; epoch: number; error: ActionError };
 
 /** How an action ended. */
@@ -102,7 +108,12 @@ export class Session {
   }
 
   buildHello(token: string, location?: number): string {
-    const hello = { token, session: this.#id, ack_seq: this.#ackSeq, resume: this.#resume };
+    const hello = {
+      token,
+      session: this.#id,
+      ack_seq: this.#ackSeq,
+      resume: this.#resume,
+    };
     const options = { affinity: this.affinity, location, binary_views: true };
     return JSON.stringify({ type: "hello", ...hello, ...options });
   }
@@ -192,7 +203,9 @@ export class Session {
 
   #finishSent(isRevoked: (seq: number, action: Action) => boolean): void {
     for (const [index, action] of this.#sent.splice(0).entries()) {
-      action.finish({ status: isRevoked(this.#ackSeq + 1 + index, action) ? "revoked" : "unknown" });
+      action.finish({
+        status: isRevoked(this.#ackSeq + 1 + index, action) ? "revoked" : "unknown",
+      });
     }
     this.#ackSeq = 0;
   }

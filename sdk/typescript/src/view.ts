@@ -86,7 +86,12 @@ class VisibleObject {
 
   /** Returns a fresh copy, which the application may change. */
   buildEntry(): Record<string, unknown> {
-    const entry = { id: String(this.id), kind: this.kind, x: this.x.decimal, y: this.y.decimal };
+    const entry = {
+      id: String(this.id),
+      kind: this.kind,
+      x: this.x.decimal,
+      y: this.y.decimal,
+    };
     if (this.#rows.length === 0) return entry;
     const components: Record<string, Record<string, unknown>> = {};
     for (const { name, key, json } of this.#rows) (components[name] ??= {})[key] = JSON.parse(json);
@@ -102,7 +107,10 @@ export class View {
   readonly #objects = new Map<number, VisibleObject>();
 
   /** Applies `frame`, and returns the whole view. */
-  convertToUpdate(frame: ArrayBuffer): { type: "update"; [field: string]: unknown } {
+  convertToUpdate(frame: ArrayBuffer): {
+    type: "update";
+    [field: string]: unknown;
+  } {
     const reader = new Reader(new DataView(frame));
     const [frameType, tick] = [reader.readNumber(), reader.readNumber()];
     if (frameType === KEYFRAME) {
@@ -116,7 +124,12 @@ export class View {
       handle += prefix >>> FLAG_BITS;
       this.#applyRecord(handle, prefix % (1 << FLAG_BITS), reader);
     }
-    return { type: "update", generation: this.#generation, tick, objects: this.#listObjects() };
+    return {
+      type: "update",
+      generation: this.#generation,
+      tick,
+      objects: this.#listObjects(),
+    };
   }
 
   #applyRecord(handle: number, flags: number, reader: Reader): void {

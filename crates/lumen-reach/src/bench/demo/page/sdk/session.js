@@ -54,7 +54,12 @@ export class Session {
         return entry;
     }
     buildHello(token, location) {
-        const hello = { token, session: this.#id, ack_seq: this.#ackSeq, resume: this.#resume };
+        const hello = {
+            token,
+            session: this.#id,
+            ack_seq: this.#ackSeq,
+            resume: this.#resume,
+        };
         const options = { affinity: this.affinity, location, binary_views: true };
         return JSON.stringify({ type: "hello", ...hello, ...options });
     }
@@ -141,7 +146,9 @@ export class Session {
     }
     #finishSent(isRevoked) {
         for (const [index, action] of this.#sent.splice(0).entries()) {
-            action.finish({ status: isRevoked(this.#ackSeq + 1 + index, action) ? "revoked" : "unknown" });
+            action.finish({
+                status: isRevoked(this.#ackSeq + 1 + index, action) ? "revoked" : "unknown",
+            });
         }
         this.#ackSeq = 0;
     }

@@ -73,7 +73,12 @@ class VisibleObject {
     }
     /** Returns a fresh copy, which the application may change. */
     buildEntry() {
-        const entry = { id: String(this.id), kind: this.kind, x: this.x.decimal, y: this.y.decimal };
+        const entry = {
+            id: String(this.id),
+            kind: this.kind,
+            x: this.x.decimal,
+            y: this.y.decimal,
+        };
         if (this.#rows.length === 0)
             return entry;
         const components = {};
@@ -103,7 +108,12 @@ export class View {
             handle += prefix >>> FLAG_BITS;
             this.#applyRecord(handle, prefix % (1 << FLAG_BITS), reader);
         }
-        return { type: "update", generation: this.#generation, tick, objects: this.#listObjects() };
+        return {
+            type: "update",
+            generation: this.#generation,
+            tick,
+            objects: this.#listObjects(),
+        };
     }
     #applyRecord(handle, flags, reader) {
         if (flags & FLAG_ENTERED) {
