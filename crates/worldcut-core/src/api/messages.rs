@@ -10,7 +10,7 @@ use super::{Result, Sender, Stored, check_size};
 use crate::codec::Slice;
 use crate::ids::{ObjectId, ShardId, Tick};
 use crate::protocol::traffic::{Flow, Pressure};
-use crate::rows::{Body, Cargo, Envelope, RowKey, Typed, tag};
+use crate::rows::{Body, Cargo, Envelope, PocketNumber, RowKey, Typed, tag};
 
 /// The most bytes in a request or a reply, the data of attached items included.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -47,6 +47,13 @@ pub(crate) enum Origin {
     /// To the client, through the action row with this key.
     Action {
         key: u64,
+    },
+    /// A [`Self::Caller`] to which the assets in `pocket` return. Only a [`CallRow`] has it.
+    CallerWithRefund {
+        object: ObjectId,
+        shard: ShardId,
+        call_id: u64,
+        pocket: PocketNumber,
     },
 }
 
@@ -162,6 +169,7 @@ impl Context<'_> {
         self.stage_request(to, request, attach, Some(call_id))?;
         let row = CallRow { origin: self.origin, sender: self.sender, continuation };
         self.write_row(RowKey::new(tag::CALL, call_id), &row);
+        self.executor.staging.call_id = call_id;
         self.executor.staging.step_count += 1;
         Ok(())
     }
@@ -250,7 +258,8 @@ impl Context<'_> {
             let message = format!("a handler made {} replies or calls, not 1", staging.step_count);
             return Err(Error::new(Error::INTERNAL, message));
         }
-        let Some((tag, version)) = staging.reply_type else { return self.return_attached() };
+        let call_id = staging.call_id;
+        let Some((tag, version)) = staging.reply_type else { return self.hold_refund(call_id) };
         let bytes = std::mem::take(&mut staging.reply_bytes);
         let result = self.answer_origin(Ok(Typed { tag, version, bytes: Slice(&bytes) }));
         self.executor.staging.reply_bytes = bytes;
@@ -265,6 +274,7 @@ impl Context<'_> {
                 self.finish_action(key, outcome)?;
                 self.return_attached()
             }
+            Origin::CallerWithRefund { .. } => unreachable!("a handler's origin has no refund"),
             Origin::Caller { object, shard, call_id } => {
                 let staging = &self.executor.staging;
                 let is_read_only = outcome.is_ok()

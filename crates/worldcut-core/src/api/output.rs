@@ -34,8 +34,11 @@ impl Serialize for JsonText {
         if !serializer.is_human_readable() {
             return self.0.serialize(serializer);
         }
-        let json: &RawValue = serde_json::from_str(&self.0).map_err(serde::ser::Error::custom)?;
-        json.serialize(serializer)
+        match serde_json::from_str::<&RawValue>(&self.0) {
+            Ok(json) => json.serialize(serializer),
+            // Formats 1 and 2 can have an event that [`check_json`] refuses.
+            Err(_) => self.0.serialize(serializer),
+        }
     }
 }
 
@@ -142,10 +145,18 @@ impl Context<'_> {
     }
 }
 
+/// Fails if gateways and the Rust SDK could not read `json`. `serde_json` refuses an object whose
+/// first key is its own marker of raw values, and a player can choose a key.
+pub(crate) fn check_json(json: &[u8]) -> Result<()> {
+    let result = serde_json::from_slice::<&RawValue>(json).map(drop);
+    result.map_err(|error| Error::new(Error::INTERNAL, format!("unreadable JSON: {error}")))
+}
+
 fn encode_event<E: Serialize>(event: &E) -> Result<Notification> {
     let name = super::shorten_type_name(type_name::<E>());
     let json = serde_json::to_string(event)
         .map_err(|error| Error::new(Error::INTERNAL, format!("cannot encode {name}: {error}")))?;
+    check_json(json.as_bytes())?;
     if json.len() > MAX_EVENT_BYTES {
         let message = format!("{name} has {} bytes of JSON, above {MAX_EVENT_BYTES}", json.len());
         return Err(Error::new(Error::LIMIT_EXCEEDED, message));

@@ -27,6 +27,12 @@ impl Connection {
         self.id
     }
 
+    /// Returns the bytes of its actions without a result.
+    pub(super) fn get_action_bytes(&self) -> usize {
+        let window = self.session.as_ref().and_then(|session| session.window.as_ref());
+        window.map_or(0, Window::get_byte_count)
+    }
+
     /// Returns when [`Connection::handle_deadline`] is due.
     pub(super) fn get_deadline(&self) -> Option<Time> {
         self.session.as_ref()?.timer.get_deadline()

@@ -40,6 +40,7 @@ use self::connection::Connection;
 use self::context::Context;
 use self::outbox::Outbox;
 use self::retry::AnswerDelay;
+use self::session::MAX_GATEWAY_ACTION_BYTES;
 use self::tickets::TicketQueue;
 use crate::ids::{Incarnation, NodeId, ObjectId};
 use crate::node::{Effects, Node, NodeConfig, Time};
@@ -191,6 +192,21 @@ impl Gateway {
     ) {
         for socket in self.connections.keys().copied().collect::<Vec<_>>() {
             self.update_connection(now, socket, &update);
+        }
+    }
+
+    /// Closes the connections with the most bytes of actions. Those of a client that reads no
+    /// results stay here, and must not keep the other clients from acting.
+    fn limit_action_bytes(&mut self, now: Time) {
+        while self.outbox.action_byte_count > MAX_GATEWAY_ACTION_BYTES
+            && let Some((&socket, _)) =
+                self.connections.iter().max_by_key(|(_, connection)| connection.get_action_bytes())
+        {
+            let message = format!(
+                "the gateway has {MAX_GATEWAY_ACTION_BYTES} bytes of actions without results"
+            );
+            let error = GatewayError::new(ErrorCode::Overloaded, message);
+            self.update_connection(now, socket, |_, _| Err(error));
         }
     }
 
@@ -388,9 +404,12 @@ impl Node for Gateway {
                     capacity.and_then(|()| connection.handle_hello(identity, hello, context))
                 });
             }
-            Input::Action(action) => self.update_connection(now, socket, |connection, context| {
-                connection.handle_action(action, context)
-            }),
+            Input::Action(action) => {
+                self.update_connection(now, socket, |connection, context| {
+                    connection.handle_action(action, context)
+                });
+                self.limit_action_bytes(now);
+            }
             Input::Ping => _ = self.unanswered_pings.insert(socket),
             Input::Flushed => self.update_connection(now, socket, |connection, context| {
                 connection.handle_flush(context);

@@ -12,7 +12,6 @@ use super::Identity;
 use super::affinity::HintTimer;
 use super::cluster_state::ClusterState;
 use super::context::Context;
-use super::outbox::Outbox;
 use super::resume::{decode_resume, encode_resume};
 use super::retry::RetryTimer;
 use super::view_relay::ViewRelay;
@@ -26,7 +25,7 @@ use crate::protocol::session::{
 /// The most bytes of actions without a result, for one connection and for the whole gateway.
 const MAX_CONNECTION_ACTION_BYTES: usize = 4 << 20;
 
-const MAX_GATEWAY_ACTION_BYTES: usize = 256 << 20;
+pub(super) const MAX_GATEWAY_ACTION_BYTES: usize = 256 << 20;
 
 /// After this many bytes of results, further ones wait until the socket has taken them. A
 /// `durable` or a `pong` therefore never queues behind much more than this.
@@ -179,7 +178,7 @@ impl Session {
             return Ok(());
         }
         let json = action.into_bytes();
-        check_capacity(window, json.len(), context.outbox)?;
+        check_capacity(window, json.len())?;
         context.outbox.action_byte_count += json.len();
         window.push_action(json);
         Ok(())
@@ -321,13 +320,11 @@ fn repeat_result(window: &Window, seq: u64, context: &mut Context) -> usize {
     estimate_frame_bytes(result)
 }
 
-fn check_capacity(window: &Window, byte_count: usize, outbox: &Outbox) -> Result<(), GatewayError> {
+fn check_capacity(window: &Window, byte_count: usize) -> Result<(), GatewayError> {
     let message = if window.get_next_seq() - window.get_ack_seq() > MAX_UNACKNOWLEDGED_ACTIONS {
         describe_unacknowledged_limit()
     } else if window.get_byte_count() + byte_count > MAX_CONNECTION_ACTION_BYTES {
         format!("the connection has {MAX_CONNECTION_ACTION_BYTES} bytes of actions without results")
-    } else if outbox.action_byte_count + byte_count > MAX_GATEWAY_ACTION_BYTES {
-        format!("the gateway has {MAX_GATEWAY_ACTION_BYTES} bytes of actions without results")
     } else {
         return Ok(());
     };
@@ -345,7 +342,11 @@ fn decode_result(
             decode_error().map(|it| (Ok(Json::default()), Some(Box::new(it))))
         }
     };
-    let (value, value_error) = decoded.expect("a server encodes each result as valid JSON");
+    // Formats 1 and 2 can have a value that `check_json` refuses.
+    let (value, value_error) = decoded.unwrap_or_else(|error| {
+        let error = ActionError { code: "internal".into(), message: error.to_string() };
+        (Ok(Json::default()), Some(Box::new(error)))
+    });
     ActionResult { start_epoch, epoch, value, value_error }
 }
 

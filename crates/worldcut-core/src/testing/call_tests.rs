@@ -185,3 +185,77 @@ fn the_items_of_a_reply_count_toward_its_size() {
     assert_eq!(market.buy(1, "large items", ""), (Error::LIMIT_EXCEEDED.into(), 0));
     assert_eq!(market.world.list_items(market.buyer), []);
 }
+
+/// Goes to a broker, which keeps none of the gold and asks the zone for something unhandled.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 5, reply = Answer, crate = crate::api)]
+struct Order {
+    broker: ObjectId,
+    has_continuation: bool,
+}
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 6, reply = Answer, crate = crate::api)]
+struct CloseBroker;
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 7, reply = u64, crate = crate::api)]
+struct CountRefund {
+    broker: ObjectId,
+    has_continuation: bool,
+}
+
+#[test]
+fn assets_that_a_callee_leaves_attached_return_before_the_continuation() {
+    for seed in 0..20 {
+        let register = |game: &mut Game| {
+            game.add_action("order", |cx, count @ CountRefund { broker, has_continuation }| {
+                let order = Order { broker, has_continuation };
+                cx.call_then(broker, order, &[Asset::Amount(GOLD, 10)], count)
+            });
+            game.add_continuation(|cx, _: CountRefund, _: Result<Answer>| {
+                cx.reply(cx.get_balance(Pocket::Main, GOLD))
+            });
+            game.add_type::<Unhandled>();
+            game.add_handler("broker", |cx, order: Order| match order.has_continuation {
+                true => cx.call_then(ObjectId(0), Unhandled, &[], CloseBroker),
+                false => cx.call(ObjectId(0), Unhandled, &[]),
+            });
+            game.add_continuation(|cx, CloseBroker, _: Result<Answer>| {
+                assert_eq!(cx.get_balance(Pocket::Attached, GOLD), 0);
+                cx.destroy_object()?;
+                cx.reply(Answer::default())
+            });
+        };
+        let mut world = TestWorld::with_options(register, Json::Null, WorldMap::new(4, 1), seed);
+        let buyer = world.create_object(ShardId(0), "buyer", |cx| cx.mint_currency(GOLD, 10, 0));
+        let broker = world.create_object(ShardId(1), "broker", |_| Ok(()));
+        for has_continuation in [false, true] {
+            let action =
+                json!({"kind": "order", "broker": broker, "has_continuation": has_continuation});
+            assert_eq!(world.run_action(buyer, action), Ok(json!(10)), "seed {seed}");
+        }
+        assert_eq!(world.find_shard(broker), None);
+        world.take_snapshot();
+    }
+}
+
+/// A map whose only key is the marker of raw values in `serde_json`.
+#[derive(Default, Serialize, Deserialize, Message)]
+#[worldcut(tag = 8, reply = Pets, crate = crate::api)]
+struct Pets {
+    #[serde(default)]
+    names: BTreeMap<String, u8>,
+}
+
+#[test]
+fn json_that_a_gateway_could_not_read_is_refused_before_it_commits() {
+    let build_pets = || Pets { names: [("$serde_json::private::RawValue".into(), 1)].into() };
+    let mut world =
+        TestWorld::new(|game| game.add_action("list", move |cx, _: Pets| cx.reply(build_pets())));
+    let player = world.create_object(ShardId(0), "player", |_| Ok(()));
+    let published = world.run_handler(player, |cx| cx.publish_event(build_pets()));
+    assert_eq!(published.unwrap_err().code, Error::INTERNAL);
+    let result = world.run_action(player, json!({"kind": "list"}));
+    assert_eq!(result.unwrap_err().code, Error::INTERNAL);
+}

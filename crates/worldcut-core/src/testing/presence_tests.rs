@@ -80,3 +80,18 @@ fn a_game_without_a_disconnect_handler_sees_every_login() {
     world.run_ticks(1);
     assert_eq!(get_history(&mut world, player), "++");
 }
+
+#[test]
+fn a_migration_to_a_shard_with_lower_timer_ids_keeps_the_order() {
+    let (mut world, [player, other]) = create_world();
+    for _ in 0..5 {
+        world.disconnect_client(other);
+        world.connect_client(other, Principal::Player);
+    }
+    world.run_ticks(1);
+    world.disconnect_client(player);
+    world.run_handler(player, |context| context.migrate_to(ShardId(1))).unwrap();
+    world.connect_client(player, Principal::Player);
+    world.run_ticks(2);
+    assert_eq!(get_history(&mut world, player), "+-+");
+}

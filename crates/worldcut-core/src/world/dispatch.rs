@@ -140,22 +140,28 @@ impl Dispatcher<'_> {
         let row = object.get_row(key).expect("each call has exactly one reply").clone();
         let call: CallRow = codec::decode(&row).expect("only the engine writes call rows");
         self.shard.table.write_row(id, key, None);
-        let (game, invocation) = (self.game, Invocation::new(slot, call.sender, call.origin));
+        let (origin, refund) = call.origin.split_refund();
+        let (game, invocation) = (self.game, Invocation::new(slot, call.sender, origin));
         let result = match call.continuation {
             Some(continuation) => self.execute_handler(invocation, |context| {
                 context.executor.staging.progress = progress;
-                game.run_continuation(context, continuation, reply)?;
+                let run = |cx: &mut Context| game.run_continuation(cx, continuation, reply);
+                context.attach_refund_after(refund, run)?;
                 context.conclude_step()
             }),
             None => reply.and_then(|value| {
                 self.execute(invocation, |context| {
                     context.executor.staging.progress = progress;
+                    context.attach_refund_after(refund, |_| Ok(()))?;
                     context.answer_origin(Ok(value))
                 })
             }),
         };
         if let Err(error) = result {
-            self.refuse_request(invocation, &Cargo::default(), &progress.qualify_error(error));
+            self.execute_engine_step(invocation, |context| {
+                context.attach_refund_after(refund, |_| Ok(()))?;
+                context.answer_origin(Err(&progress.qualify_error(error).truncate()))
+            });
         }
     }
 

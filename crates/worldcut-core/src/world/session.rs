@@ -14,7 +14,9 @@ use self::continuity::{Divergence, SessionRecords};
 pub(super) use self::presence::UnansweredChecks;
 use super::dispatch::Dispatcher;
 use super::{Executor, Invocation};
-use crate::api::{Context, Error, MAX_RESULT_BYTES, Origin, Progress, Result, Sender, check_size};
+use crate::api::{
+    Context, Error, MAX_RESULT_BYTES, Origin, Progress, Result, Sender, check_json, check_size,
+};
 use crate::codec::{self, Slice};
 use crate::defect::Defect;
 use crate::ids::{Epoch, Generation, NodeId, ShardId};
@@ -369,6 +371,7 @@ impl Context<'_> {
         let convert = |cx: &mut Self| cx.call_game(value.tag, |_| game.convert_to_json(value));
         let json = self.catch_panic(convert)?;
         check_size("a result's JSON", json.len(), MAX_RESULT_BYTES)?;
+        check_json(&json)?;
         self.check_result_space(&json).map(|()| json)
     }
 

@@ -38,6 +38,8 @@ pub(crate) struct Staging {
     /// Assets have been put in the attached pocket, so some may have to be returned.
     pub has_used_attached: bool,
     pub step_count: u32,
+    /// The id of the handler's call, if it has made one.
+    pub call_id: u64,
     /// The tag and version of the value in `reply_bytes`.
     pub reply_type: Option<(u32, u16)>,
     pub reply_bytes: Vec<u8>,

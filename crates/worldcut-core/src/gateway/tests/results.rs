@@ -38,3 +38,30 @@ fn a_check_of_an_open_connection_gets_an_answer() {
     let sends = &fixture.effects.sends;
     assert!(matches!(&sends[..], [(_, Message::SessionRequests(it))] if it.requests.is_empty()));
 }
+
+#[test]
+fn a_saved_value_that_cannot_be_read_is_reported_as_omitted() {
+    let mut fixture = Fixture::with_actions(1);
+    let json = r#"{"$serde_json::private::RawValue":1}"#.into();
+    fixture.deliver_event(1, 5, 0, build_result(1, 5, json));
+    let outputs = Vec::from_iter(fixture.gateway.drain_outputs());
+    let [(_, Output::Frame(GatewayFrame::Result(frame)))] = &outputs[..] else {
+        panic!("{outputs:?}")
+    };
+    assert!(frame.result.value.is_ok() && frame.result.value_error.is_some());
+}
+
+#[test]
+fn a_full_gateway_closes_the_connection_with_the_most_actions() {
+    let mut fixture = Fixture::new();
+    fixture.attach_sockets(66, ShardId(0), false);
+    let mut submit_action = |socket, byte_count: usize| {
+        let action = json!("x".repeat(byte_count - 2)).into();
+        let input = Input::Action(Action { generation: 1, seq: 1, ack_seq: 0, action });
+        fixture.gateway.handle_event(fixture.now, (SocketId(socket), input), &mut fixture.effects);
+        Vec::from_iter(fixture.gateway.drain_outputs().map(|(socket, _)| socket))
+    };
+    assert!((1..=64).all(|socket| submit_action(socket, 4 << 20).is_empty()));
+    let closed = submit_action(0, 100);
+    assert!(closed.len() == 1 && closed[0] != SocketId(0), "{closed:?}");
+}

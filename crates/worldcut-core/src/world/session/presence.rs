@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use super::{CONNECTION_KEY, ConnectionRow};
-use crate::api::{ClientDisconnected, Context, Message, Origin, Sender};
+use crate::api::{ClientConnected, ClientDisconnected, Context, Message, Origin, Sender};
+use crate::api::{Stored, TimerRow};
+use crate::codec;
 use crate::ids::{NodeId, Tick};
 use crate::protocol::session::{EventKind, Refusal};
+use crate::rows::tag;
 use crate::world::Dispatcher;
 use crate::world::Invocation;
 
@@ -82,7 +85,15 @@ impl Context<'_> {
 
     pub(super) fn report_presence<M: Message>(&mut self, message: M) {
         if self.game.has_handler(M::TAG, Some(self.get_kind())) {
-            self.start_timer(1, message);
+            // Timers run by tick and then by id, and neither keeps its order in a migration.
+            let tags = [ClientConnected::TAG, ClientDisconnected::TAG];
+            let next_id = { self.executor.staging.counters }.generate_internal_id(self.shard.id);
+            let earliest_ticks = self.list_rows(tag::TIMER).filter_map(|(id, row)| {
+                let timer: TimerRow = codec::decode(row).ok()?;
+                tags.contains(&timer.message.tag).then(|| timer.due + u64::from(id > next_id))
+            });
+            let due = earliest_ticks.max().unwrap_or(0);
+            self.start_timer(due.saturating_sub(self.get_tick()), message);
         }
     }
 }
