@@ -152,6 +152,12 @@ impl Manager {
         self.leader.is_some()
     }
 
+    /// Returns the sets of voters of which this manager needs a restart quorum, or none once it has
+    /// joined.
+    pub fn list_awaited_voter_sets(&self) -> Vec<BTreeSet<NodeId>> {
+        self.consensus.list_awaited_voter_sets()
+    }
+
     /// Creates or drops the leader's state to match Raft's.
     fn update_leadership(&mut self, now: Time) {
         let raft_node = self.consensus.get_raft_node().filter(|raft_node| {

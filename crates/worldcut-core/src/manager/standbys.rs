@@ -3,6 +3,7 @@
 //! A manager is replaced only when its machine is lost. One that is down on a healthy machine is its
 //! supervisor's to restart, so a manager that cannot start adds no further ones.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,8 +63,8 @@ impl Standbys {
     }
 }
 
-/// Returns a healthy machine without a manager, in a rack with the fewest, if too few managers
-/// remain.
+/// Returns a healthy machine without a manager, in a rack with the fewest, if too few machines
+/// have one or if it would spread the voters over more racks.
 fn choose_machine(
     context: LeaderContext,
     allocator: &dyn NodeAllocator,
@@ -82,15 +83,20 @@ fn choose_machine(
     let remaining =
         managers().filter(|manager| is_in_contact(*manager) || has_live_machine(*manager));
     let get_rack = |machine: MachineIndex| topology.machines[&machine].rack;
-    let racks: Vec<_> = remaining.map(get_machine).map(get_rack).collect();
-    if racks.len() >= settings.manager.get_voter_count(topology.machines.len()) + STANDBY_COUNT {
-        return None;
-    }
-    topology
+    let machines = BTreeSet::from_iter(remaining.map(get_machine));
+    let mut rack_counts = BTreeMap::<u32, usize>::new();
+    machines.iter().for_each(|machine| *rack_counts.entry(get_rack(*machine)).or_default() += 1);
+    let count_in_rack = |machine| rack_counts.get(&get_rack(machine)).copied().unwrap_or(0);
+    let machine = topology
         .list_nodes(Role::Store)
         .filter(|store| health.is_writable(*store) && health.is_responsive(*store))
         .filter(|store| allocator.allows_manager_beside(*store))
         .map(get_machine)
         .filter(|machine| managers().all(|manager| get_machine(manager) != *machine))
-        .min_by_key(|machine| racks.iter().filter(|rack| **rack == get_rack(*machine)).count())
+        .min_by_key(|machine| count_in_rack(*machine))?;
+    let voter_count = settings.manager.get_voter_count(topology.machines.len());
+    // Without `machine`, some rack must have more voters than that machine's rack would have.
+    let spread_count: usize =
+        rack_counts.values().map(|count| (count_in_rack(machine) + 1).min(*count)).sum();
+    (machines.len() < voter_count + STANDBY_COUNT || spread_count < voter_count).then_some(machine)
 }

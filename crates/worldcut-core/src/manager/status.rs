@@ -60,7 +60,7 @@ pub(super) fn build_status(
     };
     let nodes = observed.get_topology().nodes.keys();
     let nodes: BTreeMap<_, _> = nodes.map(|node| (*node, build_node_status(*node))).collect();
-    let voters = raft_node.list_voters();
+    let voters = raft_node.list_settled_voters();
     let mut warnings = list_node_warnings(observed, recovery, &nodes, &voters);
     if let Some(context) = observed.get_context(catalog) {
         warnings.extend(list_archive_warnings(context));

@@ -1,5 +1,6 @@
 //! Starts, pauses and stops simulated nodes, and injects the faults of their disks and jobs.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +27,13 @@ const START_RETRY_PERIOD: Duration = Duration::from_millis(200);
 const MAX_CLOCK_SKEW_MS: u64 = 10_000;
 
 impl Cluster {
+    /// Returns the sets of voters for which restarted managers wait.
+    pub fn list_awaited_voter_sets(&mut self) -> Vec<BTreeSet<NodeId>> {
+        let processes = self.slots.values_mut().filter_map(|slot| slot.process.as_mut());
+        let managers = processes.filter_map(|it| it.program.get_node().downcast_ref::<Manager>());
+        managers.flat_map(Manager::list_awaited_voter_sets).collect()
+    }
+
     pub(super) fn start_node(&mut self, node: NodeId) {
         let now = self.get_time();
         match self.spawn_process(node) {

@@ -38,7 +38,10 @@ impl Simulation {
         self.start_load();
         let count = self.random.choose_one(&[1, 1, 2, 3]);
         match disaster {
-            Disaster::LostQuorum => (0..count).try_for_each(|_| self.lose_quorum()),
+            Disaster::LostQuorum => {
+                (0..count).try_for_each(|_| self.lose_quorum())?;
+                self.lose_quorum_after_group_changes()
+            }
             // Without one of two stores, no snapshot completes.
             Disaster::StaleColdStart if self.cluster.topology.machines.len() < 3 => Ok(()),
             Disaster::StaleColdStart => self.fork_history(),
@@ -122,6 +125,33 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+
+    /// The replica groups move to two stores while the others are off, and a recovery is then offered
+    /// only those others.
+    fn lose_quorum_after_group_changes(&mut self) -> Result<(), Violation> {
+        let mut early_stores = Vec::from_iter(self.cluster.topology.list_nodes(Role::Store));
+        if early_stores.len() < 4 {
+            return Ok(());
+        }
+        self.finish()?;
+        self.start_load();
+        let late_stores = [(); 2].map(|()| {
+            let store = self.random.choose_one(&early_stores);
+            early_stores.retain(|other| *other != store);
+            store
+        });
+        self.power_off(&early_stores);
+        let request = self.request_snapshot();
+        self.wait_for_reply(request)?;
+        let managers = Vec::from_iter(self.cluster.topology.list_nodes(Role::Manager));
+        self.power_off(&[&managers[..], &late_stores].concat());
+        self.replace_disks(&managers, None);
+        self.power_on(&early_stores, Duration::ZERO);
+        let is_refused = self.recover_managers(&managers, None)?.is_err();
+        ensure!(is_refused, Catalog, "a recovery did not wait for one of {late_stores:?}");
+        self.power_on(&late_stores, Duration::ZERO);
+        self.recover_without_loss(&managers)
     }
 
     fn recover_without_loss(&mut self, survivors: &[NodeId]) -> Result<(), Violation> {

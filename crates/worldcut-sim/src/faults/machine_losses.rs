@@ -14,7 +14,7 @@ use worldcut_core::settings::VOTER_COUNTS;
 use worldcut_core::topology::{MachineIndex, NodeAddress, Topology};
 
 use super::{Fault, FaultKind};
-use crate::check::{Violation, ensure};
+use crate::check::{Check, Violation, ensure};
 use crate::cluster::StopMode;
 use crate::plan::Plan;
 use crate::random::{Random, Stream};
@@ -64,12 +64,11 @@ impl Simulation {
                 self.inject_fault(Fault::BackUpDisks, Duration::ZERO);
             }
             self.start_load();
+            self.start_faults();
             let [lost, damaged] = [(); 2].map(|()| random.choose_one(&voters));
             self.run_for(self.draw_delay(random))?;
             let nodes = self.cluster.topology.list_host_nodes(lost).collect();
             self.inject_fault(Fault::Destroy(nodes), Duration::ZERO);
-            // An earlier partition could have left three voters, of which a restart needs all.
-            self.start_faults();
             self.run_for(self.draw_delay(random))?;
             let damage_disk = random.choose_one(&[Fault::RevertDisk, Fault::WipeDisk]);
             self.inject_fault(damage_disk(damaged), self.draw_delay(random));
@@ -80,8 +79,22 @@ impl Simulation {
                 self.inject_fault(crash, self.draw_delay(random));
             }
             self.run_for(self.draw_delay(random))?;
-            self.finish()?;
+            match self.finish() {
+                Err(Violation { check: Check::Liveness, .. })
+                    if self.is_one_of_three_awaited(lost) =>
+                {
+                    return Ok(self.get_statistics());
+                }
+                result => drop(result?),
+            }
         }
+    }
+
+    /// Returns whether earlier faults had left at most three voters, with `lost` among them, and a
+    /// restarted manager waits for it. That is the only safe behaviour: one of the others may be stale.
+    fn is_one_of_three_awaited(&mut self, lost: NodeId) -> bool {
+        let mut sets = self.cluster.list_awaited_voter_sets().into_iter();
+        sets.any(|voters| voters.len() <= *VOTER_COUNTS.start() && voters.contains(&lost))
     }
 
     /// Starts the managers that the leader has added, as the supervisor of a live machine does.

@@ -63,6 +63,36 @@ fn a_cold_start_tolerates_a_lost_machine_and_a_stale_or_empty_disk() -> Result {
     Ok(())
 }
 
+/// The fourth voter has just been promoted when another's machine is lost and the site loses power.
+#[test]
+fn a_cold_start_right_after_a_promotion_tolerates_a_lost_machine() -> Result {
+    for lost_index in 0..3 {
+        let mut simulation = start_machines(4)?;
+        let (_, followers) = get_voters(&mut simulation)?;
+        simulation
+            .inject_fault(Fault::Stop(vec![followers[2]], StopMode::Crash), milliseconds(4_000));
+        simulation.run_for(milliseconds(3_900))?;
+        let old_voters = simulation.get_status()?.voters;
+        assert_eq!(old_voters.len(), 3);
+        while simulation.get_status()?.voters == old_voters {}
+        destroy_machine(&mut simulation, old_voters[lost_index]);
+        cut_site_power(&mut simulation);
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cold_start_after_a_partition_of_two_voters_tolerates_a_lost_machine() -> Result {
+    let mut simulation = start_machines(5)?;
+    let (leader, followers) = get_voters(&mut simulation)?;
+    simulation.inject_fault(isolate_nodes(&followers[2..]), milliseconds(5_000));
+    simulation.run_for(milliseconds(4_990))?;
+    destroy_machine(&mut simulation, leader);
+    cut_site_power(&mut simulation);
+    simulation.finish().map(drop)
+}
+
 #[test]
 fn the_world_outlasts_one_machine_loss_after_another() {
     let total = run_seeds(0..10, |seed| Plan::from_seed(seed).with_machine_losses());

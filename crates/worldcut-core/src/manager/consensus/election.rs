@@ -3,15 +3,46 @@
 //! From four voters up, the restart rule does not need the candidate's reply. A voter that loses its
 //! disk could then forget a vote that only the candidate knows of, and help to elect another leader
 //! in the same term. Once a majority has the term, every later restart learns it from one of them.
+//!
+//! They must have it at one instant, or each could forget it before the next has voted. So a majority
+//! confirms in one *round*, which starts after their votes, and from the processes that cast them.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use raft::StateRole;
 use raft::prelude::{Message as RaftMessage, MessageType};
 
 use super::restart::compute_restart_quorum;
 use super::{PeerMessage, RaftNode, send_to_peer, to_node_id, to_raft_id};
-use crate::ids::NodeId;
+use crate::ids::{Incarnation, NodeId};
 use crate::manager::Event;
 use crate::node::Effects;
+
+struct HeldVote {
+    message: RaftMessage,
+    first_round: u64,
+    confirmed_rounds: BTreeSet<u64>,
+}
+
+pub(super) struct Election {
+    incarnation: Incarnation,
+    round: u64,
+    held_votes: BTreeMap<NodeId, HeldVote>,
+}
+
+impl Election {
+    pub(super) fn new(incarnation: Incarnation) -> Self {
+        Self { incarnation, round: 0, held_votes: BTreeMap::new() }
+    }
+
+    /// Adds this process's incarnation to `message` if it is a vote, whose context Raft ignores.
+    pub(super) fn sign_vote(&self, mut message: RaftMessage) -> RaftMessage {
+        if message.get_msg_type() == MessageType::MsgRequestVoteResponse {
+            message.context = self.incarnation.to_le_bytes().to_vec().into();
+        }
+        message
+    }
+}
 
 impl RaftNode {
     /// Returns whether `message` is a vote for this candidate that needs a confirmation.
@@ -26,27 +57,59 @@ impl RaftNode {
             && compute_restart_quorum(voter_count) < voter_count
     }
 
-    /// Holds `vote`, and asks for confirmations if the held votes and its own are a majority.
+    /// Holds `vote`, and starts a round of confirmations if the held votes and its own are a majority.
     pub(super) fn hold_vote(&mut self, vote: RaftMessage, effects: &mut Effects<Event>) {
         let (term, voters) = (vote.term, self.list_voters());
-        self.held_votes.insert(to_node_id(vote.from), vote);
-        self.held_votes.retain(|voter, held| held.term == term && voters.contains(voter));
-        if self.held_votes.len() + 1 > voters.len() / 2 {
-            for voter in self.held_votes.keys() {
-                send_to_peer(*voter, &PeerMessage::ConfirmVote { term }, effects);
+        let Election { round, held_votes, .. } = &mut self.election;
+        *round += 1;
+        let held =
+            HeldVote { message: vote, first_round: *round, confirmed_rounds: BTreeSet::new() };
+        held_votes.insert(to_node_id(held.message.from), held);
+        held_votes.retain(|voter, held| held.message.term == term && voters.contains(voter));
+        if held_votes.len() + 1 > voters.len() / 2 {
+            for voter in held_votes.keys() {
+                send_to_peer(*voter, &PeerMessage::ConfirmVote { term, round: *round }, effects);
             }
         }
     }
 
-    pub(crate) fn confirm_vote(&self, candidate: NodeId, term: u64, effects: &mut Effects<Event>) {
+    pub(crate) fn confirm_vote(
+        &self,
+        candidate: NodeId,
+        term: u64,
+        round: u64,
+        effects: &mut Effects<Event>,
+    ) {
         if (self.get_term(), self.node.raft.vote) == (term, to_raft_id(candidate)) {
-            send_to_peer(candidate, &PeerMessage::VoteConfirmed { term }, effects);
+            let incarnation = self.election.incarnation;
+            send_to_peer(
+                candidate,
+                &PeerMessage::VoteConfirmed { term, round, incarnation },
+                effects,
+            );
         }
     }
 
-    pub(crate) fn count_vote(&mut self, voter: NodeId, term: u64) {
-        if let Some(vote) = self.held_votes.get(&voter).filter(|vote| vote.term == term) {
-            self.step_message(vote.clone());
+    /// Passes the votes to Raft once a majority has confirmed them in `round`.
+    pub(crate) fn count_vote(
+        &mut self,
+        voter: NodeId,
+        (term, round): (u64, u64),
+        incarnation: Incarnation,
+    ) {
+        let voter_count = self.list_voters().len();
+        let held_votes = &mut self.election.held_votes;
+        let Some(held) = held_votes.get_mut(&voter) else { return };
+        let is_same_vote =
+            held.message.term == term && held.message.context[..] == incarnation.to_le_bytes();
+        if !is_same_vote || round < held.first_round {
+            return;
+        }
+        held.confirmed_rounds.insert(round);
+        let confirmed = held_votes.values().filter(|held| held.confirmed_rounds.contains(&round));
+        let votes = Vec::from_iter(confirmed.map(|held| held.message.clone()));
+        if votes.len() + 1 > voter_count / 2 {
+            votes.into_iter().for_each(|vote| self.step_message(vote));
         }
     }
 }
@@ -145,6 +208,26 @@ mod tests {
         voters.start_campaign(4);
         voters.deliver_messages(&[1, 3, 4], 10);
         voters.deliver_messages(&[0, 1, 2], 10);
+        assert!((0..5).all(|index| voters.get_raft_node(index).get_term() == 2));
+        let leaders =
+            Vec::from_iter((0..5).filter(|index| voters.get_raft_node(*index).is_leader()));
+        assert_eq!(leaders, [4]);
+    }
+
+    #[test]
+    fn votes_that_two_lost_disks_have_erased_in_turn_elect_no_second_leader() {
+        let mut voters =
+            Voters { voters: (0..5).map(start_voter).collect(), in_flight: Vec::new() };
+        voters.start_campaign(0);
+        voters.deliver_messages(&[0, 1, 2], 2);
+        voters.deliver_messages(&[0, 2], 10);
+        voters.voters[2] = start_voter(2);
+        // Voter 1 votes and confirms, and then forgets that too.
+        voters.deliver_messages(&[0, 1], 10);
+        voters.voters[1] = start_voter(1);
+        voters.deliver_messages(&[0, 3], 10);
+        voters.start_campaign(4);
+        voters.deliver_messages(&[1, 2, 4], 10);
         assert!((0..5).all(|index| voters.get_raft_node(index).get_term() == 2));
         let leaders =
             Vec::from_iter((0..5).filter(|index| voters.get_raft_node(*index).is_leader()));

@@ -118,12 +118,18 @@ impl Image {
     }
 
     /// Returns the voters at the checkpoint and after each later change. Any of these sets may be
-    /// the one in force.
+    /// the one in force. Those before a change that the log shows to be settled are left out.
     pub(crate) fn list_voter_sets(&self) -> Vec<BTreeSet<NodeId>> {
         let members = self.checkpoint.0.get_metadata().get_conf_state();
         let mut voters: BTreeSet<_> = members.voters.iter().copied().map(to_node_id).collect();
         let mut sets = vec![voters.clone()];
-        for change in self.entries.iter().filter_map(|entry| parse_membership_change(&entry.0)) {
+        for Protobuf(entry) in &self.entries {
+            let Some(change) = parse_membership_change(entry) else {
+                if !entry.data.is_empty() && entry.index <= self.hard_state.0.commit {
+                    sets.drain(..sets.len() - 1);
+                }
+                continue;
+            };
             match change.get_change_type() {
                 ConfChangeType::AddNode => voters.insert(to_node_id(change.node_id)),
                 _ => voters.remove(&to_node_id(change.node_id)),

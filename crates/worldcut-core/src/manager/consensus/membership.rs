@@ -4,19 +4,29 @@
 //! not applied the change can still win among the old voters, so the restart rule must query those
 //! too. Every Raft node takes a checkpoint at that proposal, which drops the old voters from its log.
 //! A new member needs that checkpoint as well: it accepts only one that lists it.
+//!
+//! A log shows that commit only with the next entry. So the leader makes a second proposal at once,
+//! after which every restart quorum has a log that needs only the new voters.
 
 use std::collections::BTreeSet;
 
 use raft::prelude::{ConfChange, ConfChangeType};
 
+use super::voters::{Member, VoterPlanner};
 use super::{RaftNode, to_node_id, to_raft_id};
 use crate::ids::NodeId;
-use crate::manager::health::Health;
+use crate::manager::observations::Observations;
 use crate::node::Time;
-use crate::settings::VOTER_COUNTS;
 
 /// The most committed entries that a standby may lack when it is promoted.
 const MAX_STANDBY_LAG: u64 = 16;
+
+/// A membership change after which fewer than two proposals have been applied.
+#[derive(Clone, Copy)]
+pub(super) struct RecentChange {
+    pub promoted: Option<NodeId>,
+    pub is_settled: bool,
+}
 
 impl RaftNode {
     /// Returns the voters and the standbys.
@@ -24,55 +34,54 @@ impl RaftNode {
         self.node.raft.prs().iter().map(|(id, _)| to_node_id(*id)).collect()
     }
 
+    /// Returns the voters, without one whose promotion a restart may not know to be settled.
+    pub(crate) fn list_settled_voters(&self) -> Vec<NodeId> {
+        let promoted = self.last_change.and_then(|change| change.promoted);
+        self.list_voters().into_iter().filter(|voter| Some(*voter) != promoted).collect()
+    }
+
     /// Proposes the next step towards a membership of `managers`, if the leader can propose.
-    ///
-    /// A dead voter uses up the one absence that the restart rule tolerates. So it is demoted before
-    /// its successor is promoted, and also without a successor while more than three voters remain.
     pub(crate) fn update_membership(
         &mut self,
         now: Time,
-        health: &Health,
+        observed: &Observations,
         managers: &BTreeSet<NodeId>,
-        voter_count: usize,
     ) {
         if !self.can_propose() || self.node.raft.has_pending_conf() {
             return;
         }
-        if self.is_membership_unsettled {
+        if self.last_change.is_some() {
             return self.propose_changes(&[]);
         }
         let (voters, members) = (self.list_voters(), self.list_members());
-        let mut standbys = members.iter().copied().filter(|member| !voters.contains(member));
-        let is_ready =
-            |standby: &NodeId| managers.contains(standby) && self.is_current(now, *standby);
-        let successor = standbys.clone().find(is_ready);
-        let is_departing = |voter: &NodeId| {
-            !managers.contains(voter)
-                || self.get_silence(now, *voter).min(health.clock) > health.timeout
+        let leader = to_node_id(self.node.raft.id);
+        let describe_member = |id: NodeId| Member {
+            is_voter: voters.contains(&id),
+            is_removed: !managers.contains(&id),
+            is_in_contact: self.is_in_contact(now, id),
+            is_current: id == leader || self.is_current(now, id),
+            silence: self.get_silence(now, id),
         };
-        let can_demote = voters.len() + usize::from(successor.is_some()) > *VOTER_COUNTS.start();
-        let mut demotable =
-            voters.iter().copied().filter(|voter| self.has_quorum_without(now, *voter));
-        let surplus = demotable.clone().next_back().filter(|_| voters.len() > voter_count);
-        let departing = demotable.find(is_departing).filter(|_| can_demote);
+        let planner = VoterPlanner {
+            leader,
+            members: members.iter().map(|id| (*id, describe_member(*id))).collect(),
+            topology: observed.get_topology(),
+            settings: &observed.config.settings.manager,
+            timeout: observed.health.timeout,
+            clock: observed.health.clock,
+        };
         if let Some(added) = managers.difference(&members).next() {
             self.propose_membership(ConfChangeType::AddLearnerNode, *added);
-        } else if let Some(departing) = departing.or(surplus) {
-            match to_raft_id(departing) == self.node.raft.id {
+        } else if let Some(departing) = planner.choose_demotion() {
+            match departing == leader {
                 true => self.resign(now),
                 false => self.propose_membership(ConfChangeType::AddLearnerNode, departing),
             }
-        } else if let Some(successor) = successor.filter(|_| voters.len() < voter_count) {
+        } else if let Some(successor) = planner.choose_promotion() {
             self.propose_membership(ConfChangeType::AddNode, successor);
-        } else if let Some(removed) = standbys.find(|standby| !managers.contains(standby)) {
-            self.propose_membership(ConfChangeType::RemoveNode, removed);
+        } else if let Some(removed) = members.difference(managers).find(|it| !voters.contains(it)) {
+            self.propose_membership(ConfChangeType::RemoveNode, *removed);
         }
-    }
-
-    fn has_quorum_without(&self, now: Time, voter: NodeId) -> bool {
-        let mut others = self.list_voters();
-        others.retain(|other| *other != voter);
-        self.has_majority_contact(now, &others)
     }
 
     fn is_current(&self, now: Time, standby: NodeId) -> bool {

@@ -10,7 +10,9 @@ mod image;
 mod membership;
 mod raft_node;
 mod restart;
+mod voters;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,7 +31,7 @@ use super::{Event, ManagerOptions};
 use crate::codec;
 use crate::defect::Defect;
 use crate::disk::Disk;
-use crate::ids::{NodeId, Role};
+use crate::ids::{Incarnation, NodeId, Role};
 use crate::node::{Effects, NodeConfig, Time};
 use crate::protocol::Message;
 
@@ -57,9 +59,12 @@ enum PeerMessage {
     /// See [`election`].
     ConfirmVote {
         term: u64,
+        round: u64,
     },
     VoteConfirmed {
         term: u64,
+        round: u64,
+        incarnation: Incarnation,
     },
 }
 
@@ -135,6 +140,13 @@ impl Consensus {
         }
     }
 
+    pub(super) fn list_awaited_voter_sets(&self) -> Vec<BTreeSet<NodeId>> {
+        match &self.phase {
+            Phase::Restarted(restart) => restart.image.list_voter_sets(),
+            Phase::Running(_) => Vec::new(),
+        }
+    }
+
     /// Returns the leader, if it is in contact, and why this manager cannot act as one.
     pub(super) fn describe_state(&self, now: Time) -> (Option<NodeId>, String) {
         let id = self.config.id;
@@ -170,11 +182,14 @@ impl Consensus {
                     false => raft_node.handle_message(now, message.0, effects),
                 }
             }
-            (Ok(PeerMessage::ConfirmVote { term }), Phase::Running(raft_node)) => {
-                raft_node.confirm_vote(from, term, effects);
+            (Ok(PeerMessage::ConfirmVote { term, round }), Phase::Running(raft_node)) => {
+                raft_node.confirm_vote(from, term, round, effects);
             }
-            (Ok(PeerMessage::VoteConfirmed { term }), Phase::Running(raft_node)) => {
-                raft_node.count_vote(from, term);
+            (
+                Ok(PeerMessage::VoteConfirmed { term, round, incarnation }),
+                Phase::Running(raft_node),
+            ) => {
+                raft_node.count_vote(from, (term, round), incarnation);
             }
             (Ok(PeerMessage::LogQuery { nonce, position, fence_term }), phase) => {
                 match (phase, fence_term) {

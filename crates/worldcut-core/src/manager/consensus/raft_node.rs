@@ -5,13 +5,17 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use raft::prelude::{ConfChange, Message as RaftMessage, MessageType, RawNode, Ready, Snapshot};
+use raft::prelude::{
+    ConfChange, ConfChangeType, Message as RaftMessage, MessageType, RawNode, Ready, Snapshot,
+};
 use raft::{GetEntriesContext, INVALID_ID, SnapshotStatus, StateRole};
 use rand::RngExt;
 use rand_pcg::Pcg64Mcg;
 
 use super::backoff::ElectionBackoff;
+use super::election::Election;
 use super::image::{self, Append, Image, Protobuf};
+use super::membership::RecentChange;
 use super::restart::{PeerRole, PeerState};
 use super::{PeerMessage, apply_entry, send_to_peer, to_node_id, to_raft_id};
 use crate::codec;
@@ -65,11 +69,10 @@ pub(crate) struct RaftNode {
     max_log_bytes: usize,
     /// Replaces the log's prefix once that prefix is on the local disk.
     next_checkpoint: Option<Snapshot>,
-    /// No proposal has been applied since the last membership change. See [`super::membership`].
-    pub(super) is_membership_unsettled: bool,
+    /// See [`super::membership`].
+    pub(super) last_change: Option<RecentChange>,
     last_message_times: BTreeMap<u64, Time>,
-    /// See [`super::election`].
-    pub(super) held_votes: BTreeMap<NodeId, RaftMessage>,
+    pub(super) election: Election,
     /// The term and number of the last confirmation that was requested, started, and completed.
     requested: (u64, u64),
     started: (u64, u64),
@@ -117,9 +120,9 @@ impl RaftNode {
             appended_bytes: 0,
             max_log_bytes: node_config.settings.manager.max_log_bytes,
             next_checkpoint: None,
-            is_membership_unsettled: false,
+            last_change: None,
             last_message_times: BTreeMap::new(),
-            held_votes: BTreeMap::new(),
+            election: Election::new(node_config.incarnation),
             requested: (0, 0),
             started: (0, 0),
             confirmed: (0, 0),
@@ -200,10 +203,7 @@ impl RaftNode {
     }
 
     pub(crate) fn has_quorum_contact(&self, now: Time) -> bool {
-        self.has_majority_contact(now, &self.list_voters())
-    }
-
-    pub(super) fn has_majority_contact(&self, now: Time, voters: &[NodeId]) -> bool {
+        let voters = self.list_voters();
         voters.iter().filter(|voter| self.is_in_contact(now, **voter)).count() > voters.len() / 2
     }
 
@@ -395,7 +395,7 @@ impl RaftNode {
             self.catalog = image.decode_catalog();
             self.applied_index = image.get_checkpoint_index();
             self.next_checkpoint = None;
-            self.is_membership_unsettled = false;
+            self.last_change = None;
             *self.node.mut_store() = image;
             self.rewrite_file();
         }
@@ -409,7 +409,7 @@ impl RaftNode {
         };
         let (urgent, held): (Vec<_>, _) =
             ready.take_persisted_messages().into_iter().partition(is_urgent);
-        self.pending.messages.extend(held);
+        self.pending.messages.extend(held.into_iter().map(|it| self.election.sign_vote(it)));
         self.pending.ready_number = ready.number();
         self.node.advance_append_async(ready);
         send_messages(urgent, effects);
@@ -425,7 +425,10 @@ impl RaftNode {
             self.appended_bytes += entry.data.len();
             if let Some(change) = image::parse_membership_change(&entry) {
                 self.apply_membership_change(&change);
-            } else if !entry.data.is_empty() && mem::take(&mut self.is_membership_unsettled) {
+            } else if let Some(change) = self.last_change.take_if(|_| !entry.data.is_empty())
+                && !change.is_settled
+            {
+                self.last_change = Some(RecentChange { is_settled: true, ..change });
                 self.take_checkpoint();
             }
         }
@@ -440,7 +443,9 @@ impl RaftNode {
         if self.is_leader() && !self.node.raft.promotable() {
             self.node.raft.become_follower(self.get_term(), INVALID_ID);
         }
-        self.is_membership_unsettled = true;
+        let is_promotion = change.get_change_type() == ConfChangeType::AddNode;
+        let promoted = is_promotion.then(|| to_node_id(change.node_id));
+        self.last_change = Some(RecentChange { promoted, is_settled: false });
     }
 
     fn take_checkpoint(&mut self) {
@@ -455,7 +460,7 @@ impl RaftNode {
     fn compact_log(&mut self) {
         let checkpoint_bytes = self.node.store().checkpoint.0.data.len();
         let is_due = self.appended_bytes > checkpoint_bytes.max(self.max_log_bytes);
-        if is_due && !self.is_membership_unsettled {
+        if is_due && self.last_change.is_none_or(|change| change.is_settled) {
             self.take_checkpoint();
         }
         let durable_index = self.node.raft.raft_log.applied;

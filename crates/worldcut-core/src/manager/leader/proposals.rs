@@ -89,7 +89,7 @@ impl Leader {
         let managers = self.observed.get_topology().list_nodes(Role::Manager);
         let managers: BTreeSet<_> =
             managers.filter(|manager| !raft_node.catalog.is_departing(*manager)).collect();
-        raft_node.update_membership(now, health, &managers, self.observed.get_voter_count());
+        raft_node.update_membership(now, &self.observed, &managers);
     }
 
     fn plan_recovery(&mut self, now: Time, catalog: &Catalog) -> Option<Vec<Change>> {

@@ -1,0 +1,175 @@
+//! Which managers vote, and which of them a cold start needs.
+
+use std::io;
+use std::sync::Arc;
+
+use super::{Cluster, SECOND, to_manager};
+use crate::ids::{NodeId, Role};
+use crate::manager::NodeAllocator;
+use crate::topology::{MachineIndex, NodeAddress, Topology};
+
+struct Allocator;
+
+impl NodeAllocator for Allocator {
+    fn add_node(
+        &self,
+        topology: &mut Topology,
+        role: Role,
+        machine: MachineIndex,
+    ) -> io::Result<NodeId> {
+        let node = NodeId::new(role, topology.list_nodes(role).count() as u32);
+        topology.nodes.insert(node, NodeAddress { machine, port: 0, public_port: None });
+        Ok(node)
+    }
+}
+
+/// Returns a running cluster whose first managers are on `manager_machines`, as after its growth.
+/// The managers that the leader adds have been started.
+fn launch_grown_cluster(racks: &[u32], manager_machines: &[MachineIndex]) -> Cluster {
+    let mut cluster = Cluster::new(1, racks.len() as u32, 2);
+    let topology = Arc::make_mut(&mut cluster.topology);
+    topology.machines.values_mut().zip(racks).for_each(|(machine, rack)| machine.rack = *rack);
+    topology.nodes.retain(|node, _| node.role != Role::Manager);
+    for machine in manager_machines {
+        Allocator.add_node(topology, Role::Manager, *machine).unwrap();
+    }
+    cluster.options.node_allocator = Some(Arc::new(Allocator));
+    let mut cluster = cluster.create_world();
+    for _ in 0..15 {
+        cluster.topology = cluster.get_placement().topology.clone();
+        cluster.start_all();
+        cluster.run_for(SECOND);
+    }
+    cluster
+}
+
+fn list_voter_machines(cluster: &mut Cluster) -> Vec<MachineIndex> {
+    let voters = cluster.get_status().voters;
+    Vec::from_iter(voters.iter().map(|voter| cluster.topology.nodes[voter].machine))
+}
+
+/// Returns the numbers of voters in the first three racks, in ascending order.
+fn count_voters_by_rack(cluster: &mut Cluster) -> [usize; 3] {
+    let machines = list_voter_machines(cluster);
+    let racks = Vec::from_iter(machines.iter().map(|it| cluster.topology.machines[it].rack));
+    let mut counts = [0, 1, 2].map(|rack| racks.iter().filter(|it| **it == rack).count());
+    counts.sort_unstable();
+    counts
+}
+
+fn start_cold_without(cluster: &mut Cluster, lost: NodeId) {
+    cluster.kill_all();
+    cluster.broken_links.clear();
+    cluster.start_all();
+    cluster.kill_node(lost);
+}
+
+#[test]
+fn the_voters_of_a_grown_cluster_move_to_a_machine_each() {
+    for (machine_count, manager_machines) in [(3, [0, 0, 0]), (4, [0, 1, 0]), (5, [0, 0, 0])] {
+        let racks = Vec::from_iter(0..machine_count);
+        let mut cluster = launch_grown_cluster(&racks, &manager_machines);
+        let mut machines = list_voter_machines(&mut cluster);
+        machines.sort_unstable();
+        assert_eq!(machines, racks);
+        assert_eq!(cluster.newest.generation, 1);
+    }
+}
+
+#[test]
+fn racks_that_were_added_later_get_voters() {
+    let mut cluster = launch_grown_cluster(&[0, 0, 0, 0, 0, 0, 1, 1, 2, 2], &[0, 1, 2, 3, 4, 5]);
+    assert_eq!(count_voters_by_rack(&mut cluster), [1, 2, 2]);
+}
+
+#[test]
+fn a_rack_that_returns_gets_its_vote_back() {
+    let mut cluster = Cluster::new(1, 6, 2).with_voter_count(3).create_world();
+    cluster.kill_node(to_manager(2));
+    cluster.run_for(4 * SECOND);
+    assert_eq!(count_voters_by_rack(&mut cluster), [0, 1, 2]);
+    cluster.start_all();
+    cluster.run_for(2 * SECOND);
+    assert_eq!(count_voters_by_rack(&mut cluster), [1, 1, 1]);
+    assert_eq!(cluster.newest.generation, 1);
+}
+
+#[test]
+fn a_vacancy_gives_no_machine_half_of_the_votes() {
+    let mut cluster = launch_grown_cluster(&[0, 1, 2, 3], &[0, 1, 2, 3, 0]);
+    cluster.kill_node(to_manager(3));
+    cluster.run_for(4 * SECOND);
+    assert_eq!(list_voter_machines(&mut cluster), [0, 1, 2]);
+}
+
+#[test]
+fn a_voter_that_status_lists_counts_at_a_cold_start() {
+    let mut cluster = Cluster::launch(4, 2);
+    cluster.kill_node(to_manager(3));
+    cluster.run_for(4 * SECOND);
+    cluster.disk_delays.extend((0..4).map(|index| (to_manager(index), SECOND / 5)));
+    cluster.start_all();
+    assert!((0..200).any(|_| cluster.get_status().voters.len() == 4));
+    start_cold_without(&mut cluster, to_manager(0));
+    cluster.disk_delays.clear();
+    cluster.expect_progress(5 * SECOND);
+}
+
+#[test]
+fn any_four_of_five_managers_start_cold_after_a_partition_of_two() {
+    let mut cluster = Cluster::launch(5, 2);
+    (3..5).for_each(|index| cluster.disconnect(to_manager(index), |_| true));
+    cluster.run_for(10 * SECOND);
+    start_cold_without(&mut cluster, to_manager(0));
+    cluster.expect_progress(5 * SECOND);
+}
+
+#[test]
+fn two_voters_that_are_lost_together_are_both_demoted_in_the_end() {
+    let mut cluster = Cluster::launch(5, 2);
+    (3..5).for_each(|index| cluster.kill_node(to_manager(index)));
+    cluster.run_for(32 * SECOND);
+    cluster.kill_node(to_manager(0));
+    cluster.run_for(SECOND);
+    cluster.expect_progress(2 * SECOND);
+}
+
+#[test]
+fn two_of_three_managers_start_cold_once_they_have_recorded_the_loss_of_the_third() {
+    for is_disk_stale in [false, true] {
+        let mut cluster = Cluster::launch(3, 3);
+        let old_disk = cluster.copy_disk(to_manager(0));
+        cluster.kill_node(to_manager(2));
+        cluster.run_for(8 * SECOND);
+        cluster.kill_all();
+        cluster.disks.extend(is_disk_stale.then_some((to_manager(0), old_disk)));
+        start_cold_without(&mut cluster, to_manager(2));
+        cluster.expect_progress(5 * SECOND);
+        cluster.start_all();
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.get_status().voters.len(), 3);
+    }
+}
+
+#[test]
+fn a_stale_disk_and_a_demoted_voter_do_not_start_cold() {
+    let mut cluster = Cluster::launch(3, 3);
+    let old_disk = cluster.copy_disk(to_manager(0));
+    cluster.kill_node(to_manager(1));
+    cluster.run_for(8 * SECOND);
+    cluster.kill_all();
+    cluster.disks.insert(to_manager(0), old_disk);
+    start_cold_without(&mut cluster, to_manager(2));
+    cluster.expect_no_progress(30 * SECOND);
+    cluster.expect_blocked("waits for manager-2");
+}
+
+#[test]
+#[should_panic(expected = "the two remaining managers elect no leader")]
+fn known_issue_a_cold_start_needs_each_of_three_voters() {
+    let mut cluster = Cluster::launch(3, 3);
+    start_cold_without(&mut cluster, to_manager(2));
+    let term = cluster.newest.term;
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.newest.term > term, "the two remaining managers elect no leader");
+}
