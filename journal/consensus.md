@@ -93,6 +93,8 @@ it is committed, so a candidate that has not heard of the commit can still win a
 one with three of four new ones. That did no harm while a restart needed every voter. The checkpoint now follows the next
 committed proposal, which such a candidate lacks. This came from reasoning; no seed has shown it.
 
+The [blocked cold starts](bug-cold-start-blocked-by-voters.md) and the [second lost disk in an election](bug-election-two-lost-disks.md) were taken up later.
+
 ## Other decisions
 
 - **One proposal at a time.** Each is computed from the exact catalog that it applies to, so changes are plain
