@@ -8,7 +8,7 @@ listed as `recovered-ID`.
 **Cause.** The recovery adopted only the chosen branch's pins, and only the catalog had names.
 
 **Fix.** It also keeps each pin of an abandoned branch of which the running stores have all. The leader sends the names and times of the snapshots that
-only an operator removes to the stores, on each change and to one store in each heartbeat, and they save them in the file `recovery`. Names in the
+only an operator removes to the stores, on each change and to one store at a time afterwards, and they save them in the file `recovery`. Names in the
 placement would have changed the format of the catalog and of `pins`, and gone to every node.
 
 **Tests.** `the_retained_snapshots_of_a_branch_outlive_its_abandonment`, `the_name_of_a_snapshot_outlives_every_catalog`.
