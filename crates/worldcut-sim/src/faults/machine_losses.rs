@@ -85,7 +85,7 @@ impl Simulation {
                 {
                     return Ok(self.get_statistics());
                 }
-                result => drop(result?),
+                result => _ = result?,
             }
         }
     }
