@@ -12,7 +12,6 @@ use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{
     AdminReply, AdminRequest, ClusterState, ClusterStatus, RecoveryChoice, SnapshotInfo,
 };
-use worldcut_core::protocol::control::StoreStatus;
 use worldcut_core::protocol::trust::Trust;
 use worldcut_core::quarantine::HandlerReport;
 use worldcut_core::topology::Topology;
@@ -162,24 +161,6 @@ impl AdminClient {
     /// Lets a recovery that may lose durable actions go on, and waits until a generation starts.
     pub async fn finish_recovery(&self, choice: RecoveryChoice) -> Result<()> {
         expect_done(self.send_request(AdminRequest::FinishRecovery(choice)).await?)
-    }
-
-    /// Asks `stores` for their inventories once, and returns those that arrive soon.
-    pub(crate) async fn poll_stores(&self, stores: &[NodeId]) -> Vec<(NodeId, StoreStatus)> {
-        let (mut mailbox, mut statuses) = (self.connection.open_mailbox(), Vec::new());
-        for store in stores {
-            let (request_id, request) = (mailbox.id, AdminRequest::GetStatus);
-            self.connection.send(*store, Message::AdminRequest { request_id, request });
-        }
-        let deadline = Instant::now() + STATUS_PERIOD;
-        while statuses.len() < stores.len()
-            && let Ok(incoming) = timeout_at(deadline, mailbox.receive()).await
-        {
-            if let Incoming::Admin(store, AdminReply::Store(status)) = incoming {
-                statuses.push((store, *status));
-            }
-        }
-        statuses
     }
 
     /// Asks `nodes` to exit, and returns those that were not seen to have exited in the timeout.

@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::manager::check_recovery;
 use worldcut_core::names::join_names;
-use worldcut_core::protocol::admin::RecoveryChoice;
+use worldcut_core::protocol::admin::{AdminReply, RecoveryChoice};
 
 use super::Cluster;
 use crate::admin::AdminClient;
@@ -90,7 +90,11 @@ impl Cluster {
         loop {
             let stores = topology.list_nodes(Role::Store);
             let missing = Vec::from_iter(stores.filter(|store| !statuses.contains_key(store)));
-            statuses.extend(admin.poll_stores(&missing).await);
+            for (store, reply) in admin.poll_nodes(&missing).await {
+                if let AdminReply::Store(status) = reply {
+                    statuses.insert(store, *status);
+                }
+            }
             let result = check_recovery(&topology, settings, &statuses, choice);
             if result.is_ok() || missing.is_empty() || start.elapsed() > STORE_TIMEOUT {
                 result.map_err(|reason| anyhow!("nothing was changed: {reason}"))?;
