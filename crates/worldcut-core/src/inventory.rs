@@ -1,14 +1,15 @@
 //! What a store knows of the catalog. It outlives the managers' logs, and exposes a stale one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Epoch, ShardId};
+use crate::ids::{Epoch, NodeId, ShardId};
 use crate::lineage::{Cause, Lineage};
 use crate::placement::{Pins, Placement};
 use crate::protocol::admin::SnapshotInfo;
+use crate::protocol::control::StoreStatus;
 
 /// The part of a store's status that a leader of another history, or of none, needs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -37,6 +38,27 @@ impl CatalogCopy {
     pub fn compare(&self, complete: Epoch, other: &Lineage) -> Relation {
         Relation::between(self.get_lineage().unwrap_or(other), complete, other)
     }
+}
+
+/// Returns the pinned snapshots of which none of the running stores, whose `statuses` these are, can
+/// supply a complete copy. A store's own report may be from an outage of its sources that has ended.
+pub fn list_unavailable_snapshots(statuses: &BTreeMap<NodeId, &StoreStatus>) -> BTreeSet<Epoch> {
+    let can_answer = |store: &NodeId| {
+        statuses.get(store).is_some_and(|it| it.disk_error.is_none() && it.read_error.is_none())
+    };
+    let has_snapshot =
+        |status: &StoreStatus, group: &u32, id: &Epoch| match status.unavailable_pins.get(group) {
+            Some(pins) => !pins.snapshots.contains(id),
+            None => status.whole_groups.contains(group),
+        };
+    let reports = statuses.values().flat_map(|status| &status.unavailable_pins);
+    let reports = reports.filter(|(_, pins)| !pins.possible_sources.iter().any(can_answer));
+    let missing =
+        reports.flat_map(|(group, pins)| pins.snapshots.iter().map(move |id| (group, id)));
+    let missing = BTreeSet::from_iter(missing).into_iter();
+    let lost =
+        missing.filter(|(group, id)| !statuses.values().any(|it| has_snapshot(it, group, id)));
+    lost.map(|(_, id)| *id).collect()
 }
 
 /// How one node's knowledge relates to another lineage.

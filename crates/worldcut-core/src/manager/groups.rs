@@ -16,7 +16,10 @@ use crate::placement::{ReplicaGroup, ShardPlacement};
 use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
 use crate::topology::{Topology, order_by_rack};
 
-const REPLICA_COUNT: usize = 3;
+pub(super) const REPLICA_COUNT: usize = 3;
+
+/// How long a store whose disk has filled gets no replica that another store could keep.
+const FULL_STORE_BACKOFF: Duration = Duration::from_mins(10);
 
 /// A store is replaced after an outage of this many failure timeouts. Copying its data costs more
 /// than waiting for a restart.
@@ -76,6 +79,8 @@ fn get_ring_offset(rank: usize) -> isize {
 pub(super) struct GroupMaintenance {
     last_change_time: Duration,
     next_review_time: Duration,
+    /// The stores whose disks have filled within [`FULL_STORE_BACKOFF`], and when they last were full.
+    full_times: BTreeMap<NodeId, Duration>,
     /// No later snapshot can have counted a store that the last change retired.
     last_affected_epoch: Option<Epoch>,
     /// Must be cut whatever the interval, and in an idle world too, since only a write tells servers
@@ -94,7 +99,13 @@ impl GroupMaintenance {
             *self.last_affected_epoch.get_or_insert(context.rounds.cut + MAX_OPEN_SNAPSHOTS);
         // This delay lets every server learn of the last change.
         let is_settled = health.clock > self.last_change_time + health.timeout;
-        let mut planner = Planner::new(context);
+        self.full_times.retain(|_, time| health.clock < *time + FULL_STORE_BACKOFF);
+        for (store, record) in health.stores.iter().filter(|(store, _)| health.is_up(**store)) {
+            if record.status.disk_error.is_some() && record.status.is_low_on_space() {
+                self.full_times.insert(*store, health.clock);
+            }
+        }
+        let mut planner = Planner::new(context, self.full_times.keys().copied().collect());
         let mut groups = context.placement.groups.clone();
         for (index, group) in groups.iter_mut().enumerate() {
             planner.replace_failed_stores(group, index);
@@ -134,10 +145,11 @@ struct Planner<'a> {
     /// The number of groups of each store that may take more.
     loads: BTreeMap<NodeId, usize>,
     group_size: usize,
+    recently_full_stores: BTreeSet<NodeId>,
 }
 
 impl<'a> Planner<'a> {
-    fn new(context: LeaderContext<'a>) -> Self {
+    fn new(context: LeaderContext<'a>, recently_full_stores: BTreeSet<NodeId>) -> Self {
         let topology = &context.placement.topology;
         let stores = || {
             topology.list_nodes(Role::Store).filter(|store| !context.catalog.is_departing(*store))
@@ -148,7 +160,24 @@ impl<'a> Planner<'a> {
         for store in context.placement.groups.iter().flat_map(|group| &group.stores) {
             loads.entry(*store).and_modify(|load| *load += 1);
         }
-        Self { context, loads, group_size: machines.len().min(REPLICA_COUNT) }
+        Self { context, loads, group_size: machines.len().min(REPLICA_COUNT), recently_full_stores }
+    }
+
+    /// Estimates the size of the group that has `stores`, from the smallest share of one's archive.
+    fn estimate_group_bytes(&self, stores: &[NodeId]) -> u64 {
+        let health = self.context.health;
+        let shares = stores.iter().filter_map(|store| {
+            let status = &health.stores.get(store)?.status;
+            status.disk_bytes.checked_div(status.whole_groups.len() as u64)
+        });
+        shares.min().unwrap_or(0)
+    }
+
+    /// Returns whether `store` can take a group of `byte_count` bytes. If it became low on space,
+    /// every store would lose periodic snapshots.
+    fn has_space(&self, store: NodeId, byte_count: u64) -> bool {
+        !self.recently_full_stores.contains(&store)
+            && self.context.health.stores[&store].status.has_space_for(byte_count)
     }
 
     fn get_rack(&self, store: NodeId) -> u32 {
@@ -172,8 +201,10 @@ impl<'a> Planner<'a> {
         let candidates = self.loads.iter();
         let candidates =
             candidates.filter(|(store, _)| !machines.contains(&topology.get_machine(**store)));
+        let group_bytes = self.estimate_group_bytes(stores);
         let best = candidates.min_by_key(|(store, load)| {
             (
+                !self.has_space(**store, group_bytes),
                 self.shares_rack(**store, stores),
                 self.is_slow(**store),
                 !retiring.contains(store),
@@ -252,6 +283,7 @@ impl<'a> Planner<'a> {
         if fast_count < group.get_quorum()
             && let Some(store) = self.choose_store(&group.stores, &group.retiring)
             && !self.is_slow(store)
+            && self.has_space(store, self.estimate_group_bytes(&group.stores))
             && self.is_slow(self.choose_surplus(&[group.stores.as_slice(), &[store]].concat()))
         {
             self.add_store(group, store);
@@ -300,9 +332,11 @@ impl<'a> Planner<'a> {
                 && group.stores.len() == self.group_size
                 && group.stores.iter().all(is_intact)
         };
-        let Some((&idle, &idle_load)) = self.loads.iter().min_by_key(|(_, load)| **load) else {
-            return;
-        };
+        let group_bytes = groups.iter().map(|it| self.estimate_group_bytes(&it.stores)).max();
+        let candidates = self.loads.iter();
+        let candidates =
+            candidates.filter(|(it, _)| self.has_space(**it, group_bytes.unwrap_or(0)));
+        let Some((&idle, &idle_load)) = candidates.min_by_key(|(_, load)| **load) else { return };
         if !groups.iter().enumerate().all(is_steady) || health.get_uptime(idle) < health.timeout {
             return;
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::ids::{Epoch, Incarnation, NodeId, Role};
+use crate::inventory;
 use crate::node::Time;
 use crate::placement::{Member, Placement};
 use crate::protocol::control::{
@@ -359,8 +360,7 @@ impl Health {
     /// Returns the pinned snapshots of which a store that is up can get no complete copy.
     pub(super) fn list_unavailable_snapshots(&self) -> BTreeSet<Epoch> {
         let records = self.stores.iter().filter(|(store, _)| self.is_up(**store));
-        let pins = records.flat_map(|(_, record)| record.status.unavailable_pins.values());
-        pins.flat_map(|pins| pins.snapshots.iter().copied()).collect()
+        inventory::list_unavailable_snapshots(&records.map(|(id, it)| (*id, &it.status)).collect())
     }
 
     /// Returns whether enough stores of a group work for its parts to become durable.

@@ -7,8 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::catalog::{Catalog, Change, Hold, KeptSnapshot};
+use super::groups::REPLICA_COUNT;
 use super::observations::LeaderContext;
 use crate::ids::{Epoch, NodeId};
+use crate::placement::ReplicaGroup;
 use crate::protocol::admin::SnapshotInfo;
 use crate::protocol::control::StoreStatus;
 use crate::settings::RetentionSettings;
@@ -104,10 +106,15 @@ pub(super) fn describe_excess(
 }
 
 /// Returns whether `store` is up and in a replica group. No removal would change the last status of
-/// one that is down, and one that has been replaced is about to drop all its data.
+/// one that is down, and one that has been replaced is about to drop all its data. A further
+/// member that is still copying is not needed either.
 fn is_in_service(context: LeaderContext, store: NodeId) -> bool {
-    context.health.is_up(store)
-        && context.placement.groups.iter().any(|it| it.stores.contains(&store))
+    let is_needed = |(index, group): (usize, &ReplicaGroup)| {
+        let is_whole = |store: &&NodeId| context.health.is_whole(**store, index);
+        group.stores.contains(&store)
+            && (is_whole(&&store) || group.stores.iter().filter(is_whole).count() < REPLICA_COUNT)
+    };
+    context.health.is_up(store) && context.placement.groups.iter().enumerate().any(is_needed)
 }
 
 fn is_any_store_low_on_space(context: LeaderContext) -> bool {

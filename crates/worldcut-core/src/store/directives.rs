@@ -106,9 +106,12 @@ impl Store {
             Some(requirements) if has_same_replicas(&requirements.placement, placement) => {
                 requirements
             }
-            _ => {
+            previous => {
                 self.repairer.forget_unavailable_pins();
-                Requirements::new(now, self.config.id, placement.clone(), directive.complete)
+                let mut new =
+                    Requirements::new(now, self.config.id, placement.clone(), directive.complete);
+                previous.into_iter().for_each(|previous| new.inherit_ages(previous));
+                new
             }
         };
         requirements.placement = placement.clone();

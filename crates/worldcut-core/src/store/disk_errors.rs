@@ -28,10 +28,12 @@ impl Store {
         self.update_disk_error(now);
     }
 
-    /// A smaller frame than the one that failed proves nothing: a quota may leave room for it.
+    /// A smaller frame than the one that failed proves nothing: a quota may leave room for it. Nor does
+    /// one that only just fits while compaction frees space.
     pub(super) fn record_write_success(&mut self, now: Time, byte_count: usize) {
         self.write_failure.take_if(|failure| {
-            byte_count >= failure.byte_count || now >= failure.time + WRITE_FAILURE_EXPIRY
+            byte_count >= failure.byte_count && !self.files.space.is_nearly_full()
+                || now >= failure.time + WRITE_FAILURE_EXPIRY
         });
         self.update_disk_error(now);
     }
@@ -39,7 +41,9 @@ impl Store {
     pub(super) fn check_disk(&mut self, now: Time) {
         self.update_disk_error(now);
         // An empty frame saves the watermark of an idle world, and probes a disk that has failed.
-        let needs_frame = self.synced_watermark.0 < self.watermark || self.write_failure.is_some();
+        let needs_frame = self.synced_watermark.0 < self.watermark
+            || self.write_failure.is_some()
+            || self.was_log_overdue;
         if needs_frame && self.log.is_idle_for(now, EMPTY_FRAME_DELAY) {
             self.log.enqueue(Vec::new(), None);
         }
@@ -59,7 +63,7 @@ impl Store {
     /// A hung disk returns no error, and the leader must not evict the servers that wait for it.
     fn describe_hung_job(&mut self, now: Time) -> Option<String> {
         let timeout = self.config.settings.failure.get_timeout();
-        if self.log.is_overdue(now, timeout) {
+        if self.was_log_overdue || self.log.is_overdue(now, timeout) {
             return Some(format!("a write is taking longer than failure.timeout_ms ({timeout:?})"));
         }
         let bulk_duration = self.bulk.is_writing().then(|| self.bulk.get_frame_duration(now));

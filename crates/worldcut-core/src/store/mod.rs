@@ -138,6 +138,8 @@ pub struct Store {
     watermark: Watermark,
     /// The newest watermark on disk, and the file that is kept because it holds it.
     synced_watermark: (Watermark, Option<Arc<File>>),
+    /// The last log frame took longer than the failure timeout, so the next one probably does too.
+    was_log_overdue: bool,
     write_failure: Option<WriteFailure>,
     disk_error: Option<String>,
     heartbeat_count: u64,
@@ -188,6 +190,7 @@ impl Store {
             generation: recovery.watermark.generation,
             watermark: recovery.watermark,
             synced_watermark: (recovery.watermark, recovery.watermark_file),
+            was_log_overdue: false,
             write_failure: None,
             disk_error: None,
             heartbeat_count: 0,

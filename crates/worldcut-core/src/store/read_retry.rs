@@ -11,6 +11,7 @@ use super::catalog_copy::CatalogRead;
 use super::file::File;
 use super::frame::Entry;
 use super::recovery::index_scan;
+use super::recovery_file::RecoveryFileRead;
 use super::scan::FileScan;
 use super::{Event, Store, StoreEvent};
 use crate::node::{Effects, JobClass, Time};
@@ -20,6 +21,7 @@ use crate::placement::Placement;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
 /// How long a store with unread files stays out of a new history, of which they may prove a fork.
+/// It also stays fenced for this long if it cannot read its fence.
 pub(super) const ADOPTION_DELAY: Duration = Duration::from_secs(30);
 /// How long an unread file is kept, even if the store is whole without it.
 pub(super) const MIN_UNREAD_FILE_AGE: Duration = Duration::from_mins(10);
@@ -52,6 +54,7 @@ pub(super) struct Attempt {
     /// One for each of [`ReadRetry::files`].
     scans: Vec<io::Result<FileScan>>,
     catalog: Option<CatalogRead>,
+    recovery_file: Option<RecoveryFileRead>,
 }
 
 pub(super) struct ReadRetry {
@@ -105,16 +108,21 @@ impl Store {
 
     pub(super) fn start_read_retry(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
         self.read_retry.start_time.get_or_insert(now);
-        if !self.has_unread_files()
+        // The leader sends the names again, and a running recovery its directive.
+        self.recovery_file.is_unread &= self.read_retry.get_uptime(now) < ADOPTION_DELAY;
+        if !self.has_unread_files() && !self.recovery_file.is_unread
             || self.read_retry.next_attempt_time.take_if(|time| now >= *time).is_none()
         {
             return;
         }
         let files = self.read_retry.files.iter().map(|it| (it.file.clone(), it.offset));
         let (files, read_catalog) = (Vec::from_iter(files), self.catalog.prepare_read());
+        let read_recovery_file = self.recovery_file.prepare_read();
         effects.spawn(JobClass::Urgent, move || {
             let scans = files.iter().map(|(file, offset)| FileScan::read(file, *offset)).collect();
-            StoreEvent(Event::ReadRetried(Attempt { scans, catalog: read_catalog.map(|it| it()) }))
+            let catalog = read_catalog.map(|read| read());
+            let recovery_file = read_recovery_file.map(|read| read());
+            StoreEvent(Event::ReadRetried(Attempt { scans, catalog, recovery_file }))
         });
     }
 
@@ -138,6 +146,9 @@ impl Store {
         }
         if let Some(read) = attempt.catalog {
             self.catalog.handle_read(read);
+        }
+        if let Some(read) = attempt.recovery_file {
+            self.recovery_file.handle_read(read);
         }
         (self.is_status_due, self.is_repair_due) = (true, true);
     }

@@ -34,7 +34,12 @@ pub(super) struct RecoveryFile {
     is_writing: bool,
     /// The last write failed. The next heartbeat repeats it.
     has_failed: bool,
+    /// Reads of the file have failed, so it may hold a fence, and is not replaced.
+    pub is_unread: bool,
 }
+
+/// The contents of the file, if it exists and is intact.
+pub(super) struct RecoveryFileRead(io::Result<Option<Contents>>);
 
 fn read_contents(disk: &dyn Disk) -> io::Result<Option<Contents>> {
     let Some((_, records)) = FILE.read(disk)? else { return Ok(None) };
@@ -42,18 +47,41 @@ fn read_contents(disk: &dyn Disk) -> io::Result<Option<Contents>> {
 }
 
 impl RecoveryFile {
-    /// The leader sends the names again, and a running recovery its directive, so a file that cannot
-    /// be read does not keep the store from starting.
+    /// A file that cannot be read does not keep the store from starting.
     pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let contents = match read_contents(&*disk) {
+        let (contents, is_unread) = match read_contents(&*disk) {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
             Err(error) => {
                 tracing::warn!(%error, "cannot read {}", FILE.name);
-                Contents::default()
+                (Contents::default(), true)
             }
-            Ok(contents) => contents.unwrap_or_default(),
+            Ok(contents) => (contents.unwrap_or_default(), false),
         };
-        Ok(Self { disk, contents, is_dirty: false, is_writing: false, has_failed: false })
+        Ok(Self {
+            disk,
+            contents,
+            is_dirty: false,
+            is_writing: false,
+            has_failed: false,
+            is_unread,
+        })
+    }
+
+    /// Returns the work of a job that reads the file again, if its last read failed.
+    pub(super) fn prepare_read(&self) -> Option<impl FnOnce() -> RecoveryFileRead + use<>> {
+        let disk = self.disk.clone();
+        self.is_unread.then_some(move || RecoveryFileRead(read_contents(&*disk)))
+    }
+
+    /// What leaders have sent since the start is newer than the file, except for a fence's term.
+    pub(super) fn handle_read(&mut self, RecoveryFileRead(read): RecoveryFileRead) {
+        let Ok(saved) = read.map(Option::unwrap_or_default) else { return };
+        self.is_unread = false;
+        let fences = saved.fence.into_iter().chain(self.contents.fence);
+        self.contents.fence = fences.max_by_key(|(_, term)| *term);
+        if self.contents.snapshots.is_empty() {
+            self.contents.snapshots = saved.snapshots;
+        }
     }
 
     pub(super) fn get_snapshots(&self) -> Arc<Vec<SnapshotInfo>> {
@@ -84,7 +112,11 @@ impl RecoveryFile {
 
     /// Starts a write if the file is out of date and none is running.
     pub(super) fn poll(&mut self, is_heartbeat: bool, effects: &mut Effects<StoreEvent>) {
-        if self.is_dirty && !self.is_writing && (is_heartbeat || !self.has_failed) {
+        if self.is_dirty
+            && !self.is_writing
+            && !self.is_unread
+            && (is_heartbeat || !self.has_failed)
+        {
             (self.is_dirty, self.is_writing) = (false, true);
             let (disk, bytes) = (self.disk.clone(), FILE.encode(&self.contents));
             effects.spawn(JobClass::Urgent, move || {
@@ -103,18 +135,25 @@ impl RecoveryFile {
 impl Store {
     /// Returns whether the store must acknowledge no write.
     pub(super) fn is_fenced(&self) -> bool {
-        self.recovery_file.get_fence_term(self.catalog.get_history()).is_some()
+        let file = &self.recovery_file;
+        file.is_unread || file.get_fence_term(self.catalog.get_history()).is_some()
     }
 
     /// Returns whether the status must wait for the fence's write. A store whose writes fail reports
     /// all the same, since a recovery may need its data.
     pub(super) fn is_fence_unsaved(&self) -> bool {
         let file = &self.recovery_file;
-        self.is_fenced() && (file.is_dirty || file.is_writing) && !file.has_failed
+        self.is_fenced()
+            && (file.is_dirty || file.is_writing)
+            && !file.has_failed
+            && !file.is_unread
     }
 
     /// Describes a fence against the current leader, which should then replace this store.
     pub(super) fn describe_fence(&self) -> Option<String> {
+        if self.recovery_file.is_unread {
+            return Some(format!("cannot read {}", FILE.name));
+        }
         let directive = self.get_directive().filter(|_| self.is_fenced())?;
         Some(format!("a `manager recover` has fenced the leader of term {}", directive.term))
     }

@@ -27,9 +27,9 @@ pub(super) struct Requirements {
     /// A read has failed, so the index may lack layers that are intact.
     pub has_unread_data: bool,
     id: NodeId,
-    /// Each `complete` received since the generation or the groups changed, oldest first.
+    /// Each `complete` received in this generation, oldest first.
     history: VecDeque<(Time, Epoch)>,
-    /// The oldest `complete` received within [`MAX_REPLICA_LAG`].
+    /// The oldest `complete` received within [`MAX_REPLICA_LAG`], and since the groups changed.
     recent: Epoch,
     /// Layers of this generation up to this epoch are old enough to merge.
     horizon: Epoch,
@@ -65,6 +65,16 @@ impl Requirements {
         }
     }
 
+    /// Takes over the ages of epochs from `previous`. Otherwise frequent changes of groups would keep
+    /// every layer too young to merge.
+    pub(super) fn inherit_ages(&mut self, previous: Self) {
+        if previous.placement.generation == self.placement.generation
+            && previous.complete <= self.complete
+        {
+            (self.history, self.horizon) = (previous.history, previous.horizon);
+        }
+    }
+
     /// Returns whether the requirements are as new as every catalog state that the store has seen.
     /// An older one may omit snapshots that are needed, so nothing is deleted or merged by it.
     pub(super) fn is_current(&self, newest_known: Watermark) -> bool {
@@ -87,8 +97,8 @@ impl Requirements {
     /// Advances the epochs that trail `complete` in time.
     pub(super) fn advance_time(&mut self, now: Time, merge_delay: Duration) {
         let count_older = |age| self.history.partition_point(|(time, _)| *time + age <= now);
-        self.recent =
-            self.history.get(count_older(MAX_REPLICA_LAG)).map_or(self.complete, |entry| entry.1);
+        let recent = self.history.get(count_older(MAX_REPLICA_LAG)).map(|entry| entry.1);
+        self.recent = self.recent.max(recent.unwrap_or(self.complete));
         if let Some(index) = count_older(merge_delay).checked_sub(1) {
             self.horizon = self.history[index].1;
         }

@@ -30,6 +30,12 @@ impl StoreStatus {
     pub fn is_low_on_space(&self) -> bool {
         self.free_bytes.is_some_and(|free_bytes| is_low(free_bytes, self.disk_bytes))
     }
+
+    /// Returns whether the store could take `byte_count` more bytes without being low on space.
+    pub(crate) fn has_space_for(&self, byte_count: u64) -> bool {
+        let archive_bytes = self.disk_bytes.saturating_add(byte_count);
+        self.free_bytes.is_none_or(|free| !is_low(free.saturating_sub(byte_count), archive_bytes))
+    }
 }
 
 fn is_low(free_bytes: u64, archive_bytes: u64) -> bool {
@@ -72,6 +78,11 @@ impl Space {
     /// Returns whether only compaction may still write.
     pub(super) fn is_full(&self) -> bool {
         self.get_unreserved_bytes() == 0
+    }
+
+    /// Returns whether the writes that a full store has missed could fill it again at once.
+    pub(super) fn is_nearly_full(&self) -> bool {
+        self.get_unreserved_bytes() <= self.get_compaction_reserve() / 2
     }
 
     /// Returns the free bytes that a new base may take. It frees nothing while a pin needs the old

@@ -84,6 +84,9 @@ impl Store {
         };
         appender.handle_success(now, blocks, &mut self.index);
         let duration = appender.get_frame_duration(now);
+        if is_log {
+            self.was_log_overdue = duration > self.config.settings.failure.get_timeout();
+        }
         self.record_write_success(now, commit.byte_count);
         if is_log {
             self.budget.record_delay(Signal::Log, duration);

@@ -301,9 +301,9 @@ impl Push<'_> {
 
 /// Returns the snapshots of which a running store lacks a shard that no other one can supply.
 fn list_unavailable_snapshots(status: &ClusterStatus) -> BTreeSet<Epoch> {
-    let stores = status.nodes.values().filter(|it| it.is_up).filter_map(|it| it.store.as_ref());
-    let pins = stores.flat_map(|store| store.unavailable_pins.values());
-    pins.flat_map(|pins| pins.snapshots.iter().copied()).collect()
+    let running = status.nodes.iter().filter(|(_, node)| node.is_up);
+    let statuses = running.filter_map(|(id, node)| Some((*id, node.store.as_ref()?)));
+    worldcut_core::inventory::list_unavailable_snapshots(&statuses.collect())
 }
 
 fn is_whole(manifest: &Manifest) -> bool {

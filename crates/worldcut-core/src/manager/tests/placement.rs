@@ -1,5 +1,7 @@
 //! Replica groups, handoffs and the balancer.
 
+mod store_space;
+
 use std::collections::BTreeSet;
 
 use super::{Cluster, SECOND, to_server, to_store};

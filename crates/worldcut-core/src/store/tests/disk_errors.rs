@@ -95,3 +95,17 @@ fn a_removal_that_has_failed_is_repeated() {
     let lengths = cluster.disks[0].list_files().unwrap().into_iter().map(|(_, length)| length);
     assert_eq!(lengths.sum::<u64>(), cluster.get_status(0).disk_bytes);
 }
+
+#[test]
+fn a_disk_whose_syncs_all_exceed_the_timeout_is_failing_without_interruption() {
+    let mut cluster = build_cluster(1, 5);
+    cluster.job_duration = SECOND * 28 / 10;
+    cluster.complete_snapshots(30);
+    for _ in 0..60 {
+        cluster.complete_snapshot(false);
+        assert!(cluster.get_status(0).disk_error.is_some());
+    }
+    cluster.job_duration = std::time::Duration::ZERO;
+    cluster.assert_replicas_converge();
+    assert_eq!(cluster.get_status(0).disk_error, None);
+}

@@ -38,3 +38,20 @@ fn the_fence_outlasts_a_restart_and_ends_with_a_later_leader() {
     cluster.post_message(0, Message::Directive(directive));
     assert!(!cluster.send_write(&[0], &delta).is_empty());
 }
+
+#[test]
+fn the_fence_outlasts_a_start_at_which_its_file_cannot_be_read() {
+    let mut cluster = build_cluster(2, 5);
+    start_recovery(&mut cluster);
+    cluster.run_for(SECOND);
+    cluster.disks[0].set_unreadable("recovery", 0..u64::MAX);
+    cluster.start_store(0);
+    let delta = cluster.build_snapshot(false);
+    for _ in 0..2 {
+        cluster.run_for(4 * SECOND);
+        assert!(cluster.send_write(&[0], &delta).is_empty());
+        cluster.disks[0].set_unreadable("", 0..0);
+    }
+    cluster.run_for(4 * SECOND);
+    assert!(cluster.get_status(0).disk_error.is_some_and(|error| error.contains("fenced")));
+}

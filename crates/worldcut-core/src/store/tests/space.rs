@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, get_store_id};
 use super::{SECOND, build_cluster};
 use crate::settings::StoreSettings;
 use crate::store::space::SHARED_RESERVE_BYTES;
@@ -70,4 +70,20 @@ fn a_store_of_many_shards_that_pins_have_filled_recovers() {
         fill_store(&mut cluster, 4);
         assert_store_recovers(&mut cluster, seed);
     }
+}
+
+#[test]
+fn compaction_continues_while_groups_keep_changing() {
+    let mut cluster = Cluster::new(1);
+    cluster.settings.merge_delay_ms = 2_000;
+    cluster.start_store(0);
+    for index in 0..10 {
+        cluster.change_placement(|placement| {
+            placement.groups[0].retiring = vec![get_store_id(3); index % 2];
+        });
+        cluster.complete_snapshots(5);
+        cluster.run_for(SECOND);
+    }
+    let names = cluster.list_file_names(0);
+    assert!(names.iter().any(|name| name.ends_with(".pack")), "{names:?}");
 }
