@@ -18,6 +18,7 @@ mod columns;
 pub mod compatibility;
 pub mod defect;
 pub mod disk;
+mod follower;
 pub mod gateway;
 pub mod ids;
 pub mod inventory;

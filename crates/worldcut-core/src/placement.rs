@@ -105,6 +105,18 @@ impl Placement {
         (self.lineage.get_current().id, self.version)
     }
 
+    /// Returns whether this placement follows `other`, or `None` if their histories are siblings.
+    pub fn is_newer_than(&self, other: &Self) -> Option<bool> {
+        let knows = |it: &Self, other: &Self| it.lineage.find_history(other.get_id().0).is_some();
+        match (knows(self, other), knows(other, self)) {
+            (true, true) => {
+                Some((self.generation, self.version) > (other.generation, other.version))
+            }
+            (false, false) => None,
+            (is_descendant, _) => Some(is_descendant),
+        }
+    }
+
     pub fn get_pins(&self) -> Pins {
         Pins { source: (self.generation, self.version), snapshots: self.pinned.clone() }
     }

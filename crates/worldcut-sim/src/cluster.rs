@@ -268,8 +268,8 @@ impl Cluster {
                 if let Some(port) = &mut process.transport.port {
                     port.observe_direct_message(clock, from, &message);
                 }
-                let delivery =
-                    (!matches!(message, Message::KeyShare(_))).then_some((from, message));
+                let is_for_port = matches!(message, Message::KeyShare(_) | Message::CopyRequest);
+                let delivery = (!is_for_port).then_some((from, message));
                 process.receive_packet(now, delivery, self.plan.costs, outputs);
                 true
             }

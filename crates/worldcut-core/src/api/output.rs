@@ -123,6 +123,8 @@ impl Context<'_> {
         let event = Event { id, epoch: self.executor.epoch, object: self.id, name, value };
         let row = Value::encode(&event, &mut self.executor.scratch);
         self.executor.staging.event_bytes += row.len();
+        let byte_count = self.shard.table.indexes.event_bytes + self.executor.staging.event_bytes;
+        self.executor.check_budget(byte_count, MAX_OUTBOX_BYTES);
         self.executor.staging.outbox_rows.push((RowKey::new(tag::EVENT, id.0), row));
         Ok(id)
     }

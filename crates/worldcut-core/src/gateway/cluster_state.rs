@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::defect::{Defect, Defects};
+use crate::follower::Follower;
 use crate::ids::{Epoch, Generation, NodeId, Role, ShardId};
 use crate::lineage::HistoryId;
 use crate::node::{Effects, NodeConfig};
@@ -33,10 +34,11 @@ pub(super) struct ClusterState {
     topology: Arc<Topology>,
     failure_timeout: Duration,
     defects: Defects,
-    term: u64,
+    follower: Follower,
     leader: Option<NodeId>,
     /// Heartbeats since the last directive. A clock would count this process's pauses.
     silent_heartbeat_count: u32,
+    /// These two are of the history of `placement`.
     generation: Generation,
     epochs: Epochs,
     /// The newest placement, which may be of an older generation.
@@ -49,7 +51,7 @@ impl ClusterState {
             topology: config.topology,
             failure_timeout: config.settings.failure.get_timeout(),
             defects: config.defects,
-            term: 0,
+            follower: Follower::default(),
             leader: None,
             silent_heartbeat_count: 0,
             generation: 0,
@@ -59,10 +61,14 @@ impl ClusterState {
     }
 
     pub(super) fn apply_directive(&mut self, from: NodeId, directive: Directive) {
-        if directive.term < self.term {
+        let (placement, has_timed_out) = (self.placement.as_deref(), self.has_leader_timed_out());
+        if !self.follower.accept_directive(&directive, placement, has_timed_out) {
             return;
         }
-        (self.term, self.leader, self.silent_heartbeat_count) = (directive.term, Some(from), 0);
+        (self.leader, self.silent_heartbeat_count) = (Some(from), 0);
+        if Some(directive.history) != self.get_history() {
+            return;
+        }
         self.observe_announcement(directive.generation, directive.cut + 1);
         if directive.generation == self.generation {
             self.epochs.is_running |= directive.is_running;
@@ -75,8 +81,11 @@ impl ClusterState {
         placement: Arc<Placement>,
         effects: &mut Effects<E>,
     ) {
-        if placement.version <= self.get_placement_version() {
+        if !self.follower.is_replacement(&placement, self.placement.as_deref()) {
             return;
+        }
+        if Some(placement.get_id().0) != self.get_history() {
+            (self.generation, self.epochs) = Default::default();
         }
         if placement.topology != self.topology {
             self.topology = Arc::clone(&placement.topology);
@@ -105,7 +114,9 @@ impl ClusterState {
 
     /// A ticket of a deposed leader or an abandoned generation may name too low an epoch.
     pub(super) fn is_current_ticket(&self, ticket: &Ticket) -> bool {
-        ticket.term >= self.term && ticket.generation >= self.generation
+        ticket.term >= self.follower.term
+            && Some(ticket.history) == self.get_history()
+            && ticket.generation >= self.generation
     }
 
     pub(super) fn get_history(&self) -> Option<HistoryId> {
@@ -117,7 +128,7 @@ impl ClusterState {
     }
 
     pub(super) fn get_placement_version(&self) -> u64 {
-        self.placement.as_ref().map_or(0, |placement| placement.version)
+        self.get_followed_placement().map_or(0, |placement| placement.version)
     }
 
     pub(super) fn get_failure_timeout(&self) -> Duration {
@@ -138,8 +149,13 @@ impl ClusterState {
         Some(self.get_running_placement()?.get_owner(shard, self.epochs.color))
     }
 
+    /// Returns the placement, unless the leader has begun a history that it does not know.
+    fn get_followed_placement(&self) -> Option<&Placement> {
+        self.placement.as_deref().filter(|it| !self.follower.is_superseded(Some(it)))
+    }
+
     fn get_running_placement(&self) -> Option<&Placement> {
-        let placement = self.placement.as_deref()?;
+        let placement = self.get_followed_placement()?;
         // A `sync` would report the actions of a recovered snapshot as durable.
         let is_saved = !placement.lineage.is_recovered(self.epochs.complete)
             || self.defects.contains(Defect::ConfirmRecoveredSnapshot);
@@ -165,10 +181,14 @@ impl ClusterState {
         self.silent_heartbeat_count >= SILENT_HEARTBEAT_COUNT
     }
 
+    fn has_leader_timed_out(&self) -> bool {
+        HEARTBEAT_PERIOD * self.silent_heartbeat_count > self.failure_timeout
+    }
+
     /// Returns whether a leader is cutting snapshots that this gateway does not learn of. Its
     /// clients would get results, and so see no fault, but never `durable`.
     pub(super) fn is_cut_off_from_leader(&self) -> bool {
-        HEARTBEAT_PERIOD * self.silent_heartbeat_count > self.failure_timeout
+        self.has_leader_timed_out()
             && self.epochs.color >= self.epochs.announced + CUT_OFF_EPOCH_COUNT
     }
 

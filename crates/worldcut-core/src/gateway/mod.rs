@@ -223,8 +223,19 @@ impl Gateway {
     /// starts or becomes ready.
     fn update_cluster_state(&mut self, now: Time, update: impl FnOnce(&mut ClusterState)) {
         let (old_generation, was_ready) = (self.cluster.get_generation(), self.cluster.is_ready());
+        let old_history = self.cluster.get_history();
         update(&mut self.cluster);
-        if self.cluster.get_generation() != old_generation || self.cluster.is_ready() != was_ready {
+        if old_history.is_some()
+            && old_history != self.cluster.get_history()
+            && self.cluster.get_generation() <= old_generation
+        {
+            // On one socket, only the generation tells a client's old actions from its new ones.
+            let message = "the world has continued from another snapshot; connect again";
+            let error = GatewayError::new(ErrorCode::Overloaded, message);
+            self.update_all_connections(now, |_, _| Err(error.clone()));
+        } else if self.cluster.get_generation() != old_generation
+            || self.cluster.is_ready() != was_ready
+        {
             self.update_all_connections(now, |connection, context| {
                 connection.restart(context);
                 Ok(())
@@ -248,7 +259,8 @@ impl Gateway {
     }
 
     fn handle_session_events(&mut self, now: Time, from: NodeId, batch: SessionEvents) {
-        if batch.generation != self.cluster.get_generation() {
+        let current = (self.cluster.get_history(), self.cluster.get_generation());
+        if (Some(batch.history), batch.generation) != current {
             return;
         }
         self.cluster.observe_epoch(batch.generation, batch.color);

@@ -78,7 +78,8 @@ impl Outbox {
     pub(super) fn flush_requests<E>(&mut self, cluster: &ClusterState, effects: &mut Effects<E>) {
         let mut send_batch = |server, requests| {
             let (generation, color) = (cluster.get_generation(), cluster.get_color());
-            let batch = SessionRequests { generation, color, requests };
+            let history = cluster.get_history().unwrap_or_default();
+            let batch = SessionRequests { history, generation, color, requests };
             effects.send(server, Message::SessionRequests(batch));
         };
         let mut batches = BTreeMap::<NodeId, (Vec<SessionRequest>, usize)>::new();

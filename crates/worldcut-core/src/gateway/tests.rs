@@ -127,6 +127,7 @@ impl Fixture {
         };
         let events = (0..count).map(build_event).collect();
         self.deliver_message(Message::SessionEvents(SessionEvents {
+            history: Default::default(),
             generation: 1,
             color: 5,
             events,
@@ -137,6 +138,7 @@ impl Fixture {
     fn grant_ticket(&mut self, connection: ConnectionId, epoch: Epoch) {
         let first = Ticket {
             term: connection.term,
+            history: Default::default(),
             connection,
             generation: 1,
             epoch,
@@ -152,7 +154,12 @@ impl Fixture {
 
     fn deliver_event(&mut self, generation: Generation, color: Epoch, shard: u16, kind: EventKind) {
         let events = vec![SessionEvent { connection: CONNECTION, shard: ShardId(shard), kind }];
-        self.deliver_message(Message::SessionEvents(SessionEvents { generation, color, events }));
+        self.deliver_message(Message::SessionEvents(SessionEvents {
+            history: Default::default(),
+            generation,
+            color,
+            events,
+        }));
     }
 
     fn answer_attach(&mut self, generation: Generation, next_seq: u64) {
@@ -232,6 +239,7 @@ fn describe_output(output: Output) -> String {
 }
 
 mod results;
+mod siblings;
 
 #[test]
 fn a_connection_is_served_only_after_a_ticket_whose_epoch_colors_its_requests() {

@@ -235,9 +235,17 @@ impl Evictions {
         if 2 * self.stalls.len() > statuses.len() {
             self.stalls.clear();
         }
-        let is_overdue = |_: &NodeId, (_, since): &mut (Stall, Duration)| {
-            health.clock > *since + health.timeout * SERVER_STALL_TIMEOUTS
-        };
+        // Servers notice one fault at different times, and one rollback should cover them all.
+        let max_stall = health.timeout * SERVER_STALL_TIMEOUTS;
+        let is_rolling_back = placement.members.keys().any(|server| {
+            let stall = self.stalls.get(server);
+            let is_overdue = stall.is_some_and(|(_, since)| health.clock > *since + max_stall);
+            (is_overdue || self.get_cause(*server, health).is_some())
+                && context.rounds.is_essential(*server)
+        });
+        let max_stall = if is_rolling_back { health.timeout / 4 } else { max_stall };
+        let is_overdue =
+            |_: &NodeId, (_, since): &mut (Stall, Duration)| health.clock > *since + max_stall;
         for (server, (stall, _)) in self.stalls.extract_if(.., is_overdue).collect::<Vec<_>>() {
             let failure = match stall {
                 Stall::Leader { .. } => "does not receive the leader's messages",

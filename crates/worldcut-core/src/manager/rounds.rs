@@ -29,6 +29,9 @@ const URGENT_OPEN_SNAPSHOTS: u64 = MAX_OPEN_SNAPSHOTS - 2;
 /// evenly spaced cuts, and not a burst up to [`USUAL_OPEN_SNAPSHOTS`] and then none.
 const CUTS_PER_ROUND: u32 = 5;
 
+/// The longest interval while a server reports [`ServerStatus::is_budget_low`].
+const LOW_BUDGET_INTERVAL: Duration = Duration::from_millis(250);
+
 /// Cuts pause after this long without a change. An epoch between two ticks often has none.
 const IDLE_DELAY: Duration = TICK_PERIOD.saturating_mul(2);
 
@@ -62,6 +65,7 @@ pub(super) struct Rounds {
     pub tracer: Tracer,
     needs_cut: bool,
     needs_repair_cut: bool,
+    is_budget_low: bool,
     has_changes: bool,
     /// The members that may still follow an earlier leader.
     unfenced: BTreeSet<NodeId>,
@@ -107,6 +111,7 @@ impl Rounds {
             tracer: Tracer::default(),
             needs_cut: false,
             needs_repair_cut: false,
+            is_budget_low: false,
             has_changes: false,
             unfenced: members.filter(|_| is_inherited).collect(),
             unnotified: BTreeSet::new(),
@@ -228,6 +233,7 @@ impl Rounds {
     fn handle_current_status(&mut self, server: NodeId, status: &ServerStatus) {
         self.needs_cut |= status.needs_cut;
         self.needs_repair_cut |= status.needs_repair_cut;
+        self.is_budget_low |= status.is_budget_low;
         self.has_changes |= status.has_changes;
         if status.is_loaded {
             self.unloaded.remove(&server);
@@ -336,6 +342,8 @@ impl Rounds {
         if !is_possible {
             return None;
         }
+        let interval =
+            if self.is_budget_low { interval.min(LOW_BUDGET_INTERVAL) } else { interval };
         match self.last_cut_time {
             _ if is_urgent || is_handoff || requested_epoch > self.cut => Some(Time::ZERO),
             None => Some(Time::ZERO),
@@ -363,7 +371,7 @@ impl Rounds {
             (self.is_paused, self.last_change_time) = (false, Some(now));
         }
         (self.needs_cut, self.has_changes, self.is_idle) = (false, false, false);
-        self.needs_repair_cut = false;
+        (self.needs_repair_cut, self.is_budget_low) = (false, false);
         let (id, generation, tick) = (self.cut, self.placement.generation, self.tick);
         let info = SnapshotInfo { id, generation, tick, ..SnapshotInfo::default() };
         self.open.insert(id, OpenSnapshot::new(now, self.get_ownership(id).clone(), info));

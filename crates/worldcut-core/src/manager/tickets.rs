@@ -55,6 +55,7 @@ impl Tickets {
             let first = Ticket {
                 term: leader_id.term,
                 connection: ConnectionId { term, counter: counter + self.issued_count + 1 },
+                history: rounds.placement.get_id().0,
                 generation: rounds.placement.generation,
                 epoch: rounds.cut + 1,
                 mean_connection_count: *mean_connection_count,

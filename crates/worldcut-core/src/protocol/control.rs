@@ -29,8 +29,8 @@ use crate::split::{CellLoad, Split};
 /// lets the next generation choose a first epoch that was never used.
 pub const MAX_OPEN_SNAPSHOTS: u64 = 16;
 
-/// A node ignores a directive whose `term` is lower than one that it has seen, and acts on the
-/// epochs only when it has a placement of this generation with at least `placement_version`.
+/// A node ignores a directive whose `term` is lower than one that it has seen, and acts on the epochs
+/// only when it has a placement of this history and generation with at least `placement_version`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directive {
     /// The sender's Raft term.
@@ -76,9 +76,10 @@ pub struct ServerStatus {
     pub incarnation: Incarnation,
     /// Increases with each status of an incarnation, so that a reordered one can be ignored.
     pub sequence: u64,
-    /// The highest directive term that the server has seen.
+    /// The term of the server's newest directive, and its history unless it had no generation.
     pub term: u64,
-    /// The generation and version of the server's placement, or 0.
+    pub history: Option<HistoryId>,
+    /// The generation and version of the server's placement, or 0 if that does not know `history`.
     pub generation: Generation,
     pub placement_version: u64,
     /// The current epoch: one more than the last cut.
@@ -99,6 +100,8 @@ pub struct ServerStatus {
     pub has_changes: bool,
     /// The server needs a cut now, to start a base or to bound its journal.
     pub needs_cut: bool,
+    /// Results or events of the current epoch fill a budget that only their snapshot frees.
+    pub is_budget_low: bool,
     /// The stores have lost a chain, so no snapshot can complete without that cut.
     pub needs_repair_cut: bool,
     /// See [`crate::router::compute_cut_interval`].

@@ -87,6 +87,9 @@ pub enum Message {
     Trust { request_id: Option<u64>, trust: Box<trust::Trust> },
     /// Between the ports of a manager and another node, and never through a router.
     KeyShare(trust::KeyShare),
+    /// From the port of a manager to that of a node whose routed messages do not arrive, and never
+    /// through a router. The node also sends them directly.
+    CopyRequest,
     /// Tool to a gateway, which disconnects its clients, refuses others for `duration`, and answers
     /// with `AdminReply::Done`. Its router keeps running.
     SuspendClients { request_id: u64, duration: std::time::Duration },

@@ -30,6 +30,7 @@ pub struct Ticket {
     /// The Raft term of the leader that issued it.
     pub term: u64,
     pub connection: ConnectionId,
+    pub history: HistoryId,
     pub generation: Generation,
     /// The current epoch: the lowest color for the connection's actions.
     pub epoch: Epoch,
@@ -72,6 +73,7 @@ impl Resume {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SessionRequests {
+    pub history: HistoryId,
     pub generation: Generation,
     /// The highest epoch of this generation that the gateway has seen.
     pub color: Epoch,
@@ -112,6 +114,7 @@ pub enum RequestKind {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SessionEvents {
+    pub history: HistoryId,
     pub generation: Generation,
     /// The server's current epoch.
     pub color: Epoch,

@@ -1,7 +1,9 @@
 //! Decides which routed control messages also go over a direct connection.
 //!
 //! Silence between the leader and a node would cause a rollback, so each sends such copies while it
-//! receives nothing from the other through the routers. At a change of leader all nodes are silent
+//! receives nothing from the other through the routers. A route may fail in one direction only, so
+//! the leader answers copies with copies, and a node answers the leader's [`Message::CopyRequest`].
+//! At a change of leader all nodes are silent
 //! at once, and their handshakes and packets would saturate its host. So in a large cluster they
 //! take turns.
 
@@ -12,7 +14,8 @@ use foldhash::HashMap;
 use super::cost;
 use crate::ids::{NodeId, Role};
 use crate::node::Time;
-use crate::settings::{FailureSettings, HEARTBEAT_PERIOD};
+use crate::protocol::Message;
+use crate::settings::{FailureSettings, HEARTBEAT_PERIOD, HEARTBEAT_SLACK};
 use crate::timeouts::MAX_CONTROL_SILENCE;
 
 /// A node has a turn within this many heartbeats, well before it is banned for not hearing the
@@ -25,6 +28,8 @@ struct Peer {
     routed_until: Time,
     /// Until when its last copy is answered with copies.
     answered_until: Time,
+    /// Until when its last [`Message::CopyRequest`] is.
+    requested_until: Time,
 }
 
 pub(super) struct Copies {
@@ -69,6 +74,22 @@ impl Copies {
         self.peers.entry(from).or_default().answered_until = now + self.max_silence / 2;
     }
 
+    /// The request lasts until the manager's next heartbeat, which repeats it.
+    pub(super) fn record_request(&mut self, now: Time, from: NodeId) {
+        self.peers.entry(from).or_default().requested_until =
+            now + HEARTBEAT_PERIOD + HEARTBEAT_SLACK;
+    }
+
+    /// Returns a manager's requests for those of `receivers` that are silent on the routed path.
+    pub(super) fn build_requests(&self, now: Time, receivers: &[NodeId]) -> Vec<(NodeId, Message)> {
+        let silent = receivers.iter().filter(|receiver| {
+            self.id.role == Role::Manager
+                && receiver.role != Role::Manager
+                && self.peers.get(receiver).is_none_or(|peer| peer.routed_until <= now)
+        });
+        Vec::from_iter(silent.map(|receiver| (*receiver, Message::CopyRequest)))
+    }
+
     /// Leaves those of `receivers` that get copies now, in ascending order.
     pub(super) fn select_receivers(&self, now: Time, receivers: &mut Vec<NodeId>) {
         let get_peer = |id: &NodeId| self.peers.get(id).copied().unwrap_or_default();
@@ -76,7 +97,9 @@ impl Copies {
         let is_manager = self.id.role == Role::Manager;
         receivers.retain(|receiver| {
             let peer = get_peer(receiver);
-            peer.routed_until <= now || is_manager && now < peer.answered_until
+            peer.routed_until <= now
+                || now < peer.requested_until
+                || is_manager && now < peer.answered_until
         });
         receivers.sort_unstable();
         receivers.dedup();
@@ -89,7 +112,10 @@ impl Copies {
         // A node cannot know how many others are silent, unless the manager has made room for it.
         receivers.retain(|receiver| match is_manager {
             true => has_turn(*receiver, silent_count),
-            false => now < get_peer(receiver).answered_until || has_turn(self.id, self.node_count),
+            false => {
+                let Peer { answered_until, requested_until, .. } = get_peer(receiver);
+                now < answered_until.max(requested_until) || has_turn(self.id, self.node_count)
+            }
         });
     }
 }

@@ -71,6 +71,9 @@ pub(super) struct Pong {
     /// For another router: the index of each neighbor's gateway that answers, and its round trip
     /// in microseconds.
     pub round_trips_us: Vec<(u32, u32)>,
+    /// For another router: the gateway index, in ascending order, of each router that the sender
+    /// cannot reach over one link or two.
+    pub unreachable: Vec<u32>,
 }
 
 fn pack_node(node: NodeId) -> [u8; 4] {

@@ -255,9 +255,12 @@ impl Router {
     }
 
     fn answer_ping(&mut self, peer: Endpoint, ping_time: Time) {
-        let mut round_trips_us = Vec::new();
+        let (mut round_trips_us, mut unreachable) = (Vec::new(), Vec::new());
         match peer {
-            Endpoint::Router(_) => round_trips_us = self.routes.list_round_trips_us(&self.grid),
+            Endpoint::Router(_) => {
+                round_trips_us = self.routes.list_round_trips_us(&self.grid);
+                unreachable.clone_from(&self.routes.unreachable);
+            }
             Endpoint::Node(node) => {
                 if let Ok(index) = self.silent_period_counts.binary_search_by_key(&node, |it| it.0)
                 {
@@ -268,7 +271,8 @@ impl Router {
         }
         // A pause of the process delays only one step.
         let queue_delay = self.step_delays[0].min(self.step_delays[1]);
-        self.send_value(peer, Kind::Pong, &Pong { ping_time, queue_delay, round_trips_us });
+        let pong = Pong { ping_time, queue_delay, round_trips_us, unreachable };
+        self.send_value(peer, Kind::Pong, &pong);
     }
 
     fn send_value(&mut self, peer: Endpoint, kind: Kind, value: &impl Serialize) {

@@ -129,6 +129,7 @@ impl Port {
         sends.retain(|(to, message)| {
             self.select_kind(*to, message).is_none() || receivers.binary_search(to).is_ok()
         });
+        sends.extend(self.copies.build_requests(now, &receivers));
     }
 
     fn select_kind(&self, to: NodeId, message: &Message) -> Option<Kind> {
@@ -239,6 +240,8 @@ impl Port {
         self.placements.record_message(from, message);
         if message.is_routed_control() {
             self.copies.record_copy(now, from);
+        } else if let (Role::Manager, Message::CopyRequest) = (from.role, message) {
+            self.copies.record_request(now, from);
         }
     }
 

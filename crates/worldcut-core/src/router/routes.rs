@@ -30,6 +30,8 @@ struct Link {
     round_trip: Duration,
     /// The peer's round trips to its own neighbors, by gateway index, once it has answered.
     onward_round_trips_us: Option<HashMap<u32, u32>>,
+    /// The peer's [`Pong::unreachable`].
+    onward_unreachable: Vec<u32>,
     /// The next hop toward the peer for a frame that has crossed no link, and one link.
     next_hops: [Option<RouterIndex>; 2],
 }
@@ -47,12 +49,14 @@ pub(super) struct Routes {
     own_index: RouterIndex,
     /// Indexed by router.
     links: Vec<Link>,
+    /// See [`Pong::unreachable`].
+    pub unreachable: Vec<u32>,
 }
 
 impl Routes {
     pub(super) fn new(grid: &Grid, own_index: RouterIndex) -> Self {
-        let mut routes =
-            Self { own_index, links: vec![Link::default(); grid.list_routers().len()] };
+        let links = vec![Link::default(); grid.list_routers().len()];
+        let mut routes = Self { own_index, links, unreachable: Vec::new() };
         grid.list_neighbors(own_index).for_each(|it| routes.links[it].is_neighbor = true);
         routes.choose_next_hops(grid);
         routes
@@ -106,6 +110,7 @@ impl Routes {
         link.silent_period_count = 0;
         link.round_trip = now.saturating_sub(pong.ping_time).max(link.round_trip * 3 / 4);
         link.onward_round_trips_us = Some(pong.round_trips_us.into_iter().collect());
+        link.onward_unreachable = pong.unreachable;
     }
 
     pub(super) fn handle_refusal(&mut self, grid: &Grid, router: RouterIndex) {
@@ -152,12 +157,25 @@ impl Routes {
         })
     }
 
+    /// Returns a neighbor that has reported a route to `target`, so that three links lead there.
+    fn find_reported_detour(&self, grid: &Grid, target: RouterIndex) -> Option<RouterIndex> {
+        let gateway_index = grid.list_routers()[target].index;
+        let neighbors = grid.list_neighbors(self.own_index).filter(|neighbor| {
+            let link = &self.links[*neighbor];
+            self.is_live(*neighbor)
+                && link.onward_round_trips_us.is_some()
+                && link.onward_unreachable.binary_search(&gateway_index).is_err()
+        });
+        neighbors.min_by_key(|it| (self.links[*it].is_vacant, (it + target) % self.links.len()))
+    }
+
     fn is_live(&self, router: RouterIndex) -> bool {
         self.links[router].get_round_trip().is_some()
     }
 
     fn choose_next_hops(&mut self, grid: &Grid) {
         let may_bypass_grid = cost::is_bypass_affordable(self.links.len());
+        self.unreachable.clear();
         for target in (0..self.links.len()).filter(|target| *target != self.own_index) {
             let is_avoided = |router: RouterIndex| router != target && self.links[router].is_vacant;
             let mut forwarders = grid.list_forwarders(self.own_index, target);
@@ -170,14 +188,21 @@ impl Routes {
             let best = routes
                 .min_by_key(|(rank, (router, delay))| (is_avoided(*router), weigh(*rank, *delay)));
             let mut first_hop = best.map(|(_, (router, _))| router);
+            let mut detour = None;
+            if first_hop.is_none() {
+                self.unreachable.push(grid.list_routers()[target].index);
+                detour = self.find_reported_detour(grid, target);
+            }
             if !self.links[target].is_neighbor {
-                // A forwarder that cannot reach the target still reaches the target's nodes.
+                // If the target has exited, a forwarder still reaches the target's nodes.
                 first_hop = first_hop
                     .or_else(|| forwarders.iter().copied().find(|it| self.is_live(*it)))
                     .or_else(|| self.find_detour(grid, target))
                     .or(forwarders.first().copied().filter(|_| !may_bypass_grid));
             }
-            self.links[target].next_hops = [first_hop, direct.map(|_| target).or(first_hop)];
+            self.links[target].next_hops =
+                [detour.or(first_hop), direct.map(|_| target).or(first_hop)];
         }
+        self.unreachable.sort_unstable();
     }
 }

@@ -146,8 +146,12 @@ impl Network {
     #[track_caller]
     fn assert_connected(&mut self, servers: impl IntoIterator<Item = u32>) {
         let servers = Vec::from_iter(servers.into_iter().map(to_server));
-        let message =
-            Message::SessionEvents(SessionEvents { generation: 1, color: 1, events: Vec::new() });
+        let message = Message::SessionEvents(SessionEvents {
+            history: Default::default(),
+            generation: 1,
+            color: 1,
+            events: Vec::new(),
+        });
         for from in &servers {
             let mut sends = Vec::from_iter(servers.iter().map(|to| (*to, message.clone())));
             self.ports.get_mut(from).unwrap().route_messages(self.now, &mut sends);
@@ -199,6 +203,18 @@ fn a_single_broken_link_separates_nobody() {
         let mut network = Network::new(16);
         network.break_links(move |ends| link.iter().all(|end| ends.contains(end)));
         network.assert_connected(0..32);
+    }
+}
+
+#[test]
+fn broken_links_between_two_racks_separate_nobody() {
+    for (host_count, left, right) in [(15, 6..9, 9..12), (24, 8..12, 12..20)] {
+        let mut network = Network::new(host_count);
+        network.break_links(move |ends| {
+            let hosts = ends.map(|end| end.get_node().index % host_count);
+            [&left, &right].iter().all(|rack| hosts.iter().any(|host| rack.contains(host)))
+        });
+        network.assert_connected(0..2 * host_count);
     }
 }
 
@@ -406,8 +422,12 @@ fn failovers_back_off_until_a_router_answers() {
 
 #[test]
 fn a_mesh_replaces_silent_routers_unless_a_host_would_have_too_many_sockets() {
-    let message =
-        Message::SessionEvents(SessionEvents { generation: 1, color: 1, events: Vec::new() });
+    let message = Message::SessionEvents(SessionEvents {
+        history: Default::default(),
+        generation: 1,
+        color: 1,
+        events: Vec::new(),
+    });
     let direct_counts =
         [(1, 250), (1, 1_000), (4, 1_000), (50, 1_000)].map(|(host_count, server_count)| {
             let topology = build_topology(host_count, host_count, server_count);

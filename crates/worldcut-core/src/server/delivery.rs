@@ -52,13 +52,14 @@ impl Server {
         self.flush_outbox(effects);
         self.flush_border_sets(effects);
         let (generation, color) = (self.executor.generation, self.executor.epoch);
+        let history = self.executor.lineage.get_current().id;
         self.executor.events.sort_by_key(|(gateway, _)| *gateway);
         let mut events = self.executor.events.drain(..).peekable();
         while let Some(&(gateway, _)) = events.peek() {
             let same_gateway = std::iter::from_fn(|| events.next_if(|(to, _)| *to == gateway));
             let events = same_gateway.map(|(_, event)| event).collect();
-            effects
-                .send(gateway, Message::SessionEvents(SessionEvents { generation, color, events }));
+            let events = SessionEvents { history, generation, color, events };
+            effects.send(gateway, Message::SessionEvents(events));
         }
     }
 

@@ -49,6 +49,7 @@ use self::ticks::{MAX_LATE_TICKS, Ticker};
 use self::upload::Uploader;
 use crate::api::Game;
 use crate::defect::Defect;
+use crate::follower::Follower;
 use crate::ids::{NodeId, ShardId};
 use crate::node::{JobClass, Node, NodeConfig, Time};
 use crate::origin::OriginReader;
@@ -86,6 +87,7 @@ pub struct Server {
     game: Arc<Game>,
     /// The newest directive, and the leader that sent it.
     directive: Option<(NodeId, Directive)>,
+    follower: Follower,
     placement: Option<Arc<Placement>>,
     /// Sorted by id. Every message looks one up.
     shards: IndexMap<ShardId, OwnedShard, FixedState>,
@@ -137,6 +139,7 @@ impl Server {
             config,
             game,
             directive: None,
+            follower: Follower::default(),
             placement: None,
             shards: IndexMap::default(),
             loaders: BTreeMap::new(),
@@ -178,9 +181,14 @@ impl Server {
         self.origin_reader = Some(reader);
     }
 
-    /// Returns the placement if this server is a member of it.
+    /// Returns whether this server is a member of a placement that the leader's history continues.
+    fn is_active(&self) -> bool {
+        self.run.is_member && !self.follower.is_superseded(self.placement.as_deref())
+    }
+
+    /// Returns the placement if [`Self::is_active`].
     fn get_placement(&self) -> Option<Arc<Placement>> {
-        self.placement.clone().filter(|_| self.run.is_member)
+        self.placement.clone().filter(|_| self.is_active())
     }
 
     /// Returns an id that an earlier incarnation is unlikely to have used.
@@ -196,11 +204,13 @@ impl Server {
         directive: Directive,
         effects: &mut Effects,
     ) {
-        let known = self.directive.map(|(_, known)| known).unwrap_or_default();
-        if directive.term < known.term {
+        let known = (self.follower.term, self.follower.history);
+        let timeout = self.config.settings.failure.get_timeout();
+        let has_timed_out = now > self.reporter.last_directive + timeout;
+        if !self.follower.accept_directive(&directive, self.placement.as_deref(), has_timed_out) {
             return;
         }
-        if directive.term > known.term {
+        if known != (self.follower.term, self.follower.history) {
             self.reporter.request_status();
         }
         self.directive = Some((leader, directive));
@@ -224,7 +234,7 @@ impl Server {
         let (Some((_, directive)), Some(placement)) = (self.directive, self.get_placement()) else {
             return;
         };
-        if directive.generation != placement.generation
+        if (directive.history, directive.generation) != (placement.get_id().0, placement.generation)
             || directive.placement_version > placement.version
         {
             return;
@@ -249,6 +259,9 @@ impl Node for Server {
         match message {
             Message::Directive(directive) => self.handle_directive(now, from, directive, effects),
             Message::Placement(placement) => self.handle_placement(placement, effects),
+            // A sibling history may use the generation of this server's placement.
+            Message::BatchTotal(_) | Message::Marker(_) | Message::Traffic(_)
+                if !self.is_active() => {}
             Message::BatchTotal(total) => self.handle_batch_total(total),
             Message::Marker(marker) => self.handle_marker(&marker),
             Message::Preload(preload) => self.handle_preload(now, preload, effects),

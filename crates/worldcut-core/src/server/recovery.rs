@@ -19,8 +19,7 @@ const MAX_INLINE_UNDO_BYTES: usize = 1 << 20;
 impl Server {
     pub(super) fn handle_placement(&mut self, placement: Arc<Placement>, effects: &mut Effects) {
         self.reporter.request_status();
-        let get_order = |placement: &Placement| (placement.generation, placement.version);
-        if self.placement.as_deref().map(get_order) >= Some(get_order(&placement)) {
+        if !self.follower.is_replacement(&placement, self.placement.as_deref()) {
             return;
         }
         effects.topology = Some(placement.topology.clone());
@@ -29,7 +28,8 @@ impl Server {
         let previous = self.placement.replace(placement.clone());
         let membership = self.find_membership(&placement);
         let is_same_run = previous.is_some_and(|previous| {
-            previous.generation == placement.generation
+            (previous.get_id().0, previous.generation)
+                == (placement.get_id().0, placement.generation)
                 && self.find_membership(&previous) == membership
         });
         if !is_same_run {

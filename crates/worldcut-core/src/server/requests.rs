@@ -58,19 +58,15 @@ fn get_cost(request: &SessionRequest) -> usize {
     }
 }
 
-/// No gateway of the same history is this many epochs ahead of a server.
-const MAX_COLOR_LEAD: u64 = 1 << 16;
-
 impl Server {
     pub(super) fn handle_requests(
         &mut self,
         gateway: NodeId,
-        SessionRequests { generation, color, requests }: SessionRequests,
+        SessionRequests { history, generation, color, requests }: SessionRequests,
         effects: &mut Effects,
     ) {
-        // Two recoveries may start the same generation, if the second had no status of this gateway.
-        let is_sibling = color > self.executor.epoch + MAX_COLOR_LEAD;
-        if !self.run.is_member || generation != self.executor.generation || is_sibling {
+        let current = (self.executor.lineage.get_current().id, self.executor.generation);
+        if !self.run.is_member || (history, generation) != current {
             return;
         }
         // A gateway sends nothing in a generation until the leader has said that it runs.

@@ -134,13 +134,16 @@ impl Server {
         self.update_failed_stores(&missing_shards, &unreachable);
         let directive_age = (now - self.reporter.last_directive).min(2 * HEARTBEAT_PERIOD);
         let build = self.game.get_build();
+        let is_superseded = self.follower.is_superseded(self.placement.as_deref());
+        let placement = self.placement.as_deref().filter(|_| !is_superseded);
         ServerStatus {
             incarnation: self.config.incarnation,
             sequence: self.reporter.sequence,
             term,
-            generation: self.executor.generation,
-            placement_version: self.placement.as_ref().map_or(0, |placement| placement.version),
-            epoch: self.executor.epoch,
+            history: self.follower.history,
+            generation: placement.map_or(0, |placement| placement.generation),
+            placement_version: placement.map_or(0, |placement| placement.version),
+            epoch: placement.map_or(0, |_| self.executor.epoch),
             tick: self.executor.tick,
             is_loaded: self.run.is_member && self.is_loaded(),
             is_preloaded: self.run.is_member
@@ -151,6 +154,7 @@ impl Server {
             type_hash: build.map(|build| build.type_hash),
             has_changes: self.has_changes(),
             needs_cut: self.needs_cut(),
+            is_budget_low: self.executor.low_budget_epoch == Some(self.executor.epoch),
             needs_repair_cut: self.run.rewrite.needs_repair_cut,
             host_interval: self.reporter.host_interval,
             batch_counts: self.run.cuts.counter.list_unanswered(

@@ -271,6 +271,17 @@ fn the_outbox_refuses_players_foreign_ids_large_events_and_overflow() {
 }
 
 #[test]
+fn an_outbox_that_is_an_eighth_full_asks_for_a_snapshot() {
+    let (mut world, player) = create_outbox_world();
+    let announce = json!({"kind": "announce", "text": "x".repeat(15 << 10)});
+    let is_requested = Vec::from_iter((0..10).map(|_| {
+        world.run_action(player, &announce).unwrap();
+        world.executor.low_budget_epoch == Some(world.executor.epoch)
+    }));
+    assert_eq!(is_requested.iter().position(|it| *it), Some(8));
+}
+
+#[test]
 fn an_action_is_durable_or_lost_after_a_rollback() {
     let (mut world, player) = create_outbox_world();
     let announce = json!({"kind": "announce", "text": ""});

@@ -62,6 +62,8 @@ pub(crate) struct Executor {
     pub complete: Epoch,
     pub destructions: Destructions,
     pub unanswered_checks: UnansweredChecks,
+    /// The last epoch with results or events in a budget that needs a snapshot soon.
+    pub low_budget_epoch: Option<Epoch>,
     /// The tick up to which the shards run. Each has its own in its summary.
     pub tick: Tick,
     /// A tick handler or a system is running.
@@ -110,6 +112,7 @@ impl Executor {
             complete: 0,
             destructions: Destructions::default(),
             unanswered_checks: UnansweredChecks::default(),
+            low_budget_epoch: None,
             tick: 0,
             is_in_tick_function: false,
             lineage: Lineage::default(),
@@ -142,6 +145,14 @@ impl Executor {
     pub(crate) fn set_complete(&mut self, complete: Epoch) {
         self.complete = complete;
         self.destructions.remove_saved(complete);
+    }
+
+    /// Asks for a snapshot of this epoch if `used` is an eighth of `limit` or more, for a budget that
+    /// only a snapshot frees.
+    pub(crate) fn check_budget(&mut self, used: usize, limit: usize) {
+        if used >= limit / 8 {
+            self.low_budget_epoch = Some(self.epoch);
+        }
     }
 
     pub(crate) fn owns_shard(&self, shard: ShardId) -> bool {

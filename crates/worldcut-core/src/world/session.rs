@@ -351,6 +351,8 @@ impl Context<'_> {
             Ok(Err(error)) => return Err(error),
             Err(error) => (ResultKind::Error, self.encode_error(error)),
         };
+        // The cost counts each action too, so this precedes the limits on their number.
+        self.executor.check_budget(self.object.get_result_cost() + json.len(), MAX_RESULT_COST);
         let epoch = self.executor.epoch;
         let epoch_count = epoch - start_epoch;
         self.write_row(

@@ -80,7 +80,7 @@ impl Transport {
 
     /// Shows a new placement to the router.
     pub fn observe_placement(&mut self, placement: &Arc<Placement>) {
-        if self.placement.as_ref().is_none_or(|old| old.version < placement.version) {
+        if self.placement.as_ref().is_none_or(|old| placement.is_newer_than(old) != Some(false)) {
             self.router.iter_mut().for_each(|router| router.set_placement(placement));
             self.placement = Some(Arc::clone(placement));
         }

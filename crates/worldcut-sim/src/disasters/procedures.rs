@@ -96,6 +96,22 @@ impl Simulation {
         Ok(())
     }
 
+    /// As [`Self::start_from_stale_disks`], but `survivors` keep running in the abandoned history.
+    pub fn start_others_from_stale_disks(
+        &mut self,
+        images: &DiskImages,
+        survivors: &[NodeId],
+    ) -> Result<(), Violation> {
+        let mut nodes = self.list_nodes();
+        nodes.retain(|node| !survivors.contains(node));
+        self.power_off(&nodes);
+        self.run_for(FRAME_LIFETIME)?;
+        self.replace_disks(&nodes, Some(images));
+        self.checker.switch_branch(images.catalog.clone());
+        self.power_on(&nodes, Duration::ZERO);
+        Ok(())
+    }
+
     /// Forces a quorum of `survivors`, as `manager recover` does, and stops the other managers.
     /// The inner error is the command's refusal.
     pub fn recover_managers(

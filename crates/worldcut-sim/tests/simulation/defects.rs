@@ -64,7 +64,7 @@ fn get_detection(defect: Defect) -> (Check, Detector) {
         Defect::ReuseConnectionTerms => (Check::ClientProtocol, SeedsWith(Disaster::LostCluster)),
         Defect::CompareRestoresByNumber => (Check::DurableResult, SeedsWith(Disaster::RestoreTree)),
         Defect::KeepLostRouter => (Check::Liveness, Scenario(routers::lose_a_router)),
-        Defect::RequireForwarder => (Check::RollbackCause, Scenario(routers::lose_both_forwarders)),
+        Defect::RequireForwarder => (Check::Liveness, Scenario(routers::lose_both_forwarders)),
         Defect::SkipDirectCopies => (Check::Liveness, Scenario(routers::pause_every_router)),
         Defect::SealPartialMarker => {
             (Check::CommitAudit, Scenario(routers::delay_one_hosts_marker))

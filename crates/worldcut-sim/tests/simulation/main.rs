@@ -1,5 +1,6 @@
 //! Random seeds and directed scenarios on the simulated cluster.
 
+mod budgets;
 mod bulk;
 mod cuts;
 mod defects;
@@ -15,6 +16,7 @@ mod routers;
 mod rules;
 mod scheduling;
 mod seeds;
+mod siblings;
 mod slowness;
 mod splits;
 mod support;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::Message;
 use worldcut_core::router::Grid;
 use worldcut_sim::{Check, CpuCosts, Fault, Outage, Plan, Simulation, StopMode, Violation};
@@ -80,6 +81,25 @@ fn silent_routers_cost_a_busy_world_no_rollback() -> Result {
     let mut simulation = start_busy_cluster(build_manual_plan())?;
     simulation.inject_fault(Fault::Pause(GATEWAYS.into()), 2 * FAULT_DURATION);
     assert_eq!(simulation.finish()?.rollback_count, 0);
+    Ok(())
+}
+
+#[test]
+fn gateways_that_fail_in_one_direction_cause_no_rollback_at_a_short_timeout() -> Result {
+    for (indices, drops_incoming) in [(&[0, 3][..], true), (&[0, 1, 2], true), (&[0, 1, 2], false)]
+    {
+        for delay_ms in (0..100).step_by(25) {
+            let mut plan = Plan { machine_count: 4, ..build_manual_plan() };
+            plan.settings.failure.timeout_ms = 500;
+            let mut simulation = start_cluster(plan.with_routers())?;
+            simulation.run_for(milliseconds(delay_ms))?;
+            let nodes = Vec::from_iter(indices.iter().map(|it| NodeId::new(Role::Gateway, *it)));
+            let drops_outgoing = !drops_incoming;
+            let fault = Fault::Isolate { nodes, drops_incoming, drops_outgoing, is_buffered: true };
+            simulation.inject_fault(fault, milliseconds(900));
+            assert_eq!(simulation.finish()?.rollback_count, 0);
+        }
+    }
     Ok(())
 }
 

@@ -20,8 +20,10 @@ impl Leader {
         status: ServerStatus,
         catalog: &Catalog,
     ) {
-        // A server that has not seen this term may still follow an earlier leader.
-        if status.term != self.term {
+        // A server that has not seen this term and history may still follow an earlier leader.
+        let history = catalog.placement.as_ref().map(|placement| placement.get_id().0);
+        let is_of_other_history = status.history.is_some() && status.history != history;
+        if status.term != self.term || is_of_other_history {
             return;
         }
         let first_epoch = catalog.placement.as_ref().map_or(0, |placement| placement.first_epoch);

@@ -341,3 +341,17 @@ fn owners_with_an_incompatible_build_are_removed_unless_most_members_have_it() {
         }
     }
 }
+
+#[test]
+fn servers_that_lose_their_stores_at_different_times_are_removed_in_one_rollback() {
+    let mut cluster = Cluster::launch(6, 6);
+    for index in [4, 5] {
+        cluster.edit_server_status(to_server(index), |status| {
+            status.unreachable = vec![to_store(0), to_store(1)];
+        });
+        cluster.run_for(2 * SECOND);
+    }
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_placement().members.len(), 4);
+    assert_eq!(cluster.newest.generation, 2);
+}

@@ -90,7 +90,11 @@ impl Shared {
     fn admit_message(&self, message: &Message) -> bool {
         let is_admitted = self.credentials.identity.admit_message(message);
         if let (true, Message::Placement(new)) = (is_admitted, message)
-            && self.placement.borrow().as_ref().is_none_or(|old| old.version < new.version)
+            && self
+                .placement
+                .borrow()
+                .as_ref()
+                .is_none_or(|old| new.is_newer_than(old) != Some(false))
         {
             self.placement.send_replace(Some(new.clone()));
         }
@@ -289,7 +293,7 @@ impl Transport {
         let shared = self.shared.clone();
         let mut deliver = |delivery| match &delivery {
             // The port has handled it.
-            Delivery::Message { message: Message::KeyShare(_), .. } => {}
+            Delivery::Message { message: Message::KeyShare(_) | Message::CopyRequest, .. } => {}
             Delivery::Message { from, message }
                 if !access::may_send(from.role, message) || !shared.admit_message(message) => {}
             _ => deliver(delivery),

@@ -3,6 +3,9 @@
 //! TCP repairs most losses within a round trip, so the leader cannot see them in its own
 //! measurements. The rest take a retransmission timeout, and each of those delays a snapshot. The
 //! host's counters would include acknowledgements, clients and other programs.
+//!
+//! A peer that is unreachable says nothing about this host's link, so what a connection sends during
+//! an outage is left out.
 
 use std::os::fd::OwnedFd;
 use std::sync::atomic::AtomicU32;
@@ -17,27 +20,60 @@ const MIN_SEGMENT_COUNT: u32 = 200;
 /// The data segments that all links have sent, and the retransmissions among them. Both wrap around.
 static TOTALS: [AtomicU32; 2] = [const { AtomicU32::new(0) }; 2];
 
+/// The kernel's counters for one connection.
+#[derive(Clone, Copy)]
+struct SocketState {
+    /// As in [`TOTALS`].
+    counts: [u32; 2],
+    /// A retransmission timeout has expired, and the repeated segment is still unacknowledged.
+    is_timed_out: bool,
+}
+
+/// Leaves out the segments of each outage, and of the periods before and after it.
+#[derive(Default)]
+struct OutageFilter {
+    counts: [u32; 2],
+    /// The increase in the last period, which an outage may have ended.
+    pending: [u32; 2],
+    was_timed_out: bool,
+}
+
+impl OutageFilter {
+    /// Returns the increase to add to [`TOTALS`].
+    fn filter_counts(&mut self, SocketState { counts, is_timed_out }: SocketState) -> [u32; 2] {
+        let increase = subtract_counts(counts, std::mem::replace(&mut self.counts, counts));
+        if std::mem::replace(&mut self.was_timed_out, is_timed_out) || is_timed_out {
+            self.pending = [0; 2];
+            return [0; 2];
+        }
+        std::mem::replace(&mut self.pending, increase)
+    }
+}
+
 /// Adds the segments of one connection to [`TOTALS`].
 pub(super) struct SegmentCounter {
     socket: OwnedFd,
-    counts: [u32; 2],
+    filter: OutageFilter,
     read_time: Instant,
 }
 
 impl SegmentCounter {
+    /// The repeats of the handshake are not counted, since the peer may have been unreachable.
     pub(super) fn new(socket: OwnedFd) -> Self {
-        Self { socket, counts: [0; 2], read_time: Instant::now() }
+        let counts = read_state(&socket).map_or([0; 2], |state| state.counts);
+        let filter = OutageFilter { counts, ..OutageFilter::default() };
+        Self { socket, filter, read_time: Instant::now() }
     }
 
     pub(super) fn update_totals(&mut self) {
         if self.read_time.elapsed() < HEARTBEAT_PERIOD {
             return;
         }
-        let counts = read_counts(&self.socket).unwrap_or(self.counts);
-        for (total, increase) in TOTALS.iter().zip(subtract_counts(counts, self.counts)) {
+        self.read_time = Instant::now();
+        let Some(state) = read_state(&self.socket) else { return };
+        for (total, increase) in TOTALS.iter().zip(self.filter.filter_counts(state)) {
             total.fetch_add(increase, Relaxed);
         }
-        (self.counts, self.read_time) = (counts, Instant::now());
     }
 }
 
@@ -68,7 +104,7 @@ fn subtract_counts(new: [u32; 2], old: [u32; 2]) -> [u32; 2] {
 }
 
 #[cfg(target_os = "linux")]
-fn read_counts(socket: &OwnedFd) -> Option<[u32; 2]> {
+fn read_state(socket: &OwnedFd) -> Option<SocketState> {
     let socket = std::os::fd::AsRawFd::as_raw_fd(socket);
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` has only integers, and the kernel writes at most `length` bytes to it.
@@ -78,11 +114,12 @@ fn read_counts(socket: &OwnedFd) -> Option<[u32; 2]> {
         let value = (&raw mut info).cast();
         (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut length), info)
     };
-    (result == 0).then_some([info.tcpi_data_segs_out, info.tcpi_total_retrans])
+    let counts = [info.tcpi_data_segs_out, info.tcpi_total_retrans];
+    (result == 0).then_some(SocketState { counts, is_timed_out: info.tcpi_retransmits > 0 })
 }
 
 #[cfg(not(target_os = "linux"))]
-fn read_counts(_: &OwnedFd) -> Option<[u32; 2]> {
+fn read_state(_: &OwnedFd) -> Option<SocketState> {
     None
 }
 
@@ -98,6 +135,29 @@ mod tests {
     }
 
     #[test]
+    fn the_retransmissions_of_an_outage_are_left_out_and_those_of_a_lossy_link_are_not() {
+        let sum_counts = |states: &[([u32; 2], bool)]| {
+            let mut filter = OutageFilter::default();
+            states.iter().fold([0, 0], |sum, &(counts, is_timed_out)| {
+                let increase = filter.filter_counts(SocketState { counts, is_timed_out });
+                [sum[0] + increase[0], sum[1] + increase[1]]
+            })
+        };
+        let lossy = [([10, 1], false), ([20, 3], false), ([30, 4], false), ([40, 4], false)];
+        assert_eq!(sum_counts(&lossy), [30, 4]);
+        let outage = [
+            ([10, 0], false),
+            ([15, 1], false),
+            ([16, 2], true),
+            ([17, 3], true),
+            ([40, 12], false),
+            ([50, 12], false),
+            ([60, 12], false),
+        ];
+        assert_eq!(sum_counts(&outage), [20, 0]);
+    }
+
+    #[test]
     #[cfg(target_os = "linux")]
     fn only_segments_with_data_are_counted() {
         use std::io::{Read, Write};
@@ -109,7 +169,7 @@ mod tests {
         for _ in 0..3 {
             sender.write_all(&[0]).and_then(|()| receiver.read_exact(&mut [0])).unwrap();
         }
-        let counts = [sender, receiver].map(|socket| read_counts(&socket.into()).unwrap());
+        let counts = [sender, receiver].map(|socket| read_state(&socket.into()).unwrap().counts);
         assert_eq!(counts.map(|[sent_count, repeated_count]| sent_count - repeated_count), [3, 0]);
     }
 }
