@@ -116,6 +116,8 @@ pub struct Gateway {
     affinity: Affinity,
     /// The driver sets it. See [`GatewayStatus::retransmission_percent`].
     pub retransmission_percent: u32,
+    /// The driver sets it. See [`GatewayStatus::available_memory_bytes`].
+    pub available_memory_bytes: Option<u64>,
 }
 
 impl Gateway {
@@ -125,6 +127,7 @@ impl Gateway {
             tickets: TicketQueue::new(config.incarnation),
             hint_cursor: 0,
             retransmission_percent: 0,
+            available_memory_bytes: None,
             affinity: Affinity::new(&config),
             cluster: ClusterState::new(config),
             connections: IndexMap::default(),
@@ -293,6 +296,7 @@ impl Gateway {
             placement_version: self.cluster.get_placement_version(),
             connection_count: self.get_connection_count(),
             retransmission_percent: self.retransmission_percent,
+            available_memory_bytes: self.available_memory_bytes,
         };
         self.cluster.send_to_leader(Message::GatewayStatus(status), effects);
         if self.cluster.is_cut_off_from_leader() {

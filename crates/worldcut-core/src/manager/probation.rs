@@ -27,6 +27,9 @@ const MACHINES_PER_SLOW_MACHINE: usize = 8;
 const MAX_BUSY_FRACTION: f32 = 0.8;
 const SATURATED_BUSY_FRACTION: f32 = 0.95;
 
+/// The memory that a server is assumed to need for each live byte of a shard that it loads.
+const MEMORY_PER_LIVE_BYTE: u64 = 2;
+
 /// After this long on a server that is on time, a shard was not the cause of its last server's lateness.
 const SETTLING_TIME: Duration = Duration::from_secs(15);
 /// A server's lateness outlasts its cause by this long at most.
@@ -155,6 +158,8 @@ impl Probations {
             || !has_capacity_without(context, servers, MAX_BUSY_FRACTION)
         {
             Some("the other servers lack capacity")
+        } else if !has_memory_without(context, servers) {
+            Some("the other servers lack memory")
         } else if self.suspects.values().any(is_involved) {
             Some("the delay has followed shards from another server")
         } else {
@@ -256,6 +261,26 @@ fn has_capacity_without(
     let mean_busy = loads.map(|load| load.busy_fraction).sum::<f32>() / count as f32;
     2 * count > placement.topology.list_nodes(Role::Server).count()
         && mean_busy * (count + servers.len()) as f32 <= max_busy_fraction * count as f32
+}
+
+/// Returns whether each other machine has the memory for its servers' shares of the shards of `servers`.
+fn has_memory_without(context: LeaderContext, servers: &[NodeId]) -> bool {
+    let LeaderContext { placement, catalog, health, .. } = context;
+    let loads = servers.iter().filter_map(|server| health.servers.get(server)?.load.as_ref());
+    let sizes = loads.flat_map(|load| &load.shards).map(|shard| shard.live_bytes);
+    let (total_bytes, max_bytes) = (sizes.clone().sum::<u64>(), sizes.max().unwrap_or(0));
+    let mut server_counts = BTreeMap::<_, u64>::new();
+    let members = placement.members.keys();
+    for server in members.filter(|it| catalog.is_assignable(**it) && !servers.contains(it)) {
+        *server_counts.entry(placement.topology.get_machine(*server)).or_default() += 1;
+    }
+    // A shard is not divided, so one server may get a whole one more than the mean.
+    let share_bytes = total_bytes / server_counts.values().sum::<u64>().max(1) + max_bytes;
+    health.gateways.iter().all(|(gateway, status)| {
+        let server_count = server_counts.get(&placement.topology.get_machine(*gateway));
+        let live_bytes = total_bytes.min(share_bytes * server_count.unwrap_or(&0));
+        status.available_memory_bytes.is_none_or(|it| it >= live_bytes * MEMORY_PER_LIVE_BYTE)
+    })
 }
 
 /// Returns the `repeat_count` of a probation of `server` that would start now.

@@ -281,6 +281,8 @@ pub struct GatewayStatus {
     pub connection_count: u32,
     /// The share of its recent TCP segments that the gateway's host had to send again.
     pub retransmission_percent: u32,
+    /// How much more memory the processes of that host can use, if it is known.
+    pub available_memory_bytes: Option<u64>,
 }
 
 /// Pinned snapshots of which a store lacks a shard that no other store has been able to supply.

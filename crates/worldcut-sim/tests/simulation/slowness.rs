@@ -147,6 +147,24 @@ fn start_grid() -> Result<Simulation> {
 }
 
 #[test]
+#[should_panic(expected = "payments wait for the shared router")]
+fn known_issue_machines_leave_a_shared_router_that_stalls() {
+    let measure_longest_latency = || -> Result<Duration> {
+        let mut plan = Plan { credits_per_tick: 2, ..build_plan(4, 4) }.with_routers();
+        plan.settings.transport.relay_count = 2;
+        let mut simulation = start_cluster(plan)?;
+        for player in 0..4 {
+            simulation.connect_player(player, GATEWAYS[2])?;
+        }
+        stall_server(&mut simulation, GATEWAYS[1], (milliseconds(400), seconds(2)), 10)?;
+        simulation.inject_fault(Fault::Pause(vec![GATEWAYS[1]]), milliseconds(400));
+        Ok(measure_latencies(&mut simulation, milliseconds(500))?[0])
+    };
+    let latency = measure_longest_latency().unwrap();
+    assert!(latency < milliseconds(250), "payments wait for the shared router: {latency:?}");
+}
+
+#[test]
 fn no_payment_waits_for_a_lossy_router_once_its_machine_is_empty() -> Result {
     let mut simulation = start_grid()?;
     slow_down_machine(&mut simulation, 3, Slowness::PacketLoss, seconds(6));

@@ -22,8 +22,8 @@ use self::mailbox::Mailboxes;
 use self::pacer::Pacer;
 use crate::runtime::tls::load_acceptor;
 use crate::runtime::{
-    Credentials, Driver, FaultHooks, PublicListener, RetransmissionMeter, bind_public_listener,
-    block_on_with_idle_hook,
+    Credentials, Driver, FaultHooks, MemoryMeter, PublicListener, RetransmissionMeter,
+    bind_public_listener, block_on_with_idle_hook,
 };
 use crate::token::TokenKey;
 
@@ -66,9 +66,11 @@ pub(crate) fn run_gateway(
         });
         spawn_local(accept_sockets(listener, Rc::clone(&shared)));
         let mut retransmissions = RetransmissionMeter::default();
+        let mut memory = MemoryMeter::default();
         let mut outputs = Vec::new();
         let deliver_outputs = move |gateway: &mut Gateway| {
             gateway.retransmission_percent = retransmissions.measure_percent();
+            gateway.available_memory_bytes = memory.measure_available_bytes();
             pacer.set_connection_count(gateway.get_connection_count());
             shared.is_ready.set(gateway.is_ready());
             outputs.extend(gateway.drain_outputs());

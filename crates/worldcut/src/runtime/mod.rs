@@ -9,6 +9,7 @@ pub(crate) mod expiry;
 mod fatal_report;
 mod faults;
 mod identity;
+mod memory;
 #[cfg(target_os = "linux")]
 mod priority;
 mod public_listener;
@@ -32,6 +33,7 @@ pub use disk::FileDisk;
 pub(crate) use driver::run_node as run_server;
 pub use driver::{Driver, run_node};
 pub use faults::{FaultHooks, Faults, Partition, SlowNet};
+pub(crate) use memory::MemoryMeter;
 #[cfg(target_os = "linux")]
 pub(crate) use priority::run_server;
 pub(crate) use public_listener::{ConnectionPermit, PublicListener};

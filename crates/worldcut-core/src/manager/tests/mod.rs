@@ -8,6 +8,7 @@ mod consensus;
 mod health;
 mod nodes;
 mod placement;
+mod probation;
 mod quarantine;
 mod reads;
 mod recovery;
