@@ -136,6 +136,8 @@ pub(crate) struct Cluster {
     pub forced_voters: BTreeMap<NodeId, BTreeSet<NodeId>>,
     /// The backup from which the cluster was created.
     pub origin: Option<(Origin, OriginReader)>,
+    /// The nodes that start without `origin`.
+    pub nodes_without_origin: Vec<NodeId>,
     plan: Arc<Plan>,
     random: Random,
     slots: BTreeMap<NodeId, NodeSlot>,
@@ -150,6 +152,7 @@ impl Cluster {
             may_create_world: true,
             forced_voters: BTreeMap::new(),
             origin: None,
+            nodes_without_origin: Vec::new(),
             random: Random::new(plan.seed, Stream::Cluster),
             plan,
             slots: BTreeMap::new(),

@@ -217,6 +217,20 @@ fn check_wrong_server(old: &Release, broken: &Release) -> Result<()> {
     old.run_json("node start server-0").map(drop)
 }
 
+/// The `up` of the one machine with a working binary fails, and does not stop its nodes.
+fn check_minority_stays_up(broken: &Release, new: &Release) -> Result<()> {
+    for machine in ["machine-0", "machine-1"] {
+        let (_, error) =
+            broken.run_command(&format!("up --detach --no-wait --machine {machine}"))?;
+        ensure!(error.is_none(), "{error:?}");
+    }
+    new.expect_error("up --detach --machine machine-2", "(reported by server-")?;
+    let cluster = Cluster::open(&new.directory)?;
+    let server = "server-2".parse().map_err(anyhow::Error::msg)?;
+    ensure!(cluster.get_pid(server)?.is_some(), "`up` has stopped server-2");
+    cluster.stop_all()
+}
+
 fn check_upgraded_world(new: &Release) -> Result<()> {
     wait_until("the gold arrives", || Ok(new.get_state(2)?["object"]["gold"] == GOLD))?;
     ensure!(new.get_state(2)?["components"] == json!({"Label": {"0": "old 7"}}));
@@ -257,6 +271,7 @@ fn check_patch(root: &Path) -> Result<()> {
 
     signed.expect_error("up --detach", conflict)?;
     broken.expect_error("up --detach", "Without")?;
+    check_minority_stays_up(&broken, &new)?;
     new.run_json("up --detach")?;
     check_upgraded_world(&new)?;
     new.run_json("down")?;

@@ -25,7 +25,7 @@ impl Builds {
         let is_failed = |(server, record): (&NodeId, &ServerRecord)| {
             record.status.type_hash == self.running_type_hash
                 && is_banned(*server)
-                && find_build_error(context, &record.status).is_some()
+                && find_build_error(context, *server, &record.status).is_some()
         };
         if context.health.servers.iter().any(is_failed) {
             self.running_type_hash = None;
@@ -99,8 +99,8 @@ pub(super) fn list_incompatible_servers<'a>(
 ) -> BTreeMap<NodeId, &'a str> {
     let errors = BTreeMap::from_iter(
         members
-            .values()
-            .filter_map(|status| Some((status.program_hash?, find_build_error(context, status)?))),
+            .iter()
+            .filter_map(|(id, it)| Some((it.program_hash?, find_build_error(context, *id, it)?))),
     );
     if errors.is_empty() {
         return BTreeMap::new();
@@ -116,8 +116,13 @@ pub(super) fn list_incompatible_servers<'a>(
     }))
 }
 
-/// Returns why the server's build cannot read a shard that it owns, if that is so.
-fn find_build_error<'a>(context: LeaderContext, status: &'a ServerStatus) -> Option<&'a str> {
-    let is_loading = !status.is_loaded && status.generation == context.placement.generation;
+/// Returns why the server's build cannot read a shard that it owns, or its first one in a handoff.
+fn find_build_error<'a>(
+    context: LeaderContext,
+    server: NodeId,
+    status: &'a ServerStatus,
+) -> Option<&'a str> {
+    let is_loading = (!status.is_loaded || !context.rounds.is_essential(server))
+        && status.generation == context.placement.generation;
     status.load_error.as_deref().filter(|error| is_loading && error.starts_with(INCOMPATIBLE_BUILD))
 }

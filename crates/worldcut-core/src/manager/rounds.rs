@@ -74,6 +74,9 @@ pub(super) struct Rounds {
     /// The owners that have not reported their shards as loaded since this leader took over the
     /// generation, or since a handoff's last cut. Other cuts wait for no status.
     unloaded: BTreeSet<NodeId>,
+    /// The servers that report [`ServerStatus::has_large_backlog`]. Every open snapshot would store
+    /// its own copy of their messages, so only an urgent cut adds a second one.
+    backlogged: BTreeSet<NodeId>,
     open: BTreeMap<Epoch, OpenSnapshot>,
     /// The servers that are due the total of an epoch, and that total.
     due_totals: Vec<(NodeId, Epoch, u64)>,
@@ -116,6 +119,7 @@ impl Rounds {
             unfenced: members.filter(|_| is_inherited).collect(),
             unnotified: BTreeSet::new(),
             unloaded: BTreeSet::new(),
+            backlogged: BTreeSet::new(),
             open: BTreeMap::new(),
             due_totals: Vec::new(),
             audited: None,
@@ -132,6 +136,7 @@ impl Rounds {
     pub(super) fn set_placement(&mut self, placement: Arc<Placement>) {
         self.owners = [0, Epoch::MAX].map(|epoch| Arc::new(Ownership::new(&placement, epoch)));
         self.unfenced.retain(|server| placement.members.contains_key(server));
+        self.backlogged.retain(|server| placement.members.contains_key(server));
         self.pacer.retain_servers(|server| placement.members.contains_key(server));
         self.placement = placement;
         let members = self.placement.members.keys().copied();
@@ -181,6 +186,10 @@ impl Rounds {
             self.is_running |= self.placement.base != 0;
         }
         self.unfenced.remove(&server);
+        match status.has_large_backlog {
+            true => self.backlogged.insert(server),
+            false => self.backlogged.remove(&server),
+        };
         self.pacer.record_host_interval(server, status.host_interval);
         if status.placement_version >= self.placement.version {
             self.unnotified.remove(&server);
@@ -328,7 +337,8 @@ impl Rounds {
         let max_open_count = match is_urgent {
             true if self.needs_repair_cut => MAX_OPEN_SNAPSHOTS,
             true => URGENT_OPEN_SNAPSHOTS,
-            false => USUAL_OPEN_SNAPSHOTS,
+            false if self.backlogged.is_empty() => USUAL_OPEN_SNAPSHOTS,
+            false => 1,
         };
         let is_handoff = self.get_last_epoch() == Some(self.cut + 1);
         // A new world is cut before it runs: once for its bases, and then as its servers ask.

@@ -162,14 +162,14 @@ pub(super) fn find_blocked_reason(
     replaced.extend(lost_chains::list_stalled_servers(context));
     let servers =
         placement.members.keys().filter(|it| health.is_up(**it) && !replaced.contains(it));
-    let statuses = servers.filter_map(|server| health.get_member_status(placement, *server));
+    let statuses = servers.filter_map(|it| Some((it, health.get_member_status(placement, *it)?)));
     // The target of a handoff is not loading a shard of its own, and so blocks nothing.
-    if let Some(error) =
-        statuses.clone().find_map(|status| status.load_error.clone().filter(|_| !status.is_loaded))
+    let mut loading = statuses.clone().filter(|(_, status)| !status.is_loaded);
+    if let Some((server, error)) = loading.find_map(|(id, it)| Some((id, it.load_error.as_ref()?)))
     {
-        return Some(error);
+        return Some(format!("{error} (reported by {server})"));
     }
-    let shards: BTreeSet<_> = statuses.flat_map(|status| &status.missing_shards).collect();
+    let shards: BTreeSet<_> = statuses.flat_map(|(_, status)| &status.missing_shards).collect();
     let can_record = |group: &ReplicaGroup| {
         group.list_holders().filter(|store| health.is_writable(*store)).count()
             >= group.get_quorum()

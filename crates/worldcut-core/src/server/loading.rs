@@ -11,6 +11,7 @@ use crate::api::Game;
 use crate::archive::{BlockError, Fetch, Tail};
 use crate::compatibility::CompatibilityReport;
 use crate::ids::{Epoch, NodeId, ShardId};
+use crate::lineage::Cause;
 use crate::node::{JobClass, Time};
 use crate::placement::Placement;
 use crate::protocol::admin::INCOMPATIBLE_BUILD;
@@ -353,6 +354,13 @@ impl Server {
             return;
         }
         let (game, owners) = (self.game.clone(), self.executor.owners.clone());
+        let mut histories = placement.lineage.list_histories().iter();
+        let is_restored = histories.any(|history| history.cause == Cause::Restore);
+        if is_restored != self.origin_reader.is_some() {
+            let cause = describe_origin_mismatch(self.config.id, is_restored);
+            return loader
+                .spawn_job(JobClass::Background, effects, |_| Err(LoadError::Origin(cause)));
+        }
         if let Some(read_origin) = self.origin_reader.clone() {
             return loader.spawn_job(JobClass::Background, effects, move |image| {
                 let read = read_origin(shard, &mut |blocks| {
@@ -381,6 +389,20 @@ impl Server {
         for (_, loader) in self.loaders.extract_if(.., |shard, loader| !is_needed(*shard, loader)) {
             free_image(loader.image, effects);
         }
+    }
+}
+
+/// Says why `server` and the leader disagree on whether the world comes from a backup.
+fn describe_origin_mismatch(server: NodeId, is_restored: bool) -> String {
+    match is_restored {
+        true => format!(
+            "the world comes from a backup, but the directory of {server} has no origin.json; \
+             copy that file there, and restart {server}"
+        ),
+        false => format!(
+            "the directory of {server} has origin.json, but the leader's has none, so it has begun \
+             a new world; run `backup restore` again, and give every host the whole directory"
+        ),
     }
 }
 

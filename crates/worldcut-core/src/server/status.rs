@@ -14,6 +14,9 @@ use crate::topology::Topology;
 
 const LOAD_PERIOD: Duration = Duration::from_millis(500);
 
+/// See [`ServerStatus::has_large_backlog`].
+const LARGE_BACKLOG_BYTES: usize = 8 << 20;
+
 /// A late heartbeat loses about two thirds of its weight in the mean within this time.
 const DELAY_DECAY_TIME: Duration = Duration::from_secs(1);
 
@@ -27,8 +30,8 @@ pub(super) struct Reporter {
     due: Time,
     core_count: Option<usize>,
     host_interval: Duration,
-    /// The last status had `has_changes` or `needs_cut`.
-    has_reported: (bool, bool),
+    /// The last status had `has_changes`, `needs_cut` or `has_large_backlog`.
+    has_reported: (bool, bool, bool),
     /// As of the server's last status as a member.
     failed_stores: BTreeMap<NodeId, Lane>,
 }
@@ -61,9 +64,11 @@ impl Server {
 
     pub(super) fn report_status(&mut self, now: Time, effects: &mut Effects) -> Time {
         let Some((leader, directive)) = self.directive else { return now + HEARTBEAT_PERIOD };
-        let (has_reported_changes, has_reported_need) = self.reporter.has_reported;
+        let (has_reported_changes, has_reported_need, has_reported_backlog) =
+            self.reporter.has_reported;
         if directive.is_idle && !has_reported_changes && self.has_changes()
             || !has_reported_need && self.needs_cut()
+            || has_reported_backlog != self.has_large_backlog()
         {
             self.reporter.request_status();
         }
@@ -72,7 +77,8 @@ impl Server {
         if now >= self.reporter.due {
             self.reporter.update_mean_delay(now, period + slack);
             let status = self.build_status(now, directive.term);
-            self.reporter.has_reported = (status.has_changes, status.needs_cut);
+            self.reporter.has_reported =
+                (status.has_changes, status.needs_cut, status.has_large_backlog);
             self.reporter.due = now + period;
             effects.send(leader, Message::ServerStatus(Box::new(status)));
         }
@@ -91,6 +97,10 @@ impl Server {
         self.run.cuts.needs_first_delta
             || self.run.rewrite.needs_cut()
             || self.run.ticker.journal_bytes > limit && journals.sum::<usize>() > limit
+    }
+
+    fn has_large_backlog(&self) -> bool {
+        self.run.channels.get_unacknowledged_bytes() > LARGE_BACKLOG_BYTES
     }
 
     fn list_unreachable(&self, now: Time) -> Vec<NodeId> {
@@ -155,6 +165,7 @@ impl Server {
             has_changes: self.has_changes(),
             needs_cut: self.needs_cut(),
             is_budget_low: self.executor.low_budget_epoch == Some(self.executor.epoch),
+            has_large_backlog: self.has_large_backlog(),
             needs_repair_cut: self.run.rewrite.needs_repair_cut,
             host_interval: self.reporter.host_interval,
             batch_counts: self.run.cuts.counter.list_unanswered(

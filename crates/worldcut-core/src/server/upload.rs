@@ -17,6 +17,8 @@ use crate::timeouts::{MAX_WRITE_TIMEOUT, MIN_WRITE_TIMEOUT};
 
 /// A write ends with the block that takes it past this size.
 const TARGET_WRITE_BYTES: usize = 512 << 10;
+/// A layer's messages in flight are one block of any size. Timeouts allow a store this rate for it.
+const MIN_LARGE_WRITE_BYTES_PER_S: f64 = (16 << 20) as f64;
 /// The most unacknowledged writes of one upload.
 const WINDOW: usize = 32;
 /// The most writes that one timeout repeats. A slow disk causes more timeouts than loss does.
@@ -32,17 +34,27 @@ pub(super) struct Upload {
     /// When the store last acknowledged a write, or last had no write outstanding.
     last_progress: Time,
     retransmit_at: Time,
+    /// The sum of [`estimate_transfer_time`] over `writes`.
+    transfer_time: Duration,
     /// The store has said that a layer does not count as replicated.
     pub has_gap: bool,
 }
 
 impl Upload {
     pub(super) fn new(writes: impl IntoIterator<Item = Write>) -> Self {
-        let (writes, never) = (writes.into_iter().collect(), Time::ZERO);
-        Self { writes, sent_count: 0, last_progress: never, retransmit_at: never, has_gap: false }
+        let writes = VecDeque::from_iter(writes);
+        Self {
+            transfer_time: writes.iter().map(estimate_transfer_time).sum(),
+            writes,
+            sent_count: 0,
+            last_progress: Time::ZERO,
+            retransmit_at: Time::ZERO,
+            has_gap: false,
+        }
     }
 
     pub(super) fn push_write(&mut self, write: Write) {
+        self.transfer_time += estimate_transfer_time(&write);
         self.writes.push_back(write);
     }
 
@@ -50,9 +62,12 @@ impl Upload {
         self.writes.len()
     }
 
-    /// Returns how long an acknowledgement has been outstanding.
+    /// Returns how long an acknowledgement has been overdue.
     pub(super) fn get_stall(&self, now: Time) -> Duration {
-        if self.sent_count == 0 { Duration::ZERO } else { now - self.last_progress }
+        match self.sent_count {
+            0 => Duration::ZERO,
+            _ => (now - self.last_progress).saturating_sub(self.transfer_time),
+        }
     }
 
     pub(super) fn is_replicated(&self) -> bool {
@@ -65,6 +80,7 @@ impl Upload {
         let Some(index) = sent.position(|write| write.write_id == written.write_id) else {
             return false;
         };
+        self.transfer_time -= estimate_transfer_time(&self.writes[index]);
         self.writes.remove(index);
         self.sent_count -= 1;
         self.has_gap |= !written.incomplete.is_empty();
@@ -78,7 +94,8 @@ impl Upload {
             self.record_progress(now);
         } else if first > 0 && now >= self.retransmit_at {
             (first, end) = (0, RETRANSMISSION_WINDOW);
-            self.retransmit_at = now + self.get_stall(now).min(MAX_WRITE_TIMEOUT);
+            self.retransmit_at =
+                now + self.get_stall(now).min(MAX_WRITE_TIMEOUT) + self.transfer_time;
         }
         for (index, write) in self.writes.iter().enumerate().take(end).skip(first) {
             // A store evaluates a layer when it gets the last block. If that one overtakes, a delta
@@ -95,8 +112,22 @@ impl Upload {
 
     fn record_progress(&mut self, now: Time) {
         self.last_progress = now;
-        self.retransmit_at = now + MIN_WRITE_TIMEOUT;
+        self.defer_retransmission(now);
     }
+
+    fn defer_retransmission(&mut self, now: Time) {
+        self.retransmit_at = now + MIN_WRITE_TIMEOUT + self.transfer_time;
+    }
+}
+
+fn count_bytes(write: &Write) -> usize {
+    write.blocks.iter().map(|block| block.bytes.len()).sum()
+}
+
+/// Returns the time that `write` needs beyond that of an ordinary one, which is zero for most.
+fn estimate_transfer_time(write: &Write) -> Duration {
+    let excess_bytes = count_bytes(write).saturating_sub(4 * TARGET_WRITE_BYTES);
+    Duration::from_secs_f64(excess_bytes as f64 / MIN_LARGE_WRITE_BYTES_PER_S)
 }
 
 /// The blocks of one part that belong to one replica group.
@@ -153,8 +184,6 @@ impl Uploader {
         for block in part.blocks {
             let group = placement.shards[block.layer.shard.to_index()].group;
             let writes = &mut groups.entry(group).or_default().writes;
-            let count_bytes =
-                |write: &Write| write.blocks.iter().map(|b| b.bytes.len()).sum::<usize>();
             match writes.last_mut().filter(|write| count_bytes(write) < TARGET_WRITE_BYTES) {
                 Some(write) => write.blocks.push(block),
                 None => writes.push(self.build_write(
@@ -176,7 +205,7 @@ impl Uploader {
         {
             // The remaining uploads were queued behind that write, so they are not overdue. A write
             // with a gap is repeated and answered without end, and must not defer them.
-            uploads.for_each(|upload| upload.retransmit_at = now + MIN_WRITE_TIMEOUT);
+            uploads.for_each(|upload| upload.defer_retransmission(now));
         }
     }
 
@@ -232,6 +261,7 @@ impl Server {
     ) -> Time {
         let mut deadline = Time::MAX;
         // A delta that overtakes its parent is a gap, so a part waits until older ones are sent.
+        // It also waits for the acknowledgement of a large write, which a full queue would drop.
         let mut blocked_replicas = BTreeSet::new();
         for part in &mut self.run.uploader.parts {
             let mut is_durable = true;
@@ -251,7 +281,7 @@ impl Server {
                     if upload.sent_count > 0 || !blocked_replicas.contains(&(*index, *store)) {
                         deadline = deadline.min(upload.poll(now, *store, effects));
                     }
-                    if upload.sent_count < upload.writes.len() {
+                    if upload.sent_count < upload.writes.len() || !upload.transfer_time.is_zero() {
                         blocked_replicas.insert((*index, *store));
                     }
                     replica_count += usize::from(upload.is_replicated());
@@ -298,6 +328,16 @@ mod tests {
     fn only_a_base_holds_back_its_last_block() {
         assert_eq!(count_sends(&mut build_upload(8, 3), Time::ZERO), 3);
         assert_eq!(count_sends(&mut build_upload(0, 3), Time::ZERO), 2);
+    }
+
+    #[test]
+    fn a_large_write_gets_time_in_proportion_to_its_size() {
+        let mut write = build_upload(8, 1).writes.remove(0).unwrap();
+        write.blocks[0].bytes = vec![0; 66 << 20].into();
+        let mut upload = Upload::new([write]);
+        let send_counts = [0, 4, 5].map(|s| count_sends(&mut upload, Time::from_secs(s)));
+        assert_eq!(send_counts, [1, 0, 1]);
+        assert_eq!(upload.get_stall(Time::from_secs(5)), Duration::from_secs(1));
     }
 
     #[test]

@@ -60,6 +60,7 @@ impl Cluster {
         };
         let disk = Arc::new(InterruptibleDisk::new(Arc::clone(self.get_disk(node))));
         let (system_run_count, work_clock) = (Arc::default(), game::WorkClock::default());
+        let origin = self.origin.clone().filter(|_| !self.nodes_without_origin.contains(&node));
         let program = match node.role {
             Role::Manager => {
                 // A recovery takes its term from the wall clock, which must not have gone back.
@@ -71,7 +72,7 @@ impl Cluster {
                     may_create_world: self.may_create_world,
                     unix_time_ms: skew_ms + now.as_millis() as u64,
                     forced_voters: self.forced_voters.remove(&node),
-                    origin: self.origin.as_ref().map(|(origin, _)| origin.clone()),
+                    origin: origin.map(|(origin, _)| origin),
                     node_allocator: self
                         .plan
                         .has_machine_losses
@@ -92,8 +93,8 @@ impl Cluster {
                 if self.plan.limits_cut_rate {
                     server.set_core_count(self.plan.core_count);
                 }
-                if let Some((_, reader)) = &self.origin {
-                    server.set_origin_reader(Arc::clone(reader));
+                if let Some((_, reader)) = origin {
+                    server.set_origin_reader(reader);
                 }
                 build_program(server)
             }

@@ -171,6 +171,17 @@ impl Simulation {
 
     /// Replaces the cluster by an empty one that starts from `backup`. The clients stay.
     pub fn restore_backup(&mut self, backup: &mut Backup) -> Result<(), Violation> {
+        self.start_backup_restore(backup, &[])?;
+        self.run_until("the backup is restored", |it| it.checker.catalog.get_newest_epoch() > 0)
+    }
+
+    /// Starts [`Self::restore_backup`]. The directories of `nodes_without_origin` do not name the backup.
+    pub fn start_backup_restore(
+        &mut self,
+        backup: &mut Backup,
+        nodes_without_origin: &[NodeId],
+    ) -> Result<(), Violation> {
+        self.cluster.nodes_without_origin = nodes_without_origin.into();
         let nodes = self.list_nodes();
         self.power_off(&nodes);
         self.run_for(FRAME_LIFETIME)?;
@@ -189,6 +200,6 @@ impl Simulation {
         self.cluster.may_create_world = true;
         self.checker.switch_branch(Catalog::from_origin(backup.snapshot));
         self.power_on(&nodes, Duration::ZERO);
-        self.run_until("the backup is restored", |it| it.checker.catalog.get_newest_epoch() > 0)
+        Ok(())
     }
 }

@@ -7,6 +7,7 @@ mod defects;
 mod histories;
 mod lost_chains;
 mod managers;
+mod origins;
 mod outages;
 mod partitions;
 mod regressions;

@@ -6,7 +6,7 @@ use worldcut_client::Outcome;
 use worldcut_core::ids::NodeId;
 use worldcut_core::protocol::admin::{AdminRequest, ClusterState};
 use worldcut_sim::game::ActionIndex;
-use worldcut_sim::{Fault, Plan, Simulation};
+use worldcut_sim::{Plan, Simulation};
 
 use crate::support::*;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
-use worldcut_core::ids::Epoch;
+use worldcut_core::ids::{Epoch, Role};
 use worldcut_core::protocol::admin::INCOMPATIBLE_BUILD;
 use worldcut_core::topology::MachineIndex;
 
@@ -244,6 +244,17 @@ fn start_nodes(cluster: &Cluster, up: UpOptions) -> Result<()> {
     cluster.start_nodes(&nodes)
 }
 
+/// Returns whether the world has been given to other servers than those of `up.machine`. Their
+/// build has failed then, and this one may be needed to replace it.
+async fn is_excluded(cluster: &Cluster, admin: &AdminClient, up: UpOptions) -> Result<bool> {
+    let mut servers = cluster.list_nodes(up.machine)?;
+    servers.retain(|node| node.role == Role::Server);
+    let placement = admin.get_status().await.ok().and_then(|status| status.placement);
+    let has_member =
+        placement.is_none_or(|it| servers.iter().any(|id| it.members.contains_key(id)));
+    Ok(!servers.is_empty() && !has_member)
+}
+
 async fn wait_for_world(
     cluster: &Cluster,
     admin: &AdminClient,
@@ -253,6 +264,7 @@ async fn wait_for_world(
     let readiness = cluster.wait_for_readiness(&admin, cluster.compute_poll_period()).await?;
     if let Readiness::Blocked { reason } = &readiness
         && reason.starts_with(INCOMPATIBLE_BUILD)
+        && !is_excluded(cluster, &admin, up).await?
     {
         // No handler has run, so the stored world is as the previous build left it.
         cluster.stop_supervisor(up.machine)?;

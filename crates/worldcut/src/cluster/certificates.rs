@@ -201,6 +201,11 @@ impl Cluster {
 
 /// Copies those of the files `names` that exist.
 fn copy_files(source: &Path, target: &Path, names: &[&str]) -> Result<()> {
-    let mut names = names.iter().filter(|name| source.join(name).exists());
-    names.try_for_each(|name| write_durably(&target.join(name), &read_file(&source.join(name))?))
+    for name in names {
+        let path = source.join(name);
+        if path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
+            write_durably(&target.join(name), &read_file(&path)?)?;
+        }
+    }
+    Ok(())
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Cluster, SECOND, to_server};
 use crate::ids::ShardId;
-use crate::protocol::admin::{ClusterState, INCOMPATIBLE_BUILD};
+use crate::protocol::admin::{AdminRequest, ClusterState, INCOMPATIBLE_BUILD};
 
 #[test]
 fn the_cluster_is_not_blocked_while_an_incompatible_owner_is_replaced() {
@@ -122,4 +122,21 @@ fn a_new_world_waits_until_all_servers_have_one_type_hash() {
     cluster.expect_blocked("the binary of server-3");
     set_type_hash(&mut cluster, 3..4, 1);
     cluster.expect_progress(2 * SECOND);
+}
+
+#[test]
+fn an_empty_server_that_cannot_read_its_preload_holds_up_no_drain() {
+    let mut cluster = Cluster::launch(4, 4);
+    set_type_hash(&mut cluster, 0..3, 1);
+    cluster.edit_server_status(to_server(3), |status| {
+        status.program_hash = Some(2);
+        if std::mem::take(&mut status.is_preloaded) {
+            status.load_error = Some(INCOMPATIBLE_BUILD.into());
+        }
+    });
+    cluster.start_node(to_server(3));
+    cluster.run_for(5 * SECOND);
+    cluster.run_request(AdminRequest::DrainServer { server: to_server(0) });
+    assert_eq!([0, 3].map(|index| cluster.count_shards(to_server(index))), [0, 0]);
+    assert_eq!(cluster.newest.generation, 2);
 }

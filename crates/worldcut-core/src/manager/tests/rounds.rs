@@ -176,3 +176,13 @@ fn stores_receive_each_completion_without_waiting_for_a_heartbeat() {
         assert!(cluster.nodes[&to_store(0)].newest_known.1 >= complete);
     }
 }
+
+#[test]
+fn one_snapshot_is_open_while_a_server_has_a_large_backlog() {
+    let mut cluster = Cluster::launch(3, 3);
+    cluster.edit_server_status(to_server(0), |status| status.has_large_backlog = true);
+    cluster.expect_progress(SECOND);
+    cluster.edit_server_status(to_server(1), |status| status.parts.clear());
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.newest.cut, cluster.newest.complete + 1);
+}
