@@ -12,7 +12,7 @@ use crate::protocol::Message;
 use crate::protocol::control::BatchCounts;
 use crate::protocol::telemetry::HandlerUsage;
 use crate::settings::Settings;
-use crate::topology::Topology;
+use crate::topology::{MachineIndex, Topology};
 
 /// Monotonic time since an arbitrary start. It is not comparable between nodes.
 pub type Time = Duration;
@@ -112,6 +112,8 @@ pub struct Effects<E> {
     pub topology: Option<Arc<Topology>>,
     /// The world of a manager's catalog. Other nodes' drivers read it from their first placement.
     pub world: Option<WorldId>,
+    /// Every machine that has been removed from the topology. The driver revokes their certificates.
+    pub removed_machines: Vec<MachineIndex>,
 }
 
 impl<E> Default for Effects<E> {
@@ -122,6 +124,7 @@ impl<E> Default for Effects<E> {
             batch_counts: Vec::new(),
             topology: None,
             world: None,
+            removed_machines: Vec::new(),
         }
     }
 }

@@ -106,6 +106,20 @@ impl Topology {
         }
     }
 
+    /// Adds the machines and nodes of `other`, which replace those of the same names.
+    pub fn union(mut self, other: &Self) -> Self {
+        self.machines.extend(other.machines.clone());
+        self.nodes.extend(other.nodes.clone());
+        self
+    }
+
+    /// Removes the machines and nodes whose names `other` has. A node may be left without its machine.
+    pub fn difference(mut self, other: &Self) -> Self {
+        self.machines.retain(|machine, _| !other.machines.contains_key(machine));
+        self.nodes.retain(|node, _| !other.nodes.contains_key(node));
+        self
+    }
+
     pub fn list_hosts(&self) -> Hosts {
         self.machines.iter().map(|(index, machine)| (*index, machine.host.clone())).collect()
     }

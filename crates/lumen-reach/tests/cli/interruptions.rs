@@ -54,10 +54,10 @@ fn repeats_of_an_interrupted_replacement_leave_one_successor() {
     let cluster = TestCluster::start("--no-restart --set cluster.machines=3");
     let mistyped = cluster.build_command("machine replace machine-0 --host 127.0.0.9");
     interrupt_command(mistyped, || list_machines(&cluster).contains(&3));
-    let has_started = || cluster.get_directory().join("data/store-3").exists();
+    let has_started = || cluster.get_directory().join("data/store-4").exists();
     interrupt_command(cluster.build_command("machine replace machine-0"), has_started);
-    assert_eq!(cluster.run_json("machine replace machine-0")["name"], "machine-3");
-    assert_eq!(list_machines(&cluster), [1, 2, 3]);
+    assert_eq!(cluster.run_json("machine replace machine-0")["name"], "machine-4");
+    assert_eq!(list_machines(&cluster), [1, 2, 4]);
 }
 
 /// `down` can end a supervisor whose new child has not acquired its lock yet.

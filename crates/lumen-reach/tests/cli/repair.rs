@@ -106,3 +106,20 @@ fn assets_are_destroyed_and_moved_out_of_escrow() {
     assert_eq!(get_escrow(), json!({key: {"gold": 2, "items": []}}));
     assert_eq!((cluster.get_gold_gain(&offerer), cluster.get_gold_gain(&other)), (-3, 2));
 }
+
+#[test]
+fn concurrent_repairs_are_applied_once_between_periodic_snapshots_and_disturb_no_service() {
+    let cluster = TestCluster::start(&format!(
+        "{NO_TRANSFERS} --set cluster.servers=1 --set cluster.shards_per_server=1 \
+         --set snapshot.interval_ms=300000"
+    ));
+    let records = cluster.export_world();
+    let find_record = |kind| records.iter().find(|record| record["kind"] == kind).unwrap();
+    let (service, chest) = (cluster.connect_player(find_record("zone")), find_record("chest"));
+    let command = format!("repair mint {} --amount 1", get_id(chest));
+    std::thread::scope(|scope| {
+        (0..12).for_each(|_| _ = scope.spawn(|| cluster.run_command(&command)));
+    });
+    assert_eq!(cluster.get_gold_gain(chest), 12);
+    assert!(service.has_result(&json!({"kind": "inspect"})));
+}

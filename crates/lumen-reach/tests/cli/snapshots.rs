@@ -121,7 +121,7 @@ fn up_restores_a_snapshot_once_however_many_machines_pass_the_flag() {
 }
 
 #[test]
-fn migrate_trusts_the_configured_gateway_certificate_and_no_other() {
+fn a_tools_client_trusts_the_configured_gateway_certificate_and_no_other() {
     let directory = tempfile::tempdir().unwrap();
     let [certificate, key] = ["certificate", "key"].map(|name| directory.path().join(name));
     let write_certificate = || {
@@ -133,12 +133,17 @@ fn migrate_trusts_the_configured_gateway_certificate_and_no_other() {
     let cluster = TestCluster::start(&format!(
         "--set gateway.tls_certificate={certificate:?} --set gateway.tls_key={key:?}"
     ));
-    let [object, other] = cluster.find_characters();
-    let (id, server) = (object["id"].as_str().unwrap(), other["server"].as_str().unwrap());
-    let arguments = format!("migrate --object {id} --to-server {server}");
-    cluster.run_command(&arguments);
+    let nodes = worldcut::cluster::Cluster::open(cluster.get_directory()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let connect = || {
+        let options =
+            nodes.build_client_options(cluster.run_command("token --actor 0").trim().into());
+        runtime.block_on(worldcut_client::Client::connect(options.unwrap())).map(drop)
+    };
+    connect().unwrap();
     write_certificate();
-    cluster.expect_error(&arguments, "invalid peer certificate");
+    let error = connect().unwrap_err().to_string();
+    assert!(error.contains("invalid peer certificate"), "{error}");
 }
 
 #[test]

@@ -155,6 +155,12 @@ impl Player {
         }
     }
 
+    /// Returns whether the session still works: `action` gets a result, which may be a failure.
+    pub fn has_result(&self, action: &Value) -> bool {
+        let submit = async { self.client.submit(action).await.ok()?.wait_for_result().await };
+        self.run_with_timeout(submit).is_some()
+    }
+
     /// Mints an item and some gold, and returns the item's id.
     pub fn mint_item(&self) -> String {
         self.run_action(&json!({"kind": "loot"}))["items"][0].as_str().unwrap().into()

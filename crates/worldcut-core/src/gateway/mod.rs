@@ -28,6 +28,7 @@ mod view_relay;
 mod window;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use indexmap::{IndexMap, IndexSet};
@@ -45,7 +46,7 @@ use self::tickets::TicketQueue;
 use crate::ids::{Incarnation, NodeId, ObjectId};
 use crate::node::{Effects, Node, NodeConfig, Time};
 use crate::protocol::Message;
-use crate::protocol::admin::AdminReply;
+use crate::protocol::admin::{AdminReply, Suspension};
 use crate::protocol::control::GatewayStatus;
 use crate::protocol::session::{
     ConnectionId, EventKind, Principal, RequestKind, SessionEvents, SessionRequest, Ticket,
@@ -110,7 +111,7 @@ pub struct Gateway {
     outbox: Outbox,
     next_heartbeat: Time,
     /// See [`Message::SuspendClients`].
-    suspended_until: Time,
+    suspension: Range<Time>,
     /// The index in `connections` at which the last search for due affinity hints ended.
     hint_cursor: usize,
     affinity: Affinity,
@@ -138,7 +139,7 @@ impl Gateway {
             answer_delay: AnswerDelay::default(),
             outbox: Outbox::default(),
             next_heartbeat: Time::ZERO,
-            suspended_until: Time::ZERO,
+            suspension: Time::ZERO..Time::ZERO,
         }
     }
 
@@ -386,9 +387,13 @@ impl Node for Gateway {
                 self.update_cluster_state(now, |cluster| cluster.apply_directive(from, directive));
             }
             Message::SuspendClients { request_id, duration } => {
-                self.suspended_until = now.saturating_add(duration);
+                let start_time =
+                    if now < self.suspension.end { self.suspension.start } else { now };
+                self.suspension = start_time..now.saturating_add(duration);
                 self.update_all_connections(now, |_, _| Err(build_shutdown_error()));
-                effects.send(from, Message::AdminReply { request_id, reply: AdminReply::Done });
+                let reply =
+                    AdminReply::Suspended(Suspension { incarnation: self.incarnation, start_time });
+                effects.send(from, Message::AdminReply { request_id, reply });
             }
             Message::Placement(placement) => {
                 self.update_cluster_state(now, |cluster| {
@@ -411,7 +416,7 @@ impl Node for Gateway {
                 self.connections.insert(socket, Connection::default());
                 self.tickets.add_socket(socket);
             }
-            Input::Hello(..) if now < self.suspended_until => {
+            Input::Hello(..) if now < self.suspension.end => {
                 self.update_connection(now, socket, |_, _| Err(build_shutdown_error()));
             }
             Input::Hello(identity, hello) => {

@@ -223,6 +223,7 @@ fn describe_kind(kind: &RequestKind) -> String {
         RequestKind::Query { first_seq, count } => format!("query {first_seq} count {count}"),
         RequestKind::Detach => "detach".into(),
         RequestKind::Keyframe => "keyframe".into(),
+        RequestKind::Command { .. } => panic!("a gateway sends no command"),
     }
 }
 

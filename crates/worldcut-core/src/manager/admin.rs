@@ -3,25 +3,26 @@
 //! A request is evaluated against the catalog again and again until it has an answer. Whatever it
 //! has done so far is in the catalog, so a repeat, even at a new leader, continues from there.
 
+mod restores;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::restores::RestoreProgress;
 use super::Event;
 use super::catalog::{
     Catalog, Change, Hold, KeptSnapshot, Operation, OrderStage, RequestKey, SnapshotOrder,
     edit_placement,
 };
-use super::generations::StartError;
 use super::observations::{LeaderContext, Observations};
 use super::orders::count_rewrites;
 use super::recovery::Recovery;
 use super::retention::{self, Retention};
 use super::splitter::{self, Progress};
 use super::status::find_blocked_reason;
-use super::topology_change::check_topology;
-use crate::ids::{Epoch, NodeId, Role, ShardId};
-use crate::lineage::Cause;
+use super::topology_change::{count_staying_roles, plan_topology_change};
+use crate::ids::{Epoch, Generation, NodeId, Role, ShardId};
 use crate::node::Effects;
 use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest, SnapshotInfo};
@@ -54,15 +55,26 @@ enum Step {
 type StepResult = Result<Step, String>;
 
 struct WaitingRequest {
+    key: RequestKey,
     request: AdminRequest,
     repeat_time: Duration,
     finished_steps: u64,
     total_steps: u64,
+    /// It has not been compared with the requests that arrived before it.
+    is_new: bool,
+    /// A later request asks for the opposite.
+    is_superseded: bool,
+    restore: RestoreProgress,
 }
+
+/// For each zone, the generation and base version of the last order that a request has sent.
+type OrderedVersions = BTreeMap<ShardId, (Generation, u64)>;
 
 #[derive(Default)]
 pub(super) struct Admin {
-    waiting: BTreeMap<RequestKey, WaitingRequest>,
+    /// In order of arrival.
+    waiting: Vec<WaitingRequest>,
+    ordered_versions: OrderedVersions,
     /// Something has changed since the waiting requests were evaluated.
     pub needs_evaluation: bool,
     /// The highest epoch for whose snapshot a request without an order has waited.
@@ -77,7 +89,7 @@ impl Admin {
         request: AdminRequest,
         clock: Duration,
     ) -> Option<AdminReply> {
-        if let Some(waiting) = self.waiting.get_mut(&key) {
+        if let Some(waiting) = self.waiting.iter_mut().find(|waiting| waiting.key == key) {
             waiting.repeat_time = clock;
             let WaitingRequest { finished_steps, total_steps, .. } = *waiting;
             return Some(AdminReply::Pending { finished_steps, total_steps });
@@ -85,11 +97,30 @@ impl Admin {
         if self.waiting.len() == MAX_WAITING_REQUESTS {
             return Some(AdminReply::Pending { finished_steps: 0, total_steps: 1 });
         }
-        let waiting =
-            WaitingRequest { request, repeat_time: clock, finished_steps: 0, total_steps: 1 };
-        self.waiting.insert(key, waiting);
+        self.waiting.push(WaitingRequest {
+            key,
+            request,
+            repeat_time: clock,
+            finished_steps: 0,
+            total_steps: 1,
+            is_new: true,
+            is_superseded: false,
+            restore: RestoreProgress::default(),
+        });
         self.needs_evaluation = true;
         None
+    }
+
+    /// Marks the requests that a new one reverses. The repeat of a recorded request reverses none.
+    fn mark_superseded(&mut self, catalog: &Catalog) {
+        for index in 0..self.waiting.len() {
+            let (earlier, [later, ..]) = self.waiting.split_at_mut(index) else { return };
+            if std::mem::take(&mut later.is_new) && catalog.find_operation(later.key).is_none() {
+                for waiting in earlier {
+                    waiting.is_superseded |= are_opposite(&waiting.request, &later.request);
+                }
+            }
+        }
     }
 
     /// Answers the requests that have finished, and returns the first proposal that one needs.
@@ -104,6 +135,7 @@ impl Admin {
         if !std::mem::take(&mut self.needs_evaluation) || self.waiting.is_empty() {
             return None;
         }
+        self.mark_superseded(catalog);
         let blocked_reason = find_blocked_reason(observed, recovery, catalog);
         // Until a store has reported, the catalog may be stale without the leader knowing.
         let is_checked = observed.is_authoritative(catalog) && !observed.health.stores.is_empty();
@@ -114,16 +146,18 @@ impl Admin {
             retention,
             blocked_reason: &blocked_reason,
             claimed_zones: BTreeSet::new(),
+            ordered_versions: &mut self.ordered_versions,
         });
         let mut proposal = None;
-        self.waiting.retain(|key, waiting| {
+        self.waiting.retain_mut(|waiting| {
+            let (tool, request_id) = waiting.key;
             let step = match &mut evaluator {
-                Some(evaluator) => evaluator.evaluate_request(*key, &waiting.request),
+                Some(evaluator) => evaluator.evaluate_request(waiting),
                 None => check_unblocked(&blocked_reason).map(|()| NOT_STARTED),
             };
             match step.unwrap_or_else(|message| Step::Reply(AdminReply::Failed(message))) {
                 Step::Reply(reply) => {
-                    effects.send(key.0, Message::AdminReply { request_id: key.1, reply });
+                    effects.send(tool, Message::AdminReply { request_id, reply });
                     return false;
                 }
                 Step::Propose(changes) => drop(proposal.get_or_insert(changes)),
@@ -136,6 +170,16 @@ impl Admin {
             observed.health.clock < waiting.repeat_time + REPEAT_TIMEOUT
         });
         proposal
+    }
+}
+
+/// Requests for one zone need no such rule, since they take turns.
+fn are_opposite(first: &AdminRequest, second: &AdminRequest) -> bool {
+    use AdminRequest::{DrainServer, UndrainServer};
+    match (first, second) {
+        (DrainServer { server }, UndrainServer { server: other })
+        | (UndrainServer { server }, DrainServer { server: other }) => server == other,
+        _ => false,
     }
 }
 
@@ -152,22 +196,38 @@ struct Evaluator<'a> {
     blocked_reason: &'a Option<String>,
     /// The zones of the requests evaluated so far. Two for one zone could undo each other forever.
     claimed_zones: BTreeSet<ShardId>,
+    ordered_versions: &'a mut OrderedVersions,
 }
 
 impl<'a> Evaluator<'a> {
-    fn evaluate_request(&mut self, key: RequestKey, request: &AdminRequest) -> StepResult {
-        if let Some(operation) = self.context.catalog.find_operation(key) {
+    fn evaluate_request(&mut self, waiting: &mut WaitingRequest) -> StepResult {
+        let (key, catalog) = (waiting.key, self.context.catalog);
+        if let Some(operation) = catalog.find_operation(key) {
             return self.report_operation(operation);
         }
-        match request {
+        if waiting.is_superseded {
+            let failure = Operation::Failed("a later command has asked for the opposite".into());
+            return Ok(Step::Propose(vec![Change::SetOperation(key, failure)]));
+        }
+        match &waiting.request {
             AdminRequest::CreateSnapshot { is_full, is_retained, name } => {
                 let hold = (*is_retained || name.is_some()).then_some(Hold::Manual);
                 self.create_snapshot(key, *is_full, hold, name)
             }
             AdminRequest::DeleteSnapshot { id } => self.delete_snapshot(key, *id),
             AdminRequest::PinSnapshot { id } => self.pin_snapshot(*id),
-            AdminRequest::RestoreSnapshot { id } => self.restore_snapshot(key, *id),
-            AdminRequest::RestoreSnapshotOnce { id } => self.restore_snapshot_once(key, *id),
+            &AdminRequest::RestoreSnapshot { id } => self.restore_snapshot(waiting, id),
+            &AdminRequest::RestoreSnapshotOnce { id } => self
+                .follow_earlier_restore(waiting, id)
+                .unwrap_or_else(|| self.restore_snapshot(waiting, id)),
+            &AdminRequest::AwaitRestore { id } => {
+                self.follow_earlier_restore(waiting, id).unwrap_or_else(|| {
+                    Err(format!(
+                        "snapshot {id} has not been restored, and that needs an operator's \
+                         certificate; run `snapshot restore {id}` in an operator's directory"
+                    ))
+                })
+            }
             AdminRequest::DrainServer { server } => self.drain_server(*server),
             AdminRequest::UndrainServer { server } => self.undrain_server(*server),
             AdminRequest::SplitZone { cell_count, .. }
@@ -178,7 +238,11 @@ impl<'a> Evaluator<'a> {
             AdminRequest::SplitZone { zone, cell_count } => self.divide_zone(*zone, *cell_count),
             AdminRequest::MergeZone { zone } => self.divide_zone(*zone, 1),
             AdminRequest::SetTopology { expected, topology } => {
-                self.set_topology(expected, topology)
+                plan_topology_change(self.context, key, expected, topology).map(Step::Propose)
+            }
+            AdminRequest::ListRemovedNodes => {
+                let removed = catalog.collect_removed(&self.context.placement.topology);
+                Ok(Step::Reply(AdminReply::RemovedNodes(Arc::new(removed))))
             }
             AdminRequest::RecordBackup { id, unix_time_ms } => {
                 Ok(self.record_backup(key, *id, *unix_time_ms))
@@ -200,6 +264,7 @@ impl<'a> Evaluator<'a> {
             Operation::Created(info) => Ok(Step::Reply(AdminReply::Snapshot(info.clone()))),
             Operation::Done => Ok(Step::Reply(AdminReply::Done)),
             Operation::Failed(message) => Err(message.clone()),
+            Operation::Removal(removed) => self.report_removal(removed),
             Operation::Pending(order) => {
                 let (finished_steps, owner_count) = match order.stage {
                     OrderStage::Rewriting { rewrite_id } => {
@@ -209,6 +274,19 @@ impl<'a> Evaluator<'a> {
                 };
                 Ok(Step::Wait { finished_steps, total_steps: owner_count + 1 })
             }
+        }
+    }
+
+    fn report_removal(&self, removed: &Topology) -> StepResult {
+        let LeaderContext { catalog, placement, .. } = self.context;
+        let mut nodes = removed.nodes.keys();
+        match nodes.find(|node| placement.topology.nodes.contains_key(node)) {
+            None => Ok(Step::Reply(AdminReply::Done)),
+            Some(node) if catalog.is_departing(*node) => {
+                let (finished_steps, total_steps) = count_staying_roles(self.context);
+                Ok(Step::Wait { finished_steps, total_steps })
+            }
+            Some(node) => Err(format!("the removal of {node} was canceled; try again")),
         }
     }
 
@@ -292,35 +370,6 @@ impl<'a> Evaluator<'a> {
         Ok(Step::Reply(AdminReply::Pinned { snapshot: info.clone(), owners, placement }))
     }
 
-    fn restore_snapshot(&self, key: RequestKey, id: Epoch) -> StepResult {
-        let catalog = self.context.catalog;
-        let mut changes = match self.recovery.plan_restore(self.context, self.find_snapshot(id)?) {
-            Ok(changes) => changes,
-            Err(StartError::Waiting(_)) => return Ok(NOT_STARTED),
-            Err(StartError::Blocked(reason)) => {
-                return Err(format!("cannot restore now: {reason}"));
-            }
-        };
-        changes.push(retention::retain_replaced(self.find_snapshot(catalog.newest.id)?, id));
-        let stage = OrderStage::Cutting { first_epoch: catalog.highest_epoch + 1 };
-        let order =
-            SnapshotOrder { stage, hold: Some(Hold::Automatic), name: None, is_full: false };
-        changes.push(Change::SetOperation(key, Operation::Pending(order)));
-        Ok(Step::Propose(changes))
-    }
-
-    /// The placement lists every restore for good, so this holds for any tool at any later time.
-    fn restore_snapshot_once(&self, key: RequestKey, id: Epoch) -> StepResult {
-        let LeaderContext { catalog, placement, .. } = self.context;
-        let mut histories = placement.lineage.list_histories().iter();
-        match histories.find(|history| history.cause == Cause::Restore && history.base.epoch == id)
-        {
-            None => self.restore_snapshot(key, id),
-            Some(restore) if catalog.highest_epoch < restore.first_epoch => Ok(NOT_STARTED),
-            Some(_) => Ok(Step::Reply(AdminReply::Done)),
-        }
-    }
-
     /// `Recovery` proposes the quarantine, so that it precedes any rollback.
     fn await_quarantine(&self, handler: HandlerId) -> StepResult {
         if self.context.placement.quarantined.contains(&handler) {
@@ -361,8 +410,10 @@ impl<'a> Evaluator<'a> {
         if !catalog.drained.contains(&server) {
             return Ok(Step::Propose(vec![Change::SetDrained { server, is_drained: true }]));
         }
+        let shards = placement.shards.iter();
+        let finished_steps = shards.filter(|shard| shard.server != server).count() as u64;
         Ok(match self.context.is_in_use(server) {
-            true => NOT_STARTED,
+            true => Step::Wait { finished_steps, total_steps: placement.shards.len() as u64 },
             false => Step::Reply(AdminReply::Done),
         })
     }
@@ -381,9 +432,13 @@ impl<'a> Evaluator<'a> {
         if !self.claimed_zones.insert(zone) {
             return Ok(NOT_STARTED);
         }
-        Ok(match splitter::plan_request(self.context, zone, cell_count)? {
+        let generation = self.context.placement.generation;
+        let ordered = self.ordered_versions.get(&zone).filter(|(other, _)| *other == generation);
+        let ordered_version = ordered.map(|(_, version)| *version);
+        Ok(match splitter::plan_request(self.context, zone, cell_count, ordered_version)? {
             Progress::Waiting => NOT_STARTED,
             Progress::Order(order) => {
+                self.ordered_versions.insert(zone, (generation, order.base_version));
                 let (server, message) = splitter::address_order(self.context, order);
                 Step::Send(server, message)
             }
@@ -392,26 +447,5 @@ impl<'a> Evaluator<'a> {
             }
             Progress::Finished(_) => Step::Reply(AdminReply::Done),
         })
-    }
-
-    /// The placement gets the union of both topologies until the removed nodes are empty.
-    fn set_topology(&self, expected: &Arc<Topology>, topology: &Arc<Topology>) -> StepResult {
-        let LeaderContext { catalog, placement, .. } = self.context;
-        let current = &placement.topology;
-        match &catalog.target_topology {
-            None if current == topology => return Ok(Step::Reply(AdminReply::Done)),
-            Some(target) if target == topology => return Ok(NOT_STARTED),
-            target if current != expected && target.as_ref() != Some(expected) => {
-                return Err("the topology has changed since it was read; try again".into());
-            }
-            _ => check_topology(current, topology, &self.context.settings.manager)?,
-        }
-        let mut union = Topology::clone(current);
-        union.machines.extend(topology.machines.clone());
-        union.nodes.extend(topology.nodes.clone());
-        Ok(Step::Propose(vec![
-            edit_placement(placement, |next| next.topology = Arc::new(union)),
-            Change::SetTargetTopology(Some(topology.clone())),
-        ]))
     }
 }

@@ -19,6 +19,9 @@ const MAX_RECENT_SNAPSHOTS: usize = 320;
 const MAX_ROLLBACKS: usize = 128;
 const MAX_OPERATIONS: usize = 256;
 
+pub(super) const SUPERSEDED_RESTORE: &str =
+    "another restore or a recovery has superseded this restore before it finished";
+
 /// The tool that sent an admin request, and the request's id.
 pub(super) type RequestKey = (NodeId, u64);
 
@@ -49,6 +52,13 @@ pub(super) struct SnapshotOrder {
     pub is_full: bool,
 }
 
+impl SnapshotOrder {
+    /// Returns whether the snapshot republishes a restored one. No other order has that hold.
+    pub(super) fn is_restore(&self) -> bool {
+        self.hold == Some(Hold::Automatic)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum OrderStage {
     Rewriting {
@@ -67,6 +77,9 @@ pub(super) enum Operation {
     Created(SnapshotInfo),
     Done,
     Failed(String),
+    /// A change of the topology that removes these machines and nodes. The catalog keeps it for
+    /// good, so that their names are never used again.
+    Removal(Arc<Topology>),
 }
 
 /// An audit failure, or an inconsistency that a server reported.
@@ -230,8 +243,10 @@ impl Catalog {
         self.operations.retain(|(other, _)| *other != key);
         self.operations.push_back((key, operation));
         self.last_rewrite_id = self.get_rewrite_id().unwrap_or(self.last_rewrite_id);
-        let is_finished = |(_, operation): &(_, _)| !matches!(operation, Operation::Pending(_));
-        if self.operations.len() > MAX_OPERATIONS
+        let is_finished = |(_, operation): &(_, _)| {
+            !matches!(operation, Operation::Pending(_) | Operation::Removal(_))
+        };
+        if self.operations.len() - self.list_removals().count() > MAX_OPERATIONS
             && let Some(oldest) = self.operations.iter().position(is_finished)
         {
             self.operations.remove(oldest);
@@ -278,6 +293,20 @@ impl Catalog {
 
     pub(super) fn find_operation(&self, key: RequestKey) -> Option<&Operation> {
         self.operations.iter().find(|(other, _)| *other == key).map(|(_, operation)| operation)
+    }
+
+    fn list_removals(&self) -> impl Iterator<Item = &Topology> {
+        self.operations.iter().filter_map(|(_, operation)| match operation {
+            Operation::Removal(removed) => Some(&**removed),
+            _ => None,
+        })
+    }
+
+    /// Returns the machines and nodes that were removed before `current`, at their last addresses.
+    pub(super) fn collect_removed(&self, current: &Topology) -> Topology {
+        let empty =
+            Topology { machines: BTreeMap::new(), nodes: BTreeMap::new(), map: current.map };
+        self.list_removals().fold(empty, Topology::union).difference(current)
     }
 
     /// Returns the pending orders, oldest first.

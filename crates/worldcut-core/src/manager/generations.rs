@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 
-use super::catalog::{Catalog, Change, Fault, Operation};
+use super::catalog::{Catalog, Change, Fault, Operation, SUPERSEDED_RESTORE};
 use super::failover::{Targets, assign_lost_shards};
 use super::health::Health;
 use super::observations::{LeaderContext, Observations};
@@ -283,6 +283,11 @@ pub(super) fn start_generation(
     let mut changes: Vec<_> = abandoned
         .map(|(key, _)| Change::SetOperation(key, Operation::Failed(failure.clone())))
         .collect();
+    let is_new_base = base != catalog.newest.id;
+    let superseded = catalog.list_orders().filter(|(_, order)| is_new_base && order.is_restore());
+    let fail_restore =
+        |key| Change::SetOperation(key, Operation::Failed(SUPERSEDED_RESTORE.into()));
+    changes.extend(superseded.map(|(key, _)| fail_restore(key)));
     let lost_servers = member_plan.lost.keys().copied().collect();
     changes.extend([
         Change::RecordRollback(RollbackInfo {

@@ -152,10 +152,14 @@ pub(super) enum Progress {
 
 /// Plans the next step toward at least `cell_count` cells of `zone`, each on another server, or
 /// toward a whole zone if `cell_count` is 1.
+///
+/// An earlier order for `ordered_version` may still take effect. If the zone has that version, an
+/// order that changes nothing else replaces it.
 pub(super) fn plan_request(
     context: LeaderContext,
     zone: ShardId,
     cell_count: usize,
+    ordered_version: Option<u64>,
 ) -> Result<Progress, String> {
     let mut loads = Loads::new(context);
     let zone_count = loads.map.get_shard_count();
@@ -181,7 +185,8 @@ pub(super) fn plan_request(
         true => divide_largest_cells(&mut loads, &zone, cell_count)?,
         false => Layout::Cell(split.zone),
     };
-    Ok(match (&layout, is_pinned) == (&split.layout, split.is_pinned) {
+    let is_as_requested = (&layout, is_pinned) == (&split.layout, split.is_pinned);
+    Ok(match is_as_requested && ordered_version != Some(split.version) {
         true => Progress::Finished(split.epoch),
         false => Progress::Order(split.build_order(layout, is_pinned)),
     })

@@ -53,11 +53,14 @@ impl Standbys {
         }
         self.last_review_time = health.clock;
         let machine = choose_machine(context, allocator, is_in_contact)?;
-        let mut topology = Topology::clone(&placement.topology);
-        let added = allocator.add_node(&mut topology, Role::Manager, machine);
+        // The names of removed nodes are never used again.
+        let mut known = catalog.collect_removed(&placement.topology).union(&placement.topology);
+        let added = allocator.add_node(&mut known, Role::Manager, machine);
         let log_error =
             |error: &_| tracing::error!("cannot add a manager to machine-{machine}: {error}");
         let manager = added.inspect_err(log_error).ok()?;
+        let mut topology = Topology::clone(&placement.topology);
+        topology.nodes.extend(known.nodes.remove_entry(&manager));
         tracing::info!("adding {manager} to machine-{machine}");
         Some(vec![edit_placement(placement, |next| next.topology = Arc::new(topology))])
     }

@@ -1,14 +1,58 @@
-//! Validates a new topology, and removes the departing nodes once they are empty.
+//! Applies an operator's change of the topology, and removes the departing nodes once they are empty.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use super::catalog::{Change, edit_placement};
+use super::Event;
+use super::catalog::{Change, Operation, RequestKey, edit_placement};
 use super::observations::LeaderContext;
 use crate::ids::{NodeId, Role};
+use crate::node::Effects;
+use crate::protocol::Message;
+use crate::protocol::admin::TOPOLOGY_CHANGED;
 use crate::settings::{ManagerSettings, VOTER_COUNTS};
 use crate::topology::Topology;
 
-pub(super) fn check_topology(
+/// Plans the change from `expected` to `new`, in addition to the removals that are in progress. The
+/// placement keeps the removed nodes until they are empty.
+pub(super) fn plan_topology_change(
+    LeaderContext { catalog, placement, settings, .. }: LeaderContext,
+    key: RequestKey,
+    expected: &Arc<Topology>,
+    new: &Topology,
+) -> Result<Vec<Change>, String> {
+    let current = &placement.topology;
+    let old_target = catalog.target_topology.as_ref().unwrap_or(current);
+    if expected != current && expected != old_target {
+        return Err(TOPOLOGY_CHANGED.into());
+    }
+    let departing = Topology::clone(current).difference(old_target);
+    let target = new.clone().difference(&departing);
+    check_topology(current, &target, &settings.manager)?;
+    let removed = Topology::clone(expected).difference(new);
+    let operation = match removed.nodes.is_empty() {
+        true => Operation::Done,
+        false => Operation::Removal(Arc::new(removed)),
+    };
+    let union = Arc::new(Topology::clone(current).union(&target));
+    Ok(vec![
+        edit_placement(placement, |next| next.topology = union),
+        Change::SetTargetTopology(Some(Arc::new(target))),
+        Change::SetOperation(key, operation),
+    ])
+}
+
+/// Returns how many shards and replicas are on nodes that stay, and how many there are.
+pub(super) fn count_staying_roles(
+    LeaderContext { catalog, placement, .. }: LeaderContext,
+) -> (u64, u64) {
+    let stores = placement.groups.iter().flat_map(|group| group.list_holders());
+    let nodes = Vec::from_iter(stores.chain(placement.shards.iter().map(|shard| shard.server)));
+    let staying_count = nodes.iter().filter(|node| !catalog.is_departing(**node)).count();
+    (staying_count as u64, nodes.len() as u64)
+}
+
+fn check_topology(
     current: &Topology,
     new: &Topology,
     settings: &ManagerSettings,
@@ -40,16 +84,26 @@ pub(super) fn check_topology(
 }
 
 /// Drops the departing nodes from the placement once none holds a shard, replica or Raft role.
+///
+/// The command may have been interrupted, so the leader stops and revokes a departing machine too.
 pub(super) fn finish_topology_change(
     context: LeaderContext,
     managers: &BTreeSet<NodeId>,
+    effects: &mut Effects<Event>,
 ) -> Option<Vec<Change>> {
     let LeaderContext { catalog, placement, .. } = context;
+    effects.removed_machines =
+        catalog.collect_removed(&placement.topology).machines.into_keys().collect();
     let target = catalog.target_topology.as_ref()?;
     let stores = placement.groups.iter().flat_map(|group| group.list_holders());
     let mut used = stores.chain(placement.members.keys().chain(managers).copied());
     if used.any(|node| catalog.is_departing(node)) {
         return None;
+    }
+    for (node, address) in &placement.topology.nodes {
+        if !target.machines.contains_key(&address.machine) {
+            effects.send(*node, Message::Stop);
+        }
     }
     let removed = catalog.drained.iter().filter(|server| catalog.is_departing(**server));
     let mut changes: Vec<_> =

@@ -9,11 +9,12 @@ use super::control::{GatewayStatus, ServerLoad, StoreStatus};
 use super::telemetry::HandlerUsage;
 use super::trace::TraceSummary;
 use super::trust::CertificateInfo;
-use crate::ids::{Epoch, Generation, NodeId, ShardId, Tick};
+use crate::ids::{Epoch, Generation, Incarnation, NodeId, ShardId, Tick};
 use crate::lineage::HistoryId;
-use crate::node::ForeignPeer;
+use crate::node::{ForeignPeer, Time};
 use crate::placement::Placement;
 use crate::quarantine::HandlerReport;
+use crate::settings::TransportMode;
 use crate::split::ZoneLoad;
 use crate::topology::Topology;
 
@@ -25,6 +26,9 @@ pub const SHARDS_NEED_REWRITE: &str = "the stores have lost shards that need a r
 
 /// Starts the reason of a cluster that is blocked because a server's game is the wrong one.
 pub const INCOMPATIBLE_BUILD: &str = "the build cannot read the stored world";
+
+/// The failure of a `SetTopology` that has lost to another change, and has had no effect.
+pub const TOPOLOGY_CHANGED: &str = "the topology has changed since it was read; try again";
 
 /// A tool repeats a request, with the same id, until it has a reply other than `Pending` or
 /// `NotLeader`. A repeat has no second effect, even at a new leader.
@@ -46,7 +50,8 @@ pub enum AdminRequest {
     /// kept: stores may merge it while it is being read. Without `id`, the pin lasts only seconds if
     /// disk space is limited, so a reader repeats the request with the id.
     PinSnapshot { id: Option<Epoch> },
-    /// Answered by `Snapshot` when the old snapshot has been republished under a new epoch.
+    /// Answered by `Snapshot` when the old snapshot has been republished under a new epoch. A running
+    /// world first completes a snapshot, which is retained.
     RestoreSnapshot { id: Epoch },
     /// Moves every shard off a server, and assigns it no more. Answered by `Done`.
     DrainServer { server: NodeId },
@@ -59,6 +64,7 @@ pub enum AdminRequest {
     MergeZone { zone: ShardId },
     /// Adds and removes machines and nodes. Answered by `Done` once removed nodes hold no shard,
     /// replica or vote. `expected` makes a concurrent change fail instead of being overwritten.
+    /// Removals that are in progress continue.
     SetTopology { expected: Arc<Topology>, topology: Arc<Topology> },
     /// Like `RestoreSnapshot`, unless snapshot `id` has ever been restored. Then it changes
     /// nothing, and is answered by `Done` once that restore is durable.
@@ -74,6 +80,10 @@ pub enum AdminRequest {
     /// Reports that a backup has snapshot `id`, which completed at `unix_time_ms`. Answered by
     /// `Done`.
     RecordBackup { id: Epoch, unix_time_ms: u64 },
+    /// Like `RestoreSnapshotOnce`, but fails instead of starting a restore.
+    AwaitRestore { id: Epoch },
+    /// Answered by `RemovedNodes`.
+    ListRemovedNodes,
 }
 
 /// An operator's confirmation of a recovery that may lose durable actions.
@@ -117,6 +127,17 @@ pub enum AdminReply {
         owners: Vec<NodeId>,
         placement: Arc<Placement>,
     },
+    /// Every machine and node that has been removed from the topology, at its last address.
+    RemovedNodes(Arc<Topology>),
+    /// A gateway's answer to `SuspendClients`.
+    Suspended(Suspension),
+}
+
+/// Identifies a period in which one process of a gateway has served no client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspension {
+    pub incarnation: Incarnation,
+    pub start_time: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,8 +193,10 @@ pub struct NodeStatus {
     pub is_silent: bool,
     /// An operator has drained this server, so it is given no shards.
     pub is_drained: bool,
-    /// A hash of its executable, which the leader's driver fills in, like the next field.
+    /// A hash of its executable, which the leader's driver fills in, like the next two fields.
     pub build: Option<u64>,
+    /// See [`super::telemetry::Telemetry::routing`].
+    pub routing: Option<(TransportMode, u32)>,
     /// When the certificate of the node's public port expires.
     pub public_expiry_unix_time_s: Option<u64>,
     pub server: Option<ServerLoad>,

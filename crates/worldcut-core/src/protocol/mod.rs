@@ -76,7 +76,8 @@ pub enum Message {
     AdminRequest { request_id: u64, request: admin::AdminRequest },
     /// Manager to tool.
     AdminReply { request_id: u64, reply: admin::AdminReply },
-    /// Tool to any node. The node's driver returns; its state machine does not see this.
+    /// Tool or manager to any node of a machine that is to stop. The node's driver returns; its state
+    /// machine does not see this.
     Stop,
     /// From the leader, through a server and one of its peers, back to the leader.
     Probe(Box<probe::Probe>),
@@ -91,7 +92,7 @@ pub enum Message {
     /// through a router. The node also sends them directly.
     CopyRequest,
     /// Tool to a gateway, which disconnects its clients, refuses others for `duration`, and answers
-    /// with `AdminReply::Done`. Its router keeps running.
+    /// with `AdminReply::Suspended`. Its router keeps running.
     SuspendClients { request_id: u64, duration: std::time::Duration },
     /// Leader to a store: the snapshots that only an operator removes.
     RetainedSnapshots(Arc<Vec<admin::SnapshotInfo>>),

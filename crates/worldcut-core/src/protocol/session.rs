@@ -110,6 +110,10 @@ pub enum RequestKind {
     Detach,
     /// A `View` was lost, so the next one must be a keyframe. It has no other answer.
     Keyframe,
+    /// From an operator's tool to a zone object: runs one operator action, without a session. Only a
+    /// repeat of the random `id` is answered, by `Result`. Snapshot `earlier_epoch` was complete before
+    /// the first request; if a later result has been evicted, an unknown `id` is `Refused`.
+    Command { id: u64, earlier_epoch: Epoch, json: Bytes },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::trust::CertificateInfo;
 use crate::ids::Incarnation;
+use crate::settings::TransportMode;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Telemetry {
@@ -13,6 +14,8 @@ pub struct Telemetry {
     /// A hash of the executable.
     pub build: u64,
     pub certificate: CertificateInfo,
+    /// The node's `transport.mode` and `transport.relay_count`.
+    pub routing: Option<(TransportMode, u32)>,
     /// When the certificate of the node's public port expires.
     pub public_expiry_unix_time_s: Option<u64>,
     /// A manager whose own [`super::trust::Trust`] has another hash replies with it.

@@ -53,7 +53,9 @@ fn get_seq(request: &SessionRequest) -> Option<u64> {
 
 fn get_cost(request: &SessionRequest) -> usize {
     match &request.kind {
-        RequestKind::Action { json, .. } => REQUEST_COST + json.len(),
+        RequestKind::Action { json, .. } | RequestKind::Command { json, .. } => {
+            REQUEST_COST + json.len()
+        }
         _ => REQUEST_COST,
     }
 }

@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod call_tests;
 #[cfg(test)]
+mod command_tests;
+#[cfg(test)]
 mod large_objects;
 #[cfg(test)]
 mod mirror_tests;

@@ -2,6 +2,7 @@
 //! and a snapshot itself says which actions had finished, had started, or are lost.
 
 mod action_rows;
+mod commands;
 mod continuity;
 mod presence;
 
@@ -112,7 +113,9 @@ impl Dispatcher<'_> {
         let started = self.execute_engine_step(invocation, |context| {
             context.serve_session_request(caller, &request.kind)
         });
-        if let (Some((sender, origin)), RequestKind::Action { json, .. }) = (started, &request.kind)
+        if let Some((sender, origin)) = started
+            && let RequestKind::Action { json, .. } | RequestKind::Command { json, .. } =
+                &request.kind
         {
             let (game, invocation) =
                 (self.game, Invocation { slot, sender, origin, is_new_work: true });
@@ -131,6 +134,10 @@ impl Context<'_> {
         caller: Caller,
         request: &RequestKind,
     ) -> Result<Option<(Sender, Origin)>> {
+        if let RequestKind::Command { id, earlier_epoch, .. } = *request {
+            let origin = self.start_command(caller, id, earlier_epoch)?;
+            return Ok(origin.map(|origin| (Principal::Operator.into(), origin)));
+        }
         let current: Option<ConnectionRow> = self.decode_row(CONNECTION_KEY)?;
         // The connections of two sibling histories have no order.
         let is_replaced = current.is_some_and(|current| {
@@ -167,7 +174,7 @@ impl Context<'_> {
                 }
             }
             (RequestKind::Detach, Some(connection)) => self.close_connection(connection),
-            (RequestKind::Keyframe, _) | (_, None) => {}
+            (RequestKind::Keyframe | RequestKind::Command { .. }, _) | (_, None) => {}
         }
         Ok(None)
     }

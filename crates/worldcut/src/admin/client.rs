@@ -1,5 +1,6 @@
 //! Typed requests to the leader of the managers.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -10,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use worldcut_core::ids::{Epoch, NodeId, Role, ShardId};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{
-    AdminReply, AdminRequest, ClusterState, ClusterStatus, RecoveryChoice, SnapshotInfo,
+    AdminReply, AdminRequest, ClusterState, ClusterStatus, RecoveryChoice, SnapshotInfo, Suspension,
 };
 use worldcut_core::protocol::trust::Trust;
 use worldcut_core::quarantine::HandlerReport;
@@ -24,22 +25,35 @@ const REPEAT_PERIOD: Duration = Duration::from_millis(50);
 /// A silent leader may be busy with earlier copies of the request, so the period grows to this.
 const MAX_REPEAT_PERIOD: Duration = Duration::from_millis(400);
 const STATUS_PERIOD: Duration = Duration::from_millis(500);
+/// A step may be the copy of a whole replica.
+const DEFAULT_STEP_TIMEOUT: Duration = Duration::from_mins(10);
 
 /// The leader's refusal of a request, which repeating it does not change.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub(super) struct Rejection(String);
 
+/// What a gateway has answered to a request to suspend its clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum GatewayState {
+    Suspended(Suspension),
+    /// Its host has refused the connection.
+    Stopped,
+    Silent,
+}
+
 /// Finds the leader, and repeats each request until it has the answer.
 ///
 /// A request fails when no leader has answered, or the cluster has been blocked, for the timeout.
-/// It may still take effect later. There is no limit on how long a leader may work on a request.
+/// It also fails when the leader has finished no step of it for the step timeout. It may still take
+/// effect later.
 #[derive(Clone)]
 pub struct AdminClient {
     pub(super) connection: Arc<Connection>,
     pub(crate) progress: ProgressBar,
     leader: Arc<Mutex<Option<NodeId>>>,
     timeout: Duration,
+    step_timeout: Duration,
 }
 
 impl AdminClient {
@@ -50,12 +64,18 @@ impl AdminClient {
             progress: ProgressBar::hidden(),
             leader: Arc::default(),
             timeout: DEFAULT_TIMEOUT,
+            step_timeout: DEFAULT_STEP_TIMEOUT,
         }
     }
 
     /// Returns a client on the same connections, with another timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a client on the same connections, with another timeout for each step of a request.
+    pub fn with_step_timeout(&self, step_timeout: Duration) -> Self {
+        Self { step_timeout, ..self.clone() }
     }
 
     /// Returns a client on the same connections, which reports long work to `progress`.
@@ -116,6 +136,19 @@ impl AdminClient {
         match self.send_unless_blocked(AdminRequest::RestoreSnapshotOnce { id }).await? {
             AdminReply::Snapshot(snapshot) => Ok(Some(snapshot)),
             AdminReply::Done => Ok(None),
+            reply => Err(describe_unexpected(reply)),
+        }
+    }
+
+    /// Waits until an earlier restore of snapshot `id` is durable. Fails if there is none.
+    pub(crate) async fn await_restore(&self, id: Epoch) -> Result<()> {
+        self.wait_until_done(AdminRequest::AwaitRestore { id }).await
+    }
+
+    /// Returns the machines and nodes that have been removed from the topology.
+    pub(crate) async fn list_removed_nodes(&self) -> Result<Arc<Topology>> {
+        match self.send_unless_blocked(AdminRequest::ListRemovedNodes).await? {
+            AdminReply::RemovedNodes(removed) => Ok(removed),
             reply => Err(describe_unexpected(reply)),
         }
     }
@@ -183,26 +216,44 @@ impl AdminClient {
     /// timeout.
     pub(crate) async fn publish_trust(&self, nodes: Vec<NodeId>, trust: &Trust) -> Vec<NodeId> {
         let build = |id| Message::Trust { request_id: Some(id), trust: trust.clone().into() };
-        self.send_until_done(nodes, build).await
+        let replies = self.collect_replies(nodes.clone(), build).await;
+        let is_saved = |node: &NodeId| matches!(replies.get(node), Some(Some(AdminReply::Done)));
+        nodes.into_iter().filter(|node| !is_saved(node)).collect()
     }
 
-    /// Makes `gateways` serve no client for `duration`. Returns those that have not confirmed it.
+    /// Makes `gateways` serve no client for `duration`.
     pub(crate) async fn suspend_clients(
         &self,
         gateways: Vec<NodeId>,
         duration: Duration,
-    ) -> Vec<NodeId> {
+    ) -> BTreeMap<NodeId, GatewayState> {
         let build = |request_id| Message::SuspendClients { request_id, duration };
-        self.send_until_done(gateways, build).await
+        let replies = self.collect_replies(gateways.clone(), build).await;
+        let get_state = |gateway| match replies.get(&gateway) {
+            Some(Some(AdminReply::Suspended(suspension))) => GatewayState::Suspended(*suspension),
+            Some(None) => GatewayState::Stopped,
+            _ => GatewayState::Silent,
+        };
+        gateways.into_iter().map(|gateway| (gateway, get_state(gateway))).collect()
     }
 
-    /// Repeats a request to each of `nodes`. Returns those that are not running or have timed out.
-    async fn send_until_done(
+    /// Returns those of `nodes`, which are managers or stores, that answer in the timeout, in the
+    /// order of their names.
+    pub(crate) async fn list_answering(&self, nodes: Vec<NodeId>) -> Vec<NodeId> {
+        let build =
+            |request_id| Message::AdminRequest { request_id, request: AdminRequest::GetTopology };
+        let replies = self.collect_replies(nodes, build).await.into_iter();
+        replies.filter_map(|(node, reply)| reply.map(|_| node)).collect()
+    }
+
+    /// Repeats a request to each of `nodes`, and returns the first reply of each, or `None` for one
+    /// that is not running. It omits those that have timed out.
+    async fn collect_replies(
         &self,
         mut nodes: Vec<NodeId>,
         build_request: impl FnOnce(u64) -> Message,
-    ) -> Vec<NodeId> {
-        let (mut mailbox, mut stopped) = (self.connection.open_mailbox(), Vec::new());
+    ) -> BTreeMap<NodeId, Option<AdminReply>> {
+        let (mut mailbox, mut replies) = (self.connection.open_mailbox(), BTreeMap::new());
         let message = build_request(mailbox.id);
         let start = Instant::now();
         while !nodes.is_empty() && start.elapsed() < self.timeout {
@@ -210,16 +261,16 @@ impl AdminClient {
             let round_end =
                 Instant::now() + start.elapsed().clamp(REPEAT_PERIOD, MAX_REPEAT_PERIOD);
             while let Ok(incoming) = timeout_at(round_end, mailbox.receive()).await {
-                match incoming {
-                    Incoming::Admin(from, AdminReply::Done) => nodes.retain(|node| *node != from),
-                    Incoming::Refusal(from) => {
-                        stopped.extend(nodes.extract_if(.., |it| *it == from))
-                    }
-                    _ => {}
-                }
+                let (from, mut reply) = match incoming {
+                    Incoming::Admin(from, reply) => (from, Some(reply)),
+                    Incoming::Refusal(from) => (from, None),
+                    _ => continue,
+                };
+                let answered = nodes.extract_if(.., |node| *node == from);
+                replies.extend(answered.map(|node| (node, reply.take())));
             }
         }
-        [nodes, stopped].concat()
+        replies
     }
 
     async fn wait_for_snapshot(&self, request: AdminRequest) -> Result<SnapshotInfo> {
@@ -258,6 +309,7 @@ impl AdminClient {
     pub(super) async fn send_request(&self, request: AdminRequest) -> Result<AdminReply> {
         let mut mailbox = self.connection.open_mailbox();
         let mut answered_at = Instant::now();
+        let (mut max_finished_steps, mut step_start) = (0, Instant::now());
         let mut cause = "no manager is reachable".to_owned();
         // A round in which the presumed leader is silent is followed by one that asks everyone.
         let mut leader = *self.leader.lock().unwrap();
@@ -295,6 +347,15 @@ impl AdminClient {
                     AdminReply::Pending { finished_steps, total_steps } => {
                         self.progress.set_length(total_steps);
                         self.progress.set_position(finished_steps);
+                        if finished_steps > max_finished_steps {
+                            (max_finished_steps, step_start) = (finished_steps, Instant::now());
+                        }
+                        let step_timeout = self.step_timeout;
+                        ensure!(
+                            step_start.elapsed() < step_timeout,
+                            "no progress for {step_timeout:?}, after {finished_steps} of {total_steps} \
+                             steps; `status` shows what the cluster waits for, and a repeat continues"
+                        );
                     }
                     AdminReply::Failed(cause) => bail!(Rejection(cause)),
                     reply => return Ok(reply),

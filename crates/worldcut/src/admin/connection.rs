@@ -5,9 +5,10 @@ use std::sync::{Arc, Mutex};
 
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
-use worldcut_core::ids::NodeId;
+use worldcut_core::ids::{Generation, NodeId};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::AdminReply;
+use worldcut_core::protocol::session::EventKind;
 use worldcut_core::protocol::storage::FetchReply;
 use worldcut_core::topology::Topology;
 
@@ -19,6 +20,8 @@ const QUEUE_CAPACITY: usize = 4096;
 pub(super) enum Incoming {
     Admin(NodeId, AdminReply),
     Fetched(NodeId, FetchReply),
+    /// A server's answer to a command, in a generation.
+    Event(Generation, EventKind),
     /// The node is not running. Every mailbox is told.
     Refusal(NodeId),
 }
@@ -32,7 +35,7 @@ pub(super) struct Connection {
     _dispatcher: AbortOnDropHandle<()>,
 }
 
-/// Receives the replies that carry `id` as their request id or fetch id.
+/// Receives the replies that carry `id` as their request id, fetch id or connection counter.
 pub(super) struct Mailbox {
     pub id: u64,
     receiver: mpsc::Receiver<Incoming>,
@@ -97,6 +100,14 @@ fn route_delivery(delivery: Delivery, mailboxes: &Mailboxes) {
         }
         Delivery::Message { from, message: Message::Fetched(reply) } => {
             (reply.fetch_id, Incoming::Fetched(from, reply))
+        }
+        Delivery::Message { message: Message::SessionEvents(batch), .. } => {
+            for event in batch.events {
+                if let Some(mailbox) = mailboxes.get(&event.connection.counter) {
+                    let _ = mailbox.try_send(Incoming::Event(batch.generation, event.kind));
+                }
+            }
+            return;
         }
         Delivery::Message { .. } | Delivery::ForeignPeer(_) => return,
         Delivery::Refusal(node) => {

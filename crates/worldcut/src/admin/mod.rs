@@ -1,5 +1,6 @@
 //! What operators and their tools ask of a running cluster.
 
+mod action;
 mod check;
 mod client;
 mod connection;
@@ -17,6 +18,7 @@ mod reports;
 mod verify;
 
 pub use client::AdminClient;
+pub(crate) use client::GatewayState;
 pub use diff::{ChangeKind, ObjectChange, ObjectState};
 pub(crate) use http::build_router;
 pub use ledger::{LedgerLine, RepairedComponent, WorldLedger};

@@ -262,7 +262,7 @@ impl SnapshotReader {
                         fetch.handle_reply(start.elapsed(), store, reply);
                     }
                     Ok(Incoming::Refusal(store)) => fetch.handle_refusal(start.elapsed(), store),
-                    Ok(Incoming::Admin(..)) | Err(_) => {}
+                    Ok(Incoming::Admin(..) | Incoming::Event(..)) | Err(_) => {}
                 },
             }
         }

@@ -12,7 +12,7 @@ mod snapshots;
 mod up;
 mod zones;
 
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -82,11 +82,8 @@ impl Cli {
             Invocation::Game(command) => run_command(&options, command),
         });
         exit_process(result.unwrap_or_else(|error| {
-            let kind = error.downcast_ref().map(io::Error::kind);
-            if kind == Some(io::ErrorKind::BrokenPipe) {
-                return ExitCode::SUCCESS;
-            }
-            eprintln!("error: {error:#}");
+            // Unlike `eprintln!`, this does not panic on a closed pipe.
+            _ = writeln!(io::stderr(), "error: {error:#}");
             ExitCode::FAILURE
         }))
     }
@@ -109,7 +106,7 @@ impl Cli {
             }
             Command::Supervise { machine } => {
                 let mut supervisor = Supervisor::new(open_cluster()?, machine, true)?;
-                while supervisor.check_nodes()? {
+                while supervisor.check_nodes() {
                     std::thread::sleep(CHECK_PERIOD);
                 }
                 Ok(())
@@ -170,7 +167,7 @@ fn prepare_process(exit_on_eof: bool) -> Result<()> {
 /// Exits without running C destructors. The TLS library's destructor frees its random number
 /// generator, and a handshake that is in progress on another thread then aborts the process.
 fn exit_process(code: ExitCode) -> ! {
-    let _ = io::Write::flush(&mut io::stdout());
+    let _ = io::stdout().flush();
     let status = (0..=u8::MAX).find(|status| ExitCode::from(*status) == code);
     signal_hook::low_level::exit(status.map_or(1, i32::from))
 }

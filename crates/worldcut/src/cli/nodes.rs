@@ -39,12 +39,18 @@ pub(super) async fn run_admin_command(
     ) {
         cluster.check_started()?;
     }
+    if !matches!(command, AdminCommand::Status) {
+        cluster.follow_world_creation(admin).await;
+    }
     match command {
         AdminCommand::Down { machine, timeout } => {
             run_down(cluster, admin, options, machine, *timeout).await
         }
         AdminCommand::Status => {
             let status = cluster.get_status(admin).await?;
+            if status.newest_complete_snapshot > 0 {
+                cluster.follow_world_creation(admin).await;
+            }
             let header = ["NAME", "MACHINE", "UP", "PID", "BUILD", "DETAILS"];
             let table = format_table(header, status.nodes.iter().map(format_node));
             let mut sections = vec![format_summary(&status), table];
@@ -122,6 +128,7 @@ pub(super) fn print_token(
 }
 
 pub(super) async fn start_node(cluster: &Cluster, options: &Options, node: NodeId) -> Result<()> {
+    cluster.check_can_listen(&[node])?;
     cluster.start_node(node)?;
     let admin = cluster.connect_admin().await?;
     if let Ok(joined) =

@@ -4,16 +4,25 @@ use std::fmt::Display;
 use std::io::{self, Write};
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
 use super::Options;
 
-/// Prints a line. Unlike `println!`, it does not panic on a closed pipe.
+/// Prints a line. A closed pipe is no error, so that the exit status depends on the command alone.
 pub fn print_line(line: impl Display) -> Result<()> {
-    Ok(writeln!(io::stdout(), "{line}")?)
+    let written = writeln!(io::stdout(), "{line}");
+    ignore_closed_pipe(written.context("cannot write to standard output"))
+}
+
+/// Takes the `result` of writing to standard output, whose reader may have exited.
+pub(super) fn ignore_closed_pipe(result: Result<()>) -> Result<()> {
+    match result.as_ref().map_err(|error| error.downcast_ref().map(io::Error::kind)) {
+        Err(Some(io::ErrorKind::BrokenPipe)) => Ok(()),
+        _ => result,
+    }
 }
 
 /// Prints `value` on one line.
@@ -27,7 +36,8 @@ pub(super) fn print_result(
     value: impl Serialize,
     text: impl Display,
 ) -> Result<()> {
-    if options.is_json { print_json(&value) } else { print_line(text) }
+    let printed = if options.is_json { print_json(&value) } else { print_line(text) };
+    printed.context("the command has run, but its result is lost")
 }
 
 pub(super) fn format_table<const N: usize>(

@@ -1,6 +1,7 @@
 //! The `snapshot` commands.
 
-use std::io::{self, IsTerminal};
+use std::fs::File;
+use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -11,7 +12,7 @@ use worldcut_core::ids::{Currency, Epoch};
 use worldcut_core::protocol::admin::SnapshotInfo;
 
 use super::arguments::SnapshotCommand;
-use super::output::{format_table, format_time, print_result, start_progress};
+use super::output::{format_table, format_time, ignore_closed_pipe, print_result, start_progress};
 use super::{Options, inspect};
 use crate::admin::{AdminClient, SnapshotReport, Verification};
 
@@ -62,10 +63,11 @@ pub(super) async fn run_command(
         SnapshotCommand::Export { id, no_payload } => {
             // A progress bar would garble records that go to the same terminal.
             let admin = if io::stdout().is_terminal() { admin.clone() } else { track("exporting") };
-            admin.open_snapshot(Some(id)).await?.export_json_lines(!no_payload, io::stdout()).await
+            let reader = admin.open_snapshot(Some(id)).await?;
+            ignore_closed_pipe(reader.export_json_lines(!no_payload, io::stdout()).await)
         }
         SnapshotCommand::Restore { id, yes } => {
-            if !yes && io::stdin().is_terminal() && io::stderr().is_terminal() {
+            if !yes && io::stdin().is_terminal() {
                 confirm_restore(id)?;
             }
             let snapshot = track("restoring").restore_snapshot(id).await?;
@@ -101,7 +103,14 @@ pub(super) fn report_verification(options: &Options, verification: &Verification
 }
 
 fn confirm_restore(id: Epoch) -> Result<()> {
-    eprint!("This revokes every action after snapshot {id}, for all players. Type {id} to go on: ");
+    let question = format!(
+        "This revokes every action after snapshot {id}, for all players. Type {id} to go on: "
+    );
+    // Standard error may be redirected to a file, where nobody would see the question.
+    let terminal = File::options().write(true).open("/dev/tty");
+    terminal
+        .and_then(|mut terminal| terminal.write_all(question.as_bytes()))
+        .or_else(|_| io::stderr().write_all(question.as_bytes()))?;
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
     ensure!(answer.trim() == id.to_string(), "not confirmed; nothing was changed");

@@ -1,12 +1,13 @@
 //! `init` and `up`.
 
-use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
-use worldcut_core::ids::{Epoch, Role};
+use worldcut_core::ids::{Epoch, NodeId, Role};
 use worldcut_core::protocol::admin::INCOMPATIBLE_BUILD;
+use worldcut_core::protocol::trust::CertificateRole;
 use worldcut_core::topology::MachineIndex;
 
 use super::arguments::{InitArguments, UpArguments, WorkloadArguments, parse_machine};
@@ -15,6 +16,13 @@ use super::{Cli, Options, block_on, nodes};
 use crate::admin::AdminClient;
 use crate::cluster::supervisor::{CHECK_PERIOD, RELEASE_SIGNAL, Supervisor};
 use crate::cluster::{Cluster, Config, Readiness, config_file, format_machine};
+
+/// How long a foreground `up` waits after an error before it asks for the world's state again.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}; the nodes were stopped, and the world is unchanged")]
+struct IncompatibleBuild(String);
 
 /// Which nodes `up` runs, and how.
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,6 +74,9 @@ pub(super) fn run_up(cli: &Cli, options: &Options, arguments: UpArguments) -> Re
         machine.is_some() || cluster.is_on_loopback(),
         "this cluster is on real machines; run `up --machine NAME` on each"
     );
+    if machine.is_some() {
+        cluster.check_can_listen(&cluster.list_nodes(machine)?)?;
+    }
     cluster.directory.disable_demo_controls()?;
     let up = UpOptions { machine, restarts_nodes: !arguments.no_restart };
     match arguments.detach {
@@ -146,14 +157,13 @@ fn find_machine(cluster: &Cluster, name: &str) -> Result<MachineIndex> {
 
 async fn start_detached_nodes(cluster: &Cluster, up: UpOptions) -> Result<()> {
     if up.restarts_nodes && cluster.has_service(up.machine)? {
-        cluster.start_supervised_nodes(&cluster.list_nodes(up.machine)?).await?;
-    } else {
-        start_nodes(cluster, up)?;
-        if up.restarts_nodes {
-            cluster.start_supervisor(up.machine)?;
-        }
+        return cluster.start_supervised_nodes(&cluster.list_nodes(up.machine)?).await;
     }
-    Ok(())
+    let nodes = cluster.list_nodes(up.machine)?;
+    cluster.stop_supervisor(up.machine)?;
+    let started = start_nodes(cluster, &nodes);
+    // The nodes that do run need a supervisor even if another cannot start.
+    started.and(if up.restarts_nodes { cluster.start_supervisor(up.machine) } else { Ok(()) })
 }
 
 async fn run_detached(
@@ -169,11 +179,11 @@ async fn run_detached(
     }
     if let Readiness::Blocked { reason } = wait_for_world(cluster, &admin, up).await? {
         // The operator may be starting the machines one after another.
-        let status = cluster.get_status(&admin).await?;
-        let own_machine = up.machine.map(format_machine);
-        let nodes = status.nodes.iter().filter(|node| !node.up && own_machine.is_some());
-        let absent: BTreeSet<_> = nodes.map(|node| &node.machine).collect();
-        if absent.iter().all(|machine| Some(*machine) == own_machine.as_ref()) {
+        let is_awaiting_others = match up.machine {
+            Some(machine) => cluster.is_other_machine_down(&admin, machine).await,
+            None => false,
+        };
+        if !is_awaiting_others {
             bail!("the cluster is blocked: {reason}; its nodes stay up until `down`");
         }
         eprintln!("note: this machine is up, and the world waits for others: {reason}");
@@ -186,7 +196,11 @@ async fn run_detached(
 async fn restore_once(cluster: &Cluster, admin: &AdminClient, id: Epoch) -> Result<()> {
     // The leader refuses a restore until the servers and stores have reported.
     cluster.wait_for_readiness(admin, cluster.compute_poll_period()).await?;
-    let result = admin.with_progress(start_progress("restoring")).restore_snapshot_once(id).await;
+    let admin = admin.with_progress(start_progress("restoring"));
+    let result = match cluster.get_certificate().role {
+        CertificateRole::Operator => admin.restore_snapshot_once(id).await,
+        _ => admin.await_restore(id).await.map(|()| None),
+    };
     match result.with_context(|| format!("--restore {id} failed, and the nodes stay up"))? {
         Some(snapshot) => eprintln!("note: restored snapshot {id} as snapshot {}", snapshot.id),
         None => eprintln!("note: --restore is ignored, because snapshot {id} was already restored"),
@@ -197,7 +211,8 @@ async fn restore_once(cluster: &Cluster, admin: &AdminClient, id: Epoch) -> Resu
 /// Runs `up` in this process, and polls `task` once the world takes actions.
 ///
 /// When `task` ends, or on SIGINT or SIGTERM, it runs `down`, for [`UpOptions::machine`] if that is
-/// set. It also returns when another process runs `up` or `down`.
+/// set. It also returns when another process runs `up` or `down`. Once it supervises, it only logs an
+/// error of its own or of one node, since a service manager would kill the nodes if it exited.
 pub async fn run_foreground(
     cluster: &Cluster,
     options: &Options,
@@ -207,22 +222,36 @@ pub async fn run_foreground(
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut release = signal(SignalKind::from_raw(RELEASE_SIGNAL.as_raw()))?;
-    start_nodes(cluster, up)?;
+    let (nodes, admin) = (cluster.list_nodes(up.machine)?, cluster.connect_admin().await?);
+    cluster.stop_supervisor(up.machine)?;
+    if let Err(error) = start_nodes(cluster, &nodes) {
+        if nodes.iter().all(|node| cluster.get_pid(*node).is_ok_and(|pid| pid.is_none())) {
+            return Err(error);
+        }
+        tracing::error!("{error:#}");
+    }
     let mut supervisor = Supervisor::new(cluster.clone(), up.machine, up.restarts_nodes)?;
     supervisor.mark_as_service();
-    let admin = cluster.connect_admin().await?;
     let run_world = async {
-        while let Readiness::Blocked { reason } = wait_for_world(cluster, &admin, up).await? {
-            tracing::warn!("the cluster is blocked: {reason}");
+        loop {
+            match wait_for_world(cluster, &admin, up).await {
+                Ok(Readiness::Running(_)) => break,
+                Ok(Readiness::Blocked { reason }) => {
+                    tracing::warn!("the cluster is blocked: {reason}")
+                }
+                Err(error) if error.is::<IncompatibleBuild>() => return Err(error),
+                Err(error) => tracing::error!("{error:#}"),
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
         }
-        nodes::print_summary(cluster, &admin, options).await?;
+        let printed = nodes::print_summary(cluster, &admin, options).await;
+        printed.unwrap_or_else(|error| tracing::error!("{error:#}"));
         task.await
     };
     let supervise = async {
-        while supervisor.check_nodes()? {
+        while supervisor.check_nodes() {
             tokio::time::sleep(CHECK_PERIOD).await;
         }
-        Ok(())
     };
     let result = tokio::select! {
         biased;
@@ -230,18 +259,16 @@ pub async fn run_foreground(
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
         result = run_world => result,
-        result = supervise => return result,
+        () = supervise => return Ok(()),
     };
     let stopped =
         nodes::run_down(cluster, &admin, options, up.machine, nodes::SHUTDOWN_TIMEOUT).await;
     result.and(stopped)
 }
 
-fn start_nodes(cluster: &Cluster, up: UpOptions) -> Result<()> {
-    let nodes = cluster.list_nodes(up.machine)?;
-    cluster.stop_supervisor(up.machine)?;
+fn start_nodes(cluster: &Cluster, nodes: &[NodeId]) -> Result<()> {
     let _progress = start_progress("starting nodes");
-    cluster.start_nodes(&nodes)
+    cluster.start_nodes(nodes)
 }
 
 /// Returns whether the world has been given to other servers than those of `up.machine`. Their
@@ -269,7 +296,7 @@ async fn wait_for_world(
         // No handler has run, so the stored world is as the previous build left it.
         cluster.stop_supervisor(up.machine)?;
         cluster.stop_nodes(&cluster.list_nodes(up.machine)?)?;
-        bail!("{reason}; the nodes were stopped, and the world is unchanged");
+        bail!(IncompatibleBuild(reason.clone()));
     }
     let known_topology = cluster.get_topology();
     if let Readiness::Running(topology) = &readiness {

@@ -15,8 +15,8 @@ use worldcut_core::topology::MachineIndex;
 use super::config_file::{CONFIG_FILE, SHAPE_FILE};
 use super::origin::{ORIGIN_FILE, SOURCE_FILE};
 use super::{
-    CREDENTIALS_DIRECTORY, Cluster, TOPOLOGY_FILE, WORLD_MARKER_FILE, format_machine, read_file,
-    remove_if_present,
+    CREDENTIALS_DIRECTORY, Cluster, TOPOLOGY_FILE, WORLD_MARKER_FILE, format_machine, is_present,
+    read_file, remove_if_present,
 };
 use crate::admin::AdminClient;
 use crate::runtime::credentials::FIRST_OPERATOR;
@@ -86,7 +86,11 @@ impl Cluster {
         let secret = if role == CertificateRole::Operator { ADMIN_TOKEN_FILE } else { SOURCE_FILE };
         copy_files(&source, &target, &[AUTHORITY_FILE, SECRET_FILE, secret])?;
         let names = [CONFIG_FILE, SHAPE_FILE, ORIGIN_FILE, WORLD_MARKER_FILE, TOPOLOGY_FILE];
-        copy_files(&self.directory, directory, &names)
+        copy_files(&self.directory, directory, &names)?;
+        match role {
+            CertificateRole::Operator => Ok(()),
+            _ => self.record_issued_machine(holder, directory),
+        }
     }
 
     /// Revokes every certificate that `holder` has been issued, and closes their connections.
@@ -202,9 +206,8 @@ impl Cluster {
 /// Copies those of the files `names` that exist.
 fn copy_files(source: &Path, target: &Path, names: &[&str]) -> Result<()> {
     for name in names {
-        let path = source.join(name);
-        if path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
-            write_durably(&target.join(name), &read_file(&path)?)?;
+        if is_present(&source.join(name))? {
+            write_durably(&target.join(name), &read_file(&source.join(name))?)?;
         }
     }
     Ok(())

@@ -23,7 +23,7 @@ const MAX_EARLIER_CONFIG_COUNT: usize = 16;
 /// Returns `None` if `directory` has no configuration file.
 pub(crate) fn find_config(directory: &Path) -> Result<Option<Config>> {
     let path = directory.join(CONFIG_FILE);
-    path.exists().then(|| Config::load(path)).transpose()
+    super::is_present(&path)?.then(|| Config::load(path)).transpose()
 }
 
 /// Writes the configuration of a new cluster, unless that would replace a different one.
@@ -178,7 +178,8 @@ impl Cluster {
 
     /// Writes [`SHAPE_FILE`] in a directory of an earlier release.
     pub(crate) fn record_shape(&self) {
-        if !self.directory.join(SHAPE_FILE).exists() && self.check_config_file().is_ok() {
+        let is_recorded = super::is_present(&self.directory.join(SHAPE_FILE)).unwrap_or(true);
+        if !is_recorded && self.check_config_file().is_ok() {
             // A full disk must not keep nodes from starting.
             let written = write_shape(&self.directory, self.config.get_shape());
             written.unwrap_or_else(|error| tracing::warn!("{error:#}"));

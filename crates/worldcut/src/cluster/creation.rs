@@ -15,7 +15,7 @@ use super::ports::PortAllocator;
 use super::topology_file::StoredTopology;
 use super::topology_sync::write_topology;
 use super::{
-    Cluster, Config, LOOPBACK_HOST, check_host, config_file, create_directory, origin,
+    Cluster, Config, LOOPBACK_HOST, check_host, config_file, create_directory, is_present, origin,
     remove_if_present,
 };
 use crate::runtime::credentials::files::ADMIN_TOKEN_FILE;
@@ -53,13 +53,20 @@ impl Cluster {
         let lock = File::open(&directory)?;
         lock.lock()?;
         let marker_path = directory.join(CREATION_MARKER_FILE);
-        if marker_path.exists() && !Self::exists(&directory) && !directory.join("data").exists() {
+        if is_present(&marker_path)?
+            && !Self::exists(&directory)
+            && !is_present(&directory.join("data"))?
+        {
             let _ = fs::remove_dir_all(directory.join(CREDENTIALS_DIRECTORY));
             remove_if_present(&directory.join(origin::ORIGIN_FILE))?;
         }
         for name in [TOPOLOGY_FILE, WORLD_MARKER_FILE, CREDENTIALS_DIRECTORY, "data"] {
             let path = directory.join(name);
-            ensure!(!path.exists(), "cannot create a cluster, because {} exists", path.display());
+            ensure!(
+                !is_present(&path)?,
+                "cannot create a cluster, because {} exists",
+                path.display()
+            );
         }
         let topology = build_topology(&directory, config, server_count, hosts)?;
         config_file::create_config(&directory, config)?;

@@ -12,12 +12,14 @@ use worldcut_core::node::{Effects, ForeignPeer, Node, Time};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::ClusterStatus;
 
-use super::{Cluster, WORLD_MARKER_FILE, write_durably};
+use super::{Cluster, WORLD_MARKER_FILE, is_present, write_durably};
+use crate::admin::AdminClient;
 use crate::runtime::Credentials;
 
 const WORLD_ID_FILE: &str = "world-id";
 const MARKER_TEXT: &str =
     "While this file exists, managers with empty disks never create a new world.";
+const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 const WRITE_RETRY_PERIOD: Duration = Duration::from_secs(1);
 
 impl Cluster {
@@ -33,6 +35,39 @@ impl Cluster {
             _ => return Ok(()),
         };
         write_durably(&self.directory.join(WORLD_MARKER_FILE), &format!("{line}{MARKER_TEXT}\n"))
+    }
+
+    /// Writes the marker in a directory that runs no manager, if a leader has a complete snapshot. The
+    /// directories that are copied or issued from this one then create no new world.
+    pub(crate) async fn follow_world_creation(&self, admin: &AdminClient) {
+        let follow = async {
+            if !self.directory.is_world_created()?
+                && !self.is_stopped()?
+                && let Ok(snapshots) = admin.with_timeout(LEADER_TIMEOUT).list_snapshots().await
+                && !snapshots.is_empty()
+            {
+                self.mark_world_created()?;
+            }
+            anyhow::Ok(())
+        };
+        // A read-only directory must not keep a command from running.
+        follow.await.unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    }
+
+    /// Records that `directory` was issued for the machine `holder`. If an earlier one was, a world
+    /// may have run from that, although this directory has never heard of it.
+    pub(super) fn record_issued_machine(&self, holder: &str, directory: &Path) -> Result<()> {
+        let issued_path = self.directory.join(format!("run/{holder}.issued"));
+        let marker_path = directory.join(WORLD_MARKER_FILE);
+        if is_present(&issued_path)? && !is_present(&marker_path)? {
+            write_durably(&marker_path, &format!("{MARKER_TEXT}\n"))?;
+            tracing::warn!(
+                "{holder} has had a directory before, so this one creates no world; if the cluster \
+                 has never run, delete {}",
+                marker_path.display()
+            );
+        }
+        write_durably(&issued_path, "")
     }
 
     pub(super) fn has_foreign_data(&self, node: NodeId) -> Result<bool> {

@@ -1,17 +1,14 @@
-//! Waits for a world to take actions, and shuts it down without losing any.
+//! Waits for a world to take actions.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
 use tokio::time::sleep;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::manager::compute_max_query_delay;
 use worldcut_core::names::join_names;
-use worldcut_core::protocol::admin::{
-    ClusterState, ClusterStatus, INCOMPATIBLE_BUILD, SnapshotInfo,
-};
-use worldcut_core::settings::HEARTBEAT_PERIOD;
+use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, INCOMPATIBLE_BUILD};
 use worldcut_core::topology::{MachineIndex, Topology};
 
 use super::Cluster;
@@ -24,13 +21,12 @@ const POLL_PERIOD_PER_HOST_AND_NODE: Duration = Duration::from_micros(25);
 /// Other commands, such as load generators, run on one of this many hosts at most.
 const HOSTS_PER_TOOL: u32 = 16;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A cluster looks blocked while its nodes are still starting, so only a lasting block counts.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(15);
 const BLOCKED_TIMEOUT_PER_NODE: Duration = Duration::from_millis(50);
 /// How long a running world waits for the nodes that it can do without.
 const OPTIONAL_NODE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long `down` waits for a cluster that is blocked, or for a remote node to exit.
-const SHUTDOWN_BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The outcome of waiting for a cluster to start.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,6 +99,18 @@ impl Cluster {
         }
     }
 
+    /// Returns whether a machine other than `machine` seems not to have been started. Every machine
+    /// has a store, which answers with or without a leader.
+    pub(crate) async fn is_other_machine_down(
+        &self,
+        admin: &AdminClient,
+        machine: MachineIndex,
+    ) -> bool {
+        let (topology, mut stores) = (self.get_topology(), self.list_role(Role::Store));
+        stores.retain(|store| topology.get_machine(*store) != Some(machine));
+        admin.with_timeout(PROBE_TIMEOUT).list_answering(stores.clone()).await != stores
+    }
+
     /// Returns how often every host may ask the leader for its status.
     pub(crate) fn compute_poll_period(&self) -> Duration {
         let topology = self.get_topology();
@@ -148,96 +156,6 @@ impl Cluster {
             }
         }
         Ok(true)
-    }
-
-    /// Saves every accepted action and stops all nodes, on every machine. Returns the final
-    /// snapshot, or `None` if nothing was running.
-    ///
-    /// If no final snapshot completes within `timeout`, it stops the nodes anyway and fails.
-    pub async fn shut_down(
-        &self,
-        admin: &AdminClient,
-        timeout: Duration,
-    ) -> Result<Option<SnapshotInfo>> {
-        if self.is_stopped()? {
-            return self.stop_all().map(|()| None);
-        }
-        let admin = admin.with_timeout(SHUTDOWN_BLOCKED_TIMEOUT.min(timeout));
-        let saved = tokio::time::timeout(timeout, self.take_final_snapshot(&admin, timeout)).await;
-        let saved = saved.unwrap_or_else(|_| bail!("no snapshot completed in {timeout:?}"));
-
-        let mut unreachable = self.stop_everywhere(&admin, self.list_role(Role::Manager)).await?;
-        let mut others = self.list_nodes(None)?;
-        others.retain(|node| node.role != Role::Manager);
-        unreachable.extend(self.stop_everywhere(&admin, others).await?);
-        self.stop_supervisors()?;
-        if !unreachable.is_empty() {
-            tracing::warn!("not reachable, so not stopped: {}", join_names(unreachable));
-        }
-        let context = "the nodes were stopped, but actions that were not yet durable may be lost";
-        saved.map(Some).context(context)
-    }
-
-    /// An action that has started is in any later snapshot, and finishes after the restart. So the
-    /// snapshot only has to be cut after the last client has gone.
-    async fn take_final_snapshot(
-        &self,
-        admin: &AdminClient,
-        timeout: Duration,
-    ) -> Result<SnapshotInfo> {
-        // Gateways may have been added from another machine's copy of the directory.
-        self.refresh_topology(admin).await?;
-        // This one lets connected clients learn that their actions are durable.
-        let first = admin.create_snapshot(false, false, None).await?;
-        sleep(HEARTBEAT_PERIOD).await;
-        // The snapshots need the gateways' routers. Only a signal can stop one that does not answer.
-        let mut unconfirmed = admin.suspend_clients(self.list_role(Role::Gateway), timeout).await;
-        unconfirmed.retain(|gateway| self.is_local(*gateway));
-        self.stop_everywhere(admin, unconfirmed).await?;
-        admin.create_snapshot(false, false, None).await?;
-        // Stores record a completion with their next write. `manager recover` relies on that record.
-        let last = admin.create_snapshot(false, false, None).await?;
-        ensure!(
-            last.generation == first.generation,
-            "the world rolled back during the shutdown, from generation {} to {}",
-            first.generation,
-            last.generation
-        );
-        Ok(last)
-    }
-
-    /// Stops the supervisor and the nodes of `machine`, without a final snapshot.
-    pub async fn stop_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
-        let nodes = self.list_nodes(Some(machine))?;
-        self.stop_supervisor(Some(machine))?;
-        let admin = admin.with_timeout(SHUTDOWN_BLOCKED_TIMEOUT);
-        let unreachable = self.stop_everywhere(&admin, nodes).await?;
-        ensure!(
-            unreachable.is_empty(),
-            "not reachable, so not stopped: {}",
-            join_names(unreachable)
-        );
-        Ok(())
-    }
-
-    /// Stops the nodes of this directory and PID namespace with a signal, and others with a
-    /// message. Returns those that do not react.
-    pub(super) async fn stop_everywhere(
-        &self,
-        admin: &AdminClient,
-        nodes: Vec<NodeId>,
-    ) -> Result<Vec<NodeId>> {
-        let (mut local, mut remote) = (Vec::new(), Vec::new());
-        for node in nodes {
-            match self.is_local(node)
-                && !self.directory.get_lock(node).is_held_in_other_namespace()?
-            {
-                true => local.push(node),
-                false => remote.push(node),
-            }
-        }
-        self.stop_nodes(&local)?;
-        Ok(admin.stop_nodes(remote).await)
     }
 }
 

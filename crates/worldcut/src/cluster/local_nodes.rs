@@ -1,11 +1,16 @@
 //! Starts and stops the nodes of this host.
 
-use anyhow::Result;
+use std::io::ErrorKind;
+use std::net::TcpListener;
+use std::process::Child;
+
+use anyhow::{Result, bail};
 use rustix::process::Signal;
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::topology::{MachineIndex, NodeAddress};
 
 use super::lock::{ProcessLock, terminate_holders};
-use super::{Cluster, remove_if_present};
+use super::{Cluster, format_machine, is_present, remove_if_present};
 
 impl Cluster {
     /// Makes the nodes that are started from now on exit when this process exits, however it
@@ -19,9 +24,38 @@ impl Cluster {
         self.directory.get_lock(node).get_pid()
     }
 
-    /// Returns whether `node` has ever been started from this directory.
+    /// Returns whether `node` has ever been started from this directory. If its lock file cannot be
+    /// examined it has, so that the use of that file reports the error.
     pub fn is_local(&self, node: NodeId) -> bool {
-        self.directory.get_lock(node).0.exists()
+        is_present(&self.directory.get_lock(node).0).unwrap_or(true)
+    }
+
+    pub(super) fn has_local_node(&self, machine: MachineIndex) -> bool {
+        let topology = self.get_topology();
+        topology.nodes.iter().any(|(node, it)| it.machine == machine && self.is_local(*node))
+    }
+
+    /// Fails if `nodes` belong to another host or directory. After a start from this one, even a
+    /// failed one, they would count as local for good.
+    pub(crate) fn check_can_listen(&self, nodes: &[NodeId]) -> Result<()> {
+        let topology = self.get_topology();
+        for node in nodes {
+            self.check_node_exists(*node)?;
+            let NodeAddress { machine, port, .. } = topology.nodes[node];
+            let host = topology.machines[&machine].host.as_str();
+            if !self.has_local_node(machine)
+                && let Err(error) = TcpListener::bind((host, port))
+                && matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::AddrNotAvailable)
+                // A concurrent command may have started the node.
+                && !self.has_local_node(machine)
+            {
+                let name = format_machine(machine);
+                bail!(
+                    "{node} cannot listen on {host}:{port}: {error}; start it in the directory of {name}"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Starts every node that is not running.
@@ -42,23 +76,29 @@ impl Cluster {
     pub(super) fn start_nodes_with(&self, nodes: &[NodeId], arguments: &[String]) -> Result<()> {
         self.config.check_misplaced_settings()?;
         self.processes.reap_children();
-        let mut started = Vec::new();
+        nodes.iter().try_for_each(|node| self.check_node_exists(*node))?;
         // Servers that find no router connect to each other directly, so gateways start first.
         let mut nodes = nodes.to_vec();
         nodes.sort_by_key(|node| node.role != Role::Gateway);
+        // One node's error must not keep the others down.
+        let (mut started, mut result) = (Vec::new(), Ok(()));
         for node in nodes {
-            self.check_node_exists(node)?;
-            let is_running = self.directory.get_lock(node).is_held()?;
-            // A full disk must not keep a node from starting.
-            if !is_running && let Err(error) = self.processes.link_executable(node) {
-                tracing::warn!("{error:#}");
-            }
-            remove_if_present(&self.directory.get_stop_marker(node))?;
-            if !is_running {
-                started.push((node.to_string(), self.processes.spawn_node(node, arguments)?));
+            match self.spawn_unless_running(node, arguments) {
+                Ok(child) => started.extend(child.map(|child| (node.to_string(), child))),
+                Err(error) => result = result.and(Err(error)),
             }
         }
-        self.processes.wait_for_locks(started)
+        result.and(self.processes.wait_for_locks(started))
+    }
+
+    fn spawn_unless_running(&self, node: NodeId, arguments: &[String]) -> Result<Option<Child>> {
+        let is_running = self.directory.get_lock(node).is_held()?;
+        // A full disk must not keep a node from starting.
+        if !is_running && let Err(error) = self.processes.link_executable(node) {
+            tracing::warn!("{error:#}");
+        }
+        remove_if_present(&self.directory.get_stop_marker(node))?;
+        (!is_running).then(|| self.processes.spawn_node(node, arguments)).transpose()
     }
 
     /// Sends `signal` to `node` if it is running.

@@ -40,10 +40,11 @@ impl ProcessLock {
             }
         }
         // The kernel frees a killed holder's ports and data directory just after this lock.
-        if let Ok(previous_pid) = io::read_to_string(&file)?.trim().parse() {
+        // The pid is only a hint for that wait, so a damaged or unreadable one is ignored.
+        if let Ok(previous_pid) = io::read_to_string(&file).unwrap_or_default().trim().parse() {
             wait_until_released(previous_pid)?;
         }
-        // The pid is only that hint, so a full disk does not keep the process from starting.
+        // A full disk must not keep the process from starting.
         let _ = file.write_all_at(format!("{:<10}\n", std::process::id()).as_bytes(), 0);
         ensure!(HELD_LOCK.set((self.0.clone(), file)).is_ok(), "this process already has a role");
         std::thread::Builder::new().name("lock".into()).spawn(exit_when_lock_is_deleted)?;

@@ -2,18 +2,16 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tokio::time::{sleep, timeout};
-use worldcut_client::protocol::ErrorCode;
-use worldcut_client::{ActionResult, Client, ClientError, Outcome};
+use tokio::time::sleep;
 use worldcut_core::ids::{Epoch, NodeId, ObjectId, Role, ShardId};
 use worldcut_core::manager::NodeAllocator;
 use worldcut_core::names::join_names;
 use worldcut_core::placement::Placement;
-use worldcut_core::protocol::session::Principal;
+use worldcut_core::protocol::admin::TOPOLOGY_CHANGED;
 use worldcut_core::protocol::trust::CertificateRole;
 use worldcut_core::topology::{Machine, MachineIndex, NodeAddress, Topology};
 
@@ -22,22 +20,10 @@ use super::{Cluster, LOOPBACK_HOST, check_host, format_machine};
 use crate::admin::AdminClient;
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
-const ACTION_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long the managers have to show that they still have a quorum.
-const QUORUM_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_MIGRATION_ATTEMPTS: usize = 16;
-
-#[derive(Debug, thiserror::Error)]
-#[error("a concurrent command or a restore ended the session; the action's outcome is {0:?}")]
-struct SessionEnded(Outcome);
-
-/// Returns whether `error` is what a concurrent command causes by acting as the same zone.
-fn is_interruption(error: &anyhow::Error) -> bool {
-    match error.downcast_ref() {
-        Some(ClientError::Refused(refusal)) => refusal.code == ErrorCode::Replaced,
-        _ => error.is::<SessionEnded>(),
-    }
-}
+/// How long the nodes of a removed machine have to exit.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+const LOCAL_JOIN_TIMEOUT: Duration = Duration::from_mins(2);
+const REMOTE_JOIN_TIMEOUT: Duration = Duration::from_hours(1);
 
 impl NodeAllocator for Cluster {
     fn add_node(
@@ -67,7 +53,9 @@ impl Cluster {
     /// the server and waits until it has joined.
     pub async fn add_server(&self, admin: &AdminClient, machine: MachineIndex) -> Result<NodeId> {
         self.refresh_topology(admin).await?;
-        let is_local = self.list_nodes(Some(machine))?.iter().any(|node| self.is_local(*node));
+        // This fails for an unknown machine.
+        self.list_nodes(Some(machine))?;
+        let is_local = self.has_local_node(machine);
         let add = |topology: &mut Topology| self.allocate_nodes(topology, machine, &[Role::Server]);
         let nodes = self.change_topology(admin, add).await?;
         if is_local {
@@ -89,7 +77,7 @@ impl Cluster {
         ensure!(host.is_some() || self.is_on_loopback(), "a real machine needs --host");
         host.map_or(Ok(()), check_host)?;
         let add = |topology: &mut Topology| {
-            let machine = self.choose_machine_index();
+            let machine = self.choose_machine_index(topology);
             let unused_rack = topology.machines.values().map(|machine| machine.rack + 1).max();
             let rack = rack.or(unused_rack).unwrap_or(0);
             topology
@@ -105,36 +93,36 @@ impl Cluster {
         Ok(machine)
     }
 
-    pub(super) fn choose_machine_index(&self) -> MachineIndex {
-        self.get_topology().machines.keys().max().map_or(0, |last| last + 1)
+    /// Returns an index above those of `known`. A catalog that an earlier release or `manager recover`
+    /// wrote may lack a removed machine, which this directory has then revoked.
+    pub(super) fn choose_machine_index(&self, known: &Topology) -> MachineIndex {
+        let first = known.machines.keys().max().map_or(0, |last| last + 1);
+        let revoked = self.credentials.get_trust().revoked_serials;
+        let mut indexes = first..;
+        indexes
+            .find(|index| !revoked.contains_key(&format_machine(*index)))
+            .expect("it is unbounded")
     }
 
-    /// Commits `edit` to the current topology. The leader adds standby managers by itself, so an
-    /// edit that loses to another change is applied again.
+    /// Commits `edit` to the current topology. Other commands change that too, and so does the leader,
+    /// so an edit that loses to another change is applied again.
+    ///
+    /// `edit` also sees the removed machines and nodes, so that it does not reuse their names.
     async fn change_topology<T>(
         &self,
         admin: &AdminClient,
         edit: impl Fn(&mut Topology) -> Result<T>,
     ) -> Result<T> {
-        let mut old = self.refresh_topology(admin).await?.topology.clone();
         loop {
-            let mut new = old.clone();
-            let value = edit(Arc::make_mut(&mut new))?;
-            let Err(error) = admin.set_topology(old.clone(), new.clone()).await else {
-                self.save_topology(new)?;
-                return Ok(value);
-            };
-            let current = match self.refresh_topology(admin).await {
-                Ok(placement) if placement.topology != old => placement.topology.clone(),
-                _ => return Err(error),
-            };
-            // The other change may have followed this one, and preceded a repeat of its request.
-            let nodes = old.nodes.keys().chain(new.nodes.keys());
-            let mut edited = nodes.filter(|node| old.nodes.get(node) != new.nodes.get(node));
-            if edited.all(|node| current.nodes.get(node) == new.nodes.get(node)) {
-                return Ok(value);
+            let old = self.refresh_topology(admin).await?.topology.clone();
+            let removed = admin.list_removed_nodes().await?;
+            let mut known = Topology::clone(&removed).union(&old);
+            let value = edit(&mut known)?;
+            match admin.set_topology(old, Arc::new(known.difference(&removed))).await {
+                Ok(()) => return self.refresh_topology(admin).await.map(|_| value),
+                Err(error) if error.to_string() == TOPOLOGY_CHANGED => sleep(POLL_PERIOD).await,
+                Err(error) => return Err(error),
             }
-            old = current;
         }
     }
 
@@ -167,46 +155,62 @@ impl Cluster {
         Ok(nodes)
     }
 
-    /// Waits until each of `nodes` has reported to the leader.
+    /// Waits until each of `nodes` has reported to the leader. Fails after a timeout, which is long
+    /// for nodes that an operator starts on another host.
     pub async fn wait_until_up(&self, admin: &AdminClient, nodes: &[NodeId]) -> Result<()> {
+        let start = Instant::now();
         loop {
             self.processes.check_children()?;
             let status = admin.get_status().await?;
-            if nodes.iter().all(|node| status.nodes.get(node).is_some_and(|node| node.is_up)) {
+            let is_down = |node: &&NodeId| !status.nodes.get(node).is_some_and(|node| node.is_up);
+            let down = Vec::from_iter(nodes.iter().filter(is_down));
+            if down.is_empty() {
                 return Ok(());
             }
+            let is_local = down.iter().all(|node| self.is_local(**node));
+            let timeout = if is_local { LOCAL_JOIN_TIMEOUT } else { REMOTE_JOIN_TIMEOUT };
+            ensure!(
+                start.elapsed() < timeout,
+                "{} did not report to the leader in {timeout:?}",
+                join_names(down)
+            );
             sleep(POLL_PERIOD).await;
         }
     }
 
     /// Moves every shard, replica and vote off `machine`, stops its nodes, and revokes its
-    /// certificates. The data directories stay.
+    /// certificates. The data directories stay. A repeat finishes what an interrupted call has left.
     pub async fn remove_machine(&self, admin: &AdminClient, machine: MachineIndex) -> Result<()> {
-        self.refresh_topology(admin).await?;
-        // This fails for an unknown machine.
-        self.list_nodes(Some(machine))?;
-        let remove = |topology: &mut Topology| {
-            topology.machines.remove(&machine);
-            let removed = topology.nodes.extract_if(.., |_, address| address.machine == machine);
-            let nodes = Vec::from_iter(removed.map(|(node, _)| node));
+        let topology = self.refresh_topology(admin).await?.topology.clone();
+        if topology.machines.contains_key(&machine) {
+            self.warn_of_operator_certificate(admin, machine).await?;
+            let remove = |topology: &mut Topology| {
+                topology.machines.remove(&machine);
+                topology.nodes.retain(|_, address| address.machine != machine);
+                Ok(())
+            };
             for role in [Role::Manager, Role::Server, Role::Store, Role::Gateway] {
-                let (machine, role_name) = (format_machine(machine), role.get_name());
                 ensure!(
-                    topology.list_nodes(role).next().is_some(),
-                    "{machine} has the last {role_name}"
+                    topology
+                        .list_nodes(role)
+                        .any(|node| topology.get_machine(node) != Some(machine)),
+                    "{} has the last {}",
+                    format_machine(machine),
+                    role.get_name()
                 );
             }
-            Ok(nodes)
-        };
-        self.warn_of_operator_certificate(admin, machine).await?;
-        // This client keeps the old addresses, which it needs to stop the removed nodes.
-        let old_admin = self.connect_admin().await?.with_timeout(QUORUM_PROBE_TIMEOUT);
-        let nodes = self.change_topology(admin, remove).await?;
+            self.change_topology(admin, remove).await?;
+        }
+        let (name, removed) = (format_machine(machine), admin.list_removed_nodes().await?);
+        ensure!(removed.machines.contains_key(&machine), "the cluster has no {name}");
+        let nodes = removed.nodes.iter().filter(|(_, address)| address.machine == machine);
+        let nodes = nodes.map(|(node, _)| *node).collect();
+        let old_admin = AdminClient::new(removed, &self.credentials).with_timeout(STOP_TIMEOUT);
         let nodes = self.stop_everywhere(&old_admin, nodes).await?;
         if !nodes.is_empty() {
             tracing::warn!("removed, but not reachable and so not stopped: {}", join_names(nodes));
         }
-        self.revoke_certificates(&format_machine(machine)).await
+        self.revoke_certificates(&name).await
     }
 
     /// Migrates `object` to a shard of `server`, and returns a snapshot in which that is durable.
@@ -227,35 +231,14 @@ impl Cluster {
         ensure!(!shards.is_empty(), "{server} has no whole zone to which an object can migrate");
         let shard = shards[rand::random_range(0..shards.len())];
         let action = json!({"kind": "migrate_object", "object": object, "shard": shard});
-        // A migration is idempotent, so one that was interrupted can be repeated.
-        let mut outcome = self.run_operator_action(action.clone()).await;
-        for _ in 1..MAX_MIGRATION_ATTEMPTS {
-            if outcome.as_ref().is_err_and(is_interruption) {
-                outcome = self.run_operator_action(action.clone()).await;
-            }
-        }
+        let outcome = self.run_operator_action(action).await;
         outcome.with_context(|| format!("cannot migrate object {object} to {server}"))
     }
 
-    /// Runs `action` exactly once, and returns a snapshot in which it is durable.
+    /// Runs `action` exactly once, and returns a snapshot in which it is durable. It disturbs no
+    /// client, and needs an operator's certificate.
     pub async fn run_operator_action(&self, action: serde_json::Value) -> Result<Epoch> {
-        let outcome = timeout(ACTION_TIMEOUT, self.submit_operator_action(action)).await;
-        outcome.unwrap_or_else(|_| {
-            bail!("not durable after {ACTION_TIMEOUT:?}; it may still take effect")
-        })
-    }
-
-    async fn submit_operator_action(&self, action: serde_json::Value) -> Result<Epoch> {
-        // An actor has one connection at a time, so concurrent commands use different zones.
-        let shard = rand::random_range(0..self.get_topology().map.get_shard_count()) as u16;
-        let token = self.issue_token(ObjectId::from_zone(ShardId(shard)), Principal::Operator)?;
-        let mut options = self.build_client_options(token)?;
-        options.resubmit_lost = true;
-        let client = Client::connect(options).await?;
-        match client.submit(&action).await?.wait_for_outcome().await {
-            Outcome::Durable(ActionResult { epoch, value, .. }) => Ok(value.map(|_| epoch)?),
-            outcome @ (Outcome::Unknown | Outcome::Lost) => bail!(SessionEnded(outcome)),
-            outcome => bail!("the action's outcome is {outcome:?}"),
-        }
+        self.check_operator(action["kind"].as_str().unwrap_or_default())?;
+        self.connect_admin().await?.run_action(&action).await
     }
 }

@@ -22,6 +22,7 @@ mod processes;
 mod recovery;
 mod replacement;
 mod restart;
+mod shutdown;
 mod splits;
 mod status;
 pub(crate) mod supervisor;
@@ -77,9 +78,10 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Returns whether `directory` holds a cluster.
+    /// Returns whether `directory` holds a cluster. One that cannot be examined does, so that
+    /// [`Self::open`] reports the error.
     pub fn exists(directory: &Path) -> bool {
-        directory.join(TOPOLOGY_FILE).exists()
+        is_present(&directory.join(TOPOLOGY_FILE)).unwrap_or(true)
     }
 
     /// Reads the configuration, topology and credentials in `directory`. It starts nothing.
@@ -234,8 +236,10 @@ impl Cluster {
     /// this host has that file.
     pub fn build_client_options(&self, token: String) -> Result<ClientOptions> {
         let certificate = self.config.get_settings().gateway.tls_certificate.as_deref();
-        let tls_config =
-            certificate.filter(|path| path.exists()).map(load_client_config).transpose()?;
+        let tls_config = certificate
+            .filter(|path| is_present(path).unwrap_or(true))
+            .map(load_client_config)
+            .transpose()?;
         Ok(ClientOptions { tls_config, ..ClientOptions::new(self.list_gateway_urls(), token) })
     }
 
@@ -266,6 +270,14 @@ fn check_host(host: &str) -> Result<()> {
 fn create_directory(path: &Path) -> Result<PathBuf> {
     let created = fs::create_dir_all(path).and_then(|()| path.canonicalize());
     created.with_context(|| format!("cannot create directory {}", path.display()))
+}
+
+/// Unlike [`Path::exists`], it does not take an error for absence.
+fn is_present(path: &Path) -> Result<bool> {
+    match path.try_exists() {
+        Err(error) if error.kind() == io::ErrorKind::NotADirectory => Ok(false),
+        result => result.with_context(|| format!("cannot access {}", path.display())),
+    }
 }
 
 fn read_file(path: &Path) -> Result<String> {

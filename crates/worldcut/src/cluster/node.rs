@@ -15,9 +15,10 @@ use worldcut_core::manager::{Manager, ManagerOptions};
 use worldcut_core::node::NodeConfig;
 use worldcut_core::server::Server;
 use worldcut_core::store::Store;
+use worldcut_core::topology::Topology;
 
 use super::identity::ExcludedNode;
-use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory};
+use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory, is_present};
 use crate::admin::{AdminClient, build_router, build_server};
 use crate::gateway::run_gateway;
 use crate::runtime::{FaultHooks, FileDisk, bind_public_listener, run_node, run_server};
@@ -65,21 +66,21 @@ impl NodeProcess {
         let id = options.name;
         cluster.check_node_exists(id)?;
         let stop_marker = cluster.directory.get_stop_marker(id);
-        if !stop_marker.exists() && !cluster.directory.get_lock(id).acquire()? {
+        if !is_present(&stop_marker)? && !cluster.directory.get_lock(id).acquire()? {
             // A supervisor and an operator's command may start the same node at once.
             tracing::info!(node = %id, "already running");
             return Ok(());
         }
         // A stop writes the marker and then kills the lock's holder. So if it has missed this
         // process, the marker exists by now.
-        if stop_marker.exists() {
+        if is_present(&stop_marker)? {
             tracing::info!(node = %id, "stopped while starting");
             return Ok(());
         }
         #[cfg(target_os = "linux")]
         crate::runtime::tuning::tune_process(id, &cluster.get_topology())?;
         create_directory(&cluster.get_data_directory(id))?;
-        let hooks = match cluster.directory.join(FAULT_HOOKS_MARKER_FILE).exists() {
+        let hooks = match is_present(&cluster.directory.join(FAULT_HOOKS_MARKER_FILE))? {
             true => FaultHooks::watch_file(cluster.get_faults_path(id))?,
             false => FaultHooks::default(),
         };
@@ -92,9 +93,25 @@ impl NodeProcess {
         };
         tracing::info!(node = %id, pid = std::process::id(), "starting");
 
-        Self { cluster: cluster.clone(), config, hooks }.run_role(options, build_game)?;
+        let process = Self { cluster: cluster.clone(), config, hooks };
+        process.run_role(options, build_game)?;
         tracing::info!(node = %id, "stopping at an operator's request");
-        cluster.directory.mark_stopped(id)
+        process.stop_machine()
+    }
+
+    /// A request to stop is for a whole machine. Its sender cannot reach a node that waits for its
+    /// restart, and may not know one that was added since it read the topology.
+    fn stop_machine(&self) -> Result<()> {
+        let Self { cluster, config: NodeConfig { id, topology, .. }, .. } = self;
+        cluster.directory.mark_stopped(*id)?;
+        cluster.reload_topology().unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        let topology = Topology::clone(topology).union(&cluster.get_topology());
+        let is_neighbor =
+            |node: &NodeId| node != id && topology.get_machine(*node) == topology.get_machine(*id);
+        let neighbors = Vec::from_iter(topology.nodes.keys().copied().filter(is_neighbor));
+        neighbors.iter().try_for_each(|node| cluster.directory.mark_stopped(*node))?;
+        // `down` stops the managers first, and then still needs the gateways.
+        if id.role == Role::Manager { Ok(()) } else { cluster.kill_nodes(&neighbors) }
     }
 
     fn run_role(

@@ -76,7 +76,8 @@ impl PortAllocator {
             let block = first_port..first_port + BLOCK_SIZE;
             let link = self.registry.join(first_port.to_string());
             let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-            if !link.exists() && block.clone().all(is_free) {
+            // A link whose directory cannot be examined may belong to a stopped cluster.
+            if !super::is_present(&link).unwrap_or(true) && block.clone().all(is_free) {
                 super::remove_if_present(&link)?;
                 std::os::unix::fs::symlink(&self.owner, link).with_context(describe_failure)?;
                 return Ok(block);

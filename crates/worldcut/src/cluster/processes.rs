@@ -1,7 +1,7 @@
 //! Spawns and reaps the child processes of a cluster directory.
 
 use std::fs::{self, File};
-use std::io::{PipeReader, PipeWriter};
+use std::io::{ErrorKind, PipeReader, PipeWriter};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -13,7 +13,7 @@ use worldcut_core::ids::NodeId;
 
 use super::directory::ClusterDirectory;
 use super::lock::POLL_PERIOD;
-use super::remove_if_present;
+use super::{is_present, remove_if_present};
 
 /// How long a new process may take to acquire its lock, with a thousand others starting.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -84,8 +84,19 @@ impl Processes {
         let log_path = self.directory.get_log_path(name);
         let log = File::options().create(true).append(true).open(&log_path);
         let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
-        let linked = fs::read_link(self.directory.get_executable_link(name)).ok();
-        let executable = linked.as_ref().filter(|path| path.exists()).unwrap_or(&self.executable);
+        let link = self.directory.get_executable_link(name);
+        let is_usable = match link.try_exists() {
+            // The executable may be in a directory of another user, as after `sudo worldcut up`.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => false,
+            _ => is_present(&link)?,
+        };
+        let linked = is_usable.then(|| fs::read_link(&link)).transpose();
+        let linked = match linked {
+            // A copy of the directory may have replaced the link by a file.
+            Err(error) if error.kind() == ErrorKind::InvalidInput => None,
+            linked => linked.with_context(|| format!("cannot read {}", link.display()))?,
+        };
+        let executable = linked.as_ref().unwrap_or(&self.executable);
         let mut command = Command::new(executable);
         command.arg("--dir").arg(&*self.directory).args(arguments);
         command.stdout(log.try_clone()?).stderr(log).process_group(0);
@@ -116,7 +127,8 @@ impl Processes {
 
     fn describe_exit(&self, name: &str, status: ExitStatus) -> String {
         let path = self.directory.get_log_path(name);
-        let log = fs::read_to_string(&path).unwrap_or_default();
+        let log = fs::read(&path).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
         let cause = log.lines().rev().find_map(|line| line.strip_prefix("error: "));
         format!("{name} failed ({status}): {}; see {}", cause.unwrap_or("crash"), path.display())
     }

@@ -4,17 +4,17 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use worldcut_core::ids::NodeId;
-use worldcut_core::topology::MachineIndex;
+use worldcut_core::topology::{MachineIndex, Topology};
 
-use super::{Cluster, LOOPBACK_HOST, format_machine, read_file, remove_if_present, write_durably};
+use super::{
+    Cluster, LOOPBACK_HOST, format_machine, is_present, read_file, remove_if_present, write_durably,
+};
 use crate::admin::AdminClient;
 
 /// A replacement in progress. It is recorded before the successor is added.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Replacement {
     machine: MachineIndex,
-    nodes: Vec<NodeId>,
     pub successor: MachineIndex,
     /// `None` if the successor is simulated on loopback.
     host: Option<String>,
@@ -38,13 +38,21 @@ impl Cluster {
             tracing::warn!("removing {}, the successor on another host", format_machine(successor));
             self.remove_machine(admin, successor).await?;
         }
-        let (successor, rack) =
-            (self.choose_machine_index(), self.get_topology().machines[&machine].rack);
+        let (topology, removed) = (self.get_topology(), admin.list_removed_nodes().await?);
+        let successor = self.choose_machine_index(&Topology::clone(&removed).union(&topology));
+        let rack = topology.machines.get(&machine).map(|machine| machine.rack);
         let roles = Vec::from_iter(nodes.iter().map(|node| node.role));
-        let replacement = Replacement { machine, nodes, successor, host: host.map(Into::into) };
-        write_durably(&self.get_replacement_path(machine), &serde_json::to_string(&replacement)?)?;
-        let successor = self.add_machine(admin, host, Some(rack), &roles).await?;
-        Ok(Replacement { successor, ..replacement })
+        let mut replacement = Replacement { machine, successor, host: host.map(Into::into) };
+        self.save_replacement(&replacement)?;
+        // A concurrent command may take the expected name.
+        replacement.successor = self.add_machine(admin, host, rack, &roles).await?;
+        self.save_replacement(&replacement)?;
+        Ok(replacement)
+    }
+
+    fn save_replacement(&self, replacement: &Replacement) -> Result<()> {
+        let path = self.get_replacement_path(replacement.machine);
+        write_durably(&path, &serde_json::to_string(replacement)?)
     }
 
     /// Waits until the successor is up, and removes the replaced machine.
@@ -53,28 +61,20 @@ impl Cluster {
         admin: &AdminClient,
         replacement: Replacement,
     ) -> Result<()> {
-        let Replacement { machine, mut nodes, successor, host } = replacement;
+        let Replacement { machine, successor, host } = replacement;
         let new_nodes = self.list_nodes(Some(successor))?;
         if host.is_none() {
             self.start_nodes(&new_nodes)?;
         }
         self.wait_until_up(admin, &new_nodes).await?;
-        match self.refresh_topology(admin).await?.topology.machines.contains_key(&machine) {
-            true => self.remove_machine(admin, machine).await?,
-            // A later node may have one of these names.
-            false => {
-                nodes.retain(|node| !self.get_topology().nodes.contains_key(node));
-                self.stop_nodes(&nodes)?;
-                self.revoke_certificates(&format_machine(machine)).await?;
-            }
-        }
+        self.remove_machine(admin, machine).await?;
         remove_if_present(&self.get_replacement_path(machine))
     }
 
     /// Returns the recorded replacement of `machine`, if its successor was added.
     fn find_replacement(&self, machine: MachineIndex) -> Result<Option<Replacement>> {
         let path = self.get_replacement_path(machine);
-        if !path.exists() {
+        if !is_present(&path)? {
             return Ok(None);
         }
         let replacement: Replacement = serde_json::from_str(&read_file(&path)?)?;

@@ -9,9 +9,11 @@ use tokio::time::sleep;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::names::join_names;
 use worldcut_core::protocol::admin::{ClusterState, ClusterStatus};
+use worldcut_core::router::Grid;
+use worldcut_core::settings::TransportSettings;
 use worldcut_core::topology::MachineIndex;
 
-use super::{Cluster, format_machine, read_file, remove_if_present, write_durably};
+use super::{Cluster, format_machine, is_present, read_file, remove_if_present, write_durably};
 use crate::admin::AdminClient;
 use crate::runtime::{format_build, hash_file};
 
@@ -54,19 +56,20 @@ impl Cluster {
         // It lists the servers to undrain, so that a repeat finishes an interrupted restart.
         let progress_path = self.directory.join(format!("run/{name}.restarting"));
         let mut drained = BTreeSet::<NodeId>::new();
-        if progress_path.exists() {
+        if is_present(&progress_path)? {
             drained = serde_json::from_str(&read_file(&progress_path)?)?;
             self.start_supervised_nodes(&nodes).await?;
         }
         self.wait_until_healthy(admin, timeout).await.context("nothing was restarted")?;
         let generation = self.refresh_topology(admin).await?.generation;
         let status = admin.get_status().await?;
+        self.check_routing(&status, &nodes)?;
         let is_serving =
             |server: &NodeId| status.nodes.get(server).is_some_and(|it| !it.is_drained);
         drained.extend(self.list_servers(machine)?.into_iter().filter(is_serving));
         write_durably(&progress_path, &serde_json::to_string(&drained)?)?;
-        self.drain_machine(admin, machine).await?;
         let restart_nodes = async {
+            self.drain_machine(&admin.with_step_timeout(timeout), machine).await?;
             // A small cluster can have several voters on one machine, so each restarts by itself.
             let is_same_step = |a: &NodeId, b: &NodeId| a.role == b.role && a.role != Role::Manager;
             for step in nodes.chunk_by(is_same_step) {
@@ -82,6 +85,25 @@ impl Cluster {
         remove_if_present(&progress_path)?;
         let is_same_generation = self.refresh_topology(admin).await?.generation == generation;
         ensure!(is_same_generation, "{name} was restarted, but the world rolled back meanwhile");
+        Ok(())
+    }
+
+    /// Fails if `nodes` would restart with other routers than the rest use. The two parts could not
+    /// exchange messages.
+    fn check_routing(&self, status: &ClusterStatus, nodes: &[NodeId]) -> Result<()> {
+        let (topology, settings) = (self.get_topology(), &self.config.get_settings().transport);
+        let others =
+            status.nodes.iter().filter(|(node, other)| other.is_up && !nodes.contains(node));
+        let mut routings = Vec::from_iter(others.filter_map(|(_, other)| other.routing));
+        routings.dedup();
+        for (mode, relay_count) in routings {
+            let running = TransportSettings { mode, relay_count, ..settings.clone() };
+            ensure!(
+                Grid::new(&topology, &running) == Grid::new(&topology, settings),
+                "other nodes run with transport.mode = {mode:?} and transport.relay_count = \
+                 {relay_count}; a change of those needs `down` and `up`, so nothing was restarted"
+            );
+        }
         Ok(())
     }
 

@@ -5,7 +5,7 @@
 
 mod trackers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -18,7 +18,7 @@ use worldcut_core::topology::MachineIndex;
 use self::trackers::Trackers;
 pub(super) use self::trackers::share_tracker;
 use super::lock::terminate_holders;
-use super::{Cluster, remove_if_present};
+use super::{Cluster, is_present, remove_if_present};
 use crate::runtime::block_on;
 
 /// Asks a supervisor to exit and leave its nodes running.
@@ -37,6 +37,8 @@ pub(crate) struct Supervisor {
     /// For each node, its last restart and the least time until the next one.
     backoffs: BTreeMap<NodeId, (Instant, Duration)>,
     trackers: Trackers,
+    /// The errors of the last check, which are logged only once while they last.
+    logged_errors: BTreeSet<String>,
 }
 
 impl Supervisor {
@@ -58,6 +60,7 @@ impl Supervisor {
             restarts_nodes,
             backoffs: BTreeMap::new(),
             trackers: Trackers::default(),
+            logged_errors: BTreeSet::new(),
         })
     }
 
@@ -71,25 +74,43 @@ impl Supervisor {
     }
 
     /// Restarts the nodes that have crashed. Returns false once an operator has stopped all nodes.
-    pub(crate) fn check_nodes(&mut self) -> Result<bool> {
+    ///
+    /// An error, as when the host is out of descriptors, only postpones a restart to the next call.
+    pub(crate) fn check_nodes(&mut self) -> bool {
         for (name, status) in self.cluster.processes.reap_children() {
-            if !self.is_stopped(&name) {
+            if !self.is_stopped(&name).unwrap_or(false) {
                 tracing::warn!(node = %name, "exited ({status})");
             }
         }
-        self.cluster.reload_topology()?;
-        let mut nodes = self.cluster.list_nodes(self.machine)?;
-        nodes.retain(|node| !self.is_stopped(*node));
-        for &node in &nodes {
-            let pid = self.cluster.get_pid(node)?;
-            if node.role == Role::Server {
-                self.report_interrupted_handler(node, pid);
-            }
-            if self.restarts_nodes && pid.is_none() {
-                self.restart_node(node).unwrap_or_else(|error| tracing::error!(%node, "{error:#}"));
-            }
+        let mut errors = Vec::from_iter(self.cluster.reload_topology().err());
+        let mut has_node = false;
+        // A machine that has been removed has no nodes.
+        for node in self.cluster.list_nodes(self.machine).unwrap_or_default() {
+            has_node |= self.check_node(node).unwrap_or_else(|error| {
+                errors.push(error);
+                true
+            });
         }
-        Ok(!nodes.is_empty())
+        let errors = BTreeSet::from_iter(errors.iter().map(|error| format!("{error:#}")));
+        errors.difference(&self.logged_errors).for_each(|error| tracing::error!("{error}"));
+        self.logged_errors = errors;
+        has_node
+    }
+
+    /// Returns whether `node` runs or is to run.
+    fn check_node(&mut self, node: NodeId) -> Result<bool> {
+        let pid = self.cluster.get_pid(node)?;
+        // A stop writes its marker and then kills, so only a check after the exit is conclusive.
+        if self.is_stopped(node)? {
+            return Ok(pid.is_some());
+        }
+        if node.role == Role::Server {
+            self.report_interrupted_handler(node, pid);
+        }
+        if self.restarts_nodes && pid.is_none() {
+            self.restart_node(node)?;
+        }
+        Ok(true)
     }
 
     fn report_interrupted_handler(&mut self, server: NodeId, pid: Option<u32>) {
@@ -103,15 +124,11 @@ impl Supervisor {
         });
     }
 
-    fn is_stopped(&self, node: impl Display) -> bool {
-        self.cluster.directory.get_stop_marker(node).exists()
+    fn is_stopped(&self, node: impl Display) -> Result<bool> {
+        is_present(&self.cluster.directory.get_stop_marker(node))
     }
 
     fn restart_node(&mut self, node: NodeId) -> Result<()> {
-        // A stop writes its marker and then kills, so only a check after the exit is conclusive.
-        if self.is_stopped(node) {
-            return Ok(());
-        }
         let delay = match self.backoffs.get(&node) {
             Some((restarted, delay)) if restarted.elapsed() < *delay => return Ok(()),
             Some((restarted, delay)) if restarted.elapsed() < 2 * MAX_RESTART_DELAY => *delay * 2,
@@ -137,7 +154,7 @@ impl Cluster {
     /// Returns whether a foreground `up --machine` supervises `machine`.
     pub(crate) fn has_service(&self, machine: Option<MachineIndex>) -> Result<bool> {
         let lock = self.directory.get_lock(get_supervisor_name(machine));
-        Ok(self.get_service_marker(machine).exists() && lock.is_held()?)
+        Ok(is_present(&self.get_service_marker(machine))? && lock.is_held()?)
     }
 
     fn get_service_marker(&self, machine: Option<MachineIndex>) -> PathBuf {

@@ -13,6 +13,7 @@ use worldcut_core::node::{Effects, Job, JobClass, Node, NodeConfig};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::AdminReply;
 use worldcut_core::protocol::telemetry::Telemetry;
+use worldcut_core::protocol::trust::Trust;
 
 use super::builds::hash_executable;
 use super::expiry::read_public_expiry;
@@ -20,6 +21,7 @@ use super::telemetry::TelemetryExchange;
 use super::threads::{abort_on_panic, block_on, spawn_background_job, spawn_urgent_job};
 use super::transport::{Delivery, Transport};
 use super::{Credentials, FaultHooks};
+use crate::cluster::format_machine;
 
 /// The number of queued events at which their senders wait.
 const EVENT_QUEUE_CAPACITY: usize = 4096;
@@ -27,7 +29,7 @@ const EVENT_QUEUE_CAPACITY: usize = 4096;
 /// How long a busy node is polled before its sockets are. A tick has dozens of short slices.
 const YIELD_PERIOD: Duration = Duration::from_micros(500);
 
-/// Runs `node` on the calling thread until a tool sends it [`Message::Stop`].
+/// Runs `node` on the calling thread until it receives [`Message::Stop`].
 pub fn run_node<N: Node + 'static>(
     node: N,
     config: &NodeConfig,
@@ -72,6 +74,7 @@ impl<N: Node> Driver<N> {
         let report = Telemetry {
             incarnation: config.incarnation,
             build: hash_executable()?,
+            routing: Some((settings.transport.mode, settings.transport.relay_count)),
             public_expiry_unix_time_s: read_public_expiry(config),
             ..Telemetry::default()
         };
@@ -89,7 +92,7 @@ impl<N: Node> Driver<N> {
         self.event_sender.clone()
     }
 
-    /// Runs the node until a tool sends it [`Message::Stop`]. Calls `after_poll` after each
+    /// Runs the node until it receives [`Message::Stop`]. Calls `after_poll` after each
     /// [`Node::poll`]. A panic aborts the process.
     pub async fn run(mut self, after_poll: impl FnMut(&mut N)) {
         let mut future = pin!(self.run_loop(after_poll));
@@ -136,7 +139,9 @@ impl<N: Node> Driver<N> {
         let now = Instant::now();
         let time = now - self.start;
         self.transport.receive_all(now, |delivery| match delivery {
-            Delivery::Message { from, message: Message::Stop } if from.role == Role::Tool => {
+            Delivery::Message { from, message: Message::Stop }
+                if matches!(from.role, Role::Tool | Role::Manager) =>
+            {
                 flow = ControlFlow::Break(());
             }
             Delivery::Message { from, message: Message::Telemetry(report) } => {
@@ -175,6 +180,15 @@ impl<N: Node> Driver<N> {
         self.node.handle_event(self.start.elapsed(), event, &mut self.effects);
     }
 
+    /// A machine's name is never used again, so the revocation covers every serial.
+    fn revoke_removed_machines(&mut self) {
+        if !self.effects.removed_machines.is_empty() {
+            let holders = self.effects.removed_machines.drain(..).map(format_machine);
+            let revoked_serials = holders.map(|holder| (holder, u64::MAX)).collect();
+            self.credentials.merge_trust(&Trust { revoked_serials, ..Trust::default() });
+        }
+    }
+
     /// Returns whether the node has handled the result of an inline job, and so needs a poll.
     fn perform_effects(&mut self) -> bool {
         let mut has_handled_event = false;
@@ -194,6 +208,7 @@ impl<N: Node> Driver<N> {
             }
         }
         self.credentials.identity.adopt_world(self.effects.world.take());
+        self.revoke_removed_machines();
         if let Some(topology) = self.effects.topology.take() {
             self.transport.set_topology(topology);
         }

@@ -81,7 +81,7 @@ impl TelemetryExchange {
             status.handlers = self.totals.values().cloned().collect();
             for (id, node) in &mut status.nodes {
                 let Some(report) = self.reports.get(id) else { continue };
-                node.build = Some(report.build);
+                (node.build, node.routing) = (Some(report.build), report.routing);
                 node.public_expiry_unix_time_s = report.public_expiry_unix_time_s;
                 match status.certificates.get_mut(&report.certificate) {
                     Some(nodes) => nodes.push(*id),

@@ -131,7 +131,9 @@ impl Leader {
             .or_else(|| is_steady.then(|| self.probations.plan_changes(context)).flatten())
             .or_else(|| is_steady.then(|| self.handoffs.plan_changes(context, splitting)).flatten())
             .or_else(|| is_steady.then(|| orders::finish_rewrite(context)).flatten())
-            .or_else(|| topology_change::finish_topology_change(context, &raft_node.list_members()))
+            .or_else(|| {
+                topology_change::finish_topology_change(context, &raft_node.list_members(), effects)
+            })
             .or_else(|| {
                 let allocator = self.options.node_allocator.as_deref().filter(|_| is_steady)?;
                 self.standbys

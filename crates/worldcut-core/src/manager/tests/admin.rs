@@ -1,5 +1,8 @@
 //! Operators' requests.
 
+mod concurrent_requests;
+mod restores;
+
 use std::sync::Arc;
 
 use super::{Cluster, SECOND, to_manager, to_server, to_store};

@@ -163,3 +163,17 @@ fn an_impossible_split_is_refused_with_its_cause() {
         );
     }
 }
+
+#[test]
+fn the_delayed_order_of_an_interrupted_split_does_not_undo_a_later_merge() {
+    let (mut cluster, crowd) = launch_crowd(400, 0.0);
+    run_crowd(&mut cluster, &crowd, 1);
+    cluster.ask_managers(2, &AdminRequest::SplitZone { zone: ZONE, cell_count: 2 });
+    let is_merged = (0..10).any(|_| {
+        let replies = cluster.ask_managers(1, &AdminRequest::MergeZone { zone: ZONE });
+        run_crowd(&mut cluster, &crowd, 1);
+        replies.iter().any(|reply| matches!(reply, AdminReply::Done))
+    });
+    run_crowd(&mut cluster, &crowd, 12);
+    assert!(is_merged && crowd.borrow().split.is_whole());
+}

@@ -36,10 +36,8 @@ fn is_own_node(certificate: &CertificateInfo, node: NodeId, topology: &Topology)
 /// Returns whether a node with `role` may be the sender of `message`.
 pub(super) fn may_send(role: Role, message: &Message) -> bool {
     match message {
-        Message::AdminRequest { .. } | Message::Stop | Message::SuspendClients { .. } => {
-            role == Role::Tool
-        }
-        Message::Trust { .. } => matches!(role, Role::Tool | Role::Manager),
+        Message::AdminRequest { .. } | Message::SuspendClients { .. } => role == Role::Tool,
+        Message::Stop | Message::Trust { .. } => matches!(role, Role::Tool | Role::Manager),
         Message::Directive(_)
         | Message::Placement(_)
         | Message::Preload(_)
@@ -75,6 +73,7 @@ pub(super) fn may_request(
         AdminRequest::GetStatus
         | AdminRequest::GetTopology
         | AdminRequest::ListSnapshots
+        | AdminRequest::AwaitRestore { .. }
         | AdminRequest::PinSnapshot { .. }
         | AdminRequest::CreateSnapshot { is_full: false, is_retained: false, name: None } => true,
         AdminRequest::DrainServer { server }

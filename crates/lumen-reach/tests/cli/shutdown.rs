@@ -1,0 +1,113 @@
+//! `down` exits with 0 only if every accepted action is saved and every node has stopped.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+use worldcut::cluster::{Cluster, Signal};
+use worldcut_client::{Client, ClientOptions};
+
+use crate::hosts::Hosts;
+use crate::support::{TestCluster, WORKLOAD, expect_failure, wait_until};
+
+#[test]
+fn down_fails_if_the_world_rolls_back_before_its_first_snapshot() {
+    let cluster =
+        TestCluster::start("--set snapshot.interval_ms=300000 --set failure.timeout_ms=5000");
+    let [payer, payee] = cluster.find_characters();
+    cluster.connect_player(&payer).start_payment(&payee, 7);
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
+    nodes.signal_node("server-3".parse().unwrap(), Signal::STOP).unwrap();
+    cluster.expect_error("down", "rolled back");
+}
+
+#[test]
+fn down_saves_the_actions_that_a_restarted_gateway_accepts() {
+    let cluster = TestCluster::new();
+    cluster.run_command(&format!("init --workload {WORKLOAD} --hosts 127.0.0.1"));
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
+    nodes.enable_fault_hooks().unwrap();
+    cluster.run_command("up --detach");
+    let [payer, payee] = cluster.find_characters();
+    let token = cluster.run_command(&format!("token --actor {}", payer["id"].as_str().unwrap()));
+    let options = ClientOptions::new(nodes.list_gateway_urls(), token.trim().into());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(Client::connect(options)).unwrap();
+    let faults_path = nodes.get_faults_path("store-0".parse().unwrap());
+    std::fs::write(&faults_path, json!({"slow_disk_ms": 1500}).to_string()).unwrap();
+    let payment = json!({"kind": "pay", "to": payee["id"], "amount": 1});
+
+    let mut down = cluster.build_command("down").stderr(Stdio::piped()).spawn().unwrap();
+    let (mut accepted_count, mut has_restarted) = (0, false);
+    runtime.block_on(async {
+        while down.try_wait().unwrap().is_none() {
+            let mut handle = client.submit(&payment).await.unwrap();
+            match timeout(Duration::from_millis(300), handle.wait_for_result()).await {
+                Ok(result) => {
+                    accepted_count += i64::from(result.is_some_and(|it| it.value.is_ok()))
+                }
+                Err(_) if std::mem::replace(&mut has_restarted, true) => {}
+                Err(_) => nodes.kill_nodes(&["gateway-0".parse().unwrap()]).unwrap(),
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    });
+    drop((client, runtime));
+    let output = down.wait_with_output().unwrap();
+    if !output.status.success() {
+        return expect_failure(output, "may be lost");
+    }
+    std::fs::write(&faults_path, "{}").unwrap();
+    cluster.run_command("up --detach");
+    // A payment without a result may have taken effect too.
+    let saved_count = cluster.get_gold_gain(&payee);
+    assert!(saved_count >= accepted_count, "{saved_count} of {accepted_count} payments are saved");
+}
+
+#[test]
+fn down_fails_and_names_the_nodes_that_it_can_neither_suspend_nor_stop() {
+    let hosts = Hosts::start(4, "--no-restart");
+    hosts.operator.run_command("machine drain machine-3");
+    hosts.signal_machine(3, Signal::STOP);
+    hosts.operator.run_command("snapshot create");
+    let output = hosts.operator.build_command("down").output().unwrap();
+    for expected in ["may be lost", "not stopped: manager-3", "store-3"] {
+        expect_failure(output.clone(), expected);
+    }
+}
+
+#[test]
+fn down_stops_other_hosts_even_without_time_for_a_snapshot() {
+    let hosts = Hosts::start(3, "");
+    hosts.operator.expect_error("down --timeout 0s", "the nodes were stopped");
+    hosts.wait_until_stopped();
+}
+
+#[test]
+fn a_machine_that_is_stopped_from_another_host_keeps_no_crashed_or_unknown_node() {
+    let hosts = Hosts::start(3, "--no-restart");
+    let path = hosts.operator.get_directory().join("topology.json");
+    let mut topology: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    topology["nodes"].as_object_mut().unwrap().remove("store-2");
+    std::fs::write(path, topology.to_string()).unwrap();
+    let nodes = Cluster::open(hosts.machines[2].get_directory()).unwrap();
+    nodes.kill_nodes(&["gateway-2".parse().unwrap()]).unwrap();
+    hosts.operator.run_command("down --machine machine-2");
+    wait_until(|| !hosts.is_running(2));
+    let mut supervisor = hosts.machines[2].build_command("supervise --machine=2").spawn().unwrap();
+    wait_until(|| supervisor.try_wait().unwrap().is_some() || hosts.is_running(2));
+    assert!(!hosts.is_running(2), "the supervisor has restarted a node");
+    supervisor.wait().unwrap();
+}
+
+#[test]
+fn a_start_in_the_wrong_directory_makes_no_node_local() {
+    let hosts = Hosts::start(3, "");
+    for command in ["node start server-2", "up --detach --machine machine-1"] {
+        hosts.operator.expect_error(command, "cannot listen");
+    }
+    assert!(hosts.operator.list_nodes().iter().all(|node| node["up"] == true));
+    hosts.operator.run_command("down");
+    hosts.wait_until_stopped();
+}

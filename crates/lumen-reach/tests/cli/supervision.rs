@@ -1,0 +1,110 @@
+//! Errors of `up`, of a supervisor and of the cluster directory.
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+
+use worldcut::cluster::Cluster;
+
+use crate::hosts::Hosts;
+use crate::support::{TestCluster, expect_failure, expect_success, wait_until};
+
+fn expect_restart(nodes: &Cluster, name: &str) {
+    let node = name.parse().unwrap();
+    nodes.kill_nodes(&[node]).unwrap();
+    wait_until(|| nodes.get_pid(node).unwrap().is_some());
+}
+
+#[test]
+fn a_foreground_up_outlasts_a_node_that_cannot_start_and_a_full_standard_output() {
+    let cluster = TestCluster::start("--no-restart --set cluster.machines=3");
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
+    let gateway = "gateway-0".parse().unwrap();
+    nodes.kill_nodes(&[gateway]).unwrap();
+    let _listener = TcpListener::bind(("127.0.0.1", nodes.get_topology().nodes[&gateway].port));
+    let log_path = nodes.get_log_path("up");
+    let mut command = cluster.build_command("up");
+    command.stdout(File::create("/dev/full").unwrap()).stderr(File::create(&log_path).unwrap());
+    let mut up = command.spawn().unwrap();
+    let has_failed_to_print = || fs::read_to_string(&log_path).unwrap().contains("standard output");
+    wait_until(|| has_failed_to_print() || up.try_wait().unwrap().is_some());
+    cluster.run_command("snapshot create");
+    expect_restart(&nodes, "store-1");
+    assert_eq!(up.try_wait().unwrap(), None);
+    cluster.run_command("down");
+    assert!(up.wait().unwrap().success());
+}
+
+#[test]
+fn a_supervisor_outlasts_a_file_that_it_cannot_read() {
+    let cluster = TestCluster::start("--set cluster.machines=1");
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
+    let path = cluster.get_directory().join("topology.json");
+    fs::rename(&path, path.with_extension("moved")).unwrap();
+    let log_path = nodes.get_log_path("supervisor");
+    wait_until(|| fs::read_to_string(&log_path).unwrap().contains("topology.json"));
+    fs::rename(path.with_extension("moved"), &path).unwrap();
+    expect_restart(&nodes, "gateway-0");
+}
+
+#[test]
+fn a_damaged_lock_file_keeps_no_node_down() {
+    let cluster = TestCluster::start("--set cluster.machines=1");
+    cluster.run_command("down");
+    fs::write(cluster.get_directory().join("run/manager-0.lock"), [0xb1, b'2']).unwrap();
+    cluster.run_command("up --detach");
+}
+
+#[test]
+fn a_file_that_cannot_be_examined_does_not_count_as_absent() {
+    let cluster = Hosts::create(1, "").operator;
+    let issue = format!("credentials issue --output {}/issued", cluster.get_directory().display());
+    for (name, command) in [("origin.json", &*issue), ("run/store-0.lock", "node stop store-0")] {
+        // A link to itself fails with ELOOP.
+        let path = cluster.get_directory().join(name);
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        cluster.expect_error(command, name);
+        fs::remove_file(path).unwrap();
+    }
+}
+
+#[test]
+fn up_fails_on_every_machine_if_all_are_up_and_the_managers_have_no_leader() {
+    let hosts = Hosts::start(3, "");
+    hosts.operator.run_command("down");
+    hosts.wait_until_stopped();
+    for (index, machine) in hosts.machines.iter().enumerate() {
+        fs::remove_dir_all(machine.get_directory().join(format!("data/manager-{index}"))).unwrap();
+    }
+    hosts
+        .run_up("")
+        .into_iter()
+        .for_each(|output| expect_failure(output, "the cluster is blocked"));
+}
+
+#[test]
+fn a_machine_ignores_the_flag_of_a_finished_restore_and_starts_none() {
+    let hosts = Hosts::start(1, "");
+    let id = hosts.operator.run_json("snapshot create")["id"].take();
+    let run_up = || hosts.run_up(&format!("--restore {id}")).remove(0);
+    expect_failure(run_up(), "needs an operator's certificate");
+    assert_eq!(hosts.operator.run_json("status")["generation"], 1);
+    hosts.operator.run_command(&format!("snapshot restore {id} --yes"));
+    expect_success(run_up());
+    assert_eq!(hosts.operator.run_json("status")["generation"], 2);
+}
+
+#[test]
+fn a_directory_that_is_issued_again_creates_no_new_world() {
+    let has_marker = |cluster: &TestCluster| cluster.get_directory().join("world-created").exists();
+    // The operator's directory has never reached a leader.
+    let hosts = Hosts::start(1, "");
+    hosts.machines[0].run_command("down --machine machine-0");
+    assert!(has_marker(&hosts.issue_directory(0)));
+
+    for command in ["status", "snapshot create", "down"] {
+        hosts.run_up("").into_iter().for_each(|output| _ = expect_success(output));
+        hosts.operator.run_command(command);
+        assert!(has_marker(&hosts.operator), "{command}");
+        fs::remove_file(hosts.operator.get_directory().join("world-created")).unwrap();
+    }
+}

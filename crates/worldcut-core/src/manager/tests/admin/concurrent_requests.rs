@@ -1,0 +1,83 @@
+//! Requests that overlap, because their commands are concurrent or were interrupted.
+
+use std::sync::Arc;
+
+use super::expect_failure;
+use crate::ids::{NodeId, Role};
+use crate::manager::tests::{Cluster, SECOND, to_server};
+use crate::protocol::admin::{AdminReply, AdminRequest};
+use crate::topology::{MachineIndex, NodeAddress, Topology};
+
+fn build_change(cluster: &Cluster, edit: impl FnOnce(&mut Topology)) -> AdminRequest {
+    let expected = cluster.get_placement().topology.clone();
+    let mut topology = expected.clone();
+    edit(Arc::make_mut(&mut topology));
+    AdminRequest::SetTopology { expected, topology }
+}
+
+fn build_removal(cluster: &Cluster, machine: MachineIndex) -> AdminRequest {
+    build_change(cluster, |topology| {
+        topology.machines.remove(&machine);
+        topology.nodes.retain(|_, address| address.machine != machine);
+    })
+}
+
+fn build_addition(cluster: &Cluster, node: NodeId) -> AdminRequest {
+    let address = NodeAddress { machine: 0, port: 0, public_port: None };
+    build_change(cluster, |topology| _ = topology.nodes.insert(node, address))
+}
+
+#[track_caller]
+fn expect_done(reply: AdminReply) {
+    assert!(matches!(reply, AdminReply::Done), "{reply:?}");
+}
+
+#[test]
+fn concurrent_removals_and_an_addition_all_finish_while_snapshots_complete() {
+    let mut cluster = Cluster::launch(6, 6);
+    let gateway = NodeId::new(Role::Gateway, 6);
+    let requests =
+        [build_removal(&cluster, 4), build_removal(&cluster, 5), build_addition(&cluster, gateway)];
+    for (request_id, request) in (1..).zip(&requests) {
+        cluster.ask_managers(request_id, request);
+    }
+    cluster.expect_progress(SECOND);
+    for (request_id, request) in (1..).zip(requests) {
+        expect_done(cluster.finish_request(request_id, request));
+    }
+    let topology = cluster.get_placement().topology.clone();
+    assert_eq!(Vec::from_iter(topology.machines.keys().copied()), [0, 1, 2, 3]);
+    assert!(topology.nodes.contains_key(&gateway));
+}
+
+#[test]
+fn a_removal_is_checked_together_with_those_in_progress() {
+    let mut cluster = Cluster::launch(4, 4);
+    let [first, second] = [2, 3].map(|machine| build_removal(&cluster, machine));
+    cluster.ask_managers(1, &first);
+    expect_failure(cluster.finish_request(2, second), "2 manager nodes");
+    expect_done(cluster.finish_request(1, first));
+}
+
+#[test]
+fn only_one_of_two_equal_additions_succeeds_and_its_repeat_does_after_a_later_change() {
+    let mut cluster = Cluster::launch(3, 3);
+    let addition = build_addition(&cluster, to_server(3));
+    expect_done(cluster.finish_request(1, addition.clone()));
+    expect_failure(cluster.finish_request(2, addition.clone()), "has changed");
+    expect_done(cluster.finish_request(3, build_addition(&cluster, to_server(4))));
+    cluster.kill_node(cluster.get_leader());
+    expect_done(cluster.finish_request(1, addition));
+}
+
+#[test]
+fn an_unfinished_drain_does_not_undo_a_later_undrain() {
+    let mut cluster = Cluster::launch(3, 3);
+    let server = to_server(2);
+    cluster.ask_managers(1, &AdminRequest::DrainServer { server });
+    expect_done(cluster.finish_request(2, AdminRequest::UndrainServer { server }));
+    cluster.run_for(SECOND);
+    assert!(!cluster.get_status().nodes[&server].is_drained);
+    cluster.kill_node(cluster.get_leader());
+    expect_failure(cluster.finish_request(1, AdminRequest::DrainServer { server }), "later");
+}

@@ -1,0 +1,97 @@
+//! Restores that are concurrent, interrupted, or of a world with unsaved play.
+
+use super::{build_create_request, expect_failure, expect_snapshot, list_named};
+use crate::ids::Epoch;
+use crate::manager::tests::{Cluster, SECOND, to_server, to_store};
+use crate::protocol::admin::AdminRequest;
+
+fn create_named(cluster: &mut Cluster, name: &str) -> Epoch {
+    expect_snapshot(cluster.run_request(build_create_request(false, name))).id
+}
+
+/// Starts the restore of snapshot `id`, which a server does not load until `status_edits` is cleared.
+fn start_unfinished_restore(cluster: &mut Cluster, request_id: u64, id: Epoch) {
+    cluster.edit_server_status(to_server(0), |status| status.is_loaded &= status.generation == 1);
+    cluster.ask_managers(request_id, &AdminRequest::RestoreSnapshot { id });
+    cluster.run_until(SECOND, |cluster| cluster.get_placement().base == id);
+}
+
+#[test]
+fn a_restore_first_saves_the_play_since_the_last_periodic_snapshot() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.settings.snapshot.interval_ms = 300_000;
+    cluster.start_all();
+    cluster.run_for(2 * SECOND);
+    let request = AdminRequest::CreateSnapshot { is_full: false, is_retained: false, name: None };
+    let id = expect_snapshot(cluster.run_request(request)).id;
+    cluster.run_for(5 * SECOND);
+    let cut = cluster.newest.cut;
+    expect_snapshot(cluster.run_request(AdminRequest::RestoreSnapshot { id }));
+    let [(replaced_id, _)] = list_named(&mut cluster)[..] else { panic!("expected one name") };
+    assert!(replaced_id > cut, "replaced_id = {replaced_id}, cut = {cut}");
+    assert_eq!(cluster.get_placement().base, id);
+}
+
+#[test]
+fn a_world_that_cannot_save_is_restored_after_a_timeout_unless_the_command_was_interrupted() {
+    for is_interrupted in [false, true] {
+        let mut cluster = Cluster::launch(3, 3);
+        let id = create_named(&mut cluster, "old");
+        cluster.edit_server_status(to_server(0), |status| {
+            status.parts.retain(|_| status.generation > 1);
+        });
+        cluster.run_for(SECOND);
+        for _ in 0..if is_interrupted { 5 } else { 25 } {
+            cluster.ask_managers(1, &AdminRequest::RestoreSnapshot { id });
+            cluster.run_for(SECOND);
+        }
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.get_placement().base == id, !is_interrupted);
+        cluster.status_edits.clear();
+        cluster.expect_progress(SECOND);
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.get_placement().base == id, !is_interrupted);
+    }
+}
+
+#[test]
+fn a_superseded_restore_fails_and_does_not_count_for_a_request_to_restore_once() {
+    let mut cluster = Cluster::launch(3, 3);
+    let [first, second] = ["first", "second"].map(|name| create_named(&mut cluster, name));
+    start_unfinished_restore(&mut cluster, 1, first);
+    let restore_once = AdminRequest::RestoreSnapshotOnce { id: first };
+    cluster.ask_managers(2, &restore_once);
+    cluster.run_for(SECOND / 5);
+    start_unfinished_restore(&mut cluster, 3, second);
+    cluster.status_edits.clear();
+    expect_snapshot(cluster.finish_request(3, AdminRequest::RestoreSnapshot { id: second }));
+    let reply = cluster.finish_request(1, AdminRequest::RestoreSnapshot { id: first });
+    expect_failure(reply, "superseded");
+    expect_failure(cluster.finish_request(2, restore_once), "superseded");
+    assert_eq!(cluster.get_placement().base, second);
+}
+
+#[test]
+fn a_snapshot_whose_only_restore_was_superseded_is_restored_once() {
+    let mut cluster = Cluster::launch(3, 3);
+    let [first, second] = ["first", "second"].map(|name| create_named(&mut cluster, name));
+    start_unfinished_restore(&mut cluster, 1, first);
+    start_unfinished_restore(&mut cluster, 2, second);
+    cluster.status_edits.clear();
+    cluster.expect_progress(SECOND);
+    expect_snapshot(cluster.run_request(AdminRequest::RestoreSnapshotOnce { id: first }));
+    assert_eq!(cluster.get_placement().base, first);
+}
+
+#[test]
+fn a_snapshot_that_no_running_store_has_is_not_restored() {
+    let mut cluster = Cluster::launch(3, 3);
+    let id = create_named(&mut cluster, "lost");
+    cluster.edit_store_status(to_store(0), move |status| {
+        status.unavailable_pins.entry(0).or_default().snapshots.insert(id);
+    });
+    cluster.run_for(SECOND);
+    let reply = cluster.run_request(AdminRequest::RestoreSnapshot { id });
+    expect_failure(reply, "no running store has all of");
+    assert_eq!(cluster.get_placement().generation, 1);
+}

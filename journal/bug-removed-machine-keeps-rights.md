@@ -1,0 +1,15 @@
+# A removed machine kept its certificate, and its names were used again
+
+**Found by** an independent model tester of the managers.
+
+**How it showed.** After an interrupted `machine remove` the host kept running and could export the world. A dead host that booted after its removal was accepted under the names of
+the next machine, which rolled the world back.
+
+**Cause.** Only the command stopped and revoked the machine, and nothing remembered it once it had left the topology.
+
+**Fix.** The catalog keeps each removal, with the addresses. The leader sends `Stop` to the machine as it drops it, and its driver revokes every serial of each removed machine. Commands and the
+leader's standbys skip the removed names, and a repeated command finds the nodes to stop. A new machine also skips the names that the operator's directory has revoked.
+
+**Tests.** `the_leader_stops_and_revokes_a_removed_machine_whose_names_are_not_used_again`. `repeats_of_an_interrupted_replacement_leave_one_successor` expected the reuse of `machine-3`, and now expects `machine-4`.
+
+**Cost.** A node accepts `Stop` from a manager. The names of nodes that an earlier release removed, or that only a lost catalog knew, can still be used once more.
