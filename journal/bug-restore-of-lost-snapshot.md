@@ -1,6 +1,6 @@
 # The restore of a lost snapshot blocked a healthy world
 
-**Found by** an independent model tester, who saw it once.
+**Found by** independent model testers of the core and of the operator's tools.
 
 **How it showed.** `status` reported that no running store had all of a snapshot. Its restore was accepted, and the world could not load.
 

@@ -70,3 +70,14 @@ fn a_node_whose_start_overlaps_down_exits() {
     wait_until(|| child.try_wait().unwrap().is_some());
     assert!(child.wait().unwrap().success());
 }
+
+#[test]
+fn a_replacement_on_another_host_keeps_an_earlier_successor_that_runs() {
+    let cluster = TestCluster::start("--no-restart");
+    let first = cluster.build_command("machine replace machine-0 --host 127.0.0.9");
+    interrupt_command(first, || list_machines(&cluster).contains(&4));
+    cluster.run_command("up --detach --no-restart --machine machine-4");
+    wait_until(|| cluster.get_node("store-4")["responsive"] == true);
+    cluster.run_command("machine replace machine-0");
+    assert_eq!(list_machines(&cluster), [1, 2, 3, 4, 5]);
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 use worldcut::cluster::{Cluster, Signal};
+use worldcut::runtime::Faults;
 use worldcut_client::{Client, ClientOptions};
 
 use crate::hosts::Hosts;
@@ -34,8 +35,10 @@ fn down_saves_the_actions_that_a_restarted_gateway_accepts() {
     let options = ClientOptions::new(nodes.list_gateway_urls(), token.trim().into());
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let client = runtime.block_on(Client::connect(options)).unwrap();
-    let faults_path = nodes.get_faults_path("store-0".parse().unwrap());
-    std::fs::write(&faults_path, json!({"slow_disk_ms": 1500}).to_string()).unwrap();
+    let store = "store-0".parse().unwrap();
+    let faults_path = nodes.get_faults_path(store);
+    let faults = Faults { slow_disk_ms: 1000.0, ..Faults::default() };
+    faults.write_file(&faults_path, nodes.get_pid(store).unwrap()).unwrap();
     let payment = json!({"kind": "pay", "to": payee["id"], "amount": 1});
 
     let mut down = cluster.build_command("down").stderr(Stdio::piped()).spawn().unwrap();
@@ -58,7 +61,7 @@ fn down_saves_the_actions_that_a_restarted_gateway_accepts() {
     if !output.status.success() {
         return expect_failure(output, "may be lost");
     }
-    std::fs::write(&faults_path, "{}").unwrap();
+    std::fs::remove_file(faults_path).unwrap();
     cluster.run_command("up --detach");
     // A payment without a result may have taken effect too.
     let saved_count = cluster.get_gold_gain(&payee);

@@ -1,7 +1,9 @@
 //! Errors of `up`, of a supervisor and of the cluster directory.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::net::TcpListener;
+use std::process::Command;
 
 use worldcut::cluster::Cluster;
 
@@ -107,4 +109,33 @@ fn a_directory_that_is_issued_again_creates_no_new_world() {
         assert!(has_marker(&hosts.operator), "{command}");
         fs::remove_file(hosts.operator.get_directory().join("world-created")).unwrap();
     }
+}
+
+#[test]
+fn a_server_whose_log_blocks_runs_the_world() {
+    let cluster = Hosts::create(1, "").operator;
+    let path = Cluster::open(cluster.get_directory()).unwrap().get_log_path("server-0");
+    expect_success(Command::new("mkfifo").arg(&path).output().unwrap());
+    let mut pipe = File::options().read(true).write(true).open(path).unwrap();
+    // Nobody reads the pipe, so this fills it and never returns.
+    std::thread::spawn(move || pipe.write_all(&vec![b'\n'; 16 << 20]));
+    cluster.run_command("up --detach");
+    cluster.run_command("snapshot create");
+}
+
+#[test]
+fn a_supervisor_starts_an_added_server_with_the_binary_of_a_rolling_patch() {
+    let hosts = Hosts::start(3, "");
+    let machine = &hosts.machines[1];
+    let patch_path = machine.get_directory().with_file_name("patched");
+    let append_byte = r#"cp "$0" "$1" && printf x >> "$1""#;
+    let mut copy = Command::new("sh");
+    copy.args(["-c", append_byte, env!("CARGO_BIN_EXE_worldcut")]).arg(&patch_path);
+    expect_success(copy.output().unwrap());
+    let restart = machine.build_command("machine restart machine-1");
+    expect_success(Command::new(&patch_path).args(restart.get_args()).output().unwrap());
+    let added = hosts.operator.run_json("server add --machine machine-1")["name"].take();
+    let get_build = |name| hosts.operator.get_node(name)["build"].take();
+    wait_until(|| get_build(added.as_str().unwrap()).is_string());
+    assert_eq!(get_build(added.as_str().unwrap()), get_build("server-1"));
 }

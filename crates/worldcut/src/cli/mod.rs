@@ -22,12 +22,13 @@ use clap::{Parser, Subcommand};
 pub use output::{print_json, print_line, start_progress};
 use rustix::process::{Resource, Rlimit};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
 pub use up::{UpOptions, run_foreground};
 use worldcut_core::api::Game;
 
 use crate::cluster::supervisor::{CHECK_PERIOD, Supervisor};
 use crate::cluster::{Cluster, Config, NodeProcess};
-use crate::runtime::hash_executable;
+use crate::runtime::{flush_log, hash_executable, start_log_writer};
 
 const DEFAULT_WORKLOAD: &str = "[cluster]\nmachines = 3\nservers = 3\n";
 
@@ -75,12 +76,14 @@ impl Cli {
         run_command: impl FnOnce(&Options, C) -> Result<ExitCode>,
     ) -> ExitCode {
         let Arguments { options, exit_on_eof, invocation } = Arguments::parse();
-        let result = prepare_process(exit_on_eof).and_then(|()| match invocation {
+        let is_node = matches!(invocation, Invocation::Engine(Command::Node(NodeCommand::Run(_))));
+        let result = prepare_process(exit_on_eof, is_node).and_then(|()| match invocation {
             Invocation::Engine(command) => {
                 self.run_command(&options, command).map(|()| ExitCode::SUCCESS)
             }
             Invocation::Game(command) => run_command(&options, command),
         });
+        flush_log();
         exit_process(result.unwrap_or_else(|error| {
             // Unlike `eprintln!`, this does not panic on a closed pipe.
             _ = writeln!(io::stderr(), "error: {error:#}");
@@ -143,12 +146,16 @@ impl Cli {
     }
 }
 
-fn prepare_process(exit_on_eof: bool) -> Result<()> {
+fn prepare_process(exit_on_eof: bool, is_node: bool) -> Result<()> {
     let filter = EnvFilter::builder()
         .with_default_directive(tracing::Level::INFO.into())
         .with_env_var("WORLDCUT_LOG")
         .from_env()?;
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    let writer = match is_node {
+        true => BoxMakeWriter::new(start_log_writer()?),
+        false => BoxMakeWriter::new(io::stderr),
+    };
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     logger.with_ansi(io::stderr().is_terminal()).log_internal_errors(false).init();
 
     // A gateway needs a descriptor for each client.

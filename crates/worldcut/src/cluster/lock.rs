@@ -119,6 +119,7 @@ fn exit_when_lock_is_deleted() {
         std::thread::sleep(DELETION_CHECK_PERIOD);
     }
     tracing::error!("exiting, because {} was deleted", path.display());
+    crate::runtime::flush_log();
     std::process::exit(1);
 }
 

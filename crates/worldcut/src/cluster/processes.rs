@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, PipeReader, PipeWriter};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -65,9 +65,41 @@ impl Processes {
 
     /// Makes every later start of `node`, also by a supervisor, use this value's executable.
     pub(super) fn link_executable(&self, node: NodeId) -> Result<()> {
+        self.create_link(node, &self.executable)
+    }
+
+    /// Gives a new `node` the executable of the first of `neighbors` that has one. This process may
+    /// be a supervisor from before a rolling patch.
+    pub(super) fn inherit_executable(&self, node: NodeId, neighbors: &[NodeId]) -> Result<()> {
+        if self.find_linked_executable(&node.to_string())?.is_none() {
+            for neighbor in neighbors {
+                if let Some(executable) = self.find_linked_executable(&neighbor.to_string())? {
+                    return self.create_link(node, &executable);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the process `name` has no link to an executable that this one can see.
+    fn find_linked_executable(&self, name: &str) -> Result<Option<PathBuf>> {
+        let link = self.directory.get_executable_link(name);
+        let is_usable = match link.try_exists() {
+            // The executable may be in a directory of another user, as after `sudo worldcut up`.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => false,
+            _ => is_present(&link)?,
+        };
+        match is_usable.then(|| fs::read_link(&link)).transpose() {
+            // A copy of the directory may have replaced the link by a file.
+            Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(None),
+            linked => linked.with_context(|| format!("cannot read {}", link.display())),
+        }
+    }
+
+    fn create_link(&self, node: NodeId, executable: &Path) -> Result<()> {
         let link = self.directory.get_executable_link(node);
         remove_if_present(&link)?;
-        std::os::unix::fs::symlink(&self.executable, &link)
+        std::os::unix::fs::symlink(executable, &link)
             .with_context(|| format!("cannot create {}", link.display()))
     }
 
@@ -84,18 +116,7 @@ impl Processes {
         let log_path = self.directory.get_log_path(name);
         let log = File::options().create(true).append(true).open(&log_path);
         let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
-        let link = self.directory.get_executable_link(name);
-        let is_usable = match link.try_exists() {
-            // The executable may be in a directory of another user, as after `sudo worldcut up`.
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => false,
-            _ => is_present(&link)?,
-        };
-        let linked = is_usable.then(|| fs::read_link(&link)).transpose();
-        let linked = match linked {
-            // A copy of the directory may have replaced the link by a file.
-            Err(error) if error.kind() == ErrorKind::InvalidInput => None,
-            linked => linked.with_context(|| format!("cannot read {}", link.display()))?,
-        };
+        let linked = self.find_linked_executable(name)?;
         let executable = linked.as_ref().unwrap_or(&self.executable);
         let mut command = Command::new(executable);
         command.arg("--dir").arg(&*self.directory).args(arguments);

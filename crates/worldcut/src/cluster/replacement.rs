@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use worldcut_core::protocol::admin::ClusterStatus;
 use worldcut_core::topology::{MachineIndex, Topology};
 
 use super::{
@@ -34,8 +35,11 @@ impl Cluster {
             earlier => earlier,
         };
         let nodes = self.list_nodes(Some(machine))?;
-        if let Some(Replacement { successor, .. }) = earlier {
-            tracing::warn!("removing {}, the successor on another host", format_machine(successor));
+        if let Some(Replacement { successor, .. }) = earlier
+            && !self.has_ever_served(&admin.get_status().await?, successor)?
+        {
+            let name = format_machine(successor);
+            tracing::warn!("removing {name}, a successor on another host that has not started");
             self.remove_machine(admin, successor).await?;
         }
         let (topology, removed) = (self.get_topology(), admin.list_removed_nodes().await?);
@@ -48,6 +52,18 @@ impl Cluster {
         replacement.successor = self.add_machine(admin, host, rack, &roles).await?;
         self.save_replacement(&replacement)?;
         Ok(replacement)
+    }
+
+    /// Returns whether a node of `machine` has reported to the leader, or holds a shard or replica.
+    fn has_ever_served(&self, status: &ClusterStatus, machine: MachineIndex) -> Result<bool> {
+        let nodes = self.list_nodes(Some(machine))?;
+        let mut reports = nodes.iter().filter_map(|node| status.nodes.get(node));
+        let mut holders = status.placement.iter().flat_map(|placement| {
+            let stores = placement.groups.iter().flat_map(|group| group.list_holders());
+            stores.chain(placement.members.keys().copied())
+        });
+        Ok(reports.any(|it| it.is_up || it.store.is_some() || it.gateway.is_some())
+            || holders.any(|node| nodes.contains(&node)))
     }
 
     fn save_replacement(&self, replacement: &Replacement) -> Result<()> {

@@ -136,6 +136,12 @@ impl Supervisor {
         };
         self.backoffs.insert(node, (Instant::now(), delay.min(MAX_RESTART_DELAY)));
         tracing::warn!(%node, "restarting node");
+        let mut neighbors =
+            self.cluster.list_nodes(self.cluster.get_topology().get_machine(node))?;
+        neighbors.sort_by_key(|neighbor| neighbor.role != Role::Server);
+        // A full disk must not keep a node from starting.
+        let linked = self.cluster.processes.inherit_executable(node, &neighbors);
+        linked.unwrap_or_else(|error| tracing::warn!("{error:#}"));
         let child = self.cluster.processes.spawn_node(node, &[])?;
         self.cluster.processes.wait_for_locks(vec![(node.to_string(), child)])
     }

@@ -9,6 +9,7 @@ pub(crate) mod expiry;
 mod fatal_report;
 mod faults;
 mod identity;
+mod log_writer;
 mod memory;
 #[cfg(target_os = "linux")]
 mod priority;
@@ -33,6 +34,7 @@ pub use disk::FileDisk;
 pub(crate) use driver::run_node as run_server;
 pub use driver::{Driver, run_node};
 pub use faults::{FaultHooks, Faults, Partition, SlowNet};
+pub(crate) use log_writer::{flush_log, start_log_writer};
 pub(crate) use memory::MemoryMeter;
 #[cfg(target_os = "linux")]
 pub(crate) use priority::run_server;
