@@ -7,7 +7,8 @@ nothing.
 
 **Cause.** A repeat copied its result into the output at once. Only first results waited for the socket.
 
-**Fix.** Repeats wait under the same limit, in a set, so those of one action share an answer.
+**Fix.** Repeats wait under the same limit, in a set, so those of one action share an answer. They still count
+toward the 16 MiB at which a connection is closed: without that, the test of a client that stops reading never ended.
 
 **Test.** `repeats_of_a_large_result_wait_until_the_socket_is_flushed`.
 

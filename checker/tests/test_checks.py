@@ -457,7 +457,7 @@ def test_a_refused_purchase_may_have_its_price_in_flight(
     run.insert_events(
         "restore start",
         send_action(2, 2, 3, {"kind": "buy", "shop": "S"}),
-        receive_frame(2, "result", seq=3, epoch=9, ok=False, error=error),
+        receive_frame(2, "result", seq=3, start_epoch=8, epoch=9, ok=False, error=error),
         receive_durable(2, 3, 9),
     )
     run.exports[8][1]["gold"] -= gold

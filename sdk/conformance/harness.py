@@ -13,7 +13,7 @@ its standard input as an action, numbered from 0. It prints one JSON object a li
 
 The C# driver also takes `frame_period_ms`, with which it runs a game engine's synchronization
 context; the lines `pause` and `resume` control that. For any other line that is not JSON, it prints
-`{"event": "rejected", "id": 0}`.
+`{"event": "rejected", "id": 0}`. Its callback throws after an update that has `throw_exception`.
 """
 
 import json
@@ -50,8 +50,10 @@ def wait_until(condition: Callable[[], bool]) -> None:
         time.sleep(0.02)
 
 
-def start_mock_gateway(handler: Callable[[ServerConnection], None], cleanup: ExitStack) -> str:
-    server = cleanup.enter_context(serve(handler, "127.0.0.1", 0))
+def start_mock_gateway(
+    handler: Callable[[ServerConnection], None], cleanup: ExitStack, **options: Any
+) -> str:
+    server = cleanup.enter_context(serve(handler, "127.0.0.1", 0, **options))
     threading.Thread(target=server.serve_forever).start()
     return f"ws://127.0.0.1:{server.socket.getsockname()[1]}"
 
@@ -152,6 +154,12 @@ class Driver:
     def kill_process(self) -> None:
         self._process.kill()
         self._process.wait()
+
+    def close_input(self, timeout_s: float) -> None:
+        """Makes the driver close its client, and waits until it exits."""
+        assert self._process.stdin
+        self._process.stdin.close()
+        self._process.wait(timeout_s)
 
     def submit_action(self, **action: object) -> int:
         return self.submit_line(json.dumps(action))

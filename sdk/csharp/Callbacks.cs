@@ -17,15 +17,13 @@ namespace Worldcut
 
         private readonly SynchronizationContext? context = SynchronizationContext.Current;
         private readonly ClientOptions options;
-        private readonly Action<Exception> onError;
         /// <summary>Also the lock for queuedCharCount and isScheduled.</summary>
         private readonly Queue<Action> queue = new();
         private int queuedCharCount;
         private bool isScheduled;
         private volatile bool isDisposed;
 
-        public Callbacks(ClientOptions options, Action<Exception> onError) =>
-            (this.options, this.onError) = (options, onError);
+        public Callbacks(ClientOptions options) => this.options = options;
 
         public void PostSync(Sync sync) => PostCallback(() => options.OnSync?.Invoke(sync), 0);
 
@@ -62,17 +60,16 @@ namespace Worldcut
                 (batch, queuedCharCount) = (queue.ToArray(), 0);
                 queue.Clear();
             }
-            try
+            foreach (var callback in batch)
             {
-                foreach (var callback in batch)
+                try
                 {
                     if (!isDisposed) callback();
                 }
-            }
-            catch (Exception error)
-            {
-                Dispose();
-                onError(error);
+                catch (Exception error)
+                {
+                    Console.Error.WriteLine($"a worldcut callback has failed: {error}");
+                }
             }
             lock (queue)
             {

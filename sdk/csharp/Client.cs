@@ -12,13 +12,14 @@ namespace Worldcut
     /// <summary>
     /// A session of one actor. It reconnects by itself until it is disposed or refused. Its methods
     /// are thread-safe. I/O runs on the thread pool. Callbacks run on the synchronization context of
-    /// ConnectAsync's caller, which in Unity is the main thread; an exception in one stops the client.
+    /// ConnectAsync's caller, which in Unity is the main thread. Their exceptions go to Console.Error.
     /// </summary>
     public sealed class Client : IDisposable
     {
         private const double FirstReconnectDelayMs = 20;
         private const double MaxReconnectDelayMs = 1_000;
         private const int MaxSilenceFactor = 32;
+        private const int MaxHandshakeFactor = 4;
         /// <summary>How long hints are ignored after a move, and after the start of one that fails.</summary>
         private const long MoveIntervalMs = 1_000;
         private const long FailedMoveIntervalMs = 30_000;
@@ -38,6 +39,8 @@ namespace Worldcut
         private double reconnectDelayMs = FirstReconnectDelayMs;
         /// <summary>Doubles after each silent connection, so that a large frame can cross a slow link.</summary>
         private int silenceFactor = 1;
+        /// <summary>Doubles after each handshake that times out, until one succeeds.</summary>
+        private int handshakeFactor = 1;
         private ClientException? stopReason;
         private bool isPingDue;
 
@@ -48,7 +51,7 @@ namespace Worldcut
         {
             this.options = options;
             session = new Session(options.ResubmitLost, affinity: options.Gateways.Count > 1);
-            callbacks = new Callbacks(options, error => Stop(new("closed", error.Message, error)));
+            callbacks = new Callbacks(options);
             Closed = Task.Run(RunAsync);
         }
 
@@ -70,12 +73,12 @@ namespace Worldcut
         /// <exception cref="InvalidOperationException">16,384 actions are unfinished.</exception>
         public ActionHandle Submit(string actionJson)
         {
-            var json = Json.NormalizeAction(actionJson);
+            Json.CheckAction(actionJson);
             lock (session)
             {
                 if (stopReason != null) throw stopReason;
                 SignalOutput();
-                return session.Submit(json);
+                return session.Submit(actionJson);
             }
         }
 
@@ -137,7 +140,7 @@ namespace Worldcut
             socket = new GatewaySocket();
             try
             {
-                await socket.ConnectAsync(gateway, options.SilenceTimeout, ending.Token);
+                await OpenSocketAsync(gateway, ending.Token);
                 writer = WriteFramesAsync(ending.Token);
                 while (true) await WaitForLivenessAsync(ending);
             }
@@ -149,6 +152,21 @@ namespace Worldcut
                 socket.Dispose();
                 pendingMove?.Target.Dispose();
                 pendingMove = null;
+            }
+        }
+
+        private async Task OpenSocketAsync(Uri gateway, CancellationToken token)
+        {
+            var timeout = TimeSpan.FromTicks(options.SilenceTimeout.Ticks * handshakeFactor);
+            try
+            {
+                await socket.ConnectAsync(gateway, timeout, token);
+                handshakeFactor = 1;
+            }
+            catch (OperationCanceledException)
+            {
+                handshakeFactor = Math.Min(handshakeFactor * 2, MaxHandshakeFactor);
+                throw;
             }
         }
 

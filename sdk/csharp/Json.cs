@@ -1,6 +1,7 @@
 #nullable enable
 using System;
 using System.IO;
+using System.Text.RegularExpressions;
 using Newtonsoft.Json;
 using Newtonsoft.Json.Linq;
 
@@ -12,23 +13,31 @@ namespace Worldcut
     /// </summary>
     internal static class Json
     {
+        private const string Space = @"[ \t\r\n]*";
+        private const string StringToken = @"""(?>[^""\\\x00-\x1f]+|\\[""\\/bfnrt]|\\u[0-9a-fA-F]{4})*""";
+        private const string NumberToken = @"-?(?:0|[1-9][0-9]*)(?:\.[0-9]+)?(?:[eE][+-]?[0-9]+)?";
+
+        /// <summary>The tokens of JSON, with a colon only after a string, and no stray comma.</summary>
+        private static readonly Regex StrictTokens = new(
+            $@"\A(?>{Space}(?:{StringToken}(?:{Space}:)?|(?:{NumberToken}|true|false|null)(?![\w.+-])"
+            + $@"|[\[{{](?!{Space},)|[\]}}]|,(?!{Space}[,\]}}])))*{Space}\z");
+
         public static JObject ParseFrame(string text) => JObject.Load(CreateReader(text));
 
         public static string Quote(string text) => JValue.CreateString(text).ToString(Formatting.None);
 
         /// <summary>
-        /// Returns actionJson as strict JSON. Json.NET also reads JavaScript syntax, for which a
-        /// gateway would end the session.
+        /// Throws unless actionJson is strict JSON. Json.NET checks its structure, but also reads
+        /// JavaScript syntax, in which 0100 is 64.
         /// </summary>
-        public static string NormalizeAction(string actionJson)
+        public static void CheckAction(string actionJson)
         {
             try
             {
+                if (!StrictTokens.IsMatch(actionJson)) throw new JsonException("a token is invalid");
                 using var reader = CreateReader(actionJson);
-                var action = JToken.Load(reader);
+                CheckToken(JToken.Load(reader));
                 if (reader.Read()) throw new JsonException("text follows the value");
-                CheckToken(action);
-                return action.ToString(Formatting.None);
             }
             catch (JsonException error)
             {
@@ -38,8 +47,8 @@ namespace Worldcut
 
         private static void CheckToken(JToken token)
         {
-            if (token.Type is JTokenType.Undefined or JTokenType.Constructor or JTokenType.Comment
-                || token is JValue { Value: double.NaN or double.PositiveInfinity or double.NegativeInfinity })
+            if (token.Type is JTokenType.Undefined
+                || token is JValue { Value: double.PositiveInfinity or double.NegativeInfinity })
             {
                 throw new JsonException($"JSON cannot represent the value at '{token.Path}'");
             }

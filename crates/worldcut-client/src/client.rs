@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::{Mutex, broadcast, mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 
+use crate::events::{EventReceiver, create_event_channel};
 use crate::worker::{Progress, Status, Submission, Worker};
 use crate::{ActionResult, Event, GatewayError, Json, Outcome, ProtocolError};
 
-const SUBMISSION_QUEUE_CAPACITY: usize = 1_024;
-const EVENT_QUEUE_CAPACITY: usize = 256;
+/// [`Client::submit`] waits while this many actions have no outcome.
+const MAX_UNFINISHED_ACTIONS: usize = 16_384;
 
 /// Where and how a [`Client`] connects.
 #[derive(Clone, Debug)]
@@ -70,10 +70,12 @@ pub enum ClientError {
 
 /// A session of one actor. It ends when the client and all its [`ActionHandle`]s are dropped.
 pub struct Client {
-    submissions: mpsc::Sender<Submission>,
+    submissions: mpsc::UnboundedSender<Submission>,
+    /// Each unfinished action holds a permit.
+    capacity: Arc<Semaphore>,
     token: watch::Sender<String>,
     status: watch::Receiver<Status>,
-    events: Mutex<broadcast::Receiver<Event>>,
+    events: EventReceiver,
 }
 
 impl Client {
@@ -82,8 +84,9 @@ impl Client {
         if options.gateways.is_empty() {
             return Err(ClientError::NoGateways);
         }
-        let (submissions, submission_receiver) = mpsc::channel(SUBMISSION_QUEUE_CAPACITY);
-        let (event_sender, events) = broadcast::channel(EVENT_QUEUE_CAPACITY);
+        let (submissions, submission_receiver) = mpsc::unbounded_channel();
+        let (event_sender, events) = create_event_channel();
+        let capacity = Arc::new(Semaphore::new(MAX_UNFINISHED_ACTIONS));
         let (token, connect_timeout) =
             (watch::Sender::new(options.token.clone()), options.connect_timeout);
         let worker = Worker::new(options, token.subscribe(), submission_receiver, event_sender);
@@ -94,34 +97,28 @@ impl Client {
         _ = tokio::time::timeout(connect_timeout, settled).await;
         let first_status = status.borrow().clone();
         match first_status {
-            Status::Started => Ok(Self { submissions, token, status, events: Mutex::new(events) }),
+            Status::Started => Ok(Self { submissions, capacity, token, status, events }),
             Status::Connecting { last_failure } => Err(ClientError::Unreachable(last_failure)),
             Status::Failed(error) => Err(error),
         }
     }
 
     /// Queues an action. Actions start in the order of submission. This waits only while
-    /// thousands of earlier ones have no outcome.
+    /// 16,384 earlier ones have no outcome.
     pub async fn submit(&self, action: &impl Serialize) -> Result<ActionHandle, ClientError> {
         let action = Json::from_value(action)
             .map_err(|error| ClientError::InvalidAction(error.to_string()))?;
         let (sender, progress) = watch::channel(Progress::Pending);
-        let submission = Submission { action, progress: sender };
-        self.submissions.send(submission).await.map_err(|_| self.get_failure())?;
+        let permit = self.capacity.clone().acquire_owned().await.expect("it is never closed");
+        let submission = Submission { action, progress: sender, permit };
+        self.submissions.send(submission).map_err(|_| self.get_failure())?;
         Ok(ActionHandle { progress, _submissions: self.submissions.clone() })
     }
 
     /// Returns the next [`Event::Synced`], [`Event::Update`] or [`Event::Error`]. A caller that
-    /// falls 256 events behind misses the oldest.
+    /// falls 256 events behind misses the oldest, except those with `restored` or `history_lost`.
     pub async fn receive_event(&self) -> Result<Event, ClientError> {
-        let mut events = self.events.lock().await;
-        loop {
-            match events.recv().await {
-                Ok(event) => return Ok(event),
-                Err(RecvError::Lagged(_)) => {}
-                Err(RecvError::Closed) => return Err(self.get_failure()),
-            }
-        }
+        self.events.receive_event().await.ok_or_else(|| self.get_failure())
     }
 
     /// Replaces the token for later reconnects. Call it before the current one expires.
@@ -141,7 +138,7 @@ impl Client {
 pub struct ActionHandle {
     progress: watch::Receiver<Progress>,
     /// Keeps the worker running.
-    _submissions: mpsc::Sender<Submission>,
+    _submissions: mpsc::UnboundedSender<Submission>,
 }
 
 impl ActionHandle {

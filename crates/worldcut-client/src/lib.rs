@@ -28,6 +28,8 @@
 
 #[cfg(feature = "async")]
 mod client;
+#[cfg(feature = "async")]
+mod events;
 pub mod protocol;
 mod session;
 #[cfg(feature = "async")]

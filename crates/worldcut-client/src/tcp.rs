@@ -1,8 +1,11 @@
 //! TCP options for connections that carry few, small packets.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream};
@@ -24,11 +27,28 @@ pub async fn connect_websocket(
     connector: Option<Connector>,
 ) -> io::Result<WebSocket> {
     let config = WebSocketConfig::default().read_buffer_size(read_buffer_bytes);
+    let connector = match connector {
+        None if url.starts_with("wss:") => Some(build_default_connector()?),
+        connector => connector,
+    };
     let connect = tokio_tungstenite::connect_async_tls_with_config;
     let (socket, _) =
         connect(url, Some(config), true, connector).await.map_err(io::Error::other)?;
     shorten_retransmission_timeout(socket.get_ref().get_ref());
     Ok(socket)
+}
+
+/// Trusts the system's authorities. Left to choose a provider, rustls panics if the program has two.
+fn build_default_connector() -> io::Result<Connector> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    let provider = CryptoProvider::get_default().cloned();
+    let provider = provider.unwrap_or_else(|| Arc::new(aws_lc_rs::default_provider()));
+    let builder =
+        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let config =
+        builder.map_err(io::Error::other)?.with_root_certificates(roots).with_no_client_auth();
+    Ok(Connector::Rustls(Arc::new(config)))
 }
 
 /// Has an effect only on Linux 6.15 and later.

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use futures_util::future::Fuse;
 use futures_util::{FutureExt, SinkExt, StreamExt};
-use tokio::sync::{broadcast, mpsc, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_tungstenite::Connector;
 use tokio_tungstenite::tungstenite::Message;
 
+use crate::events::EventSender;
 use crate::protocol::{AffinityHint, ClientFrame, GatewayFrame};
 use crate::tcp::{WebSocket, connect_websocket};
 use crate::{
@@ -20,11 +21,12 @@ use crate::{
     SessionOptions,
 };
 
-/// Submissions wait while the session has this many unfinished actions.
-const MAX_UNFINISHED_ACTIONS: usize = 16_384;
 const FIRST_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const MAX_SILENCE_FACTOR: u32 = 32;
+const MAX_HANDSHAKE_FACTOR: u32 = 4;
+/// How long a socket is still read after a write has failed.
+const LAST_FRAME_TIMEOUT: Duration = Duration::from_millis(100);
 const READ_BUFFER_BYTES: usize = 8 << 10;
 /// How long affinity hints are ignored after a move, and after the start of one that fails.
 const MOVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,6 +35,7 @@ const FAILED_MOVE_INTERVAL: Duration = Duration::from_secs(30);
 pub(crate) struct Submission {
     pub action: Json,
     pub progress: watch::Sender<Progress>,
+    pub permit: OwnedSemaphorePermit,
 }
 
 pub(crate) enum Progress {
@@ -67,13 +70,15 @@ pub(crate) struct Worker {
     options: ClientOptions,
     session: Session,
     token: watch::Receiver<String>,
-    submissions: mpsc::Receiver<Submission>,
-    actions: HashMap<ActionId, watch::Sender<Progress>>,
-    events: broadcast::Sender<Event>,
+    submissions: mpsc::UnboundedReceiver<Submission>,
+    actions: HashMap<ActionId, (watch::Sender<Progress>, OwnedSemaphorePermit)>,
+    events: EventSender,
     status: watch::Sender<Status>,
     reconnect_delay: Duration,
     /// Doubles after each silent connection, so that a large frame can cross a slow link.
     silence_factor: u32,
+    /// Doubles after each handshake that times out, until one succeeds.
+    handshake_factor: u32,
     next_move_at: Instant,
 }
 
@@ -81,8 +86,8 @@ impl Worker {
     pub(crate) fn new(
         options: ClientOptions,
         token: watch::Receiver<String>,
-        submissions: mpsc::Receiver<Submission>,
-        events: broadcast::Sender<Event>,
+        submissions: mpsc::UnboundedReceiver<Submission>,
+        events: EventSender,
     ) -> Self {
         let mut session = Session::new(SessionOptions {
             token: options.token.clone(),
@@ -104,6 +109,7 @@ impl Worker {
             status: watch::Sender::new(Status::Connecting { last_failure }),
             reconnect_delay: FIRST_RECONNECT_DELAY,
             silence_factor: 1,
+            handshake_factor: 1,
             next_move_at: Instant::now(),
         }
     }
@@ -145,15 +151,30 @@ impl Worker {
     }
 
     async fn run_connection(&mut self, url: &str) -> Result<Infallible, Interruption> {
-        let mut socket = self.open_socket(url.to_owned()).await?;
+        let handshake = self.open_socket(url.to_owned()).await;
+        self.handshake_factor = match &handshake {
+            Ok(_) => 1,
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                MAX_HANDSHAKE_FACTOR.min(self.handshake_factor * 2)
+            }
+            Err(_) => self.handshake_factor,
+        };
+        let mut socket = handshake?;
+        self.check_client()?;
         let mut move_handshake = pin!(Fuse::terminated());
         self.session.set_token(self.token.borrow().clone());
         let mut control_frame = Some(self.session.start_connection());
         let mut timer = pin!(sleep(self.get_ping_delay()));
         let mut is_ping_unanswered = false;
         loop {
-            self.send_frames(&mut socket, control_frame.take()).await?;
-            let has_capacity = self.session.get_unfinished_count() < MAX_UNFINISHED_ACTIONS;
+            if let Err(interruption) = self.send_frames(&mut socket, control_frame.take()).await {
+                // The gateway may have said why it closed, and a reconnect may then be wrong.
+                let deadline = Instant::now() + LAST_FRAME_TIMEOUT;
+                while let Ok(Ok(frame)) = timeout_at(deadline, receive_frame(&mut socket)).await {
+                    self.handle_frame(frame)?;
+                }
+                return Err(interruption);
+            }
             tokio::select! {
                 biased;
                 (Ok(target), hint) = &mut move_handshake => {
@@ -185,18 +206,27 @@ impl Worker {
                     control_frame = Some(ClientFrame::Ping);
                     timer.as_mut().reset(Instant::now() + self.get_ping_delay());
                 }
-                submission = self.submissions.recv(), if has_capacity => {
+                submission = self.submissions.recv() => {
                     self.add_submission(submission.ok_or(Interruption::Stop(ClientError::Stopped))?);
                 }
             }
         }
     }
 
+    /// Fails if the game has dropped the client, whose `hello` would displace its successor.
+    fn check_client(&self) -> Result<(), Interruption> {
+        match self.submissions.is_closed() {
+            true => Err(Interruption::Stop(ClientError::Stopped)),
+            false => Ok(()),
+        }
+    }
+
     fn open_socket(&self, url: String) -> impl Future<Output = io::Result<WebSocket>> + use<> {
-        let silence_timeout = self.options.silence_timeout;
+        let handshake_timeout = self.options.silence_timeout * self.handshake_factor;
         let connector = self.options.tls_config.clone().map(Connector::Rustls);
         async move {
-            timeout(silence_timeout, connect_websocket(&url, READ_BUFFER_BYTES, connector)).await?
+            timeout(handshake_timeout, connect_websocket(&url, READ_BUFFER_BYTES, connector))
+                .await?
         }
     }
 
@@ -218,6 +248,7 @@ impl Worker {
         mut target: WebSocket,
         hint: &AffinityHint,
     ) -> Result<(), Interruption> {
+        self.check_client()?;
         self.session.set_token(self.token.borrow().clone());
         let hello = self.session.start_move(hint);
         self.send_frames(&mut target, Some(hello)).await?;
@@ -243,9 +274,7 @@ impl Worker {
         socket: &mut WebSocket,
         control_frame: Option<ClientFrame>,
     ) -> Result<(), Interruption> {
-        while self.session.get_unfinished_count() < MAX_UNFINISHED_ACTIONS
-            && let Ok(submission) = self.submissions.try_recv()
-        {
+        while let Ok(submission) = self.submissions.try_recv() {
             self.add_submission(submission);
         }
         let action_frames = std::iter::from_fn(|| self.session.poll_frame());
@@ -256,8 +285,8 @@ impl Worker {
         Ok(timeout(self.options.silence_timeout, socket.flush()).await??)
     }
 
-    fn add_submission(&mut self, Submission { action, progress }: Submission) {
-        self.actions.insert(self.session.submit_action(action), progress);
+    fn add_submission(&mut self, Submission { action, progress, permit }: Submission) {
+        self.actions.insert(self.session.submit_action(action), (progress, permit));
     }
 
     fn handle_frame(&mut self, frame: GatewayFrame) -> Result<(), Interruption> {
@@ -282,23 +311,23 @@ impl Worker {
                 Event::Synced { .. } => {
                     self.reconnect_delay = FIRST_RECONNECT_DELAY;
                     self.status.send_replace(Status::Started);
-                    _ = self.events.send(event);
+                    self.events.send_event(event);
                 }
                 Event::Error(ref error) => {
                     interruption = Some(match error.code.is_fatal() {
                         true => Interruption::Stop(ClientError::Refused(error.clone())),
                         false => Interruption::Retry(error.to_string()),
                     });
-                    _ = self.events.send(event);
+                    self.events.send_event(event);
                 }
-                Event::Update(_) => _ = self.events.send(event),
+                Event::Update(_) => self.events.send_event(event),
             }
         }
         interruption.map_or(Ok(()), Err)
     }
 
     fn set_progress(&self, id: ActionId, progress: Progress) {
-        self.actions[&id].send_replace(progress);
+        self.actions[&id].0.send_replace(progress);
     }
 }
 

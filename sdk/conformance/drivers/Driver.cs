@@ -21,7 +21,11 @@ var options = new ClientOptions
         if (sync.IsHistoryLost) ReportCallback(new { @event = "history_lost" });
         ReportCallback(new { @event = "sync", generation = sync.Generation, restored = sync.Restored });
     },
-    OnUpdate = text => ReportCallback(new { @event = "update", update = JsonNode.Parse(text) }),
+    OnUpdate = text =>
+    {
+        ReportCallback(new { @event = "update", update = JsonNode.Parse(text) });
+        if (text.Contains("throw_exception")) throw new InvalidOperationException(text);
+    },
 };
 if (framePeriodMs == null) await RunClientAsync();
 else FrameContext.RunFrames(RunClientAsync, framePeriodMs.Value);

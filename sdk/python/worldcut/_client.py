@@ -19,6 +19,7 @@ from ._view import View
 FIRST_RECONNECT_DELAY_S = 0.02
 MAX_RECONNECT_DELAY_S = 1.0
 MAX_SILENCE_FACTOR = 32
+MAX_HANDSHAKE_FACTOR = 4
 # After these, a reconnect would fail again or displace the actor's newer client.
 FATAL_CODES = frozenset({"unauthorized", "malformed", "replaced"})
 # A gateway that has lost the archive manager may still send results and updates.
@@ -38,6 +39,13 @@ class ClientError(Exception):
     def __init__(self, code: str, message: str) -> None:
         super().__init__(f"{code}: {message}")
         self.code = code
+
+
+def _abort_socket(socket: ClientConnection) -> None:
+    """Closes `socket` without the closing handshake, which would wait for a silent gateway."""
+    # asyncio fails to abort a transport that it has released after flushing its last bytes.
+    if not socket.connection_lost_waiter.done():
+        socket.transport.abort()
 
 
 class Client:
@@ -82,6 +90,8 @@ class Client:
         self._reconnect_delay_s = FIRST_RECONNECT_DELAY_S
         # Doubles after each silent connection, so that a large frame can cross a slow link.
         self._silence_factor = 1
+        # Doubles after each handshake that times out, until one succeeds.
+        self._handshake_factor = 1
         self._has_output = asyncio.Event()
         self._is_ping_due = False
         self._has_started = asyncio.Event()
@@ -149,9 +159,14 @@ class Client:
             self._reconnect_delay_s = min(self._reconnect_delay_s * 2, MAX_RECONNECT_DELAY_S)
 
     async def _open_socket(self, url: str) -> ClientConnection:
-        return await connect(
-            url, open_timeout=self._silence_timeout_s, ping_interval=None, max_size=None
-        )
+        timeout_s = self._silence_timeout_s * self._handshake_factor
+        try:
+            socket = await connect(url, open_timeout=timeout_s, ping_interval=None, max_size=None)
+        except TimeoutError:
+            self._handshake_factor = min(self._handshake_factor * 2, MAX_HANDSHAKE_FACTOR)
+            raise
+        self._handshake_factor = 1
+        return socket
 
     async def _run_connection(self, url: str) -> None:
         # The first is in use, and a second is the target of a move.
@@ -161,11 +176,10 @@ class Client:
             while True:
                 location = await self._exchange_frames(sockets)
                 has_moved = await self._move_session(sockets[1], location)
-                sockets.pop(0 if has_moved else 1).transport.abort()
+                _abort_socket(sockets.pop(0 if has_moved else 1))
         finally:
-            # A closing handshake would wait for a silent gateway.
             for socket in sockets:
-                socket.transport.abort()
+                _abort_socket(socket)
 
     async def _exchange_frames(self, sockets: list[ClientConnection]) -> int:
         """Uses `sockets[0]` until `_open_move_target` returns."""

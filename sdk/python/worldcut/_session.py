@@ -126,7 +126,9 @@ class Session:
     def submit(self, action: Mapping[str, Any]) -> ActionHandle:
         if len(self._sent) + len(self._unsent) >= MAX_UNFINISHED_ACTIONS:
             raise asyncio.QueueFull(f"the session has {MAX_UNFINISHED_ACTIONS} unfinished actions")
-        self._unsent.append(_Action(json.dumps(dict(action), allow_nan=False)))
+        text = json.dumps(dict(action), allow_nan=False, ensure_ascii=False, separators=(",", ":"))
+        # Only a lone surrogate has no UTF-8, and its escape in Python is also that of JSON.
+        self._unsent.append(_Action(text.encode(errors="backslashreplace").decode()))
         return ActionHandle(self._unsent[-1])
 
     def start_connection(self, token: str, location: int | None = None) -> str:

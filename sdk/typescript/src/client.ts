@@ -8,6 +8,8 @@ export type { ActionHandle, ActionResult, Outcome, Sync } from "./session.js";
 const FIRST_RECONNECT_DELAY_MS = 20;
 const MAX_RECONNECT_DELAY_MS = 1_000;
 const MAX_SILENCE_FACTOR = 32;
+/** After many failures, Chromium delays each handshake by up to 5 s. */
+const MAX_HANDSHAKE_FACTOR = 4;
 /** After these, a reconnect would fail again or displace the actor's newer client. */
 const FATAL_CODES = ["unauthorized", "malformed", "replaced"];
 /** A gateway that has lost the archive manager may still send results and updates. */
@@ -74,6 +76,8 @@ export class Client {
   #reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
   /** Doubles after each silent connection, so that a large frame can cross a slow link. */
   #silenceFactor = 1;
+  /** Doubles after each handshake that times out, until one succeeds. */
+  #handshakeFactor = 1;
   /** The next reconnect, ping or silence timeout. */
   #timer: ReturnType<typeof setTimeout> | undefined;
 
@@ -125,8 +129,12 @@ export class Client {
     const { gateways } = this.#options;
     const socket = createSocket(gateways[this.#gatewayIndex++ % gateways.length]!);
     this.#socket = socket;
-    this.#setTimer(this.#silenceTimeoutMs, () => this.#reconnect());
+    this.#setTimer(this.#silenceTimeoutMs * this.#handshakeFactor, () => {
+      this.#handshakeFactor = Math.min(this.#handshakeFactor * 2, MAX_HANDSHAKE_FACTOR);
+      this.#reconnect();
+    });
     socket.onopen = () => {
+      this.#handshakeFactor = 1;
       socket.send(this.#session.buildHello(this.token));
       this.#restartSilenceTimer(socket);
     };

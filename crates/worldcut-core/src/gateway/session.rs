@@ -31,6 +31,9 @@ pub(super) const MAX_GATEWAY_ACTION_BYTES: usize = 256 << 20;
 /// `durable` or a `pong` therefore never queues behind much more than this.
 pub(super) const MAX_UNFLUSHED_RESULT_BYTES: usize = 128 << 10;
 
+/// A connection is closed once the answers to its waiting repeats would take this many bytes.
+const MAX_REPEATED_BYTES: usize = 16 << 20;
+
 /// An estimate of the size of a `result` frame without its value or error.
 const RESULT_OVERHEAD_BYTES: usize = 64;
 
@@ -67,6 +70,8 @@ pub(super) struct Session {
     pub unflushed_byte_count: usize,
     /// The repeated actions whose results wait, as new ones do, until the socket is flushed.
     pub repeated_seqs: BTreeSet<u64>,
+    /// What the answers to those repeats would take, one by one.
+    repeated_byte_count: usize,
     pub timer: RetryTimer,
     /// Present if the client asked for affinity hints.
     pub hint_timer: Option<HintTimer>,
@@ -104,6 +109,7 @@ impl Session {
             durable_results: Vec::new(),
             unflushed_byte_count: 0,
             repeated_seqs: BTreeSet::new(),
+            repeated_byte_count: 0,
             timer: RetryTimer::default(),
             view_relay: ViewRelay::new(hello.binary_views),
             hint_timer: hello.affinity.then(HintTimer::default),
@@ -173,14 +179,30 @@ impl Session {
         }
         window.acknowledge(ack_seq);
         if seq < next_seq {
-            self.repeated_seqs.extend(window.get_slot(seq).map(|_| seq));
-            self.send_results(context);
-            return Ok(());
+            return self.queue_repeat(seq, context);
         }
         let json = action.into_bytes();
         check_capacity(window, json.len())?;
         context.outbox.action_byte_count += json.len();
         window.push_action(json);
+        Ok(())
+    }
+
+    /// Answers a repeated action once the socket has space, unless its client has stopped reading.
+    fn queue_repeat(&mut self, seq: u64, context: &mut Context) -> Result<(), GatewayError> {
+        let slot = self.window.as_ref().and_then(|window| window.get_slot(seq));
+        let Some(Slot::Provisional(result) | Slot::Durable(result)) = slot else { return Ok(()) };
+        if self.repeated_seqs.is_empty() {
+            self.repeated_byte_count = 0;
+        }
+        self.repeated_byte_count += estimate_frame_bytes(result);
+        if self.repeated_byte_count > MAX_REPEATED_BYTES {
+            let message =
+                format!("the client has left {MAX_REPEATED_BYTES} bytes of results unread");
+            return Err(GatewayError::new(ErrorCode::Overloaded, message));
+        }
+        self.repeated_seqs.insert(seq);
+        self.send_results(context);
         Ok(())
     }
 

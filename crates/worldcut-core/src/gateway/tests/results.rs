@@ -21,12 +21,14 @@ fn repeats_of_a_large_result_wait_until_the_socket_is_flushed() {
     let mut fixture = Fixture::with_actions(1);
     let json = json!("x".repeat(MAX_UNFLUSHED_RESULT_BYTES)).to_string().into();
     fixture.deliver_event(1, 5, 0, build_result(1, 5, json));
-    (0..1_000).for_each(|_| fixture.submit_action(1, 1, 0));
+    (0..100).for_each(|_| fixture.submit_action(1, 1, 0));
     assert_eq!(fixture.take_outputs(), ["result 1 in 5", "flush"]);
     fixture.deliver_input(Input::Flushed);
     assert_eq!(fixture.take_outputs(), ["result 1 in 5", "flush"]);
     fixture.deliver_input(Input::Flushed);
     assert_eq!(fixture.take_outputs(), NOTHING);
+    (0..1_000).for_each(|_| fixture.submit_action(1, 1, 0));
+    assert_eq!(fixture.take_outputs(), ["result 1 in 5", "flush", "Overloaded"]);
 }
 
 #[test]

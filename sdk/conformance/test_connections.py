@@ -1,0 +1,95 @@
+"""An SDK stops only for the documented reasons, and sends what the game has submitted."""
+
+import json
+import socket as sockets
+import subprocess
+import threading
+import time
+from contextlib import ExitStack
+
+import pytest
+from websockets.sync.server import ServerConnection
+
+from harness import DRIVER_COMMANDS
+from scripted_gateway import confirm_action, receive_actions, send_frame, start_driver
+
+for_each_language = pytest.mark.parametrize("language", DRIVER_COMMANDS)
+
+
+def confirm_first_action(socket: ServerConnection) -> None:
+    receive_actions(socket, 1)
+    confirm_action(socket, 1)
+
+
+@for_each_language
+def test_text_keeps_its_size(language: str, cleanup: ExitStack) -> None:
+    def reply_with_size(socket: ServerConnection) -> None:
+        frame = next(frame for frame in map(str, socket) if json.loads(frame)["type"] == "action")
+        send_frame(socket, "result", seq=1, epoch=9, ok=True, value=len(frame.encode()))
+
+    driver = start_driver(language, cleanup, reply_with_size)
+    action_id = driver.submit_line(json.dumps({"text": "ж" * 12_000}, ensure_ascii=False))
+    assert 24_000 < driver.wait_for_result(action_id)["value"] < 24_200
+
+
+@for_each_language
+def test_a_handshake_may_take_longer_than_the_timeout(language: str, cleanup: ExitStack) -> None:
+    def delay_handshake(*_: object) -> None:
+        time.sleep(3)
+
+    driver = start_driver(language, cleanup, confirm_first_action, process_request=delay_handshake)
+    assert driver.wait_for_status(driver.submit_action(kind="pay")) == "durable"
+
+
+@for_each_language
+def test_a_close_during_a_large_write_is_not_final(language: str, cleanup: ExitStack) -> None:
+    is_submitted = threading.Event()
+
+    def refuse_actions(socket: ServerConnection) -> None:
+        # The unread frames fill both ends' buffers.
+        is_submitted.wait()
+        time.sleep(0.5)
+        socket.socket.shutdown(sockets.SHUT_WR)
+        time.sleep(0.2)
+
+    driver = start_driver(language, cleanup, refuse_actions, max_queue=1)
+    action_ids = [driver.submit_action(text="x" * 50_000) for _ in range(300)]
+    is_submitted.set()
+    assert driver.wait_for_status(action_ids[0]) == "lost"
+
+
+def test_csharp_rejects_the_syntax_of_javascript(cleanup: ExitStack) -> None:
+    driver = start_driver("csharp", cleanup)
+    numbers = ["0100", "0x10", "+1", "1.", ".5", "-", "1e"]
+    others = ["{'a':1}", "{a:1}", "{1:1}", '{"a":1,}', "[1,]", "[,1]", "[/**/1]", '"\\\'"', '"\t"']
+    for line in [f'{{"amount":{number}}}' for number in numbers] + others:
+        driver.wait_for_event("rejected", id=driver.submit_line(line))
+
+
+def test_csharp_outlives_an_exception_of_a_callback(cleanup: ExitStack) -> None:
+    def run_script(socket: ServerConnection) -> None:
+        receive_actions(socket, 1)
+        send_frame(socket, "update", throw_exception=True)
+        confirm_action(socket, 1)
+
+    driver = start_driver("csharp", cleanup, run_script)
+    assert driver.wait_for_status(driver.submit_action(kind="pay")) == "durable"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=subprocess.TimeoutExpired,
+    reason="the WebSocket of Node.js cannot abandon its closing handshake",
+)
+def test_node_exits_after_closing_a_silent_connection(cleanup: ExitStack) -> None:
+    is_finished, is_silent = threading.Event(), threading.Event()
+
+    def stop_answering(socket: ServerConnection) -> None:
+        with socket.protocol_mutex:
+            is_silent.set()
+            is_finished.wait()
+
+    driver = start_driver("typescript", cleanup, stop_answering)
+    cleanup.callback(is_finished.set)
+    is_silent.wait()
+    driver.close_input(timeout_s=10)
