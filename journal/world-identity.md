@@ -17,7 +17,7 @@ handshake, and two ids that differ end the connection. The drivers enforce this,
 **Wrong guesses.** Checking only in the handshake is not enough: a tool or a server connects before it has an id, so its links close when
 it adopts another. The first log line told the peer to replace its directory, and so the foreign node's log blamed every healthy node.
 
-**Limit.** A format-1 directory has no id, so it adopts that of any world it first starts in.
+**Limit.** A format-1 directory has no id, so it adopted that of any world it first started in, until [this fix](bug-format-1-joins-any-world.md).
 
 ## The checker's overlapping faults
 

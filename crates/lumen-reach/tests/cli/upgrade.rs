@@ -8,7 +8,7 @@ use std::path::Path;
 
 use serde_json::Value;
 
-use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success};
+use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success, wait_until};
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/format-1");
 const SNAPSHOTS: [(&str, u64); 3] = [("restored", 6), ("revoked", 9), ("final", 30)];
@@ -65,4 +65,28 @@ fn a_cluster_directory_of_format_1_opens_whole_and_takes_actions() {
     }
     cluster.run_command("snapshot restore 9");
     assert_export_equals(&cluster, &create_snapshot(), "revoked");
+}
+
+#[test]
+fn data_of_format_1_takes_no_part_in_another_world_and_is_not_changed() {
+    let cluster = TestCluster::start("--no-restart");
+    let [payer, payee] = cluster.find_characters();
+    cluster.run_command("down");
+    let nodes = ["store-0", "manager-0"];
+    let get_directories = |node| {
+        let source = Path::new(FIXTURE).join("cluster/data").join(node);
+        (source, cluster.get_directory().join("data").join(node))
+    };
+    for (source, target) in nodes.map(get_directories) {
+        fs::remove_dir_all(&target).unwrap();
+        copy_directory(&source, &target);
+    }
+    cluster.run_command("up --detach --no-restart");
+    cluster.connect_player(&payer).pay_durably(&payee, 3);
+    for node in nodes {
+        let (source, target) = get_directories(node);
+        assert_eq!(target.read_dir().unwrap().count(), source.read_dir().unwrap().count());
+        let expected = format!("{node} belongs to world 0000000000000000");
+        wait_until(|| cluster.run_json("status")["warnings"].to_string().contains(&expected));
+    }
 }

@@ -6,6 +6,7 @@ mod records;
 use std::io;
 
 pub use memory::MemoryDisk;
+pub use records::decode_format_version;
 pub(crate) use records::{RecordFile, decode_record, encode_record};
 
 /// A node's data directory. Calls block, so state machines make them in jobs or constructors.

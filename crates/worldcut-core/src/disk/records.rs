@@ -58,6 +58,12 @@ impl RecordFile {
     }
 }
 
+/// Returns the format version of a store's `pins` or a manager's `catalog.log` that starts with
+/// `bytes`, unless its first record is damaged.
+pub fn decode_format_version(mut bytes: &[u8]) -> Option<u32> {
+    decode_record(&mut bytes).ok().flatten()
+}
+
 /// Appends a record: the payload's length, a checksum of that length and the payload, the payload.
 pub(crate) fn encode_record(value: &impl Serialize, bytes: &mut Vec<u8>) {
     let payload = codec::encode(value);

@@ -1,11 +1,13 @@
 //! The files that name a world: the cluster directory's marker, and one in each data directory.
 
+use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
+use worldcut_core::disk::decode_format_version;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::lineage::WorldId;
 use worldcut_core::node::{Effects, ForeignPeer, Node, Time};
@@ -17,6 +19,10 @@ use crate::admin::AdminClient;
 use crate::runtime::Credentials;
 
 const WORLD_ID_FILE: &str = "world-id";
+/// Stands for the world of a data directory of format 1, which has no id.
+const UNKNOWN_WORLD: WorldId = WorldId(0);
+/// Covers the first record of a file.
+const HEADER_BYTES: u64 = 16;
 const MARKER_TEXT: &str =
     "While this file exists, managers with empty disks never create a new world.";
 const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,7 +36,10 @@ impl Cluster {
 
     pub(super) fn mark_world_created(&self) -> Result<()> {
         let line = match self.get_world_id() {
-            Some(world) if !self.directory.is_world_id_recorded()? => format_world_line(world),
+            Some(world) if !self.directory.is_world_id_recorded()? => {
+                self.adopt_format_1_directories(world)?;
+                format_world_line(world)
+            }
             None if !self.directory.is_world_created()? => String::new(),
             _ => return Ok(()),
         };
@@ -70,8 +79,31 @@ impl Cluster {
         write_durably(&issued_path, "")
     }
 
+    /// The data directories that are present at the upgrade from format 1 are this world's, also if
+    /// their nodes are stopped.
+    fn adopt_format_1_directories(&self, world: WorldId) -> Result<()> {
+        for node in self.list_nodes(None)? {
+            let directory = self.get_data_directory(node);
+            let path = directory.join(WORLD_ID_FILE);
+            if has_format_1(&directory) && read_world_id(&path)?.is_none() {
+                write_durably(&path, &format_world_line(world))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the world of the data directory of `node`. One of format 1 that has appeared since
+    /// the upgrade could be any world's.
+    fn read_data_world(&self, node: NodeId) -> Result<Option<WorldId>> {
+        // The marker is written after the adopted directories' ids, so it is read before them.
+        let is_upgraded = self.directory.is_world_id_recorded()?;
+        let directory = self.get_data_directory(node);
+        let world = read_world_id(&directory.join(WORLD_ID_FILE))?;
+        Ok(world.or_else(|| (is_upgraded && has_format_1(&directory)).then_some(UNKNOWN_WORLD)))
+    }
+
     pub(super) fn has_foreign_data(&self, node: NodeId) -> Result<bool> {
-        let world = read_world_id(&self.get_data_directory(node).join(WORLD_ID_FILE))?;
+        let world = self.read_data_world(node)?;
         Ok(world.zip(self.get_world_id()).is_some_and(|(world, expected)| world != expected))
     }
 
@@ -85,7 +117,7 @@ impl Cluster {
         }
         let path = self.get_data_directory(node).join(WORLD_ID_FILE);
         let identity = self.credentials.identity.clone();
-        let Some(world) = read_world_id(&path)? else {
+        let Some(world) = self.read_data_world(node)? else {
             std::thread::Builder::new().name("world-id".into()).spawn(move || {
                 let line = format_world_line(identity.wait_for_world());
                 // The node's own writes report a failing disk.
@@ -139,6 +171,15 @@ impl Node for ExcludedNode {
     fn poll(&mut self, _: Time, _: &mut Effects<()>) -> Time {
         Time::MAX
     }
+}
+
+/// A file that cannot be read counts as no data here. The node's own read reports that error.
+fn has_format_1(data_directory: &Path) -> bool {
+    ["pins", "catalog.log"].into_iter().any(|name| {
+        let (file, mut header) = (fs::File::open(data_directory.join(name)), Vec::new());
+        file.and_then(|file| file.take(HEADER_BYTES).read_to_end(&mut header)).is_ok()
+            && decode_format_version(&header) == Some(1)
+    })
 }
 
 /// The checksum keeps a damaged file from naming another world.

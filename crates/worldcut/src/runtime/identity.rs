@@ -114,3 +114,20 @@ impl WorldIdentity {
 fn log_refusal(ForeignPeer { node, world, expected_world }: ForeignPeer) {
     tracing::warn!("refusing {node}: its world is {world}, and this process's is {expected_world}");
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the empty manager has adopted the foreign world")]
+    fn known_issue_an_empty_manager_joins_the_world_of_most_managers() {
+        let identity = WorldIdentity::default();
+        identity.set_source_roles(&[Role::Manager]);
+        for (peer, world) in [("manager-0", 2), ("manager-1", 1), ("manager-2", 1)] {
+            _ = identity.check_hello(peer.parse().unwrap(), Some(WorldId(world)));
+        }
+        let is_correct = identity.get_world() == Some(WorldId(1));
+        assert!(is_correct, "the empty manager has adopted the foreign world");
+    }
+}
