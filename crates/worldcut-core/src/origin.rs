@@ -21,6 +21,9 @@ pub struct Origin {
     pub earlier_lineage: Option<Lineage>,
     #[serde(default)]
     pub earlier_restores: Vec<Restore>,
+    /// The tags of the handlers that an operator had quarantined in the earlier cluster.
+    #[serde(default)]
+    pub quarantined_tags: Vec<u32>,
 }
 
 impl Origin {
@@ -53,6 +56,7 @@ mod tests {
             restore: Restore { snapshot: 7, generation: 2_000, first_epoch: 8_000 },
             earlier_lineage: Some(Lineage::from_restores(&[unfinished])),
             earlier_restores: Vec::new(),
+            quarantined_tags: Vec::new(),
         };
         let lineage = origin.build_lineage(HistoryId(1));
         let first_epochs = lineage.list_histories().iter().map(|history| history.first_epoch);

@@ -4,6 +4,7 @@ mod configuration;
 mod faults;
 mod golden;
 mod known_issues;
+mod later_changes;
 mod omissions;
 mod read_errors;
 

@@ -17,6 +17,7 @@ use crate::origin::Origin;
 use crate::placement::{Member, Placement};
 use crate::protocol::admin::{ABANDONED_BY_ROLLBACK, RollbackInfo};
 use crate::protocol::control::MAX_OPEN_SNAPSHOTS;
+use crate::quarantine::HandlerId;
 use crate::settings::Settings;
 use crate::topology::Topology;
 
@@ -77,6 +78,10 @@ pub(super) fn plan_first_generation(
     if let Some(origin @ Origin { restore, .. }) = origin {
         (placement.generation, placement.first_epoch) = (restore.generation, restore.first_epoch);
         placement.lineage = origin.build_lineage(id);
+        let object = HandlerId::ALL_OBJECTS_BY_OPERATOR;
+        placement
+            .quarantined
+            .extend(origin.quarantined_tags.iter().map(|&tag| HandlerId { object, tag }));
     }
     let mut missing =
         topology.list_nodes(Role::Server).filter(|server| !health.is_up(*server)).peekable();

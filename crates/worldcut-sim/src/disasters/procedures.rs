@@ -193,6 +193,7 @@ impl Simulation {
             restore: Restore { snapshot: backup.snapshot, generation, first_epoch },
             earlier_lineage: Some(backup.lineage.clone()),
             earlier_restores: Vec::new(),
+            quarantined_tags: Vec::new(),
         };
         let shards = Arc::clone(&backup.shards);
         self.cluster.origin =

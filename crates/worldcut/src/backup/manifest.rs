@@ -33,6 +33,10 @@ pub(crate) struct Manifest {
     pub(super) lineage: Option<Lineage>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) restores: Vec<Restore>,
+    /// The tags of the handlers that an operator had quarantined, as of the last push for which
+    /// this was the newest copy.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) quarantined_tags: Vec<u32>,
     /// The id and the [fingerprint](compute_fingerprint) of each snapshot at which a layer of the
     /// longest chain ends, in ascending order. Every chain's layers end at a suffix of them.
     #[serde(default)]

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `layers/CLUSTER/SHARD/FROM-TO.FINGERPRINT` | The blocks that lead one shard between two snapshots. |
 //! | `snapshots/ID.json` | A [`Manifest`]. It is written last, so it marks a whole copy. |
+//! | `displaced/ID.json` | A replaced cluster's manifest, whose id would hide the new cluster's. |
 //! | `pending/ID.NONCE` | An empty marker of a push that is about to write the manifest `ID`. |
 //! | `origins/GENERATION.json` | The numbers that a restored cluster has claimed. |
 //!
@@ -39,6 +40,7 @@ use worldcut_core::protocol::admin::SnapshotInfo;
 
 const SNAPSHOTS_PREFIX: &str = "snapshots";
 const ORIGINS_PREFIX: &str = "origins";
+const DISPLACED_PREFIX: &str = "displaced";
 const PENDING_PREFIX: &str = "pending";
 const LAYERS_PREFIX: &str = "layers";
 const MAX_CONCURRENT_REQUESTS: usize = 8;
@@ -95,7 +97,11 @@ impl Backup {
     pub(crate) async fn find_manifest(&self, id: Option<Epoch>) -> Result<Manifest> {
         let ids = self.list_numbers(SNAPSHOTS_PREFIX).await?;
         let id = id.or(ids.last().copied()).context("the backup has no snapshot")?;
-        ensure!(ids.contains(&id), "the backup has no snapshot {id}; see `backup list`");
+        if !ids.contains(&id) {
+            let is_displaced = self.list_numbers(DISPLACED_PREFIX).await?.contains(&id);
+            ensure!(is_displaced, "the backup has no snapshot {id}; see `backup list`");
+            return self.read_manifest_from(DISPLACED_PREFIX, id).await;
+        }
         self.read_manifest(id).await.with_context(|| {
             format!("cannot open snapshot {id}; --snapshot takes another from `backup list`")
         })
@@ -112,7 +118,20 @@ impl Backup {
     }
 
     async fn read_manifest(&self, id: Epoch) -> Result<Manifest> {
-        let path = get_json_path(SNAPSHOTS_PREFIX, id);
+        self.read_manifest_from(SNAPSHOTS_PREFIX, id).await
+    }
+
+    /// Moves the manifests `ids` out of the order of the copies. They stay restorable by id.
+    async fn displace_manifests(&self, ids: &[Epoch]) -> Result<()> {
+        for id in ids {
+            let bytes = self.read_object(&get_json_path(SNAPSHOTS_PREFIX, *id), Ok).await?;
+            self.write_object(&get_json_path(DISPLACED_PREFIX, *id), bytes).await?;
+        }
+        self.delete_manifests(ids).await
+    }
+
+    async fn read_manifest_from(&self, prefix: &str, id: Epoch) -> Result<Manifest> {
+        let path = get_json_path(prefix, id);
         Ok(self.read_object(&path, |bytes| Manifest::decode(id, &bytes)).await??)
     }
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use object_store::path::Path;
 use worldcut_core::ids::Epoch;
 
-use super::{Backup, PENDING_PREFIX, SNAPSHOTS_PREFIX};
+use super::{Backup, DISPLACED_PREFIX, PENDING_PREFIX, SNAPSHOTS_PREFIX};
 
 /// An older marker is taken for a killed push's, and is deleted.
 const MAX_MARKER_AGE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
@@ -39,6 +39,8 @@ impl Backup {
         self.delete_objects(expired.into_iter().map(|marker| marker.location).collect()).await?;
         let parse_id = |path: &Path| path.filename()?.split_once('.')?.0.parse::<Epoch>().ok();
         let ids = markers.iter().filter_map(|marker| parse_id(&marker.location));
-        Ok(ids.chain(self.list_numbers(SNAPSHOTS_PREFIX).await?).collect())
+        // A take-over writes a displaced manifest before it deletes the original.
+        let ids = ids.chain(self.list_numbers(SNAPSHOTS_PREFIX).await?);
+        Ok(ids.chain(self.list_numbers(DISPLACED_PREFIX).await?).collect())
     }
 }

@@ -8,12 +8,15 @@ use object_store::path::Path;
 use serde::Serialize;
 use worldcut_core::ids::Epoch;
 use worldcut_core::lineage::{Lineage, SnapshotRef};
+use worldcut_core::origin::Origin;
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::admin::{ClusterStatus, SnapshotInfo};
 use worldcut_core::protocol::trust::CertificateRole;
+use worldcut_core::quarantine::HandlerId;
 
 use super::check::describe_damage;
 use super::manifest::{Chain, FORMAT_VERSION, compute_fingerprint};
+use super::objects::catch_unreadable;
 use super::{Backup, Manifest, SNAPSHOTS_PREFIX, get_json_path};
 use crate::admin::{AdminClient, SnapshotReader};
 use crate::cluster::Cluster;
@@ -107,7 +110,11 @@ impl Push<'_> {
         // if the cluster still has it and the copy needs a repair.
         let (mut next_id, mut parent) = (1, None);
         if let Some(newest) = newest {
-            self.check_ownership(&newest, &placement).await?;
+            if let Some(first_id) = self.check_ownership(&newest, &placement).await?
+                && newest.snapshot.id >= first_id
+            {
+                return self.displace_copies(first_id).await.map(|()| None);
+            }
             let id = newest.snapshot.id;
             let original = listed.iter().find(|snapshot| snapshot.id == id);
             let is_same = original.map(|original| is_copy_of(&newest, original, lineage));
@@ -120,6 +127,9 @@ impl Push<'_> {
             }
             let is_repaired = is_same == Some(true) && !parent.as_ref().is_some_and(is_whole);
             next_id = if is_repaired { id } else { id + 1 };
+            if !self.update_manifests(id, &listed, &placement).await? {
+                return Ok(None);
+            }
         }
 
         let highest_id = self.known_ids.last().copied().unwrap_or(0);
@@ -169,6 +179,7 @@ impl Push<'_> {
             if !self.commit_copy(&manifest).await? {
                 break;
             }
+            self.report.snapshots.push(manifest.snapshot.id);
             let omitted = lost_ids.iter().filter(|id| (next_id..manifest.snapshot.id).contains(id));
             self.report.omitted_snapshots.extend(omitted);
             (next_id, parent) = (manifest.snapshot.id + 1, Some(manifest));
@@ -178,10 +189,17 @@ impl Push<'_> {
 
     /// Fails unless the cluster continues the world of `newest`, or a branch that an operator chose
     /// instead. Otherwise a drill, a clone or a stale image could displace the real world's copies.
-    async fn check_ownership(&self, newest: &Manifest, placement: &Placement) -> Result<()> {
+    /// Returns the cluster's first snapshot id if this push takes over the backup.
+    async fn check_ownership(
+        &self,
+        newest: &Manifest,
+        placement: &Placement,
+    ) -> Result<Option<Epoch>> {
         let (id, lineage) = (newest.snapshot.id, &placement.lineage);
-        if let Some(origin) = self.cluster.read_origin()?.filter(|it| it.restore.first_epoch > id)
-            && self.backup.find_origin(origin.restore.generation.into()).await? == Some(origin)
+        // The earlier cluster's ids may have jumped past this one's since the restore.
+        if let Some(origin @ Origin { restore, .. }) = self.cluster.read_origin()?
+            && (restore.first_epoch > id || restore.generation > newest.snapshot.generation)
+            && self.backup.find_origin(restore.generation.into()).await? == Some(origin)
         {
             ensure!(
                 self.may_take_over,
@@ -189,7 +207,7 @@ impl Push<'_> {
                  cluster's; if this one replaces it, push once with --take-over, after which the \
                  other is refused; for a drill, use another location"
             );
-            return Ok(());
+            return Ok(Some(restore.first_epoch));
         }
         ensure!(
             newest
@@ -208,7 +226,53 @@ impl Push<'_> {
                 "the backup's snapshot {id} is damaged, and not in this cluster's history; {FORK_HINT}"
             );
         }
+        Ok(None)
+    }
+
+    /// Moves the earlier cluster's copies from `first_id` on, which would stay the newest.
+    async fn displace_copies(&mut self, first_id: Epoch) -> Result<()> {
+        let ids = &self.known_ids[self.known_ids.partition_point(|id| *id < first_id)..];
+        self.backup.displace_manifests(ids).await?;
+        self.report.warnings.push(format!(
+            "the earlier cluster's snapshots {ids:?} were moved to displaced/; `--snapshot ID` \
+             still reads them"
+        ));
         Ok(())
+    }
+
+    /// Gives each copy the name that its snapshot has received since, and the copy `newest_id` the
+    /// current quarantines. Returns false if a concurrent command has changed the backup.
+    async fn update_manifests(
+        &mut self,
+        newest_id: Epoch,
+        listed: &[SnapshotInfo],
+        placement: &Placement,
+    ) -> Result<bool> {
+        let named = listed.iter().filter(|it| it.name.is_some());
+        let mut ids = BTreeSet::from_iter(named.clone().map(|it| it.id).chain([newest_id]));
+        ids.retain(|id| self.known_ids.binary_search(id).is_ok());
+        for id in ids {
+            let result = catch_unreadable(self.backup.read_manifest(id).await)?;
+            let is_writable =
+                |it: &Manifest| it.format_version == FORMAT_VERSION && it.world == placement.world;
+            let Some(mut manifest) = result.ok().filter(is_writable) else { continue };
+            let old_fields = (manifest.snapshot.name.clone(), manifest.quarantined_tags.clone());
+            if let Some(original) = named.clone().find(|it| it.id == id)
+                && is_copy_of(&manifest, original, &placement.lineage)
+            {
+                manifest.snapshot.name.clone_from(&original.name);
+            }
+            if id == newest_id {
+                manifest.quarantined_tags = list_quarantined_tags(placement);
+            }
+            let (name, tags) = (&manifest.snapshot.name, &manifest.quarantined_tags);
+            if (name, tags) != (&old_fields.0, &old_fields.1)
+                && !self.commit_copy(&manifest).await?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Empties each chain of `manifest` that a restore could not read.
@@ -256,6 +320,7 @@ impl Push<'_> {
             config: self.cluster.get_config().to_toml(),
             lineage: Some(lineage.clone()),
             restores: Vec::new(),
+            quarantined_tags: list_quarantined_tags(&placement),
             layer_ends,
             chains,
         };
@@ -276,7 +341,9 @@ impl Push<'_> {
     async fn write_manifest(&mut self, manifest: &Manifest, marker: &Path) -> Result<bool> {
         let id = manifest.snapshot.id;
         let is_unknown = |id| self.known_ids.binary_search(id).is_err();
-        if self.backup.list_numbers(SNAPSHOTS_PREFIX).await?.iter().any(is_unknown) {
+        let ids = self.backup.list_numbers(SNAPSHOTS_PREFIX).await?;
+        let is_pruned = !is_unknown(&id) && !ids.contains(&id);
+        if is_pruned || ids.iter().any(is_unknown) {
             return Ok(false);
         }
         let path = get_json_path(SNAPSHOTS_PREFIX, id);
@@ -294,7 +361,6 @@ impl Push<'_> {
         {
             return self.backup.delete_manifests(&[id]).await.map(|()| false);
         }
-        self.report.snapshots.push(id);
         Ok(true)
     }
 }
@@ -304,6 +370,11 @@ fn list_unavailable_snapshots(status: &ClusterStatus) -> BTreeSet<Epoch> {
     let running = status.nodes.iter().filter(|(_, node)| node.is_up);
     let statuses = running.filter_map(|(id, node)| Some((*id, node.store.as_ref()?)));
     worldcut_core::inventory::list_unavailable_snapshots(&statuses.collect())
+}
+
+fn list_quarantined_tags(placement: &Placement) -> Vec<u32> {
+    let handlers = placement.quarantined.iter();
+    handlers.filter(|it| it.object == HandlerId::ALL_OBJECTS_BY_OPERATOR).map(|it| it.tag).collect()
 }
 
 fn is_whole(manifest: &Manifest) -> bool {

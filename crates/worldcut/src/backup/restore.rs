@@ -13,7 +13,9 @@ use worldcut_core::lineage::Restore;
 use worldcut_core::origin::Origin;
 
 use super::objects::{catch_damage, get_json_path};
-use super::{Backup, MAX_CONCURRENT_REQUESTS, Manifest, ORIGINS_PREFIX, SNAPSHOTS_PREFIX};
+use super::{
+    Backup, DISPLACED_PREFIX, MAX_CONCURRENT_REQUESTS, Manifest, ORIGINS_PREFIX, SNAPSHOTS_PREFIX,
+};
 use crate::admin::{Recount, SnapshotReader, Verification};
 
 /// The lost cluster went on after its last push, so a restore skips numbers that it may have used.
@@ -97,6 +99,7 @@ impl Backup {
         let newest = newest.context("the backup has no intact manifest")?;
         // The name of a damaged object still gives a lower bound.
         let (mut generation, mut epoch) = (newest.snapshot.generation, ids[ids.len() - 1]);
+        epoch = self.list_numbers(DISPLACED_PREFIX).await?.into_iter().fold(epoch, Epoch::max);
         for number in self.list_numbers(ORIGINS_PREFIX).await?.into_iter().rev() {
             generation = generation.max(number.try_into()?);
             if let Some(claimed) = self.find_origin(number).await? {
@@ -111,8 +114,12 @@ impl Backup {
         );
         let first_epoch = epoch + rand::random_range(SKIPPED_EPOCHS);
         let restore = Restore { snapshot, generation, first_epoch };
-        let origin =
-            Origin { restore, earlier_lineage: newest.lineage, earlier_restores: newest.restores };
+        let origin = Origin {
+            restore,
+            earlier_lineage: newest.lineage,
+            earlier_restores: newest.restores,
+            quarantined_tags: newest.quarantined_tags,
+        };
         let path = get_json_path(ORIGINS_PREFIX, generation.into());
         let is_created = self.create_object(&path, serde_json::to_vec(&origin)?.into()).await?;
         ensure!(is_created, "a concurrent restore has claimed generation {generation}; try again");

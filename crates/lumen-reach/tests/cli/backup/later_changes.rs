@@ -1,0 +1,69 @@
+//! What happens to a cluster after a snapshot was copied, and must still reach the backup.
+
+use std::fs;
+
+use serde_json::Value;
+
+use super::{IDLE_OPTIONS, TestBackup, get_leader_status, wait_until_idle};
+use crate::support::TestCluster;
+
+#[test]
+fn a_copy_gets_the_name_that_a_restore_gives_its_snapshot() {
+    let options = format!("{IDLE_OPTIONS} --set snapshot.interval_ms=300000");
+    let (cluster, backup) = (TestCluster::start(&options), TestBackup::new());
+    let [old_id, replaced_id] = [(); 2].map(|()| cluster.run_json("snapshot create")["id"].take());
+    backup.push_from(&cluster);
+    cluster.run_command(&format!("snapshot restore {old_id}"));
+    let name = format!("before-restore-of-{old_id}");
+    let find_named = |snapshots: &[Value]| {
+        snapshots.iter().find(|it| it["name"] == *name).map(|it| it["id"].clone())
+    };
+    let expected = find_named(cluster.run_json("snapshot list").as_array().unwrap());
+    assert!(expected.as_ref().unwrap().as_u64() >= replaced_id.as_u64());
+    backup.push_from(&cluster);
+    backup.prune_old_copies();
+    assert_eq!(find_named(&backup.verify_all_copies()), expected);
+}
+
+#[test]
+fn a_restored_cluster_keeps_an_operators_quarantine() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    wait_until_idle(&cluster);
+    let id = backup.push_from(&cluster)["snapshots"][0].take();
+    cluster.run_command("handler quarantine Loot");
+    backup.push_from(&cluster);
+    let get_quarantined =
+        |it: &TestCluster| get_leader_status(it).placement.unwrap().quarantined.clone();
+    let expected = get_quarantined(&cluster);
+    assert_eq!(expected.len(), 1);
+    assert_eq!(get_quarantined(&backup.restore_cluster(&id)), expected);
+}
+
+#[test]
+fn a_take_over_displaces_the_copies_whose_ids_have_passed_the_new_clusters() {
+    let (original, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    let base_id = original.run_json("snapshot create")["id"].take();
+    backup.push_from(&original);
+    let restored = TestCluster::new();
+    let generation = restored.run_json(&format!("backup restore {backup}"))["generation"].take();
+    // The new cluster's ids start below the least that a restore of the original skips to.
+    let claim_path = backup.0.path().join(format!("origins/{generation}.json"));
+    let mut origin: Value = serde_json::from_slice(&fs::read(&claim_path).unwrap()).unwrap();
+    origin["restore"]["first_epoch"] = (1 << 29).into();
+    for path in [claim_path, restored.get_directory().join("origin.json")] {
+        fs::write(path, origin.to_string()).unwrap();
+    }
+    restored.run_command("up --detach");
+    original.run_command(&format!("snapshot restore {base_id}"));
+    let displaced_id = original.run_json("snapshot create --name late")["id"].take();
+    backup.push_from(&original);
+
+    restored.expect_error(&format!("backup push {backup}"), "--take-over");
+    restored.run_command(&format!("backup push {backup} --take-over"));
+    original.expect_error(&format!("backup push {backup}"), "another cluster's");
+    backup.prune_old_copies();
+    assert!(
+        backup.verify_all_copies().pop().unwrap()["generation"].as_u64() >= generation.as_u64()
+    );
+    restored.run_command(&format!("backup verify {backup} --snapshot {displaced_id}"));
+}
