@@ -15,8 +15,9 @@ be outdated, and any two silent stores may be the quorum of every group in a lat
 | The surviving managers' logs vouch for the placement | Unsound: the lost managers were a quorum by themselves. |
 | At most one store of the whole topology may be silent | **Chosen.** Every placement and snapshot is on two stores, so one of them reports. |
 
-**Tests.** `two_silent_stores_may_hold_groups_that_the_others_never_saw`. The simulator's disaster `lost-quorum` now also replaces groups while
+**Tests.** `two_silent_stores_may_hold_groups_that_the_others_never_saw`, `a_store_that_was_added_while_the_running_ones_were_down_counts_as_silent`.
+The simulator's disaster `lost-quorum` now also replaces groups while
 some stores are down, and then offers a recovery only those stores.
 
 **Cost.** After the loss of two machines the command needs `--accept-data-loss`, even if they shared no group, and clients are then told as
-after a restore. Stores that were added while every running one was down are unknown to the proof.
+after a restore. Stores that were added while every running one was down count only if the cluster directory lists them.

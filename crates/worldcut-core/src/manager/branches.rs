@@ -11,6 +11,7 @@ use crate::lineage::{Cause, History, HistoryId};
 use crate::placement::{Pins, Placement};
 use crate::protocol::admin::{RecoveryChoice, SnapshotInfo};
 use crate::protocol::control::StoreStatus;
+use crate::topology::Topology;
 
 /// No store trails the newest snapshot of its generation by this many epochs and still has a path
 /// to it. Another history's layers are further away.
@@ -72,7 +73,9 @@ impl fmt::Display for Branch {
 pub(super) struct Branches<'a> {
     /// Those of the stores whose disks are not empty.
     inventories: BTreeMap<NodeId, &'a Inventory>,
-    /// Those of them that have read all their files, and so prove what they do not have.
+    /// The topology of the cluster directory, which may be newer than every known placement.
+    topology: &'a Topology,
+    /// The stores in `inventories` that have read all their files, and so prove what they do not have.
     witnesses: BTreeSet<NodeId>,
     /// The snapshots, of any history, that a store knows to be complete.
     complete_epochs: BTreeSet<Epoch>,
@@ -85,6 +88,7 @@ impl<'a> Branches<'a> {
     /// `catalog` is what the managers know, which may be no more than a new world's placement.
     pub(super) fn new(
         catalog: Branch,
+        topology: &'a Topology,
         statuses: impl IntoIterator<Item = (NodeId, &'a StoreStatus)>,
         defects: Defects,
     ) -> Self {
@@ -120,8 +124,14 @@ impl<'a> Branches<'a> {
         // An empty catalog is no alternative to what a store has.
         let is_empty = |it: &Branch| it.generation == 0 && !inventories.is_empty();
         histories.retain(|_, branch| !is_empty(branch));
-        let mut result =
-            Self { inventories, witnesses, complete_epochs, branches: Vec::new(), defects };
+        let mut result = Self {
+            inventories,
+            topology,
+            witnesses,
+            complete_epochs,
+            branches: Vec::new(),
+            defects,
+        };
         for (id, branch) in &histories {
             let is_successor = |other: &&Branch| {
                 other.get_id() != *id && other.placement.lineage.find_history(*id).is_some()
@@ -167,10 +177,12 @@ impl<'a> Branches<'a> {
         self.list_missing_shards(branch, epoch).next().is_none()
     }
 
-    /// Lists the stores of the topology of `branch` that cannot show what they have acknowledged.
+    /// Lists the stores of the topology of `branch`, and those that were added later, that cannot
+    /// show what they have acknowledged.
     pub(super) fn list_unproven_stores(&self, branch: &Branch) -> Vec<NodeId> {
-        let stores = branch.placement.topology.list_nodes(Role::Store);
-        stores.filter(|store| !self.witnesses.contains(store)).collect()
+        let known = Vec::from_iter(branch.placement.topology.list_nodes(Role::Store));
+        let added = self.topology.list_nodes(Role::Store).filter(|it| Some(it) > known.last());
+        known.iter().copied().chain(added).filter(|store| !self.witnesses.contains(store)).collect()
     }
 
     /// Returns the name and time of retained snapshot `id`, if a store has them.

@@ -40,7 +40,7 @@ pub fn check_recovery(
 ) -> Result<(), String> {
     let empty = Branch::new(build_empty_placement(topology, settings), (0, 0));
     let statuses = statuses.iter().map(|(store, status)| (*store, status));
-    let branches = Branches::new(empty, statuses, Defects::default());
+    let branches = Branches::new(empty, topology, statuses, Defects::default());
     select_branch(&branches, choice, false).map(drop)
 }
 
@@ -56,6 +56,7 @@ fn collect_branches<'a>(observed: &'a Observations, catalog: &Catalog) -> Branch
     let stores = health.stores.iter().filter(|(store, _)| health.is_up(**store));
     Branches::new(
         Branch::new(placement, (catalog.get_generation(), catalog.newest.id)),
+        &config.topology,
         stores.map(|(store, record)| (*store, &record.status)),
         config.defects,
     )

@@ -60,3 +60,12 @@ fn a_store_without_a_placement_and_far_ahead_has_another_history() {
         );
     }
 }
+
+#[test]
+fn a_store_that_was_added_while_the_running_ones_were_down_counts_as_silent() {
+    let machines = (0..4).map(|rack| Machine { host: format!("host-{rack}"), rack });
+    let grown = Arc::new(Topology::new(machines.collect(), WorldMap::new(3, 1), |_| 0));
+    let statuses = grown.list_nodes(Role::Store).zip(vec![build_status(9, true); 2]).collect();
+    let result = check_recovery(&grown, &Settings::default(), &statuses, None);
+    assert!(result.as_ref().is_err_and(|it| it.contains("store-2, store-3")), "{result:?}");
+}
