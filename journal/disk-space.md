@@ -10,7 +10,7 @@ snapshot, and either policy could remove it within seconds. It is now kept until
 
 Users of a disk stop in order: periodic snapshots, new layers, compaction, and never the manager. The thresholds are relative to the archive's
 own size. A fraction of the file system was not built: it would stop a small world on a laptop whose large disk is mostly full.
-A ballast file for the manager was not built either, so a disk that another program fills still needs that program's files removed.
+A reserve for the manager [came later](bug-full-disk-stops-manager.md).
 
 ## Steps
 

@@ -14,9 +14,9 @@ merged two timelines into one replica; a second recovery reused connection terms
 | Random epoch ranges alone | Layers of siblings no longer collide, but nothing detects the fork, so durable actions vanish silently. |
 | Random ranges, and a lineage that each store saves before any watermark of a new generation | Built. Blocks and frames stay at format 1. |
 
-A store compares lineages when it gets a placement, and takes no part in one that lacks its newest snapshot. Before the first
-placement it may serve or accept a layer by number. Two siblings that each ran for a day at 50 cuts a second overlap with a
-probability of about 10⁻⁴, and an overlap matters only in that window or after an operator has merged both into one lineage.
+A store compares lineages when it gets a placement, and takes no part in one that lacks its newest snapshot. Writes and fetches
+[name their history](bug-store-serves-sibling-history.md) too. Two siblings that each ran for a day at 50 cuts a second overlap with a
+probability of about 10⁻⁴, and an overlap matters only after an operator has merged both into one lineage.
 
 ## Which snapshot a recovery continues
 
