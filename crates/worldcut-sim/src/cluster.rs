@@ -100,6 +100,8 @@ struct NodeSlot {
     /// Messages that were sent to or from this node before this time are lost.
     reset_time: Time,
     slow_until: Time,
+    /// Until when the jobs that read the disk do not return, and those that write to it.
+    hang_end_times: [Time; 2],
 }
 
 /// What one poll of a node produced.
@@ -179,6 +181,7 @@ impl Cluster {
                     start_time,
                     reset_time: Time::ZERO,
                     slow_until: Time::ZERO,
+                    hang_end_times: [Time::ZERO; 2],
                 }
             });
         }
@@ -201,6 +204,7 @@ impl Cluster {
     pub fn copy_disk(&self, node: NodeId) -> MemoryDisk {
         let copy = MemoryDisk::clone(self.get_disk(node));
         copy.set_error_probability(0.0);
+        copy.set_unreadable("", 0..0);
         copy.lose_power();
         copy
     }
@@ -304,8 +308,14 @@ impl Cluster {
                     }
                     ProcessEvent::Router(event) => return self.run_router(node, event),
                     ProcessEvent::RunJob(index) => {
+                        process.disk.take_accesses();
                         let result = ProcessEvent::Local(process.jobs.remove(index)());
-                        let time = now + self.plan.jobs.draw_delay(&mut self.random) / 2;
+                        let hangs =
+                            process.disk.take_accesses().into_iter().zip(slot.hang_end_times);
+                        let end_times =
+                            hangs.filter_map(|(has_access, time)| has_access.then_some(time));
+                        let time = end_times.fold(now, Time::max)
+                            + self.plan.jobs.draw_delay(&mut self.random) / 2;
                         return process.schedule_event(&mut self.queue, node, time, result);
                     }
                 }

@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use worldcut_core::disk::{Disk, MemoryDisk};
@@ -91,11 +91,18 @@ impl<N: Node + 'static> Program for Driver<N> {
 pub(crate) struct InterruptibleDisk {
     disk: Arc<MemoryDisk>,
     remaining_write_count: AtomicI64,
+    /// Whether there has been a read, and a write, since [`Self::take_accesses`].
+    accesses: [AtomicBool; 2],
 }
 
 impl InterruptibleDisk {
     pub fn new(disk: Arc<MemoryDisk>) -> Self {
-        Self { disk, remaining_write_count: AtomicI64::new(i64::MAX) }
+        Self { disk, remaining_write_count: AtomicI64::new(i64::MAX), accesses: Default::default() }
+    }
+
+    /// Returns whether there has been a read, and a write, since the last call.
+    pub fn take_accesses(&self) -> [bool; 2] {
+        self.accesses.each_ref().map(|access| access.swap(false, Ordering::Relaxed))
     }
 
     pub fn interrupt_after(&self, write_count: u64) {
@@ -103,6 +110,7 @@ impl InterruptibleDisk {
     }
 
     fn start_write(&self) -> io::Result<&MemoryDisk> {
+        self.accesses[1].store(true, Ordering::Relaxed);
         match self.remaining_write_count.fetch_sub(1, Ordering::Relaxed) > 0 {
             true => Ok(&self.disk),
             false => Err(io::Error::other("the process has stopped")),
@@ -120,6 +128,7 @@ impl Disk for InterruptibleDisk {
     }
 
     fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.accesses[0].store(true, Ordering::Relaxed);
         self.disk.read_at(name, offset, length)
     }
 

@@ -45,6 +45,7 @@ pub(crate) enum Event {
     /// A random fault that involves this node.
     Fault(NodeId),
     RepairDisk(NodeId),
+    RepairReads(NodeId),
 }
 
 /// Selects messages by sender, receiver and contents.
@@ -407,6 +408,7 @@ impl Simulation {
                 fault.into_iter().for_each(|(fault, duration)| self.inject_fault(fault, duration));
             }
             Event::RepairDisk(node) => self.cluster.get_disk(node).set_error_probability(0.0),
+            Event::RepairReads(node) => self.cluster.get_disk(node).set_unreadable("", 0..0),
             Event::FaultTimer => self.has_fault_timer = false,
             Event::ActionTimer | Event::Fault(_) => {}
         }

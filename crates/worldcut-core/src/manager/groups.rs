@@ -79,6 +79,8 @@ fn get_ring_offset(rank: usize) -> isize {
 pub(super) struct GroupMaintenance {
     last_change_time: Duration,
     next_review_time: Duration,
+    /// Until when the last review vouches that a quorum of every group has all its snapshots.
+    pub replicated_until: Duration,
     /// The stores whose disks have filled within [`FULL_STORE_BACKOFF`], and when they last were full.
     full_times: BTreeMap<NodeId, Duration>,
     /// No later snapshot can have counted a store that the last change retired.
@@ -99,6 +101,8 @@ impl GroupMaintenance {
             *self.last_affected_epoch.get_or_insert(context.rounds.cut + MAX_OPEN_SNAPSHOTS);
         // This delay lets every server learn of the last change.
         let is_settled = health.clock > self.last_change_time + health.timeout;
+        let is_replicated = is_replicated(context);
+        self.replicated_until = health.clock + health.timeout / 2 * u32::from(is_replicated);
         self.full_times.retain(|_, time| health.clock < *time + FULL_STORE_BACKOFF);
         for (store, record) in health.stores.iter().filter(|(store, _)| health.is_up(**store)) {
             if record.status.disk_error.is_some() && record.status.is_low_on_space() {
@@ -138,6 +142,16 @@ fn has_open_snapshot(LeaderContext { placement, catalog, rounds, .. }: LeaderCon
 fn has_holder(context: LeaderContext, group: &ReplicaGroup, index: usize) -> bool {
     group.stores.iter().any(|store| context.health.is_whole(*store, index))
         || group.retiring.iter().any(|store| context.health.is_up(*store))
+}
+
+/// Returns whether a quorum of every group is known to have all its snapshots.
+fn is_replicated(LeaderContext { health, placement, .. }: LeaderContext) -> bool {
+    placement.groups.iter().enumerate().all(|(index, group)| {
+        let has_all = |store: &&NodeId| {
+            health.is_whole(**store, index) && health.get_unavailable_pins(**store, index).is_none()
+        };
+        group.stores.iter().filter(has_all).count() >= group.get_quorum()
+    })
 }
 
 struct Planner<'a> {

@@ -292,7 +292,8 @@ impl Leader {
             raft_node,
             effects,
         );
-        let directive = build_directive(now, self.term, rounds, &raft_node.catalog);
+        let is_replicated = self.observed.health.clock < self.groups.replicated_until;
+        let directive = build_directive(now, self.term, rounds, &raft_node.catalog, is_replicated);
         let placement = rounds.map(|rounds| &rounds.placement);
         if let Some(placement) = placement {
             let health = &self.observed.health;
@@ -327,6 +328,7 @@ fn build_directive(
     term: u64,
     rounds: Option<&Rounds>,
     catalog: &Catalog,
+    is_replicated: bool,
 ) -> Directive {
     let Some(rounds) = rounds else { return Directive { term, send_time, ..Directive::default() } };
     let placement = &rounds.placement;
@@ -346,6 +348,7 @@ fn build_directive(
         rewrite_id: catalog.get_rewrite_id().unwrap_or(0),
         is_evacuating: (catalog.probations.keys())
             .any(|server| catalog.is_on_probation(*server) && rounds.is_essential(*server)),
+        is_underreplicated: !is_replicated,
         send_time,
     }
 }

@@ -58,6 +58,8 @@ pub struct Directive {
     pub rewrite_id: u64,
     /// Snapshots wait for a slow machine until its shards have moved, so preloads are not paced.
     pub is_evacuating: bool,
+    /// Some group has no quorum that holds all its snapshots, so no store drops another's shards.
+    pub is_underreplicated: bool,
     /// On the leader's clock.
     pub send_time: Time,
 }

@@ -68,6 +68,15 @@ impl Store {
         self.start_background_work(now, effects);
     }
 
+    /// Returns whether the leader has found every group replicated for a failure timeout, in which it
+    /// would have heard of stores that have just started on other disks.
+    pub(super) fn check_replication(&mut self, now: Time) -> bool {
+        let is_replicated = self.get_directive().is_some_and(|it| !it.is_underreplicated);
+        self.replicated_since = is_replicated.then(|| self.replicated_since.unwrap_or(now));
+        let timeout = self.config.settings.failure.get_timeout();
+        self.replicated_since.is_some_and(|time| now >= time + timeout)
+    }
+
     /// Collects garbage in this heartbeat's share of the shards.
     pub(super) fn sweep_shards(&mut self, now: Time) {
         let Some(requirements) =

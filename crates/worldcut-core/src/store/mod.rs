@@ -115,6 +115,8 @@ pub struct Store {
     read_retry: ReadRetry,
     /// The bulk budget of the store's machine.
     budget: Budget,
+    /// Since when the leader has announced that every group is replicated.
+    replicated_since: Option<Time>,
     /// When the world last ran with no snapshot open.
     last_without_open_snapshot: Time,
     /// When at most one log last waited for compaction.
@@ -175,6 +177,7 @@ impl Store {
             scrubber: Scrubber::new(&config.settings.store, recovery.scanned_damage),
             read_retry: ReadRetry::new(recovery.unread_files),
             budget: Budget::new(&config.settings.store),
+            replicated_since: None,
             last_without_open_snapshot: Time::ZERO,
             last_without_backlog: Time::ZERO,
             recovering_until: Time::ZERO,
@@ -238,7 +241,9 @@ impl Store {
         self.immutable_epochs.advance_time(now, self.watermark);
         self.start_read_retry(now, effects);
         let has_unread_data = self.has_unread_layers(None);
+        let is_replicated = self.check_replication(now);
         if let Some(requirements) = &mut self.requirements {
+            requirements.is_replicated = is_replicated;
             requirements.has_unread_data = has_unread_data;
             requirements.is_low_on_space = self.files.space.is_low();
             requirements.advance_time(

@@ -26,6 +26,8 @@ pub(super) struct Requirements {
     pub is_low_on_space: bool,
     /// A read has failed, so the index may lack layers that are intact.
     pub has_unread_data: bool,
+    /// The leader has seen every group whole, so a shard that it assigns elsewhere is there.
+    pub is_replicated: bool,
     id: NodeId,
     /// Each `complete` received in this generation, oldest first.
     history: VecDeque<(Time, Epoch)>,
@@ -58,6 +60,7 @@ impl Requirements {
             last_completion: now,
             is_low_on_space: false,
             has_unread_data: false,
+            is_replicated: false,
             id,
             history,
             recent: complete,
@@ -153,7 +156,9 @@ impl Requirements {
         let Some(placement) = self.placement.shards.get(shard.to_index()) else { return false };
         let group = &self.placement.groups[placement.group as usize];
         match self.find_head(graph) {
-            _ if !group.stores.contains(&self.id) => !group.retiring.contains(&self.id),
+            _ if !group.stores.contains(&self.id) => {
+                self.is_replicated && !group.retiring.contains(&self.id)
+            }
             Some(head) => self.is_whole(graph) && !self.is_after(epoch, head),
             None => false,
         }
@@ -164,6 +169,7 @@ impl Requirements {
     pub(super) fn is_released(&self, shard: ShardId, graph: &Graph) -> bool {
         let is_known = shard.to_index() < self.placement.shards.len();
         is_known
+            && self.is_replicated
             && !self.placement.get_group(shard).list_holders().any(|store| store == self.id)
             && !self.is_after(graph.get_max_epoch(), self.complete)
     }

@@ -172,6 +172,12 @@ impl Cluster {
         self.get_slot(node).reset_time = self.get_time();
     }
 
+    /// Holds the result of each job that reads the disk, or with `includes_writes` uses it at all.
+    pub fn hang_disk(&mut self, node: NodeId, includes_writes: bool, end_time: Time) {
+        let end_times = &mut self.get_slot(node).hang_end_times[..=usize::from(includes_writes)];
+        end_times.iter_mut().for_each(|time| *time = end_time.max(*time));
+    }
+
     pub fn slow_jobs(&mut self, node: NodeId, end_time: Time) {
         self.get_slot(node).slow_until = end_time;
     }

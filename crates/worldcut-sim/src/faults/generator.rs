@@ -37,9 +37,13 @@ pub enum FaultKind {
     Restore,
     Drain,
     TopologyChange,
+    ReadErrors,
+    HungDisk,
 }
 
 impl FaultKind {
+    /// The kinds among which a seed chooses. Another one would change what every seed does, so later
+    /// kinds are injected only by name.
     pub const ALL: [Self; 17] = [
         Self::Partition,
         Self::PartialPartition,
@@ -183,6 +187,18 @@ impl FaultGenerator {
                 let node = self.choose_disk(target, topology);
                 Fault::FailDisk(node, self.random.choose_one(&[0.1, 0.5, 1.0]))
             }
+            FaultKind::ReadErrors => Fault::FailReads {
+                node: self.choose_disk(target, topology),
+                suffix: self
+                    .random
+                    .choose_one(&["", "", ".log", ".bulk", ".pack", "pins", "recovery"]),
+                offset: self.random.choose_one(&[0, 0, 100, 1_000, 10_000]),
+                restarts: self.random.draw_bool(0.6),
+            },
+            FaultKind::HungDisk => Fault::HangDisk {
+                node: self.choose_disk(target, topology),
+                includes_writes: self.random.draw_bool(0.5),
+            },
             FaultKind::SlowJobs => Fault::SlowJobs(target),
             FaultKind::Reconnect => match self.random.draw_index(self.plan.player_count) {
                 player if self.random.draw_bool(0.5) => Fault::Reconnect { player },

@@ -44,6 +44,19 @@ pub enum Fault {
     CorruptDisk(NodeId),
     /// Each write and sync fails with this probability.
     FailDisk(NodeId, f64),
+    /// Reads from `offset` on fail in the files whose names end with `suffix`. With `restarts`, the
+    /// node crashes and starts at once, so that the reads of its start fail.
+    FailReads {
+        node: NodeId,
+        suffix: &'static str,
+        offset: u64,
+        restarts: bool,
+    },
+    /// Reads do not return, and with `includes_writes` neither does anything else.
+    HangDisk {
+        node: NodeId,
+        includes_writes: bool,
+    },
     SlowJobs(NodeId),
     /// The client opens a new connection. What it had sent on the old one, such as its `hello`,
     /// arrives after the fault's duration.
@@ -110,6 +123,16 @@ impl Simulation {
             Fault::FailDisk(node, probability) => {
                 self.cluster.get_disk(node).set_error_probability(probability);
                 self.cluster.queue.schedule_event(end_time, Event::RepairDisk(node));
+            }
+            Fault::FailReads { node, suffix, offset, restarts } => {
+                if restarts {
+                    self.stop_node(node, StopMode::Crash, Duration::ZERO);
+                }
+                self.cluster.get_disk(node).set_unreadable(suffix, offset..u64::MAX);
+                self.cluster.queue.schedule_event(end_time, Event::RepairReads(node));
+            }
+            Fault::HangDisk { node, includes_writes } => {
+                self.cluster.hang_disk(node, includes_writes, end_time);
             }
             Fault::SlowJobs(node) => self.cluster.slow_jobs(node, end_time),
             Fault::Reconnect { player } => {

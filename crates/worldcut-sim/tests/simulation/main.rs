@@ -10,6 +10,7 @@ mod managers;
 mod origins;
 mod outages;
 mod partitions;
+mod reads;
 mod regressions;
 mod reports;
 mod rounds;
