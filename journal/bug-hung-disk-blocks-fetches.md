@@ -11,8 +11,11 @@ timeout.
 it lacks the snapshot could make the leader drop the last holder, and a timeout in the client would restart paced streams. Hung reads, bulk
 writes, compactions and writes of `pins` are now disk errors.
 
+While one read is overdue, a new fetch gets no answer before its first chunk has been read. Without that, a simulated rollback and
+the handoff after it each stalled on the same store.
+
 **Test.** `a_fetch_leaves_a_store_whose_reads_hang`, `a_hung_bulk_write_is_a_disk_error_that_the_log_does_not_clear`,
 `pins_that_cannot_be_written_are_a_disk_error`.
 
-**Cost.** A fetch that asks the hung store first loses up to a failure timeout and 0.8 s. A background job that gets no core for four
+**Cost.** The first fetch that asks the hung store loses up to a failure timeout and 0.8 s. A background job that gets no core for four
 timeouts also counts as a disk error.

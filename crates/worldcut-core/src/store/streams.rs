@@ -41,6 +41,7 @@ struct Stream {
     chunks: Vec<Chunk>,
     /// The chunks that are queued or being read.
     pending: BTreeSet<u32>,
+    has_read: bool,
     deadline: Time,
     /// The class of its reads, as of the last request.
     class: ReadClass,
@@ -110,10 +111,12 @@ impl Streams {
         self.reads.values().copied().min()
     }
 
-    /// Returns whether the fetch `key` waits for a read that has exceeded `read_timeout`.
-    fn is_stalled(&self, now: Time, key: StreamKey) -> bool {
+    /// Returns whether the fetch `key` waits for a read that has exceeded `read_timeout`. While
+    /// another fetch does, that is assumed of one that has not read a chunk yet.
+    fn is_stalled(&self, now: Time, key: StreamKey, has_read: bool) -> bool {
         let mut overdue = self.reads.iter().filter(|(_, time)| now > **time + self.read_timeout);
-        overdue.clone().count() == MAX_CONCURRENT_READS || overdue.any(|(id, _)| id.key == key)
+        overdue.clone().count() == MAX_CONCURRENT_READS
+            || overdue.any(|(id, _)| id.key == key || !has_read)
     }
 
     /// A store that cannot tell whether or when it can supply a path does not answer. The client then
@@ -138,7 +141,15 @@ impl Streams {
         let mut stream = existing.unwrap_or_else(|| {
             self.last_stream_id = self.last_stream_id.wrapping_add(1);
             let (id, chunks) = (self.last_stream_id, plan_chunks(graph, &request));
-            Stream { id, query, chunks, pending: BTreeSet::new(), deadline: now, class }
+            Stream {
+                id,
+                query,
+                chunks,
+                pending: BTreeSet::new(),
+                has_read: false,
+                deadline: now,
+                class,
+            }
         });
         if stream.chunks.is_empty() {
             if is_graph_complete {
@@ -157,7 +168,7 @@ impl Streams {
                 self.queues.entry(class).or_default().push_back(ChunkId { key, stream_id, index });
             }
         }
-        if !self.is_stalled(now, key) {
+        if !self.is_stalled(now, key, stream.has_read) {
             let pending = stream.pending.iter().copied().collect();
             send_reply(
                 key,
@@ -236,6 +247,7 @@ impl Streams {
         self.reads.remove(&id);
         let Some(stream) = self.find_stream(id) else { return result.map(drop) };
         stream.pending.remove(&id.index);
+        stream.has_read = true;
         let blocks = result.inspect_err(|_| drop(self.streams.remove(&id.key)))?;
         let ChunkId { key, stream_id, index } = id;
         send_reply(key, FetchReplyBody::Chunk { stream_id, index, blocks }, effects);

@@ -30,6 +30,13 @@ pub struct DiskImages {
     catalog: Catalog,
 }
 
+impl DiskImages {
+    pub fn exchange_disks(&mut self, nodes: [NodeId; 2]) {
+        let [first, second] = nodes.map(|node| self.disks[&node].clone());
+        self.disks.extend(nodes.into_iter().zip([second, first]));
+    }
+}
+
 /// The copy of one snapshot.
 pub struct Backup {
     snapshot: Epoch,

@@ -1,5 +1,6 @@
-//! Disks whose reads fail or hang.
+//! Stores that cannot read their data: reads fail or hang, or the disk is another store's.
 
+use worldcut_core::ids::{NodeId, Role};
 use worldcut_sim::{Fault, FaultKind, Plan, StopMode};
 
 use crate::support::*;
@@ -35,6 +36,26 @@ fn a_cold_start_at_which_no_store_can_read_resumes_by_itself() -> Result {
     for node in STORES {
         let fault = Fault::FailReads { node, suffix: "", offset: 0, restarts: false };
         simulation.inject_fault(fault, milliseconds(3_000));
+    }
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn stores_that_start_on_each_others_disks_delete_nothing() -> Result {
+    let mut plan = Plan { machine_count: 6, server_count: 6, ..Plan::without_faults(1) };
+    plan.settings.store.segment_age_ms = 1_000;
+    let mut simulation = start_loaded_cluster(plan)?;
+    let nodes = simulation.list_nodes();
+    for is_exchanged in [true, false] {
+        simulation.power_off(&nodes);
+        let mut images = simulation.copy_disks();
+        for index in 0..3 {
+            images.exchange_disks([index, index + 3].map(|index| NodeId::new(Role::Store, index)));
+        }
+        simulation.replace_disks(&nodes, Some(&images));
+        simulation.power_on(&nodes, milliseconds(100));
+        simulation.run_for(milliseconds(1_000))?;
+        assert_eq!(has_progress(&mut simulation, milliseconds(9_000))?, !is_exchanged);
     }
     simulation.finish().map(drop)
 }

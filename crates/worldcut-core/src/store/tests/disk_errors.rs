@@ -12,8 +12,9 @@ fn a_fetch_leaves_a_store_whose_reads_hang() {
     cluster.hung_jobs = Some((0, JobClass::Urgent));
     let start = cluster.now;
     assert!(cluster.can_restore(&[0, 1], cluster.complete));
-    assert!(cluster.now - start < 7 * SECOND, "each of two shards may take one failure timeout");
+    assert!(cluster.now - start < 4 * SECOND, "only the first shard waits for a failure timeout");
     assert!(!cluster.can_restore(&[0], cluster.complete));
+    cluster.run_for(4 * SECOND);
     assert!(cluster.get_status(0).disk_error.is_some_and(|error| error.starts_with("a read")));
 
     cluster.hung_jobs = None;

@@ -87,9 +87,11 @@ fn a_snapshot_whose_only_restore_was_superseded_is_restored_once() {
 fn a_snapshot_that_no_running_store_has_is_not_restored() {
     let mut cluster = Cluster::launch(3, 3);
     let id = create_named(&mut cluster, "lost");
-    cluster.edit_store_status(to_store(0), move |status| {
-        status.unavailable_pins.entry(0).or_default().snapshots.insert(id);
-    });
+    for store in (0..3).map(to_store) {
+        cluster.edit_store_status(store, move |status| {
+            status.unavailable_pins.entry(0).or_default().snapshots.insert(id);
+        });
+    }
     cluster.run_for(SECOND);
     let reply = cluster.run_request(AdminRequest::RestoreSnapshot { id });
     expect_failure(reply, "no running store has all of");
