@@ -7,6 +7,6 @@ failover took longer than the timeout. It could not answer the leader's copies w
 
 **Fix.** The leader's port adds an explicit request to its copies for a silent node. The node sends copies for one heartbeat period after each.
 
-**Test.** `gateways_that_fail_in_one_direction_cause_no_rollback_at_a_short_timeout`, which has the fault of the failing seed.
+**Tests.** `a_server_that_only_receives_through_the_routers_reports_directly`, and `two_gateways_that_only_send_cause_no_rollback_at_a_short_timeout`, which has the fault of the failing seed.
 
 **Cost.** A new message between ports, sent only beside direct copies. After a change of leader, the nodes whose turn it is also answer directly.

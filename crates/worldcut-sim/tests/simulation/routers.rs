@@ -84,22 +84,37 @@ fn silent_routers_cost_a_busy_world_no_rollback() -> Result {
     Ok(())
 }
 
+/// While the nodes fail over, late duplicates of directives make a broken route seem to work.
 #[test]
-fn gateways_that_fail_in_one_direction_cause_no_rollback_at_a_short_timeout() -> Result {
-    for (indices, drops_incoming) in [(&[0, 3][..], true), (&[0, 1, 2], true), (&[0, 1, 2], false)]
-    {
+fn two_gateways_that_only_send_cause_no_rollback_at_a_short_timeout() -> Result {
+    for indices in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]] {
         for delay_ms in (0..100).step_by(25) {
             let mut plan = Plan { machine_count: 4, ..build_manual_plan() };
             plan.settings.failure.timeout_ms = 500;
-            let mut simulation = start_cluster(plan.with_routers())?;
+            plan.network.duplicate_probability = 0.5;
+            plan.network.duplicate_delay_limit = milliseconds(2_000);
+            let mut simulation = start_loaded_cluster(plan.with_routers())?;
             simulation.run_for(milliseconds(delay_ms))?;
-            let nodes = Vec::from_iter(indices.iter().map(|it| NodeId::new(Role::Gateway, *it)));
-            let drops_outgoing = !drops_incoming;
-            let fault = Fault::Isolate { nodes, drops_incoming, drops_outgoing, is_buffered: true };
-            simulation.inject_fault(fault, milliseconds(900));
+            let nodes = indices.map(|index| NodeId::new(Role::Gateway, index)).into();
+            let fault = Fault::Isolate {
+                nodes,
+                drops_incoming: true,
+                drops_outgoing: false,
+                is_buffered: true,
+            };
+            simulation.inject_fault(fault, milliseconds(1_500));
             assert_eq!(simulation.finish()?.rollback_count, 0);
         }
     }
+    Ok(())
+}
+
+#[test]
+fn a_server_that_only_receives_through_the_routers_reports_directly() -> Result {
+    let mut simulation = start_cluster(build_manual_plan().with_routers())?;
+    let outage = Outage { is_two_way: false, ..Outage::between(vec![SERVERS[2]], GATEWAYS.into()) };
+    simulation.inject_fault(Fault::Outage(outage), milliseconds(4_000));
+    assert_eq!(simulation.finish()?.rollback_count, 0);
     Ok(())
 }
 
