@@ -30,6 +30,8 @@ struct Peer {
     answered_until: Time,
     /// Until when its last [`Message::CopyRequest`] is.
     requested_until: Time,
+    /// The highest send time or sequence number of its routed heartbeats.
+    heartbeat_order: u64,
 }
 
 pub(super) struct Copies {
@@ -59,6 +61,19 @@ impl Copies {
 
     pub(super) fn inherit_peers(&mut self, previous: Self) {
         self.peers = previous.peers;
+    }
+
+    /// Returns whether `message` shows that the route from `from` works now. A late duplicate does
+    /// not, so between a server and a manager only heartbeats count, which have an order.
+    pub(super) fn check_freshness(&mut self, from: NodeId, message: &Message) -> bool {
+        let order = match message {
+            Message::Directive(directive) => directive.send_time.as_micros() as u64,
+            Message::ServerStatus(status) => status.sequence,
+            _ => return from.role != Role::Server && self.id.role != Role::Server,
+        };
+        let peer = self.peers.entry(from).or_default();
+        peer.heartbeat_order = peer.heartbeat_order.max(order);
+        peer.heartbeat_order == order
     }
 
     pub(super) fn record_routed_message(&mut self, now: Time, from: NodeId) {

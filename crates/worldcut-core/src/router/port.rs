@@ -210,10 +210,11 @@ impl Port {
                         _ => codec::decode_next::<Receivers>(&mut payload)?.first().map(|it| it.1),
                     };
                     if tag.is_some_and(|tag| self.authenticator.verify_tag(from, tag, payload)) {
-                        self.copies.record_routed_message(now, from);
-                        if let Some(message) =
-                            self.placements.expand_message(from, codec::decode(payload)?)
-                        {
+                        let message = codec::decode(payload)?;
+                        if self.copies.check_freshness(from, &message) {
+                            self.copies.record_routed_message(now, from);
+                        }
+                        if let Some(message) = self.placements.expand_message(from, message) {
                             deliver(from, message);
                         }
                     }
