@@ -81,3 +81,19 @@ fn a_replacement_on_another_host_keeps_an_earlier_successor_that_runs() {
     cluster.run_command("machine replace machine-0");
     assert_eq!(list_machines(&cluster), [1, 2, 3, 4, 5]);
 }
+
+#[test]
+fn up_creates_no_world_in_the_directory_of_an_unfinished_backup_restore() {
+    let (original, restored) = (TestCluster::start("--set cluster.machines=1"), TestCluster::new());
+    let location = original.get_directory().with_file_name("backup");
+    std::fs::create_dir(&location).unwrap();
+    original.run_command(&format!("backup push {}", location.display()));
+    // This ends the restore in the middle of its writes.
+    let obstacle = restored.get_directory().join("origin.json");
+    std::fs::create_dir_all(&obstacle).unwrap();
+    let restore = format!("backup restore {}", location.display());
+    restored.expect_error(&restore, "origin.json");
+    std::fs::remove_dir(obstacle).unwrap();
+    restored.expect_error("up --detach", "unfinished `backup restore`");
+    restored.run_command(&restore);
+}

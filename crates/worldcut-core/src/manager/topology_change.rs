@@ -30,6 +30,12 @@ pub(super) fn plan_topology_change(
     let target = new.clone().difference(&departing);
     check_topology(current, &target, &settings.manager)?;
     let removed = Topology::clone(expected).difference(new);
+    let is_drained = |server| catalog.drained.contains(&server);
+    if removed.list_nodes(Role::Server).next().is_some()
+        && target.list_nodes(Role::Server).all(is_drained)
+    {
+        return Err("every remaining server is drained; undrain or add one first".into());
+    }
     let operation = match removed.nodes.is_empty() {
         true => Operation::Done,
         false => Operation::Removal(Arc::new(removed)),

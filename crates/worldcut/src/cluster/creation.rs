@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use worldcut_core::ids::Role;
@@ -16,11 +16,14 @@ use super::topology_file::StoredTopology;
 use super::topology_sync::write_topology;
 use super::{
     Cluster, Config, LOOPBACK_HOST, check_host, config_file, create_directory, is_present, origin,
-    remove_if_present,
+    read_file, remove_if_present,
 };
 use crate::runtime::credentials::files::ADMIN_TOKEN_FILE;
 use crate::runtime::{Credentials, write_durably};
 use crate::token::TokenKey;
+
+/// The contents of the creation marker while `backup restore` writes the directory.
+const RESTORE_MARKER_TEXT: &str = "backup restore\n";
 
 impl Cluster {
     /// Creates a cluster whose machines are all simulated on this one, on loopback.
@@ -37,16 +40,16 @@ impl Cluster {
     ) -> Result<Self> {
         config.check_misplaced_settings()?;
         let server_count = config.get_shape().servers;
-        Self::create_with_files(directory.as_ref(), config, hosts, server_count, |_| Ok(()))
+        Self::create_with_files(directory.as_ref(), config, hosts, server_count, None)
     }
 
-    /// `write_files` adds to the directory before it counts as a cluster.
+    /// `origin_files` has the paths and contents that a world from a backup adds to the directory.
     pub(super) fn create_with_files(
         directory: &Path,
         config: &Config,
         hosts: &[String],
         server_count: u32,
-        write_files: impl FnOnce(&Path) -> Result<()>,
+        origin_files: Option<[(PathBuf, String); 2]>,
     ) -> Result<Self> {
         hosts.iter().try_for_each(|host| check_host(host))?;
         let directory = create_directory(directory)?;
@@ -57,6 +60,12 @@ impl Cluster {
             && !Self::exists(&directory)
             && !is_present(&directory.join("data"))?
         {
+            ensure!(
+                origin_files.is_some() || read_file(&marker_path)? != RESTORE_MARKER_TEXT,
+                "{} has an unfinished `backup restore`; repeat that, or delete the directory to \
+                 create a new world",
+                directory.display()
+            );
             let _ = fs::remove_dir_all(directory.join(CREDENTIALS_DIRECTORY));
             remove_if_present(&directory.join(origin::ORIGIN_FILE))?;
         }
@@ -69,10 +78,12 @@ impl Cluster {
             );
         }
         let topology = build_topology(&directory, config, server_count, hosts)?;
+        write_durably(&marker_path, if origin_files.is_some() { RESTORE_MARKER_TEXT } else { "" })?;
         config_file::create_config(&directory, config)?;
-        write_durably(&marker_path, "")?;
         generate_credentials(&directory.join(CREDENTIALS_DIRECTORY))?;
-        write_files(&directory)?;
+        for (path, text) in origin_files.into_iter().flatten() {
+            write_durably(&directory.join(path), &text)?;
+        }
         write_topology(&directory, &StoredTopology { topology, has_new_hosts: false })?;
         remove_if_present(&marker_path)?;
         Self::open(directory)

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use worldcut_core::archive::Block;
 use worldcut_core::origin::{Origin, OriginReader};
 
-use super::{CREDENTIALS_DIRECTORY, Cluster, Config, read_file, write_durably};
+use super::{CREDENTIALS_DIRECTORY, Cluster, Config, read_file};
 use crate::backup::{Location, Manifest};
 
 /// Managers need it for the life of the cluster.
@@ -40,10 +40,11 @@ impl Cluster {
             manifest.map
         );
         let source = serde_json::to_string(&Source { location, manifest })?;
-        Self::create_with_files(directory, config, hosts, server_count, |directory| {
-            write_durably(&directory.join(CREDENTIALS_DIRECTORY).join(SOURCE_FILE), &source)?;
-            write_durably(&directory.join(ORIGIN_FILE), &serde_json::to_string(&origin)?)
-        })
+        let files = [
+            (Path::new(CREDENTIALS_DIRECTORY).join(SOURCE_FILE), source),
+            (ORIGIN_FILE.into(), serde_json::to_string(&origin)?),
+        ];
+        Self::create_with_files(directory, config, hosts, server_count, Some(files))
     }
 
     /// Returns `None` if this cluster created its world.

@@ -81,3 +81,12 @@ fn an_unfinished_drain_does_not_undo_a_later_undrain() {
     cluster.kill_node(cluster.get_leader());
     expect_failure(cluster.finish_request(1, AdminRequest::DrainServer { server }), "later");
 }
+
+#[test]
+fn a_removal_that_would_leave_only_drained_servers_fails() {
+    let mut cluster = Cluster::launch(4, 4);
+    for server in (0..3).map(to_server) {
+        expect_done(cluster.run_request(AdminRequest::DrainServer { server }));
+    }
+    expect_failure(cluster.run_request(build_removal(&cluster, 3)), "drained");
+}
