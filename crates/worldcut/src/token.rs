@@ -1,4 +1,5 @@
-//! Client tokens: JSON Web Tokens, signed with HS256 under the cluster's secret.
+//! Client tokens: JSON Web Tokens, signed with HS256 under the cluster's secret. Every host has
+//! that secret, so an operator's token is also signed by an operator's certificate.
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
@@ -13,6 +14,10 @@ use serde_json::Number;
 use worldcut_core::gateway::Identity;
 use worldcut_core::ids::ObjectId;
 pub use worldcut_core::protocol::session::Principal;
+use worldcut_core::protocol::trust::CertificateInfo;
+
+use crate::runtime::Credentials;
+use crate::runtime::credentials::signature::CertifiedSignature;
 
 pub(crate) const SECRET_FILE: &str = "token.secret";
 /// RFC 7518 requires an HS256 key of at least 256 bits.
@@ -26,6 +31,20 @@ struct Claims {
     exp: Number,
     #[serde(skip_serializing_if = "Option::is_none")]
     nbf: Option<f64>,
+    /// Signs [`Claims::format_signed_text`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    operator_signature: Option<CertifiedSignature>,
+}
+
+impl Claims {
+    fn new(sub: ObjectId, principal: Principal, lifetime: Duration) -> Self {
+        let exp = get_unix_time(SystemTime::now()).saturating_add(lifetime).as_secs().into();
+        Self { sub, principal, exp, nbf: None, operator_signature: None }
+    }
+
+    fn format_signed_text(&self) -> String {
+        format!("worldcut operator token for {} until {}", self.sub, self.exp)
+    }
 }
 
 /// Signs and verifies tokens. The secret is the text of the file `token.secret`, so a studio's
@@ -59,29 +78,73 @@ impl TokenKey {
             path.display()
         );
         let mut validation = Validation::new(Algorithm::HS256);
-        // `verify_token` checks `exp` and `nbf`, against its caller's clock and without leeway.
+        // `verify_claims` checks `exp` and `nbf`, against its caller's clock and without leeway.
         validation.validate_exp = false;
         let (encoding, decoding) =
             (EncodingKey::from_secret(secret)?, DecodingKey::from_secret(secret)?);
         Ok(Self { encoding, decoding, validation })
     }
 
-    /// Returns a token that opens connections for `actor` during `lifetime`.
+    /// Returns a token that opens connections for `actor` during `lifetime`. For an operator, use
+    /// [`crate::cluster::Cluster::issue_token`].
     pub fn issue_token(&self, actor: ObjectId, principal: Principal, lifetime: Duration) -> String {
-        let exp = get_unix_time(SystemTime::now()).saturating_add(lifetime).as_secs();
-        let claims = Claims { sub: actor, principal, exp: exp.into(), nbf: None };
-        jsonwebtoken::encode(&Header::new(Algorithm::HS256), &claims, &self.encoding)
+        self.encode_claims(&Claims::new(actor, principal, lifetime))
+    }
+
+    /// Returns an operator's token, which is valid only while the certificate of `credentials` is.
+    pub(crate) fn issue_operator_token(
+        &self,
+        actor: ObjectId,
+        lifetime: Duration,
+        credentials: &Credentials,
+    ) -> Result<String> {
+        let mut claims = Claims::new(actor, Principal::Operator, lifetime);
+        claims.operator_signature = Some(credentials.sign_message(&claims.format_signed_text())?);
+        Ok(self.encode_claims(&claims))
+    }
+
+    fn encode_claims(&self, claims: &Claims) -> String {
+        jsonwebtoken::encode(&Header::new(Algorithm::HS256), claims, &self.encoding)
             .expect("the key is an HS256 key")
     }
 
-    /// Returns the identity in `token`, if it has this key's signature and is valid at `now`.
+    /// Returns the identity in `token` if that is valid at `now`, and an operator's certificate.
+    pub(crate) fn authenticate_client(
+        &self,
+        token: &str,
+        now: SystemTime,
+        credentials: &Credentials,
+    ) -> Result<(Identity, Option<CertificateInfo>)> {
+        let claims = self.verify_claims(token, now)?;
+        let identity = Identity { actor: claims.sub, principal: claims.principal };
+        if identity.principal != Principal::Operator {
+            return Ok((identity, None));
+        }
+        let signature = claims.operator_signature.as_ref().context(
+            "an operator's token needs the signature of an operator's certificate; get it from \
+             `token --operator`",
+        )?;
+        let certificate = credentials
+            .verify_operator_signature(&claims.format_signed_text(), signature, now)
+            .context("the operator's token is invalid")?;
+        Ok((identity, Some(certificate)))
+    }
+
+    /// Returns the identity in `token`, if it has this key's signature and is valid at `now`. That
+    /// does not prove that an operator issued it.
     pub fn verify_token(&self, token: &str, now: SystemTime) -> Result<Identity> {
+        let Claims { sub, principal, .. } = self.verify_claims(token, now)?;
+        Ok(Identity { actor: sub, principal })
+    }
+
+    fn verify_claims(&self, token: &str, now: SystemTime) -> Result<Claims> {
         let token = jsonwebtoken::decode::<Claims>(token, &self.decoding, &self.validation);
-        let Claims { sub, principal, exp, nbf } = token.context("the token is invalid")?.claims;
+        let claims = token.context("the token is invalid")?.claims;
+        let Claims { exp, nbf, .. } = &claims;
         let (now, start) = (get_unix_time(now).as_secs_f64(), nbf.unwrap_or(0.0));
         ensure!(Some(now) < exp.as_f64(), "the token expired at Unix time {exp}");
         ensure!(now >= start, "the token is not valid before Unix time {start}");
-        Ok(Identity { actor: sub, principal })
+        Ok(claims)
     }
 }
 
@@ -91,7 +154,11 @@ fn get_unix_time(time: SystemTime) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use worldcut_core::protocol::trust::CertificateRole;
+
     use super::*;
+    use crate::runtime::credentials::authority::Authority;
+    use crate::runtime::credentials::files::AUTHORITY_FILE;
 
     const LIFETIME: Duration = Duration::from_secs(600);
 
@@ -150,5 +217,35 @@ mod tests {
         ] {
             assert!(key.verify_token(&token, SystemTime::now()).is_err(), "{token}");
         }
+    }
+
+    #[test]
+    fn an_operators_token_needs_the_signature_of_an_operators_certificate() -> Result<()> {
+        let [own, foreign, machine] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let (key, operator) = (generate_key(), Credentials::generate(own.path())?);
+        let holder = ("machine-0", CertificateRole::Manager);
+        let authority = Authority::load(own.path())?.unwrap();
+        authority.issue_certificate(machine.path(), holder, LIFETIME, &operator.get_trust())?;
+        fs::copy(own.path().join(AUTHORITY_FILE), machine.path().join(AUTHORITY_FILE))?;
+        let (machine, now) = (Credentials::load(machine.path())?, SystemTime::now());
+        let issue_token = |signer| key.issue_operator_token(ObjectId(7), LIFETIME, signer);
+
+        let valid = issue_token(&operator)?;
+        assert_eq!(
+            key.authenticate_client(&valid, now, &machine)?.0.principal,
+            Principal::Operator
+        );
+        let mut extended = key.verify_claims(&valid, now)?;
+        extended.exp = u32::MAX.into();
+        for (token, expected) in [
+            (key.issue_token(ObjectId(7), Principal::Operator, LIFETIME), "token --operator"),
+            (issue_token(&machine)?, "machine-0 is not an operator"),
+            (issue_token(&Credentials::generate(foreign.path())?)?, "UnknownIssuer"),
+            (key.encode_claims(&extended), "the signature is not by"),
+        ] {
+            let error = key.authenticate_client(&token, now, &machine).unwrap_err();
+            assert!(format!("{error:#}").contains(expected), "{error:#}");
+        }
+        Ok(())
     }
 }

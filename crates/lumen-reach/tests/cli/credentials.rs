@@ -1,5 +1,7 @@
 //! Certificates for machines and operators: roles, revocation, rotation and expiry.
 
+mod revocations;
+
 use std::fs;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};

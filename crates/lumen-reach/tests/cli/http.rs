@@ -98,3 +98,20 @@ fn a_token_that_an_editor_saved_replaces_the_old_one() {
     wait_until(|| get_code("new-token") == 401);
     assert_eq!(get_code(""), 401);
 }
+
+#[test]
+fn a_malformed_request_gets_an_error_in_json() {
+    let cluster = TestCluster::start("--set cluster.machines=1");
+    let (url, token) = find_endpoint(&cluster);
+    for (method, path, body, expected) in [
+        ("POST", "/api/snapshots", "{", "EOF"),
+        ("POST", "/api/snapshots", r#"{"Name": "a"}"#, "unknown field"),
+        ("DELETE", "/api/snapshots/latest", "", "latest"),
+        ("PUT", "/api/snapshots", "", "Method Not Allowed"),
+        ("GET", "/api/snapshot", "", "Not Found"),
+    ] {
+        let (_, text) = send_request(method, &format!("{url}{path}"), &token, body);
+        let error = serde_json::from_str::<Value>(&text).expect(&text)["error"].to_string();
+        assert!(error.contains(expected), "{method} {path}: {error}");
+    }
+}

@@ -131,6 +131,8 @@ pub enum AdminReply {
     RemovedNodes(Arc<Topology>),
     /// A gateway's answer to `SuspendClients`.
     Suspended(Suspension),
+    /// A node's answer to `Trust`: all that it has saved.
+    Trust(Box<super::trust::Trust>),
 }
 
 /// Identifies a period in which one process of a gateway has served no client.

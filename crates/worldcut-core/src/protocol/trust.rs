@@ -37,7 +37,7 @@ pub struct CertificateInfo {
     pub holder: String,
     pub role: CertificateRole,
     pub authority: String,
-    /// The Unix time of issue, in microseconds.
+    /// Above [`Trust::revoked_serials`] of the holder at the time of issue.
     pub serial: u64,
     pub expiry_unix_time_s: u64,
 }
@@ -63,6 +63,9 @@ impl fmt::Debug for KeyShare {
 pub struct Trust {
     /// Each authority's certificate in PEM, by name.
     pub authorities: BTreeMap<String, String>,
+    /// For each authority that `credentials rotate` started, the operator who has its key.
+    #[serde(default)]
+    pub authority_owners: BTreeMap<String, String>,
     /// The authorities whose certificates are all revoked.
     pub retired_authorities: BTreeSet<String>,
     /// For each holder, the serial up to which its certificates are revoked.
@@ -75,6 +78,9 @@ impl Trust {
         let old = self.clone();
         for (name, pem) in &other.authorities {
             self.authorities.entry(name.clone()).or_insert_with(|| pem.clone());
+        }
+        for (name, owner) in &other.authority_owners {
+            self.authority_owners.entry(name.clone()).or_insert_with(|| owner.clone());
         }
         self.retired_authorities.extend(other.retired_authorities.iter().cloned());
         for (holder, serial) in &other.revoked_serials {

@@ -212,13 +212,18 @@ impl AdminClient {
         nodes
     }
 
-    /// Sends `trust` to `nodes`, and returns those that are not running or have not saved it in the
-    /// timeout.
-    pub(crate) async fn publish_trust(&self, nodes: Vec<NodeId>, trust: &Trust) -> Vec<NodeId> {
+    /// Sends `trust` to `nodes`, and returns the merged trust of each that saves it in the timeout.
+    pub(crate) async fn exchange_trust(
+        &self,
+        nodes: Vec<NodeId>,
+        trust: &Trust,
+    ) -> BTreeMap<NodeId, Trust> {
         let build = |id| Message::Trust { request_id: Some(id), trust: trust.clone().into() };
-        let replies = self.collect_replies(nodes.clone(), build).await;
-        let is_saved = |node: &NodeId| matches!(replies.get(node), Some(Some(AdminReply::Done)));
-        nodes.into_iter().filter(|node| !is_saved(node)).collect()
+        let get_trust = |(node, reply)| match reply {
+            Some(AdminReply::Trust(trust)) => Some((node, *trust)),
+            _ => None,
+        };
+        self.collect_replies(nodes, build).await.into_iter().filter_map(get_trust).collect()
     }
 
     /// Makes `gateways` serve no client for `duration`.

@@ -134,7 +134,26 @@ pub(crate) fn build_router(cluster: Cluster, admin: AdminClient, manager: NodeId
             [(header::CONTENT_TYPE, media_type), (header::CONTENT_SECURITY_POLICY, policy)];
         router = router.route(path, get((headers, contents)));
     }
-    router.with_state(service)
+    router.layer(middleware::map_response(convert_error_body)).with_state(service)
+}
+
+/// Gives the router's and the extractors' own refusals, which are plain text, the body of any other.
+async fn convert_error_body(response: Response) -> Response {
+    let media_type = response.headers().get(header::CONTENT_TYPE);
+    if !response.status().is_client_error() || media_type.is_some_and(|it| it == "application/json")
+    {
+        return response;
+    }
+    let (mut parts, body) = response.into_parts();
+    let text = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
+    let error = match text.is_empty() {
+        true => parts.status.to_string(),
+        false => String::from_utf8_lossy(&text).into_owned(),
+    };
+    parts.headers.remove(header::CONTENT_TYPE);
+    parts.headers.remove(header::CONTENT_LENGTH);
+    let error = ApiError::new(parts.status, error);
+    (parts, error).into_response()
 }
 
 async fn require_token(State(service): ServiceState, mut request: Request, next: Next) -> Response {

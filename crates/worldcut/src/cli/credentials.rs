@@ -102,8 +102,8 @@ async fn rotate_authority(cluster: &Cluster) -> Result<&'static str> {
         eprintln!("note: not reachable, so update their hosts first: {}", join_names(unconfirmed));
     }
     Ok(
-        "Started a new authority. Run `credentials issue --output DIR`, replace credentials/ on each \
-        host by DIR/MACHINE/credentials/, and run `credentials retire`.",
+        "Started a new authority. Run `credentials issue --output DIR`, install DIR/MACHINE on each \
+        host with `install-directory`, and run `credentials retire`.",
     )
 }
 
@@ -118,9 +118,9 @@ async fn issue_directories(
         "--lifetime must be 1s to 100years, not {}",
         humantime::format_duration(lifetime)
     );
-    cluster.refresh_directory().await?;
+    let has_leader = cluster.refresh_directory().await?;
     let mut rows = Vec::new();
-    for (holder, role) in list_holders(cluster, &arguments)? {
+    for (holder, role) in list_holders(cluster, &arguments, has_leader)? {
         let directory = arguments.output_directory.join(&holder);
         cluster.issue_directory(&directory, (&holder, role), lifetime)?;
         rows.push([holder, role.get_name().into(), directory.display().to_string()]);
@@ -133,6 +133,7 @@ async fn issue_directories(
 fn list_holders(
     cluster: &Cluster,
     arguments: &IssueArguments,
+    has_leader: bool,
 ) -> Result<Vec<(String, CertificateRole)>> {
     if let Some(name) = &arguments.operator {
         ensure!(parse_machine(name).is_err(), "--operator {name} is the name of a machine");
@@ -142,10 +143,14 @@ fn list_holders(
     if machines.is_empty() {
         machines.extend(cluster.get_topology().machines.keys());
     }
+    let issued_roles = cluster.read_issued_roles()?;
     let choose_role = |machine| {
+        // Only a leader knows whether it has since added a manager where that role allowed one.
+        let may_have_standby = !has_leader
+            && issued_roles.get(&format_machine(machine)) == Some(&CertificateRole::Manager);
         let has_manager =
             cluster.list_nodes(Some(machine))?.iter().any(|it| it.role == Role::Manager);
-        let role = match has_manager || arguments.manager {
+        let role = match has_manager || may_have_standby || arguments.manager {
             true => CertificateRole::Manager,
             false => CertificateRole::Machine,
         };

@@ -22,7 +22,10 @@ use clap::{Parser, Subcommand};
 pub use output::{print_json, print_line, start_progress};
 use rustix::process::{Resource, Rlimit};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
 pub use up::{UpOptions, run_foreground};
 use worldcut_core::api::Game;
 
@@ -127,7 +130,9 @@ impl Cli {
     }
 
     fn open_cluster(&self, options: &Options) -> Result<Cluster> {
-        Ok(self.select_valid_config(Cluster::open(&options.directory)?))
+        let cluster = Cluster::open(&options.directory)?;
+        cluster.warn_of_certificate_expiry();
+        Ok(self.select_valid_config(cluster))
     }
 
     fn select_valid_config(&self, cluster: Cluster) -> Cluster {
@@ -151,12 +156,19 @@ fn prepare_process(exit_on_eof: bool, is_node: bool) -> Result<()> {
         .with_default_directive(tracing::Level::INFO.into())
         .with_env_var("WORLDCUT_LOG")
         .from_env()?;
+    let max_level = filter.max_level_hint().unwrap_or(tracing::Level::TRACE.into());
     let writer = match is_node {
         true => BoxMakeWriter::new(start_log_writer()?),
         false => BoxMakeWriter::new(io::stderr),
     };
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
-    logger.with_ansi(io::stderr().is_terminal()).log_internal_errors(false).init();
+    let logger = logger.with_ansi(io::stderr().is_terminal()).log_internal_errors(false);
+    // At its lowest level the WebSocket library logs whole frames, and so tokens.
+    let frame_filter = filter_fn(|metadata| {
+        *metadata.level() != tracing::Level::TRACE || !metadata.target().starts_with("tungstenite")
+    });
+    // Without a hint, this filter would enable every level of the `log` crate.
+    logger.finish().with(frame_filter.with_max_level_hint(max_level)).init();
 
     // A gateway needs a descriptor for each client.
     let limit = rustix::process::getrlimit(Resource::Nofile);

@@ -1,12 +1,12 @@
 //! Issues, revokes and rotates a cluster's certificates while it runs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::names::join_names;
 use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole, Trust};
@@ -21,9 +21,12 @@ use super::{
 use crate::admin::AdminClient;
 use crate::runtime::credentials::FIRST_OPERATOR;
 use crate::runtime::credentials::authority::{
-    Authority, DEFAULT_CERTIFICATE_LIFETIME, choose_serial,
+    Authority, DEFAULT_CERTIFICATE_LIFETIME, SHARED_HOLDER, choose_revoked_serial, get_unix_time,
 };
-use crate::runtime::credentials::files::{ADMIN_TOKEN_FILE, AUTHORITY_FILE, SHARED_IDENTITY_FILES};
+use crate::runtime::credentials::files::{
+    ADMIN_TOKEN_FILE, AUTHORITY_FILE, SHARED_IDENTITY_FILES, read_optional_file,
+};
+use crate::runtime::expiry::{describe_own_expiry, is_expired};
 use crate::runtime::write_durably;
 use crate::token::SECRET_FILE;
 
@@ -34,6 +37,8 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(8);
 /// Certificates are also issued before the first start, and after they have expired.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_PERIOD: Duration = Duration::from_millis(200);
+/// In `credentials/`: the role that this directory last issued to each machine.
+const ISSUED_ROLES_FILE: &str = "issued-roles.json";
 
 impl Cluster {
     /// Returns the certificate of this directory.
@@ -51,14 +56,47 @@ impl Cluster {
         Ok(())
     }
 
-    /// Updates the files that [`Self::issue_directory`] copies, if a leader answers.
-    pub async fn refresh_directory(&self) -> Result<()> {
-        let admin = self.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
-        if self.refresh_topology(&admin).await.is_ok() && !admin.list_snapshots().await?.is_empty()
+    /// The leader's status warns of a machine's certificate, but does not know an operator's.
+    pub(crate) fn warn_of_certificate_expiry(&self) {
+        let certificate = self.credentials.get_renewed_certificate();
+        if certificate.role == CertificateRole::Operator
+            && let Some(warning) = describe_own_expiry(&certificate)
         {
+            tracing::warn!("{warning}");
+        }
+    }
+
+    pub(super) fn check_certificate_expiry(&self) -> Result<()> {
+        let certificate = self.get_certificate();
+        match describe_own_expiry(&certificate) {
+            Some(description) if is_expired(&certificate) => bail!(description),
+            _ => Ok(()),
+        }
+    }
+
+    /// Updates the files that [`Self::issue_directory`] copies. Returns whether a leader answered.
+    pub async fn refresh_directory(&self) -> Result<bool> {
+        let admin = self.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
+        let has_leader = self.refresh_topology(&admin).await.is_ok();
+        if has_leader && !admin.list_snapshots().await?.is_empty() {
             self.mark_world_created()?;
         }
-        Ok(())
+        self.fetch_trust(REFRESH_TIMEOUT).await?;
+        Ok(has_leader)
+    }
+
+    /// Returns the role that this directory last issued to each machine, by name.
+    pub(crate) fn read_issued_roles(&self) -> Result<BTreeMap<String, CertificateRole>> {
+        let path = self.directory.join(CREDENTIALS_DIRECTORY).join(ISSUED_ROLES_FILE);
+        let roles = read_optional_file(&path)?.map(|text| serde_json::from_str(&text)).transpose();
+        Ok(roles.with_context(|| format!("invalid {}", path.display()))?.unwrap_or_default())
+    }
+
+    fn record_issued_role(&self, holder: &str, role: CertificateRole) -> Result<()> {
+        let mut roles = self.read_issued_roles()?;
+        roles.insert(holder.into(), role);
+        let path = self.directory.join(CREDENTIALS_DIRECTORY).join(ISSUED_ROLES_FILE);
+        write_durably(&path, &serde_json::to_string_pretty(&roles)?)
     }
 
     /// Creates `directory` as a cluster directory with a new certificate, and with only those
@@ -77,6 +115,10 @@ impl Cluster {
                 "this directory does not have the key of a current authority; use the one in which \
                  `init` or `credentials rotate` last ran, or run `credentials rotate` here",
             )?;
+        ensure!(
+            trust.revoked_serials.get(holder) != Some(&u64::MAX),
+            "{holder} has been removed, and no certificate of that name is accepted again"
+        );
         let target = directory.join(CREDENTIALS_DIRECTORY);
         ensure!(!fs::exists(directory)?, "{} exists already", directory.display());
         let created = DirBuilder::new().recursive(true).mode(0o700).create(&target);
@@ -89,7 +131,9 @@ impl Cluster {
         copy_files(&self.directory, directory, &names)?;
         match role {
             CertificateRole::Operator => Ok(()),
-            _ => self.record_issued_machine(holder, directory),
+            _ => self
+                .record_issued_machine(holder, directory)
+                .and_then(|()| self.record_issued_role(holder, role)),
         }
     }
 
@@ -100,9 +144,34 @@ impl Cluster {
             holder != self.get_certificate().holder,
             "{holder} is the holder of this directory's certificate; use `credentials rotate`"
         );
+        let command = format!("credentials revoke {holder}");
+        let mut trust = self.fetch_current_trust(&command).await?;
+        let serial = choose_revoked_serial(holder, &trust, get_unix_time());
+        trust.revoked_serials.insert(holder.into(), serial);
+        self.publish_revocation(&trust, &command).await?;
+        self.retire_owned_authorities(holder, &command).await
+    }
+
+    /// Retires the authorities that `holder` started, with whose keys it could issue certificates.
+    /// Fails if that would also revoke this directory or a node.
+    async fn retire_owned_authorities(&self, holder: &str, command: &str) -> Result<()> {
         let mut trust = self.credentials.get_trust();
-        trust.revoked_serials.insert(holder.into(), choose_serial(holder, &trust));
-        self.publish_revocation(&trust, &format!("credentials revoke {holder}")).await
+        let mut owned = trust.authority_owners.clone();
+        owned.retain(|name, owner| owner == holder && !trust.retired_authorities.contains(name));
+        if owned.is_empty() {
+            return Ok(());
+        }
+        let mut used = vec![self.get_certificate()];
+        if !self.is_stopped()? {
+            used.extend(self.connect_admin().await?.get_status().await?.certificates.into_keys());
+        }
+        ensure!(
+            used.iter().all(|certificate| !owned.contains_key(&certificate.authority)),
+            "{holder} has the key of an authority that is in use, and so can issue new \
+             certificates; replace it with `credentials rotate` and `credentials retire`"
+        );
+        trust.retired_authorities.extend(owned.into_keys());
+        self.publish_revocation(&trust, command).await
     }
 
     /// Warns if revoking the certificates of `machine` would leave its host with an operator's.
@@ -130,13 +199,19 @@ impl Cluster {
     /// the nodes that have not confirmed that they accept the authority.
     pub async fn rotate_authority(&self) -> Result<Vec<NodeId>> {
         self.check_operator("credentials rotate")?;
+        self.fetch_trust(REFRESH_TIMEOUT).await?;
         let (authority, mut trust) = (Authority::generate()?, self.credentials.get_trust());
+        // The holder keeps its name, so that a revocation of that name still applies.
+        let old = self.get_certificate();
+        ensure!(!trust.is_revoked(&old), "the certificate of {} is revoked", old.holder);
+        let holder = if old.holder == SHARED_HOLDER { FIRST_OPERATOR.0 } else { &old.holder };
+        trust.authority_owners.insert(authority.get_name(), holder.into());
         trust.authorities.insert(authority.get_name(), authority.build_certificate()?);
         let unconfirmed = self.publish_trust(&trust).await?;
         let directory = self.directory.join(CREDENTIALS_DIRECTORY);
         authority.save(&directory)?;
         let lifetime = DEFAULT_CERTIFICATE_LIFETIME;
-        authority.issue_certificate(&directory, FIRST_OPERATOR, lifetime, &trust)?;
+        authority.issue_certificate(&directory, (holder, old.role), lifetime, &trust)?;
         for name in SHARED_IDENTITY_FILES {
             remove_if_present(&directory.join(name))?;
         }
@@ -152,10 +227,19 @@ impl Cluster {
         if !self.is_stopped()? {
             self.wait_for_authority(&current).await?;
         }
-        let mut trust = self.credentials.get_trust();
-        let others = trust.authorities.keys().filter(|name| **name != current);
-        trust.retired_authorities.extend(others.cloned());
-        self.publish_revocation(&trust, "credentials retire").await
+        let command = "credentials retire";
+        let mut trust = self.fetch_current_trust(command).await?;
+        // A manager's confirmation may name an authority that was started meanwhile.
+        loop {
+            let others = trust.authorities.keys().filter(|name| **name != current);
+            trust.retired_authorities.extend(others.cloned());
+            self.publish_revocation(&trust, command).await?;
+            let merged = self.credentials.get_trust();
+            if merged.authorities == trust.authorities {
+                return Ok(());
+            }
+            trust = merged;
+        }
     }
 
     async fn wait_for_authority(&self, authority: &str) -> Result<()> {
@@ -199,7 +283,47 @@ impl Cluster {
         let admin = self.connect_admin().await?.with_timeout(PUBLICATION_TIMEOUT);
         // Without a leader, this directory's topology is the best that is known.
         _ = self.refresh_topology(&admin).await;
-        Ok(admin.publish_trust(self.list_nodes(None)?, trust).await)
+        let mut nodes = self.list_nodes(None)?;
+        let confirmed = self.exchange_trust(&admin, nodes.clone()).await?;
+        nodes.retain(|node| !confirmed.contains(node));
+        Ok(nodes)
+    }
+
+    /// Returns this directory's trust with what other directories have added. Fails unless a
+    /// manager has answered.
+    async fn fetch_current_trust(&self, command: &str) -> Result<Trust> {
+        let admin = self.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
+        if !self.is_stopped()? {
+            _ = self.refresh_topology(&admin).await;
+        }
+        ensure!(
+            self.fetch_trust(PUBLICATION_TIMEOUT).await?,
+            "no manager has confirmed the revocation; run `{command}` when one is reachable"
+        );
+        Ok(self.credentials.get_trust())
+    }
+
+    /// Merges the managers' trust. Returns whether one has answered, or all use this directory.
+    async fn fetch_trust(&self, timeout: Duration) -> Result<bool> {
+        if self.is_stopped()? {
+            return Ok(true);
+        }
+        let admin = self.connect_admin().await?.with_timeout(timeout);
+        Ok(!self.exchange_trust(&admin, self.list_role(Role::Manager)).await?.is_empty())
+    }
+
+    /// Returns those of `nodes` that have saved this directory's trust, and merges the managers'.
+    async fn exchange_trust(
+        &self,
+        admin: &AdminClient,
+        nodes: Vec<NodeId>,
+    ) -> Result<BTreeSet<NodeId>> {
+        let replies = admin.exchange_trust(nodes, &self.credentials.get_trust()).await;
+        for (_, trust) in replies.iter().filter(|(node, _)| node.role == Role::Manager) {
+            self.credentials.merge_trust(trust);
+        }
+        self.credentials.reload()?;
+        Ok(replies.into_keys().collect())
     }
 }
 

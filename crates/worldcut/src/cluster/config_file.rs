@@ -8,6 +8,7 @@ use toml_edit::{DocumentMut, TableLike};
 use worldcut_core::settings::Settings;
 use worldcut_core::topology::WorldMap;
 
+use super::config_keys::{has_engine_key, normalize_name};
 use super::{Cluster, Config, Shape, read_file, write_durably};
 
 pub(super) const CONFIG_FILE: &str = "worldcut.toml";
@@ -98,6 +99,7 @@ pub(crate) fn write_config(directory: &Path, config: &Config) -> Result<()> {
     };
     let mut document: DocumentMut = old_text.parse()?;
     let (mut old, new): (Table, Table) = (old_text.parse()?, new_text.parse()?);
+    let new = copy_key_spelling(&old, new);
     // A new section gets a header, and not the inline form.
     for (name, _) in new.iter().filter(|(_, value)| value.is_table()) {
         document.entry(name).or_insert(toml_edit::table());
@@ -105,6 +107,32 @@ pub(crate) fn write_config(directory: &Path, config: &Config) -> Result<()> {
     }
     update_table(document.as_table_mut(), &old, &new)?;
     write_durably(&path, &document.to_string())
+}
+
+/// Returns `new`, whose engine keys are in lower case, with those keys spelled as in `old`.
+fn copy_key_spelling(old: &Table, mut new: Table) -> Table {
+    let mut spelled = Table::new();
+    for (name, old_section) in old {
+        let normalized = normalize_name(name);
+        if has_engine_key(old_section, &normalized)
+            && let (Value::Table(old_section), Some(Value::Table(new_section))) =
+                (old_section, new.get_mut(&normalized))
+        {
+            let take_entry =
+                |key: &String| Some((key.clone(), new_section.remove(&normalize_name(key))?));
+            let section = Table::from_iter(old_section.keys().filter_map(take_entry));
+            spelled.insert(name.clone(), section.into());
+        }
+    }
+    // The remaining keys of a section join its first spelling.
+    for (name, value) in new {
+        let section = spelled.iter_mut().find(|(spelling, _)| normalize_name(spelling) == name);
+        match (section, value) {
+            (Some((_, Value::Table(section))), Value::Table(added)) => section.extend(added),
+            (_, value) => _ = spelled.insert(name, value),
+        }
+    }
+    spelled
 }
 
 /// Changes `target`, whose values are `old`, to `new`.
@@ -116,7 +144,13 @@ fn update_table(target: &mut dyn TableLike, old: &Table, new: &Table) -> Result<
             (Some(table), Some(Value::Table(old)), Value::Table(new)) => {
                 update_table(table, old, new)?;
             }
-            _ => *item = value.to_string().parse()?,
+            _ => {
+                let mut new_value: toml_edit::Value = value.to_string().parse()?;
+                if let Some(old_value) = item.as_value() {
+                    new_value.decor_mut().clone_from(old_value.decor());
+                }
+                *item = new_value.into();
+            }
         }
     }
     Ok(())
@@ -218,6 +252,24 @@ mod tests {
         assert_eq!(read_file(&path)?, TEXT);
         cluster.save_config(changed.clone())?;
         assert_eq!(read_file(&path)?, format!("seed = 2\n{TEXT}\n[snapshot]\ninterval_ms = 90\n"));
+        Ok(())
+    }
+
+    #[test]
+    fn an_override_keeps_the_comments_and_spelling_of_every_key() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join(CONFIG_FILE);
+        let text = format!(
+            "{TEXT}# a\n[Snapshot] # b\n# c\nInterval-Ms = 20 # d\n[Store]\nfold_percent = 90 # e\n"
+        );
+        fs::write(&path, &text)?;
+        let mut config = Config::parse(&text)?;
+        config.apply_overrides(&["snapshot.interval_ms=25"])?;
+        write_config(directory.path(), &config)?;
+        assert_eq!(read_file(&path)?, text.replace("20", "25"));
+        config.apply_overrides(&["snapshot.rewrite_mib_per_s=32"])?;
+        write_config(directory.path(), &config)?;
+        assert_eq!(Config::load(&path)?, config);
         Ok(())
     }
 

@@ -20,12 +20,12 @@ static SECTIONS: LazyLock<BTreeMap<String, Map<String, Json>>> = LazyLock::new(|
     serde_json::from_value(sections).expect("each section is a struct")
 });
 
-fn normalize_name(name: &str) -> String {
+pub(super) fn normalize_name(name: &str) -> String {
     name.trim().to_lowercase().replace('-', "_")
 }
 
 /// Returns whether `value` is a table with a key of the engine's `section`.
-fn has_engine_key(value: &Value, section: &str) -> bool {
+pub(super) fn has_engine_key(value: &Value, section: &str) -> bool {
     let (Some(table), Some(keys)) = (value.as_table(), SECTIONS.get(section)) else { return false };
     table.keys().any(|key| keys.contains_key(&normalize_name(key)))
 }

@@ -58,7 +58,7 @@ use self::directory::{
 use self::processes::Processes;
 use self::topology_sync::load_topology;
 use crate::admin::AdminClient;
-use crate::runtime::credentials::files::{ADMIN_TOKEN_FILE, read_optional_file};
+use crate::runtime::credentials::files::{ADMIN_TOKEN_FILE, TRUST_COPY_FILE, read_optional_file};
 use crate::runtime::tls::load_client_config;
 use crate::runtime::{Credentials, write_durably};
 use crate::token::TokenKey;
@@ -99,7 +99,9 @@ impl Cluster {
         let credentials_directory = directory.join(CREDENTIALS_DIRECTORY);
         let topology = load_topology(&directory)?.topology;
         let config = config_file::load_config(&directory, topology.map)?;
-        let credentials = Credentials::load(&credentials_directory)?;
+        let trust_copy_path = Some(directory.join(TRUST_COPY_FILE));
+        let credentials =
+            Credentials::load_with_trust_copy(&credentials_directory, trust_copy_path)?;
         let world = identity::read_world_id(&directory.join(WORLD_MARKER_FILE))?;
         credentials.identity.adopt_world(world);
         let directory = ClusterDirectory(directory);
@@ -222,7 +224,11 @@ impl Cluster {
         principal: Principal,
         lifetime: Duration,
     ) -> Result<String> {
-        Ok(self.token_key.issue_token(actor, principal, lifetime))
+        if principal != Principal::Operator {
+            return Ok(self.token_key.issue_token(actor, principal, lifetime));
+        }
+        self.check_operator("token --operator")?;
+        self.token_key.issue_operator_token(actor, lifetime, &self.credentials)
     }
 
     /// Returns the URL of each gateway, in index order.

@@ -144,7 +144,12 @@ impl Cluster {
             true => Err(anyhow::anyhow!("no node is running; start them with `up`")),
             false => {
                 wait_for_manager_addresses(&self.get_topology()).await;
-                admin.with_timeout(timeout).get_status().await
+                let answer = admin.with_timeout(timeout).get_status().await;
+                // The cluster's state is unknown if it refuses this directory.
+                if answer.is_err() {
+                    self.check_certificate_expiry()?;
+                }
+                answer
             }
         };
         self.build_status(answer.as_ref())

@@ -31,6 +31,7 @@ use crate::token::TokenKey;
 struct Shared {
     settings: GatewaySettings,
     token_key: TokenKey,
+    credentials: Credentials,
     hooks: FaultHooks,
     tls: Option<TlsAcceptor>,
     inputs: mpsc::Sender<(SocketId, Input)>,
@@ -58,6 +59,7 @@ pub(crate) fn run_gateway(
         let shared = Rc::new(Shared {
             settings,
             token_key,
+            credentials: credentials.clone(),
             hooks: hooks.clone(),
             tls,
             inputs: driver.get_event_sender(),

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::{self, Message};
 use worldcut_client::protocol::{ClientFrame, ErrorCode, GatewayError, GatewayFrame};
 use worldcut_core::gateway::{Input, SocketId};
+use worldcut_core::protocol::trust::CertificateInfo;
 
 use super::Shared;
 use super::handshake::{WebSocket, accept_websocket, close_stream};
@@ -97,8 +98,8 @@ struct Connection<'a> {
     permit: &'a ConnectionPermit,
     mailbox: &'a Mailbox,
     websocket: RefCell<WebSocket<'a>>,
-    /// Set by a `hello` with a valid token.
-    authentication: SetOnce<()>,
+    /// Set by a `hello` with a valid token, to the certificate that signed an operator's token.
+    authentication: SetOnce<Option<Box<CertificateInfo>>>,
     /// The ping periods that have begun since the last frame from the client.
     silent_period_count: Cell<u32>,
 }
@@ -151,12 +152,13 @@ impl Connection<'_> {
         };
         Ok(Some(match frame {
             ClientFrame::Hello(hello) => {
-                let Shared { token_key, hooks, .. } = self.shared;
-                let identity = token_key.verify_token(&hello.token, hooks.get_wall_time());
-                let identity = identity.map_err(|error| {
+                let Shared { token_key, hooks, credentials, .. } = self.shared;
+                let now = hooks.get_wall_time();
+                let client = token_key.authenticate_client(&hello.token, now, credentials);
+                let (identity, certificate) = client.map_err(|error| {
                     Closure::from_code(ErrorCode::Unauthorized, format!("{error:#}"))
                 })?;
-                _ = self.authentication.set(());
+                _ = self.authentication.set(certificate.map(Box::new));
                 Input::Hello(identity, hello)
             }
             _ if !self.authentication.initialized() => {
@@ -170,10 +172,27 @@ impl Connection<'_> {
 
     async fn enforce_timeouts(&self) -> Closure {
         let hello = Box::pin(self.permit.run_while_idle(HELLO_TIMEOUT, self.authentication.wait()));
-        if hello.await.is_none() {
+        let Some(certificate) = hello.await else {
             // Not an error frame: after a pause of this process, `hello` may merely be unread.
             return Closure::Disconnected;
+        };
+        match certificate {
+            Some(certificate) => Box::pin(self.watch_operator(certificate)).await,
+            None => self.ping_until_silent().await,
         }
+    }
+
+    async fn watch_operator(&self, certificate: &CertificateInfo) -> Closure {
+        tokio::select! {
+            closure = self.ping_until_silent() => closure,
+            () = self.shared.credentials.wait_until_revoked(certificate) => {
+                let message = format!("the certificate of {} is revoked", certificate.holder);
+                Closure::from_code(ErrorCode::Unauthorized, message)
+            }
+        }
+    }
+
+    async fn ping_until_silent(&self) -> Closure {
         loop {
             self.silent_period_count.update(|count| count + 1);
             sleep(PING_PERIOD).await;

@@ -2,6 +2,10 @@
 
 pub(crate) mod authority;
 pub(crate) mod files;
+pub(crate) mod signature;
+#[cfg(test)]
+mod tests;
+mod trust_file;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -14,6 +18,7 @@ use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use subtle::ConstantTimeEq;
 use tokio::sync::watch;
@@ -21,7 +26,10 @@ use worldcut_core::ids::NodeId;
 use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole, Trust};
 
 use self::authority::{Authority, DEFAULT_CERTIFICATE_LIFETIME, get_unix_time, parse_certificate};
-use self::files::{AUTHORITY_FILE, CredentialFiles, TokenProof, hash_proof, hash_token};
+use self::files::{
+    AUTHORITY_FILE, CredentialFiles, TRUST_FILE, TokenProof, hash_proof, hash_token,
+};
+use self::trust_file::{read_trust_copy, save_trust, write_trust};
 use super::identity::WorldIdentity;
 use super::write_durably;
 
@@ -45,6 +53,7 @@ pub struct Credentials {
 
 struct Shared {
     directory: PathBuf,
+    trust_copy_path: Option<PathBuf>,
     current: watch::Sender<Arc<TlsState>>,
     /// Every entry that this process has read or received.
     known_trust: Mutex<Trust>,
@@ -57,6 +66,7 @@ struct Shared {
 pub(super) struct TlsState {
     files: CredentialFiles,
     is_saved: bool,
+    verifier: Arc<dyn ClientCertVerifier>,
     pub certificate: CertificateInfo,
     pub trust_hash: u64,
     pub client: Arc<ClientConfig>,
@@ -80,10 +90,23 @@ impl Credentials {
 
     /// Reads `directory` now, and again every second until the last clone is dropped.
     pub fn load(directory: &Path) -> Result<Self> {
-        let state = TlsState::new(CredentialFiles::read(directory)?, true)
+        Self::load_with_trust_copy(directory, None)
+    }
+
+    /// Like [`Self::load`], and also keeps the revocations in the file `trust_copy_path`.
+    pub(crate) fn load_with_trust_copy(
+        directory: &Path,
+        trust_copy_path: Option<PathBuf>,
+    ) -> Result<Self> {
+        let mut files = CredentialFiles::read(directory)?;
+        if let Some(path) = &trust_copy_path {
+            files.trust.merge(&read_trust_copy(path, &files.trust)?);
+        }
+        let state = TlsState::new(files, true)
             .with_context(|| format!("invalid certificate or key in {}", directory.display()))?;
         let shared = Arc::new(Shared {
             directory: directory.to_owned(),
+            trust_copy_path,
             known_trust: Mutex::new(state.files.trust.clone()),
             current: watch::Sender::new(Arc::new(state)),
             reported_roles: Mutex::default(),
@@ -98,6 +121,15 @@ impl Credentials {
     /// Applies changed files and merged trust before it returns.
     pub(crate) fn reload(&self) -> Result<()> {
         self.shared.reload()
+    }
+
+    /// Returns the certificate after any renewal that is due.
+    pub(crate) fn get_renewed_certificate(&self) -> CertificateInfo {
+        // The reload thread reports a failure.
+        if let Ok(true) = self.shared.renew_certificate() {
+            _ = self.reload();
+        }
+        self.get_certificate()
     }
 
     pub(super) fn get_state(&self) -> Arc<TlsState> {
@@ -125,7 +157,7 @@ impl Credentials {
         self.get_state().files.trust.is_revoked(certificate)
     }
 
-    pub(super) async fn wait_until_revoked(&self, certificate: &CertificateInfo) {
+    pub(crate) async fn wait_until_revoked(&self, certificate: &CertificateInfo) {
         let mut receiver = self.shared.current.subscribe();
         _ = receiver.wait_for(|state| state.files.trust.is_revoked(certificate)).await;
     }
@@ -149,7 +181,7 @@ impl Credentials {
         if role != CertificateRole::Operator {
             files.write_token_verifier(directory)?;
         }
-        files.write_trust(directory)
+        write_trust(&directory.join(TRUST_FILE), &files.trust)
     }
 
     pub(super) fn record_role(&self, node: NodeId, role: CertificateRole) {
@@ -161,7 +193,7 @@ impl Credentials {
     }
 }
 
-/// A failure leaves the previous state in use, since the files may be in the middle of a copy.
+/// A failure leaves the previous certificate in use, since the files may be in the middle of a copy.
 fn reload_periodically(shared: &Weak<Shared>) {
     let mut previous_error = None;
     while let Some(shared) = shared.upgrade() {
@@ -179,23 +211,39 @@ fn reload_periodically(shared: &Weak<Shared>) {
 impl Shared {
     fn reload(&self) -> Result<()> {
         let _guard = self.reload_lock.lock().unwrap();
-        let mut files = CredentialFiles::read(&self.directory)?;
-        let is_file_outdated = {
-            let mut known_trust = self.known_trust.lock().unwrap();
-            known_trust.merge(&files.trust);
-            files.trust.merge(&known_trust)
-        };
-        // A revocation takes effect on a full disk too.
-        let saved = if is_file_outdated { files.write_trust(&self.directory) } else { Ok(()) };
         let old = self.current.borrow().clone();
-        if files != old.files || saved.is_ok() != old.is_saved {
-            self.current.send_replace(Arc::new(TlsState::new(files, saved.is_ok())?));
+        let read = CredentialFiles::read(&self.directory);
+        let copy = self.trust_copy_path.as_ref().map(|it| read_trust_copy(it, &old.files.trust));
+        // A revocation takes effect despite an unreadable file or a full disk.
+        let trust = {
+            let mut known_trust = self.known_trust.lock().unwrap();
+            for stored in read.iter().map(|files| &files.trust).chain(copy.iter().flatten()) {
+                known_trust.merge(stored);
+            }
+            known_trust.clone()
+        };
+        let mut saved = self.trust_copy_path.iter().try_for_each(|path| save_trust(path, &trust));
+        if read.is_ok() {
+            saved = saved.and(save_trust(&self.directory.join(TRUST_FILE), &trust));
         }
-        saved
+        let is_saved = read.is_ok() && saved.is_ok();
+        let apply_files = |files| -> Result<()> {
+            let files = CredentialFiles { trust: trust.clone(), ..files };
+            if files != old.files || is_saved != old.is_saved {
+                self.current.send_replace(Arc::new(TlsState::new(files, is_saved)?));
+            }
+            Ok(())
+        };
+        let applied = read.and_then(apply_files);
+        if applied.is_err() {
+            apply_files(old.files.clone())?;
+        }
+        applied.and(saved)
     }
 
     /// Renews a certificate past half of its lifetime, if the key that signed it is beside it.
-    fn renew_certificate(&self) -> Result<()> {
+    /// Returns whether it did.
+    fn renew_certificate(&self) -> Result<bool> {
         let state = self.current.borrow().clone();
         let (old, trust) = (&state.certificate, &state.files.trust);
         let lifetime = DEFAULT_CERTIFICATE_LIFETIME;
@@ -210,8 +258,9 @@ impl Shared {
                 lifetime,
                 trust,
             )?;
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 }
 
@@ -237,33 +286,15 @@ impl TlsState {
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         client.resumption = rustls::client::Resumption::disabled();
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier.build()?)
+            .with_client_cert_verifier(verifier.clone())
             .with_single_cert(chain, key)?;
         server.send_tls13_tickets = 0;
         let (client, server) = (Arc::new(client), Arc::new(server));
         let trust_hash = files.trust.compute_hash();
-        Ok(Self { files, is_saved, certificate, trust_hash, client, server })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_certificate_beside_its_authority_is_renewed() -> Result<()> {
-        let directory = tempfile::tempdir()?;
-        let credentials = Credentials::generate(directory.path())?;
-        let authority = Authority::load(directory.path())?.unwrap();
-        let trust = Trust::default();
-        authority.issue_certificate(directory.path(), FIRST_OPERATOR, Duration::ZERO, &trust)?;
-        credentials.reload()?;
-        credentials.shared.renew_certificate()?;
-        credentials.reload()?;
-        assert!(credentials.get_certificate().expiry_unix_time_s > get_unix_time().as_secs());
-        Ok(())
+        Ok(Self { files, is_saved, verifier, certificate, trust_hash, client, server })
     }
 }

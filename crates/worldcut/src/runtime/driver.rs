@@ -155,8 +155,8 @@ impl<N: Node> Driver<N> {
             Delivery::Message { from, message: Message::Trust { request_id, trust } } => {
                 if let (true, Some(request_id)) = (self.credentials.merge_trust(&trust), request_id)
                 {
-                    self.effects
-                        .send(from, Message::AdminReply { request_id, reply: AdminReply::Done });
+                    let reply = AdminReply::Trust(self.credentials.get_trust().into());
+                    self.effects.send(from, Message::AdminReply { request_id, reply });
                 }
             }
             Delivery::Message { from, message } => {

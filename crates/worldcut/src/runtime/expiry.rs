@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::names::join_names;
 use worldcut_core::node::NodeConfig;
 use worldcut_core::protocol::admin::ClusterStatus;
+use worldcut_core::protocol::trust::CertificateInfo;
 
 use super::credentials::authority::{get_unix_time, parse_certificate};
+use super::tls::read_pem_sections;
 
 const WARNING_PERIOD: Duration = Duration::from_hours(30 * 24);
 
@@ -21,7 +22,11 @@ pub(super) fn read_public_expiry(config: &NodeConfig) -> Option<u64> {
         Role::Manager => config.settings.manager.tls_certificate.as_ref()?,
         _ => return None,
     };
-    Some(parse_certificate(&CertificateDer::from_pem_file(path).ok()?).ok()?.expiry_unix_time_s)
+    Some(
+        parse_certificate(&read_pem_sections::<CertificateDer>(path).ok()?[0])
+            .ok()?
+            .expiry_unix_time_s,
+    )
 }
 
 /// Lists each node's certificates: the node, whether it is for the public port, and its expiry.
@@ -54,6 +59,23 @@ pub(super) fn list_expiry_warnings(status: &ClusterStatus) -> Vec<String> {
         format!("{name} of {} {verb} at {}; {remedy}", join_names(ids), format_unix_time(earliest))
     });
     warnings.collect()
+}
+
+pub(crate) fn is_expired(certificate: &CertificateInfo) -> bool {
+    certificate.expiry_unix_time_s < get_unix_time().as_secs()
+}
+
+/// Returns a warning if `certificate`, which a command presents, has expired or does so soon.
+pub(crate) fn describe_own_expiry(certificate: &CertificateInfo) -> Option<String> {
+    let CertificateInfo { holder, expiry_unix_time_s, .. } = certificate;
+    (*expiry_unix_time_s < (get_unix_time() + WARNING_PERIOD).as_secs()).then(|| {
+        let verb = if is_expired(certificate) { "expired" } else { "expires" };
+        let time = format_unix_time(*expiry_unix_time_s);
+        format!(
+            "this directory's certificate, of {holder}, {verb} at {time}; get a new one with \
+             `credentials issue`"
+        )
+    })
 }
 
 pub(crate) fn format_unix_time(time_s: u64) -> String {

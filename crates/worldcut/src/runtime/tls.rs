@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::aws_lc_rs;
@@ -11,6 +11,15 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
 use tokio_rustls::TlsAcceptor;
+
+/// Returns the sections of type `T`, of which there is at least one. A byte order mark would hide
+/// the section after it, also in the middle of concatenated files.
+pub(super) fn read_pem_sections<T: PemObject>(path: &Path) -> Result<Vec<T>> {
+    let text = String::from_utf8_lossy(&std::fs::read(path)?).replace('\u{feff}', "");
+    let sections = T::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>()?;
+    ensure!(!sections.is_empty(), "the file has no PEM section of that type");
+    Ok(sections)
+}
 
 /// Loads the settings `tls_certificate` and `tls_key` of `section`, unless both are absent.
 pub(crate) fn load_acceptor(
@@ -23,12 +32,12 @@ pub(crate) fn load_acceptor(
         (None, None) => return Ok(None),
         _ => bail!("{section}.tls_certificate and {section}.tls_key must be set together"),
     };
-    let chain =
-        CertificateDer::pem_file_iter(chain_path).and_then(Iterator::collect).with_context(
-            || format!("cannot read {section}.tls_certificate {}", chain_path.display()),
-        )?;
-    let key = PrivateKeyDer::from_pem_file(key_path)
-        .with_context(|| format!("cannot read {section}.tls_key {}", key_path.display()))?;
+    let chain = read_pem_sections::<CertificateDer>(chain_path).with_context(|| {
+        format!("cannot read {section}.tls_certificate {}", chain_path.display())
+    })?;
+    let key = read_pem_sections::<PrivateKeyDer>(key_path)
+        .with_context(|| format!("cannot read {section}.tls_key {}", key_path.display()))?
+        .remove(0);
     let config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
@@ -43,8 +52,9 @@ pub(crate) fn load_acceptor(
 /// any other that the system trusts. Commands reach a gateway at its host's address, which a
 /// certificate for the game's public name does not cover.
 pub(crate) fn load_client_config(chain_path: &Path) -> Result<Arc<ClientConfig>> {
-    let pinned = CertificateDer::from_pem_file(chain_path)
-        .with_context(|| format!("cannot read the certificate {}", chain_path.display()))?;
+    let pinned = read_pem_sections::<CertificateDer>(chain_path)
+        .with_context(|| format!("cannot read the certificate {}", chain_path.display()))?
+        .remove(0);
     let mut roots = RootCertStore::empty();
     // The verifier needs one root, even on a host that has none.
     roots.add(pinned.clone())?;
@@ -100,5 +110,25 @@ impl ServerCertVerifier for PinningVerifier {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.standard.supported_verify_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_byte_order_mark_is_ignored_and_a_file_without_a_certificate_is_named() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let generated = rcgen::generate_simple_self_signed(["localhost".to_owned()])?;
+        let [chain, key] = ["chain.pem", "key.pem"].map(|name| directory.path().join(name));
+        std::fs::write(&chain, format!("\u{feff}{}", generated.cert.pem()))?;
+        std::fs::write(&key, format!("\u{feff}{}", generated.signing_key.serialize_pem()))?;
+        load_client_config(&chain)?;
+        let key = Some(key);
+        assert!(load_acceptor("gateway", &Some(chain), &key)?.is_some());
+        let error = load_acceptor("gateway", &key, &key).err().unwrap();
+        assert!(error.to_string().contains("cannot read gateway.tls_certificate"), "{error}");
+        Ok(())
     }
 }

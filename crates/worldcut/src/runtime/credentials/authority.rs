@@ -15,7 +15,10 @@ use crate::runtime::write_durably;
 pub(crate) const DEFAULT_CERTIFICATE_LIFETIME: Duration = Duration::from_hours(365 * 24);
 
 /// The holder of the one certificate, without a role, that an earlier release gave all hosts.
-const SHARED_HOLDER: &str = "shared";
+pub(crate) const SHARED_HOLDER: &str = "shared";
+
+/// The highest serial that comes from a clock: a time in the year 2112, in microseconds.
+const MAX_CLOCK_SERIAL: u64 = 1 << 52;
 
 /// The key that signs a cluster's certificates.
 pub(crate) struct Authority(KeyPair);
@@ -64,7 +67,7 @@ impl Authority {
         let mut parameters = CertificateParams::new([MEMBER_NAME.to_owned()])?;
         parameters.distinguished_name.push(DnType::CommonName, holder);
         parameters.distinguished_name.push(DnType::OrganizationalUnitName, role.get_name());
-        parameters.serial_number = Some(choose_serial(holder, trust).into());
+        parameters.serial_number = Some(choose_serial(holder, trust, get_unix_time()).into());
         parameters.not_after = (SystemTime::now() + lifetime).into();
         let key = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
         let certificate =
@@ -73,10 +76,16 @@ impl Authority {
     }
 }
 
-/// Returns a serial above those that `holder` has been issued, and above its revoked ones.
-pub(crate) fn choose_serial(holder: &str, trust: &Trust) -> u64 {
+/// Returns a serial above the revoked ones of `holder`.
+pub(super) fn choose_serial(holder: &str, trust: &Trust, unix_time: Duration) -> u64 {
     let lowest = trust.revoked_serials.get(holder).map_or(0, |serial| serial.saturating_add(1));
-    lowest.max(get_unix_time().as_micros() as u64)
+    lowest.max(unix_time.as_micros().min(MAX_CLOCK_SERIAL.into()) as u64)
+}
+
+/// Returns a serial that is at least any result of [`choose_serial`] for `trust`, at any time.
+/// Adding `unix_time` also covers those that followed an earlier revocation which `trust` lacks.
+pub(crate) fn choose_revoked_serial(holder: &str, trust: &Trust, unix_time: Duration) -> u64 {
+    choose_serial(holder, trust, Duration::MAX).max(MAX_CLOCK_SERIAL + unix_time.as_millis() as u64)
 }
 
 pub(crate) fn get_unix_time() -> Duration {

@@ -11,6 +11,7 @@ use rustls::pki_types::pem::PemObject;
 use worldcut_core::protocol::trust::Trust;
 
 use super::authority::parse_certificate;
+use super::trust_file::read_trust;
 use crate::runtime::write_durably;
 
 /// The first authority's certificate. It never changes, so it also identifies the cluster.
@@ -21,14 +22,16 @@ pub(super) const AUTHORITY_KEY_FILE: &str = "authority.key";
 pub(super) const IDENTITY_FILE: &str = "identity.pem";
 /// What a directory of an earlier release has instead of [`IDENTITY_FILE`].
 pub(crate) const SHARED_IDENTITY_FILES: [&str; 2] = ["member.pem", "member.key"];
-const TRUST_FILE: &str = "trust.json";
+pub(super) const TRUST_FILE: &str = "trust.json";
+/// A second [`TRUST_FILE`] in the cluster directory, which outlasts a replacement of `credentials/`.
+pub(crate) const TRUST_COPY_FILE: &str = "trust-copy.json";
 /// What a machine has instead of [`ADMIN_TOKEN_FILE`].
 const TOKEN_VERIFIER_FILE: &str = "admin-token.verifier";
 
 /// The hash of the admin token. A manager that was sent the token shows this to the leader.
 pub(crate) type TokenProof = [u8; 32];
 
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(super) struct CredentialFiles {
     pub identity_pem: String,
     pub trust: Trust,
@@ -48,10 +51,7 @@ impl CredentialFiles {
                 .map(|parts| parts.join("\n"))
                 .or_else(|_| read(IDENTITY_FILE))?,
         };
-        let trust = read_optional(TRUST_FILE)?.map(|text| serde_json::from_str(&text)).transpose();
-        let mut trust: Trust = trust
-            .with_context(|| format!("invalid {}", directory.join(TRUST_FILE).display()))?
-            .unwrap_or_default();
+        let mut trust = read_trust(&directory.join(TRUST_FILE))?;
         let first_pem = read(AUTHORITY_FILE)?;
         let first = CertificateDer::from_pem_slice(first_pem.as_bytes())
             .with_context(|| format!("invalid {}", directory.join(AUTHORITY_FILE).display()))?;
@@ -63,25 +63,25 @@ impl CredentialFiles {
         Ok(Self { identity_pem, trust, token_verifier })
     }
 
-    pub(super) fn write_trust(&self, directory: &Path) -> Result<()> {
-        write_durably(&directory.join(TRUST_FILE), &serde_json::to_string_pretty(&self.trust)?)
-    }
-
     pub(super) fn write_token_verifier(&self, directory: &Path) -> Result<()> {
         let verifier = self.token_verifier.as_deref().unwrap_or_default();
         write_durably(&directory.join(TOKEN_VERIFIER_FILE), verifier)
     }
 }
 
-/// Returns the text without what editors add: a byte order mark, carriage returns and surrounding
-/// white space. Returns `None` if the file is absent or blank.
+/// Like [`read_text_file`], but also returns `None` if the file is blank.
 pub(crate) fn read_optional_file(path: &Path) -> Result<Option<String>> {
+    Ok(read_text_file(path)?.filter(|text| !text.is_empty()))
+}
+
+/// Returns the text without what editors add: a byte order mark, carriage returns and surrounding
+/// white space. Returns `None` if the file is absent.
+pub(super) fn read_text_file(path: &Path) -> Result<Option<String>> {
     let text = match fs::read_to_string(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result.with_context(|| format!("cannot read credentials {}", path.display()))?,
     };
-    let text = text.trim_start_matches('\u{feff}').trim().replace('\r', "");
-    Ok(Some(text).filter(|text| !text.is_empty()))
+    Ok(Some(text.trim_start_matches('\u{feff}').trim().replace('\r', "")))
 }
 
 pub(super) fn hash_token(token: &str) -> TokenProof {
