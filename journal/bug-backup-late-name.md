@@ -9,6 +9,9 @@ stayed unnamed and expired.
 
 **Fix.** A push writes the name into the manifest of each copy that lacks it.
 
+A restore of a running world now saves a new snapshot first, so only one of a blocked world names an older snapshot. Our first test
+missed that, and passed without the fix.
+
 **Test.** `a_copy_gets_the_name_that_a_restore_gives_its_snapshot`.
 
 **Cost.** Each push reads the manifests of the named snapshots that the cluster retains.

@@ -5,21 +5,42 @@ use std::fs;
 use serde_json::Value;
 
 use super::{IDLE_OPTIONS, TestBackup, get_leader_status, wait_until_idle};
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
 
 #[test]
 fn a_copy_gets_the_name_that_a_restore_gives_its_snapshot() {
-    let options = format!("{IDLE_OPTIONS} --set snapshot.interval_ms=300000");
-    let (cluster, backup) = (TestCluster::start(&options), TestBackup::new());
-    let [old_id, replaced_id] = [(); 2].map(|()| cluster.run_json("snapshot create")["id"].take());
-    backup.push_from(&cluster);
+    let options = "--set cluster.machines=3 --set snapshot.interval_ms=300000";
+    let (cluster, backup) = (TestCluster::start(options), TestBackup::new());
+    let old_id = cluster.run_json("snapshot create")["id"].take();
+    cluster.run_command(&format!("snapshot verify {old_id}"));
+    cluster.run_command("node stop store-2");
+    // With one store no further snapshot completes, so the copied one stays the newest.
+    let replaced_id = loop {
+        let id = cluster.run_json("snapshot create")["id"].take();
+        cluster.run_command("node stop store-0");
+        backup.push_from(&cluster);
+        if id == get_leader_status(&cluster).newest_complete_snapshot {
+            break id;
+        }
+        cluster.run_command("node start store-0");
+    };
+    // A running world would get a new snapshot before the restore, so this one is blocked.
+    for node in ["store-1", "server-0"] {
+        cluster.run_command(&format!("node stop {node}"));
+    }
+    for store in ["store-0", "store-1"] {
+        fs::remove_dir_all(cluster.get_directory().join("data").join(store)).unwrap();
+    }
+    (0..3).for_each(|index| drop(cluster.run_command(&format!("node start store-{index}"))));
+    let is_blocked = |status: Value| status["reason"].to_string().contains("no store can supply");
+    wait_until(|| is_blocked(cluster.run_json("status")));
     cluster.run_command(&format!("snapshot restore {old_id}"));
     let name = format!("before-restore-of-{old_id}");
     let find_named = |snapshots: &[Value]| {
         snapshots.iter().find(|it| it["name"] == *name).map(|it| it["id"].clone())
     };
     let expected = find_named(cluster.run_json("snapshot list").as_array().unwrap());
-    assert!(expected.as_ref().unwrap().as_u64() >= replaced_id.as_u64());
+    assert_eq!(expected, Some(replaced_id));
     backup.push_from(&cluster);
     backup.prune_old_copies();
     assert_eq!(find_named(&backup.verify_all_copies()), expected);
