@@ -106,7 +106,18 @@ impl Simulation {
         let (survivors, mut late_nodes): (Vec<_>, Vec<_>) =
             managers.iter().partition(|it| **it == first || self.random.draw_bool(0.5));
         let was_recovering = self.get_placement().lineage.is_recovered(self.get_placement().base);
-        self.recover_without_loss(&survivors)?;
+        let is_corrupt = |it: NodeId| self.cluster.get_disk(it).has_corruption();
+        let has_corrupt_store = self.cluster.topology.list_nodes(Role::Store).any(is_corrupt);
+        let count = self.checker.catalog.get_recovery_count();
+        match self.recover_managers(&survivors, None)? {
+            Ok(()) => self.wait_for_recovery(count)?,
+            // A store with a damaged file proves nothing, so the late one is needed too.
+            Err(_) if has_corrupt_store && late_store.is_some() => {
+                self.power_on(late_store.as_slice(), Duration::ZERO);
+                self.recover_without_loss(&survivors)?;
+            }
+            Err(reason) => return Err(Check::Liveness.fail(reason)),
+        }
         // The other managers' machines were lost, so their replacements are empty.
         self.replace_disks(&late_nodes, None);
         late_nodes.extend(late_store);

@@ -164,8 +164,16 @@ impl Image {
 
     /// Reads the log file up to its first damaged record.
     pub(crate) fn read_file(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        let Some((version, records)) = FILE.read(disk)? else { return Ok(None) };
-        let rest = &mut records.as_slice();
+        let name_file =
+            |kind, error| io::Error::new(kind, format!("cannot read {}: {error}", FILE.name));
+        let contents = FILE.read(disk).map_err(|error| name_file(error.kind(), error))?;
+        let Some((version, records)) = contents else { return Ok(None) };
+        Self::decode_records(version, &records)
+            .map_err(|it| name_file(io::ErrorKind::InvalidData, it))
+    }
+
+    fn decode_records(version: u32, mut records: &[u8]) -> io::Result<Option<Self>> {
+        let rest = &mut records;
         let Some(mut image) = decode_record::<Self>(rest)? else { return Ok(None) };
         while let Some(append) = decode_record(rest)? {
             image.apply_append(append);

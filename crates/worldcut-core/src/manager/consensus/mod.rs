@@ -10,6 +10,7 @@ mod image;
 mod membership;
 mod raft_node;
 mod restart;
+mod unread_log;
 mod voters;
 
 use std::collections::BTreeSet;
@@ -26,6 +27,7 @@ use self::forced_quorum::ForcedQuorum;
 use self::image::{Image, LogPosition, Protobuf};
 pub(super) use self::raft_node::RaftNode;
 use self::restart::{PeerState, Restart};
+use self::unread_log::UnreadLog;
 use super::catalog::Catalog;
 use super::{Event, ManagerOptions};
 use crate::codec;
@@ -102,6 +104,8 @@ pub(super) struct Consensus {
     is_writing: bool,
     /// Why the last Raft node stopped, until another one has written its log.
     stop_cause: Option<String>,
+    /// While present, this manager answers no peer, so that two such logs never count as empty.
+    unread_log: Option<UnreadLog>,
 }
 
 impl Consensus {
@@ -115,7 +119,10 @@ impl Consensus {
             let message = format!("forced_voters {survivors:?} does not include {}", config.id);
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let image = Image::read_file(&*disk)?;
+        let (image, unread_log) = match Image::read_file(&*disk) {
+            Ok(image) => (image, None),
+            Err(error) => (None, Some(UnreadLog::new(error)?)),
+        };
         let managers = config.topology.list_nodes(Role::Manager);
         let voter_count = config.settings.manager.get_voter_count(config.topology.machines.len());
         let image = image.unwrap_or_else(|| Image::new(managers, voter_count));
@@ -130,6 +137,7 @@ impl Consensus {
             phase: Phase::Restarted(Box::new(restart)),
             is_writing: false,
             stop_cause: None,
+            unread_log,
         })
     }
 
@@ -150,6 +158,9 @@ impl Consensus {
     /// Returns the leader, if it is in contact, and why this manager cannot act as one.
     pub(super) fn describe_state(&self, now: Time) -> (Option<NodeId>, String) {
         let id = self.config.id;
+        if let Some(unread) = &self.unread_log {
+            return (None, format!("{id} {}", unread.error));
+        }
         match (&self.phase, &self.stop_cause) {
             (_, Some(cause)) => (None, format!("{id} is out of service: {cause}")),
             (Phase::Restarted(restart), None) => {
@@ -191,6 +202,7 @@ impl Consensus {
             ) => {
                 raft_node.count_vote(from, (term, round), incarnation);
             }
+            (Ok(PeerMessage::LogQuery { .. }), _) if self.unread_log.is_some() => {}
             (Ok(PeerMessage::LogQuery { nonce, position, fence_term }), phase) => {
                 match (phase, fence_term) {
                     (Phase::Restarted(restart), Some(term)) => restart.accept_fence(term),
@@ -280,6 +292,18 @@ impl Consensus {
     fn advance_restart(&mut self, now: Time, effects: &mut Effects<Event>) {
         let Phase::Restarted(restart) = &mut self.phase else { return };
         restart.expire_recovery(now);
+        if let Some(unread) = &mut self.unread_log {
+            let may_be_replaced = restart.has_intact_peers()
+                && (restart.needs_fence() || restart.find_wait_reason(false).is_none());
+            match unread.retry_read(now, &*self.disk) {
+                Some(log) => log.into_iter().for_each(|log| restart.adopt_own_log(log)),
+                None if may_be_replaced && unread.has_timed_out(now) => {
+                    tracing::warn!("{}; replacing it by the peers' log", unread.error);
+                }
+                None => return,
+            }
+            self.unread_log = None;
+        }
         if self.is_writing || now < restart.earliest_join_time {
             return;
         }

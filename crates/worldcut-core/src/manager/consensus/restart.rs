@@ -160,7 +160,13 @@ impl Restart {
         if nonce != self.nonce {
             return;
         }
-        let term = self.image.hard_state.0.term.max(state.term);
+        self.merge_log(state.term, log);
+        self.replies.insert(from, state);
+        self.reply_times.insert(from, now);
+    }
+
+    fn merge_log(&mut self, term: u64, log: Option<Image>) {
+        let term = self.image.hard_state.0.term.max(term);
         if let Some(log) = log.filter(|log| log.get_position() > self.image.get_position()) {
             if log.list_voter_sets() != self.image.list_voter_sets() {
                 self.fence_term = None;
@@ -168,8 +174,21 @@ impl Restart {
             self.image = log;
         }
         self.image.hard_state.0.term = term;
-        self.replies.insert(from, state);
-        self.reply_times.insert(from, now);
+    }
+
+    /// Takes this manager's own `log`, which it has read only now.
+    pub(super) fn adopt_own_log(&mut self, log: Image) {
+        if log.get_position() > INITIAL_POSITION {
+            self.role = PeerRole::Restarted;
+        }
+        self.merge_log(log.hard_state.0.term, Some(log));
+    }
+
+    /// Returns whether a peer's log may replace this manager's own, which it cannot read.
+    pub(super) fn has_intact_peers(&self) -> bool {
+        self.forced.is_some()
+            || self.image.get_position() > INITIAL_POSITION
+                && self.replies.values().all(|state| state.role > PeerRole::Wiped)
     }
 
     /// A manager with another world's data acknowledges nothing until it has restarted, so it counts
