@@ -12,6 +12,7 @@ from harness import DRIVER_COMMANDS, Driver, start_mock_gateway
 
 ENTERED, MOVED, EDITED = 1, 2, 4
 REMOVE, REPLACE, INSERT = 0, 1, 2
+MANY_ROW_COUNT = 600_000
 MAX_ID = 2**64 - 1
 KIND = 'wölf "🐺"' * 20
 
@@ -96,3 +97,23 @@ def test_each_binary_frame_becomes_an_update_with_the_whole_view(language: str) 
         for _, generation, tick, objects in list_steps():
             expected = {"type": "update", "generation": generation, "tick": tick}
             assert driver.wait_for_event("update")["update"] == expected | {"objects": objects}
+
+
+def send_many_edits(socket: ServerConnection) -> None:
+    socket.recv()
+    socket.send('{"type":"sync","generation":1,"next_seq":1,"actor":"9","resume":"r"}')
+    edits = encode_values(INSERT, 0, "Block", 1, "1") * MANY_ROW_COUNT
+    edits += encode_values(REMOVE, 0) * (MANY_ROW_COUNT - 1)
+    record = encode_record(0, ENTERED | EDITED, 9, "plot", 2 * MANY_ROW_COUNT - 1, edits)
+    socket.send(encode_keyframe(1, 1, 0) + record)
+
+
+@pytest.mark.parametrize("language", DRIVER_COMMANDS)
+def test_edits_of_many_rows_take_linear_time(language: str) -> None:
+    """In quadratic time an SDK would move terabytes."""
+    with ExitStack() as cleanup:
+        url = start_mock_gateway(send_many_edits, cleanup)
+        driver = Driver(language, {"gateways": [url], "token": "", "resubmit_lost": False})
+        cleanup.callback(driver.kill_process)
+        [plot] = driver.wait_for_event("update")["update"]["objects"]
+        assert plot["components"] == {"Block": {"1": 1}}

@@ -87,13 +87,22 @@ namespace Worldcut
 
             public void ApplyEdits(BinaryReader reader)
             {
+                // The rows from the edited one on are in a stack, so that edits in order take linear time.
+                var rest = new Stack<(string Name, ulong Key, string Json)>();
                 for (var count = ReadVarint(reader); count > 0; count--)
                 {
                     var (operation, index) = (ReadVarint(reader), (int)ReadVarint(reader));
-                    if (operation == EditRemove) rows.RemoveAt(index);
-                    else if (operation == EditReplace) rows[index] = (rows[index].Name, rows[index].Key, reader.ReadString());
-                    else rows.Insert(index, (reader.ReadString(), ReadVarint(reader), reader.ReadString()));
+                    for (; rows.Count > index; rows.RemoveAt(rows.Count - 1)) rest.Push(rows[rows.Count - 1]);
+                    while (rows.Count < index) rows.Add(rest.Pop());
+                    if (operation == EditRemove) rest.Pop();
+                    else if (operation == EditReplace)
+                    {
+                        var row = rest.Pop();
+                        rest.Push((row.Name, row.Key, reader.ReadString()));
+                    }
+                    else rest.Push((reader.ReadString(), ReadVarint(reader), reader.ReadString()));
                 }
+                rows.AddRange(rest);
                 var groups = rows.GroupBy(row => row.Name, row => $"\"{row.Key}\":{row.Json}");
                 var components = groups.Select(group => Json.Quote(group.Key) + ":" + JoinFields(group));
                 (componentsField, json) = (rows.Count == 0 ? "" : ",\"components\":" + JoinFields(components), null);

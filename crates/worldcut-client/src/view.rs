@@ -4,7 +4,7 @@
 //! one record for each object that changed. All values are in postcard's encoding, which
 //! `docs/protocol.md` spells out for other languages.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -128,6 +128,8 @@ struct Object {
     position: [f32; 2],
     /// Whether [`Details::json`] is current.
     is_encoded: bool,
+    /// The current frame has removed it.
+    is_removed: bool,
     /// Boxed, so that a move touches one cache line.
     details: Box<Details>,
 }
@@ -136,7 +138,7 @@ struct Object {
 struct Details {
     id: u64,
     kind: String,
-    rows: Vec<Row>,
+    rows: VecDeque<Row>,
     /// The encoded `components` field. An edit clears it.
     components_json: Vec<u8>,
     json: Vec<u8>,
@@ -163,35 +165,55 @@ impl View {
                 (tick, previous_scope.ok_or(ViewError::MissingKeyframe)?)
             }
         };
-        let mut handle = 0u32;
+        let (mut handle, sorted_count, mut has_removals) = (0u32, self.objects.len(), false);
         while !frame.is_empty() {
             let prefix: u32 = read_value(&mut frame)?;
-            handle = handle.wrapping_add(prefix >> FLAG_BITS);
-            self.apply_record(handle, prefix % (1 << FLAG_BITS), &mut frame)?;
+            let error = ViewError::InvalidValue { remaining_bytes: frame.len() };
+            handle = handle.checked_add(prefix >> FLAG_BITS).ok_or(error)?;
+            let flags = prefix % (1 << FLAG_BITS);
+            self.apply_record(handle, flags, sorted_count, &mut frame)?;
+            has_removals |= flags == 0;
+        }
+        if self.objects.len() > sorted_count {
+            self.objects.sort_by_key(|object| object.handle);
+        }
+        if has_removals {
+            self.objects.retain(|object| !object.is_removed);
         }
         (self.tick, self.scope) = (tick, Some(scope));
         Ok(())
     }
 
+    /// The objects that enter in this frame follow the first `sorted_count`, and removed ones stay.
     fn apply_record(
         &mut self,
         handle: u32,
         flags: u32,
+        sorted_count: usize,
         frame: &mut &[u8],
     ) -> Result<(), ViewError> {
-        let mut found = self.objects.binary_search_by_key(&handle, |object| object.handle);
+        let mut found = match self.objects.last() {
+            Some(last) if last.handle == handle => Some(self.objects.len() - 1),
+            _ => self.objects[..sorted_count].binary_search_by_key(&handle, |it| it.handle).ok(),
+        };
         if flags & FLAG_ENTERED != 0 {
             let (id, kind) = read_value(frame)?;
             let details = Box::new(Details { id, kind, ..Details::default() });
-            let object = Object { handle, position: [0.0; 2], is_encoded: false, details };
+            let object = Object {
+                handle,
+                position: [0.0; 2],
+                is_encoded: false,
+                is_removed: false,
+                details,
+            };
             match found {
-                Ok(index) => self.objects[index] = object,
-                Err(index) => self.objects.insert(index, object),
+                Some(index) => self.objects[index] = object,
+                None => self.objects.push(object),
             }
-            found = found.or_else(Ok);
+            found = found.or(Some(self.objects.len() - 1));
         }
-        let index = found.map_err(|_| ViewError::UnknownHandle { handle })?;
-        let object = &mut self.objects[index];
+        let object = found.map(|index| &mut self.objects[index]).filter(|it| !it.is_removed);
+        let object = object.ok_or(ViewError::UnknownHandle { handle })?;
         object.is_encoded = false;
         if flags & FLAG_MOVED != 0 {
             for coordinate in &mut object.position {
@@ -200,13 +222,9 @@ impl View {
             }
         }
         if flags & FLAG_EDITED != 0 {
-            for _ in 0..read_value::<usize>(frame)? {
-                object.details.apply_edit(read_value(frame)?)?;
-            }
+            object.details.apply_edits(frame)?;
         }
-        if flags == 0 {
-            self.objects.remove(index);
-        }
+        object.is_removed = flags == 0;
         Ok(())
     }
 
@@ -258,29 +276,38 @@ impl Object {
 }
 
 impl Details {
-    fn apply_edit(&mut self, edit: RowEdit) -> Result<(), ViewError> {
+    /// Rotates each edited row to the front, so that edits in order of index take linear time.
+    fn apply_edits(&mut self, frame: &mut &[u8]) -> Result<(), ViewError> {
         self.components_json.clear();
-        let row_count = self.rows.len();
-        match edit {
-            RowEdit::Remove { index } if index < row_count => drop(self.rows.remove(index)),
-            RowEdit::Replace { index, json } if index < row_count => {
-                json.clone_into(&mut self.rows[index].json);
-            }
-            RowEdit::Insert { index, name, key, json } if index <= row_count => {
-                self.rows.insert(index, Row { name: name.into(), key, json: json.into() });
-            }
-            RowEdit::Remove { index }
+        let (rows, mut front_index) = (&mut self.rows, 0);
+        for _ in 0..read_value::<usize>(frame)? {
+            let (edit, row_count) = (read_value(frame)?, rows.len());
+            let (RowEdit::Remove { index }
             | RowEdit::Replace { index, .. }
-            | RowEdit::Insert { index, .. } => {
+            | RowEdit::Insert { index, .. }) = edit;
+            if index >= row_count + usize::from(matches!(edit, RowEdit::Insert { .. })) {
                 return Err(ViewError::UnknownRow { index, row_count });
             }
+            match index.checked_sub(front_index) {
+                Some(distance) => rows.rotate_left(distance),
+                None => rows.rotate_right(front_index - index),
+            }
+            front_index = index;
+            match edit {
+                RowEdit::Remove { .. } => drop(rows.pop_front()),
+                RowEdit::Replace { json, .. } => json.clone_into(&mut rows[0].json),
+                RowEdit::Insert { name, key, json, .. } => {
+                    rows.push_front(Row { name: name.into(), key, json: json.into() });
+                }
+            }
         }
+        rows.rotate_right(front_index);
         Ok(())
     }
 }
 
 /// Appends the `components` field: by the name of the type, and then by key.
-fn encode_components(rows: &[Row], json: &mut Vec<u8>) {
+fn encode_components(rows: &VecDeque<Row>, json: &mut Vec<u8>) {
     let mut components = BTreeMap::<_, BTreeMap<_, _>>::new();
     for row in rows {
         components.entry(&row.name).or_default().insert(row.key, &row.json);

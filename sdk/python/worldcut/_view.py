@@ -3,6 +3,7 @@
 import io
 import json
 import struct
+from collections import deque
 from typing import Any
 
 KEYFRAME = 0
@@ -41,16 +42,22 @@ class VisibleObject:
         self.id, self._kind = object_id, kind
         self.position = (Coordinate(), Coordinate())
         # The type name, key and JSON text of each row.
-        self._rows: list[tuple[str, int, str]] = []
+        self._rows: deque[tuple[str, int, str]] = deque()
 
-    def apply_edit(self, reader: Reader) -> None:
-        operation, index = reader.read_varint(), reader.read_varint()
-        if operation == EDIT_REMOVE:
-            del self._rows[index]
-        elif operation == EDIT_REPLACE:
-            self._rows[index] = (*self._rows[index][:2], reader.read_text())
-        else:
-            self._rows.insert(index, (reader.read_text(), reader.read_varint(), reader.read_text()))
+    def apply_edits(self, reader: Reader) -> None:
+        """Rotates each edited row to the front, so that edits in order take linear time."""
+        rows, front_index = self._rows, 0
+        for _ in range(reader.read_varint()):
+            operation, index = reader.read_varint(), reader.read_varint()
+            rows.rotate(front_index - index)
+            front_index = index
+            if operation == EDIT_REMOVE:
+                rows.popleft()
+            elif operation == EDIT_REPLACE:
+                rows[0] = (*rows[0][:2], reader.read_text())
+            else:
+                rows.appendleft((reader.read_text(), reader.read_varint(), reader.read_text()))
+        rows.rotate(front_index)
 
     def build_entry(self) -> dict[str, Any]:
         """Returns a fresh copy, which the application may change."""
@@ -93,8 +100,7 @@ class View:
             for coordinate in self._objects[handle].position:
                 coordinate.apply_move(reader)
         if flags & FLAG_EDITED:
-            for _ in range(reader.read_varint()):
-                self._objects[handle].apply_edit(reader)
+            self._objects[handle].apply_edits(reader)
         if flags == 0:
             del self._objects[handle]
 

@@ -177,3 +177,31 @@ fn a_policy_hides_objects_and_its_priority_precedes_distance() {
     set_component(&mut world, near, (), Mana(1));
     assert_eq!(list_seen(&mut world), json!([observer, rogue, boss]));
 }
+
+/// In quadratic time, the zone and the client would each move about 10 TB.
+#[test]
+fn edits_of_many_rows_take_linear_time() {
+    const ROW_COUNT: u64 = 400_000;
+    let mut world = TestWorld::new(|game| {
+        register(game);
+        game.add_system(|zone| zone.refresh_views(RADIUS, 1));
+    });
+    let player = create_player(&mut world, "player", Position { x: 50.0, y: 50.0 });
+    let mut edit_rows = |keys: std::ops::Range<u64>, is_removal| {
+        let result = world.run_handler(player, |context| {
+            keys.for_each(|key| match is_removal {
+                true => _ = context.remove::<Buff>(key),
+                false => context.set(key, Buff(0)),
+            });
+            Ok(())
+        });
+        result.unwrap();
+        world.run_ticks(1);
+        let view = world.take_updates(player).pop();
+        view.map(|view| view["objects"][0]["components"]["Buff"].as_object().unwrap().len() as u64)
+    };
+    (0..4).for_each(|_| _ = edit_rows(ROW_COUNT - 1..ROW_COUNT, false));
+    assert_eq!(edit_rows(ROW_COUNT / 2..ROW_COUNT, false), Some(ROW_COUNT / 2));
+    assert_eq!(edit_rows(0..ROW_COUNT / 2, false), Some(ROW_COUNT));
+    assert_eq!(edit_rows(0..ROW_COUNT - 1, true), Some(1));
+}

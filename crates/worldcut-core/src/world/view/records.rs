@@ -1,7 +1,7 @@
 //! Encodes each watched object once in a round, for all its observers.
 
 use std::cmp::Ordering;
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 
 use foldhash::fast::FixedState;
@@ -42,7 +42,7 @@ struct WatchedObject {
     kind: Box<str>,
     position_bits: [u32; 2],
     /// In order of type tag and key.
-    rows: Vec<Row>,
+    rows: VecDeque<Row>,
     /// For observers that saw the object in the previous round. `None` until it is refreshed.
     difference: Option<Record>,
     /// For the others. `None` until one needs it.
@@ -143,7 +143,7 @@ impl Records {
                 key,
                 kind: shard.get_visible(key.id).map_or("", |visible| visible.get_kind()).into(),
                 position_bits: [0; 2],
-                rows: Vec::new(),
+                rows: VecDeque::new(),
                 difference: None,
                 entry: None,
                 is_watched: false,
@@ -218,7 +218,7 @@ fn encode_move(old_bits: [u32; 2], new_bits: [u32; 2], buffer: &mut Vec<u8>) {
 /// Makes `rows` equal to `current`. If that takes edits, appends them and returns true.
 fn update_rows<'a>(
     game: &Game,
-    rows: &mut Vec<Row>,
+    rows: &mut VecDeque<Row>,
     current: impl Iterator<Item = (u64, Typed<'a>)>,
     buffer: &mut Vec<u8>,
 ) -> bool {
@@ -227,33 +227,36 @@ fn update_rows<'a>(
         encode_into(&edit, &mut edits);
         edit_count += 1;
     };
+    // Each old row leaves at the front, and the `index` finished ones are at the back.
     let (mut current, mut index) = (current.peekable(), 0);
     loop {
-        let order = match (rows.get(index), current.peek()) {
+        let order = match (rows.front().filter(|_| index < rows.len()), current.peek()) {
             (Some(row), Some((key, value))) => (row.tag, row.key).cmp(&(value.tag, *key)),
             (Some(_), None) => Ordering::Less,
             (None, Some(_)) => Ordering::Greater,
             (None, None) => break,
         };
         let value = current.next_if(|_| order.is_ge());
-        if order.is_eq() && value.is_some_and(|(_, value)| rows[index].has_value(value)) {
+        if order.is_eq() && value.is_some_and(|(_, value)| rows[0].has_value(value)) {
+            rows.rotate_left(1);
             index += 1;
             continue;
         }
         match value.and_then(|(key, value)| Row::encode(game, key, value)) {
             Some(row) if order.is_eq() => {
                 push_edit(RowEdit::Replace { index, json: &row.json });
-                rows[index] = row;
+                rows[0] = row;
+                rows.rotate_left(1);
                 index += 1;
             }
             Some(row) => {
                 push_edit(row.build_insertion(index));
-                rows.insert(index, row);
+                rows.push_back(row);
                 index += 1;
             }
             None if order.is_le() => {
                 push_edit(RowEdit::Remove { index });
-                rows.remove(index);
+                rows.pop_front();
             }
             None => {}
         }
