@@ -22,11 +22,13 @@ use super::stream::{BufferedStream, Stream};
 
 /// A socket with this many unsent bytes is lagging, and its updates are dropped.
 const LAGGING_BYTES: usize = 256 << 10;
-/// A socket with this many unsent bytes is closed. First results are flow-controlled, so this
-/// applies to a client that keeps sending pings or repeated actions without reading.
+/// A socket with this many unsent bytes after its last update is closed. First results are
+/// flow-controlled, so this applies to a client that keeps sending pings or repeated actions without reading.
 const MAX_SOCKET_BYTES: usize = 16 << 20;
 /// While all sockets together have this many unsent bytes, lagging ones are closed.
 const MAX_TOTAL_BYTES: usize = 256 << 20;
+/// While they have this many, an update that would make its socket lag is dropped.
+const MAX_TOTAL_BYTES_FOR_UPDATES: usize = MAX_TOTAL_BYTES / 2;
 
 pub(super) struct Mailboxes<S = Stream> {
     by_socket: RefCell<HashMap<SocketId, Rc<Mailbox<S>>, foldhash::fast::RandomState>>,
@@ -112,6 +114,10 @@ struct State {
     unflushed_byte_count: Option<usize>,
     /// Whether the last view frame was dropped, so that no difference applies.
     has_dropped_view: bool,
+    /// The size of the last keyframe or whole update, which the next one is likely to have.
+    keyframe_byte_count: usize,
+    /// The number of unsent bytes up to the end of the last update. Its size is not the client's choice.
+    update_byte_count: usize,
     /// The last frame of the connection. No output is sent after it is set.
     error: Option<Box<GatewayError>>,
 }
@@ -132,7 +138,14 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
         request_keyframe: impl FnOnce(),
     ) {
         let byte_count = self.stream.borrow().count_unsent_bytes() + encoder.frames.len();
-        let is_lagging = byte_count >= LAGGING_BYTES;
+        let update = match output {
+            Output::Frame(GatewayFrame::View(frame)) => Some((frame.len(), is_keyframe(frame))),
+            Output::Frame(GatewayFrame::Update(json)) => Some((json.len(), true)),
+            _ => None,
+        };
+        let is_lagging = update.is_some_and(|(frame_byte_count, is_keyframe)| {
+            !self.admit_update(frame_byte_count, is_keyframe) || byte_count >= LAGGING_BYTES
+        });
         if let Output::Frame(GatewayFrame::View(frame)) = output {
             let has_dropped_view = &mut self.state.borrow_mut().has_dropped_view;
             *has_dropped_view = is_lagging || *has_dropped_view && !is_keyframe(frame);
@@ -153,13 +166,29 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
                 self.enforce_limits(byte_count);
                 if self.state.borrow().error.is_none() {
                     encoder.encode_frame(frame);
+                    if let Some((frame_byte_count, _)) = update {
+                        self.state.borrow_mut().update_byte_count = byte_count + frame_byte_count;
+                    }
                 }
             }
         }
     }
 
+    /// Returns whether the gateway has memory for an update of `byte_count` bytes, or else for the
+    /// keyframe that must precede it.
+    fn admit_update(&self, byte_count: usize, is_keyframe: bool) -> bool {
+        let state = &mut *self.state.borrow_mut();
+        if is_keyframe {
+            state.keyframe_byte_count = byte_count;
+        }
+        let byte_count =
+            if state.has_dropped_view { state.keyframe_byte_count } else { byte_count };
+        byte_count < LAGGING_BYTES || self.total_byte_count.get() < MAX_TOTAL_BYTES_FOR_UPDATES
+    }
+
     /// Closes the connection if `byte_count` unsent bytes are too many.
     fn enforce_limits(&self, byte_count: usize) {
+        let byte_count = byte_count.saturating_sub(self.state.borrow().update_byte_count);
         if byte_count >= MAX_SOCKET_BYTES
             || byte_count >= LAGGING_BYTES && self.total_byte_count.get() >= MAX_TOTAL_BYTES
         {
@@ -197,7 +226,8 @@ impl<S: AsyncWrite + Unpin> Mailbox<S> {
         let result = write(&mut stream);
         let sent_count = old_count + new_count - stream.count_unsent_bytes();
         self.total_byte_count.update(|total| total + new_count - sent_count);
-        if let Some(count) = &mut self.state.borrow_mut().unflushed_byte_count {
+        let state = &mut *self.state.borrow_mut();
+        for count in state.unflushed_byte_count.iter_mut().chain([&mut state.update_byte_count]) {
             *count = count.saturating_sub(sent_count);
         }
         result
@@ -351,7 +381,7 @@ mod tests {
         }
         assert_eq!(mailboxes.total_byte_count.get(), 4 * LONG_HEADER_BYTES + LAGGING_BYTES);
         let durable = GatewayFrame::Durable(Durable { snapshot: 1, seqs: vec![u64::MAX; 10_000] });
-        while mailboxes.total_byte_count.get() < MAX_SOCKET_BYTES {
+        while mailboxes.total_byte_count.get() < LAGGING_BYTES + MAX_SOCKET_BYTES {
             assert!(get_error().is_pending());
             deliver_frame(&mailboxes, durable.clone());
         }
@@ -361,5 +391,24 @@ mod tests {
         mailboxes.remove_mailbox(SocketId(0));
         drop(mailbox);
         assert_eq!(mailboxes.total_byte_count.get(), 0);
+    }
+
+    #[test]
+    fn a_view_above_the_limit_of_a_socket_closes_none() {
+        let mailboxes = Mailboxes::<Vec<u8>>::new();
+        let view = GatewayFrame::View(vec![0; MAX_SOCKET_BYTES + 1].into());
+        let sockets =
+            (0..20).map(|index| (SocketId(index), mailboxes.add_mailbox(SocketId(index))));
+        let sockets = Vec::from_iter(sockets);
+        let difference = GatewayFrame::View(vec![1, 1].into());
+        for frame in [view, GatewayFrame::Pong, difference] {
+            for (socket, mailbox) in &sockets {
+                let outputs = &mut [(*socket, Output::Frame(frame.clone()))];
+                mailboxes.deliver_outputs(outputs, |_| panic!("a keyframe would be dropped again"));
+                assert!(mailbox.poll_error(&mut Context::from_waker(Waker::noop())).is_pending());
+            }
+        }
+        assert!(mailboxes.total_byte_count.get() < MAX_TOTAL_BYTES);
+        assert!(read_backlog(&sockets[0].1).len() > MAX_SOCKET_BYTES);
     }
 }

@@ -1,0 +1,13 @@
+# A large view disconnected the players who saw it
+
+**Found by** an independent model tester of the clients and the game API.
+
+**How it showed.** Near an object with 24 MiB of visible JSON, a player reconnected 8 times and lost over 120 of 150 actions.
+
+**Cause.** The gateway queued the keyframe, and closed the connection at the next result because 16 MiB were unread. Each reconnect began with that keyframe.
+
+**Fix.** Only the bytes after the last update count towards closing. To bound memory, an update of 256 KiB or more is dropped while the gateway holds 128 MiB, and no keyframe is requested until it would fit.
+
+**Tests.** `a_view_above_the_limit_of_a_socket_closes_none`. The older test of a full socket now fills it beyond its updates.
+
+**Cost.** Results wait behind such a keyframe. Differences are still dropped while it is unread, so a slow link gets one keyframe after another.
