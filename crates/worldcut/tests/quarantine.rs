@@ -39,6 +39,9 @@ fn fail(_: &mut Context, Fail { mode }: Fail) -> Outcome<Fail> {
         "abort" => std::process::abort(),
         "exit" => std::process::exit(3),
         "kill" => panic!("{:?}", signal_hook::low_level::raise(signal_hook::consts::SIGKILL)),
+        // SAFETY: none. The first page is never mapped, so the write ends the process.
+        #[expect(unsafe_code, reason = "safe code cannot cause a segmentation fault")]
+        "segfault" => panic!("{:?}", unsafe { (8 as *mut u8).write_volatile(1) }),
         "overflow" => panic!("returned {}", recurse(0)),
         "hang" => loop {
             std::thread::sleep(Duration::from_secs(1));
@@ -224,15 +227,12 @@ fn main() -> ExitCode {
         return worldcut::run_cli(register_game);
     }
     // A handler that blocks is told from a starved server only when it blocks a second one.
-    let mut trials = Vec::from([("abort", 1), ("exit", 1), ("overflow", 1), ("hang", 2)].map(
-        |(mode, count)| {
-            Trial::test(format!("a_saved_{mode}_is_quarantined_by_rollback_{count}"), move || {
-                run_test(LONG_FAILURE_TIMEOUT_MS, async |it| {
-                    check_saved_timer(it, mode, count).await
-                })
-            })
-        },
-    ));
+    let cases = [("abort", 1), ("exit", 1), ("overflow", 1), ("segfault", 1), ("hang", 2)];
+    let mut trials = Vec::from(cases.map(|(mode, count)| {
+        Trial::test(format!("a_saved_{mode}_is_quarantined_by_rollback_{count}"), move || {
+            run_test(LONG_FAILURE_TIMEOUT_MS, async |it| check_saved_timer(it, mode, count).await)
+        })
+    }));
     trials.push(Trial::test("without_a_leader_the_restarted_server_reports_the_handler", || {
         run_test(2_000, check_report_after_restart)
     }));

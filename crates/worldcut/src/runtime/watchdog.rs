@@ -1,5 +1,7 @@
 //! Ends a server whose handler hangs, and reports a handler that hung or ended the process.
 
+mod fault_signals;
+
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -46,7 +48,7 @@ impl Drop for ExitGuard {
     }
 }
 
-/// Watches the handlers that the calling thread runs. If one exits, aborts or runs for `timeout`,
+/// Watches the handlers that the calling thread runs. If one exits, aborts, faults or runs for `timeout`,
 /// the process ends after `send_report` has returned, or after another `timeout`. `send_report`
 /// succeeds if the handler is quarantined.
 ///
@@ -83,6 +85,8 @@ pub(crate) fn start_watchdog(
     // `sigprocmask`, `raise` and `abort`.
     #[expect(unsafe_code, reason = "a signal handler is the only code that runs after an abort")]
     unsafe { register_sigaction(Signal::ABORT.as_raw(), move |info| handle_abort(info.si_code)) }?;
+
+    fault_signals::install_handlers(tracker.clone(), reporter.clone())?;
 
     let thread =
         ThreadMonitor::for_current_thread().context("cannot open /proc/thread-self/stat")?;
