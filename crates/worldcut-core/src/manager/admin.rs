@@ -65,6 +65,8 @@ struct WaitingRequest {
     /// A later request asks for the opposite.
     is_superseded: bool,
     restore: RestoreProgress,
+    /// For a full snapshot, the id of the first rewrite that starts after the request's arrival.
+    first_rewrite_id: Option<u64>,
 }
 
 /// For each zone, the generation and base version of the last order that a request has sent.
@@ -106,6 +108,7 @@ impl Admin {
             is_new: true,
             is_superseded: false,
             restore: RestoreProgress::default(),
+            first_rewrite_id: None,
         });
         self.needs_evaluation = true;
         None
@@ -212,7 +215,10 @@ impl<'a> Evaluator<'a> {
         match &waiting.request {
             AdminRequest::CreateSnapshot { is_full, is_retained, name } => {
                 let hold = (*is_retained || name.is_some()).then_some(Hold::Manual);
-                self.create_snapshot(key, *is_full, hold, name)
+                let next_rewrite_id = catalog.last_rewrite_id + 1;
+                let first_rewrite_id =
+                    is_full.then(|| *waiting.first_rewrite_id.get_or_insert(next_rewrite_id));
+                self.create_snapshot(key, first_rewrite_id, hold, name)
             }
             AdminRequest::DeleteSnapshot { id } => self.delete_snapshot(key, *id),
             AdminRequest::PinSnapshot { id } => self.pin_snapshot(*id),
@@ -296,10 +302,11 @@ impl<'a> Evaluator<'a> {
             .ok_or_else(|| format!("snapshot {id} is neither retained nor the newest complete one"))
     }
 
+    /// A full snapshot has a `first_rewrite_id`. Those that have waited for one rewrite share the next.
     fn create_snapshot(
         &self,
         key: RequestKey,
-        is_full: bool,
+        first_rewrite_id: Option<u64>,
         hold: Option<Hold>,
         name: &Option<String>,
     ) -> StepResult {
@@ -308,8 +315,10 @@ impl<'a> Evaluator<'a> {
             return Err(format!("a snapshot's name must have 1 to {MAX_NAME_BYTES} bytes"));
         }
         check_unblocked(self.blocked_reason)?;
-        let can_rewrite =
-            rounds.is_running && placement.handoff.is_none() && catalog.get_rewrite_id().is_none();
+        let (is_full, current_id) = (first_rewrite_id.is_some(), catalog.get_rewrite_id());
+        let can_rewrite = rounds.is_running
+            && placement.handoff.is_none()
+            && (current_id.is_none() || current_id >= first_rewrite_id);
         if !rounds.is_cut_known
             || self.recovery.is_pending()
             || is_full && !can_rewrite
@@ -318,7 +327,9 @@ impl<'a> Evaluator<'a> {
             return Ok(NOT_STARTED);
         }
         let stage = match is_full {
-            true => OrderStage::Rewriting { rewrite_id: catalog.last_rewrite_id + 1 },
+            true => OrderStage::Rewriting {
+                rewrite_id: current_id.unwrap_or(catalog.last_rewrite_id + 1),
+            },
             false => OrderStage::Cutting { first_epoch: rounds.cut + 1 },
         };
         let order = SnapshotOrder { stage, hold, name: name.clone(), is_full };
