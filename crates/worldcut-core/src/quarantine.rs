@@ -41,6 +41,10 @@ impl HandlerId {
         Self::FIRST_KIND_TAG | xxh3_64(kind.as_bytes()) as u32
     }
 
+    pub(crate) fn is_system(self) -> bool {
+        (Self::FIRST_SYSTEM_TAG..Self::FIRST_KIND_TAG).contains(&self.tag)
+    }
+
     pub fn is_quarantined(self, quarantined: &BTreeSet<Self>) -> bool {
         let objects = [self.object, Self::ALL_OBJECTS, Self::ALL_OBJECTS_BY_OPERATOR];
         !quarantined.is_empty()

@@ -146,7 +146,7 @@ impl Context<'_> {
     /// [`super::REPAIR_REASON`] is reserved.
     pub fn mint_currency(&mut self, currency: Currency, amount: u64, reason: u16) -> Result<()> {
         let staged = self.executor.staging.get_minted_amount(currency);
-        let supply = self.shard.summary.ledger.net.get_amount(currency) + staged;
+        let supply = self.shard.get_supply(currency) + staged;
         // A shard that has destroyed more than it minted gains no larger allowance for one mint.
         if supply.max(0) + i128::from(amount) > MAX_SUPPLY_PER_SHARD {
             let message = format!("minting {amount} would pass a supply of {MAX_SUPPLY_PER_SHARD}");

@@ -21,6 +21,12 @@ pub const MAX_SENT_BYTES: usize = 32 << 20;
 /// The most bytes in the JSON form of an action's reply.
 pub const MAX_RESULT_BYTES: usize = 4 << 20;
 
+/// A longer reply needs capacity. A request counts for much less in the queues than its reply can.
+const MAX_SMALL_REPLY_BYTES: usize = 4 << 10;
+
+/// A server reports pressure for this many ticks after a large reply that had no capacity.
+const REPLY_BACKLOG_TICKS: Tick = 4;
+
 /// Proof that a handler has arranged a reply of type `R`. Only [`Context::reply`],
 /// [`Context::call`] and [`Context::call_then`] construct one, and a handler may construct one only.
 #[derive(Debug)]
@@ -106,6 +112,7 @@ impl Context<'_> {
         continuation: C,
     ) -> Outcome<C> {
         self.game.check_continuation::<M, C>()?;
+        self.check_flow_capacity(self.shard.id, &[Flow::Type(self.shard.id, C::TAG)])?;
         let mut buffer = Vec::new();
         let continuation = Some(self.game.encode_value(&continuation, &mut buffer));
         self.start_call(to, &request, attach, continuation).map(|()| Step(PhantomData))
@@ -226,6 +233,30 @@ impl Context<'_> {
             }
             (true, Some(_)) => Pressure::Elevated,
         };
+        self.check_pressure(destination, flows, limit)
+    }
+
+    /// Refuses a large reply to the call `call_id` of `caller` like a new action, unless an earlier
+    /// step has committed. A reply that must go out makes this server refuse others instead.
+    fn admit_large_reply(&mut self, caller: ObjectId, shard: ShardId, call_id: u64) -> Result<()> {
+        let has_changed = |progress| progress >= Progress::CallerChanged;
+        let check_limit = |limit| self.check_pressure(shard, &[Flow::Object(caller)], limit);
+        if has_changed(self.executor.staging.progress) {
+            if check_limit(Pressure::High).is_err() {
+                self.executor.reply_backlog_end = self.executor.tick + REPLY_BACKLOG_TICKS;
+            }
+            Ok(())
+        } else if has_changed(Progress::from_call_id(call_id)) {
+            check_limit(Pressure::Full)
+        } else {
+            check_limit(Pressure::High)
+        }
+    }
+
+    /// Fails if this server, that of `destination` or one of `flows` has reached `limit`.
+    #[inline]
+    fn check_pressure(&self, destination: ShardId, flows: &[Flow], limit: Pressure) -> Result<()> {
+        let executor = &*self.executor;
         let remote = executor.congested.get(&executor.owners[destination.to_index()]);
         if executor.pressure.max(remote.copied().unwrap_or_default()) >= limit {
             Err(Error::new(Error::OVERLOADED, "a server's queues are full"))
@@ -285,6 +316,9 @@ impl Context<'_> {
                 if let Ok(value) = outcome {
                     let byte_count = value.bytes.0.len() + withdrawal.get_byte_count();
                     check_size("a reply", byte_count, MAX_MESSAGE_BYTES)?;
+                    if byte_count > MAX_SMALL_REPLY_BYTES {
+                        self.admit_large_reply(object, shard, call_id)?;
+                    }
                 }
                 let outcome = outcome.map_err(|error| (&*error.code, &*error.message));
                 let body = Body::Reply { call_id, from: (self.id, self.shard.id), outcome };

@@ -41,6 +41,11 @@ impl Progress {
         }
     }
 
+    /// Returns the caller's progress when it made the call `call_id`.
+    pub(super) fn from_call_id(call_id: u64) -> Self {
+        Self::from_reply(call_id | READ_ONLY_BIT, None).0
+    }
+
     /// Returns the progress after a reply with `reply_id` and `error`, and the id of its call.
     pub(crate) fn from_reply(reply_id: u64, error: Option<&Error>) -> (Self, u64) {
         let has_committed =

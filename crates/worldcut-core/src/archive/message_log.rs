@@ -24,6 +24,10 @@ impl MessageLog {
         push_message(&mut self.batch, message);
     }
 
+    pub fn get_byte_count(&self) -> usize {
+        self.batch.len()
+    }
+
     pub fn iter(&self) -> Messages<'_> {
         Messages(&self.batch)
     }

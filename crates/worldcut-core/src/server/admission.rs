@@ -93,7 +93,10 @@ impl Server {
     /// Combines the delay with the byte limits and with the peers' reports.
     pub(super) fn update_pressure(&mut self) {
         let (settings, run) = (&self.config.settings.server, &mut self.run);
-        let inbox = Pressure::from_usage(run.inbox.get_cost(), settings.max_queue_bytes);
+        let mut inbox = Pressure::from_usage(run.inbox.get_cost(), settings.max_queue_bytes);
+        if self.executor.tick < self.executor.reply_backlog_end {
+            inbox = inbox.max(Pressure::High);
+        }
         let sent =
             Pressure::from_usage(run.channels.get_unacknowledged_bytes(), settings.max_queue_bytes);
         let journal = Pressure::from_usage(run.ticker.journal_bytes, settings.max_journal_bytes);

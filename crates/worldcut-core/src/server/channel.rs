@@ -220,13 +220,15 @@ impl Channels {
     pub(super) fn poll(&mut self, now: Time, sealed: Epoch, sends: &mut Sends) -> Time {
         if now >= self.next_scan {
             let period = self.choose_scan_period();
+            // Slow handlers leave few scans within the time that a peer waits.
+            let is_late = now - self.next_scan > self.failure_timeout.max(MIN_PEER_TIMEOUT) / 8;
             self.next_scan = (self.next_scan + period).max(now + period / 2);
             self.scan += 1;
             self.congested.retain(|_, (_, scan)| self.scan <= *scan + CONGESTION_SCANS);
             self.congested_flows.retain(|_, (_, scan)| self.scan <= *scan + CONGESTION_SCANS);
             self.retransmit_batches(sealed, sends);
             self.report_missing_batches(sends);
-            self.send_acknowledgements(sealed, sends);
+            self.send_acknowledgements(sealed, is_late, sends);
         }
         let missing = std::mem::take(&mut self.missing);
         if !missing.is_empty() && !self.is_transport_congested {
@@ -292,7 +294,7 @@ impl Channels {
         }
     }
 
-    fn send_acknowledgements(&mut self, sealed: Epoch, sends: &mut Sends) {
+    fn send_acknowledgements(&mut self, sealed: Epoch, is_late: bool, sends: &mut Sends) {
         let has_pressure = self.pressure != Pressure::Normal || !self.flow_pressures.is_empty();
         let mut peers = std::mem::take(&mut self.recent_senders);
         peers.retain(|&peer| {
@@ -302,7 +304,7 @@ impl Channels {
             }
             let is_unacknowledged = channel.unacknowledged_color != 0;
             let is_due = is_unacknowledged
-                && self.scan >= channel.unacknowledged_scan + ACKNOWLEDGEMENT_SCANS;
+                && (is_late || self.scan >= channel.unacknowledged_scan + ACKNOWLEDGEMENT_SCANS);
             channel.is_recent_sender = is_unacknowledged || has_pressure;
             if !self.flow_pressures.is_empty() {
                 self.send_payload(peer, Payload::FlowPressures(self.flow_pressures.clone()), sends);
@@ -424,5 +426,18 @@ mod tests {
         }
         let [(_, Message::Traffic(traffic))] = &sends[..] else { panic!("sent {sends:?}") };
         assert!(matches!(traffic.payload, Payload::Batch { sequence: 1, .. }));
+    }
+
+    #[test]
+    fn the_first_scan_after_a_long_handler_acknowledges_every_batch() {
+        let [mut sender, mut receiver] = [Duration::ZERO; 2].map(build_channels);
+        let mut sends = Vec::new();
+        sender.send_batch(PEER, 1, Batch::encode(&0, &mut Vec::new()), &mut sends);
+        let Some((_, Message::Traffic(traffic))) = sends.pop() else { panic!("expected a batch") };
+        receiver.receive(PEER, traffic);
+        receiver.poll(Time::ZERO, 0, &mut sends);
+        assert!(sends.is_empty());
+        receiver.poll(Time::from_millis(1_200), 0, &mut sends);
+        assert!(matches!(&sends[..], [(PEER, Message::Traffic(Traffic { acknowledged: 1, .. }))]));
     }
 }

@@ -3,9 +3,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
+use super::batch_list::{BatchList, MIN_SHARED_BYTES};
 use super::counter::BatchCounter;
 use super::meter::Usage;
-use super::part::{EncodedPart, OpenPart, ShardCut};
+use super::part::{EncodedPart, OpenPart, ShardCut, estimate_tail_bytes};
 use super::{Effects, Event, JobResult, Server, free_value};
 use crate::archive::Tail;
 use crate::defect::{Defect, Defects};
@@ -38,7 +41,7 @@ struct Checkpoint {
 impl OwnedShard {
     /// Takes a shard whose rows are those of snapshot `epoch`.
     pub(super) fn new(mut shard: Shard, epoch: Epoch, tail: Tail) -> Self {
-        shard.summary = tail.summary.clone();
+        shard.set_summary(tail.summary.clone());
         shard.table.rotate_journal();
         let checkpoint = Checkpoint { epoch, journal: None, tail: Some(Arc::new(tail)) };
         let checkpoints = VecDeque::from([checkpoint]);
@@ -67,9 +70,10 @@ impl OwnedShard {
         if !defects.contains(Defect::KeepMirrors) {
             self.shard.mirrors = Mirrors::default();
         }
-        let abandoned = std::mem::replace(&mut self.shard.summary, tail.summary.clone());
+        let outstanding = self.shard.summary.outstanding;
+        self.shard.set_summary(tail.summary.clone());
         if defects.contains(Defect::KeepMessageCounts) {
-            self.shard.summary.outstanding = abandoned.outstanding;
+            self.shard.summary.outstanding = outstanding;
         }
         tail
     }
@@ -84,7 +88,9 @@ impl OwnedShard {
             journal: Some(journal.clone()),
             tail: None,
         });
-        ShardCut { shard: self.shard.id, parent, journal, summary: self.shard.summary.clone() }
+        let (summary, ledger_changes) =
+            (self.shard.summary.clone(), self.shard.take_ledger_changes());
+        ShardCut { shard: self.shard.id, parent, journal, summary, ledger_changes }
     }
 }
 
@@ -118,6 +124,14 @@ impl Server {
         self.shards.values().map(OwnedShard::get_journal_bytes).sum()
     }
 
+    /// Returns the size of the in-flight logs of the snapshots that are not complete.
+    pub(super) fn sum_in_flight_bytes(&self) -> usize {
+        let checkpoints = self.shards.values().flat_map(|owned| owned.checkpoints.iter().skip(1));
+        let tails = checkpoints.flat_map(|checkpoint| &checkpoint.tail);
+        let open_logs = self.run.cuts.open_parts.iter().map(|part| part.in_flight.get_byte_count());
+        tails.map(|tail| tail.in_flight.get_byte_count()).chain(open_logs).sum()
+    }
+
     /// Cuts until the current epoch is at least `epoch`.
     pub(super) fn advance_epoch(&mut self, epoch: Epoch, effects: &mut Effects) {
         while self.executor.epoch < epoch {
@@ -129,14 +143,14 @@ impl Server {
         }
     }
 
-    /// Ends the current epoch. The cost depends on the shard count and the inbox, not the world.
+    /// Ends the current epoch. The cost depends on the numbers of shards and of deferred messages.
     fn cut(&mut self, effects: &mut Effects) {
         self.flush_outbox(effects);
         let epoch = self.executor.epoch;
         if !self.is_loaded() {
             self.run.fault = Some(format!("epoch {epoch} was cut before all shards were loaded"));
         }
-        let in_flight = self.run.inbox.copy_messages();
+        let in_flight = self.run.inbox.share_messages();
         let mut part = OpenPart { epoch, shards: Vec::new(), in_flight };
         for owned in self.shards.values_mut() {
             if self.executor.owns_shard(owned.shard.id) {
@@ -176,8 +190,14 @@ impl Server {
         if defects.contains(Defect::SkipLateMessages) {
             return;
         }
+        let mut shared = None;
         for part in cuts.open_parts.iter_mut().filter(|part| part.epoch >= color) {
-            part.in_flight.extend_from_slice(batch);
+            match batch.len() < MIN_SHARED_BYTES {
+                true => part.in_flight.push_batch(batch),
+                false => part
+                    .in_flight
+                    .push_shared(shared.get_or_insert_with(|| Bytes::copy_from_slice(batch))),
+            }
             if defects.contains(Defect::LogInOneSnapshot) {
                 break;
             }
@@ -222,14 +242,14 @@ impl Server {
         let Some(mut part) = cuts.open_parts.pop_front_if(is_ready) else { return };
         cuts.is_encoding = true;
         if self.config.defects.contains(Defect::SkipInFlightLog) {
-            part.in_flight.clear();
+            part.in_flight = BatchList::default();
         }
         let get_parent = |cut: &ShardCut| self.shards[&cut.shard].get_tail(cut.parent);
         let parents: Option<Vec<_>> = part.shards.iter().map(get_parent).collect();
         let parents =
             parents.expect("a parent is encoded first, and outlives its child's encoding");
         let run_id = self.run.id;
-        effects.spawn(part.choose_job_class(), move || {
+        effects.spawn(part.choose_job_class(&parents), move || {
             Event(JobResult::PartEncoded { run_id, part: part.encode(&parents) })
         });
     }
@@ -261,10 +281,10 @@ impl Server {
         self.executor.set_complete(complete);
         self.run.cuts.counter.forget_epochs(complete);
         self.run.uploader.forget_parts(complete);
-        let mut journals = Vec::new();
+        let (mut journals, mut tails) = (Vec::new(), Vec::new());
         for OwnedShard { checkpoints, spare_journals, .. } in self.shards.values_mut() {
             while checkpoints.get(1).is_some_and(|next| next.epoch <= complete) {
-                checkpoints.pop_front();
+                tails.extend(checkpoints.pop_front().and_then(|checkpoint| checkpoint.tail));
                 let Some(mut journal) = checkpoints[0].journal.take() else { continue };
                 if spare_journals.len() < MAX_SPARE_JOURNAL_COUNT
                     && journal.byte_count <= MAX_SPARE_JOURNAL_BYTES
@@ -280,5 +300,7 @@ impl Server {
         let byte_count = journals.iter().map(|journal| journal.byte_count).sum::<usize>();
         // Most of those bytes are shared rows, which cost little to release.
         free_value(journals, byte_count / 8, effects);
+        let byte_count = tails.iter().map(|tail| estimate_tail_bytes(tail)).sum();
+        free_value(tails, byte_count, effects);
     }
 }

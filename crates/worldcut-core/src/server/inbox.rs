@@ -5,9 +5,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::Server;
+use super::batch_list::BatchList;
 use super::fair_queue::{FairQueue, MIN_TRACKED_COST};
 use super::step::Step;
 use crate::codec;
@@ -37,17 +39,15 @@ struct Arrival<'a> {
 }
 
 pub(super) struct DeferredMessage {
-    bytes: Box<[u8]>,
+    /// A batch of one message.
+    batch: Bytes,
     /// [`Inbox::time`] when it was deferred.
     time: Time,
 }
 
 #[derive(Default)]
 pub(super) struct Inbox {
-    /// One contiguous batch, so that a message costs no allocation and the next ones are in view.
-    arrivals: Vec<u8>,
-    /// The arrivals before this offset have been applied or deferred.
-    start: usize,
+    arrivals: BatchList,
     arrival_count: usize,
     /// Messages for shards that are still being loaded.
     held: Vec<u8>,
@@ -74,21 +74,21 @@ impl Inbox {
 
     /// Returns the size of the backlog, for comparison with `server.max_queue_bytes`.
     pub(super) fn get_cost(&self) -> usize {
-        let byte_count = self.arrivals.len() - self.start + self.held.len();
+        let byte_count = self.arrivals.get_byte_count() + self.held.len();
         byte_count + self.arrival_count * MESSAGE_COST + self.deferred_cost
     }
 
-    /// Returns the arrivals and the deferred messages as a batch.
-    pub(super) fn copy_messages(&self) -> Vec<u8> {
-        let mut batch = self.arrivals[self.start..].to_vec();
+    /// Returns the arrivals and the deferred messages in a list that shares their bytes.
+    pub(super) fn share_messages(&self) -> BatchList {
+        let mut list = self.arrivals.clone();
         let deferred = self.deferred.list_backlogs().flat_map(|(_, messages)| messages);
-        deferred.for_each(|message| push_message(&mut batch, &message.bytes));
-        batch
+        deferred.for_each(|message| list.push_shared(&message.batch));
+        list
     }
 
     pub(super) fn push_batch(&mut self, batch: &[u8]) {
         self.arrival_count += list_messages(batch).count();
-        self.arrivals.extend_from_slice(batch);
+        self.arrivals.push_batch(batch);
     }
 
     pub(super) fn release_held(&mut self) {
@@ -98,9 +98,10 @@ impl Inbox {
 
     /// Drops the messages for shards that `is_kept` rejects.
     pub(super) fn retain_shards(&mut self, is_kept: impl Fn(ShardId) -> bool) {
-        let kept = filter_batch(&self.copy_messages(), is_kept);
-        *self = Self { held: std::mem::take(&mut self.held), ..Self::default() };
-        self.push_batch(&kept);
+        let arrivals = self.share_messages().filter_messages(|it| is_kept(peek_shard(it)));
+        let (arrival_count, held) =
+            (arrivals.list_messages().count(), std::mem::take(&mut self.held));
+        *self = Self { arrivals, arrival_count, held, ..Self::default() };
     }
 
     /// Returns how long arrivals wait.
@@ -124,15 +125,19 @@ impl Inbox {
         }
     }
 
-    /// Returns the flow to which `message` belongs, if that is expensive. An object's own flow comes
-    /// first, so that it delays no other object's messages of the same type.
-    fn find_expensive_flow(&self, object: ObjectId, message: &[u8]) -> Option<Flow> {
+    /// Returns the flow to which a message for `object` belongs, if that is expensive. An object's
+    /// own flow comes first, so that it delays no other object's messages of the same type.
+    fn find_expensive_flow(
+        &self,
+        object: ObjectId,
+        find_type_flow: impl FnOnce() -> Option<Flow>,
+    ) -> Option<Flow> {
         let expensive = self.deferred.get_expensive_flows();
         if expensive.contains(&Flow::Object(object)) {
             Some(Flow::Object(object))
         } else if let Some(Flow::Type(..)) = expensive.last() {
             // Types sort last. While none is expensive, no message is decoded twice.
-            find_type_flow(message).filter(|flow| expensive.contains(flow))
+            find_type_flow().filter(|flow| expensive.contains(flow))
         } else {
             None
         }
@@ -140,17 +145,16 @@ impl Inbox {
 
     fn defer_message(&mut self, flow: Flow, message: &[u8]) {
         self.deferred_cost += message.len() + MESSAGE_COST;
-        self.deferred.push_item(flow, DeferredMessage { bytes: message.into(), time: self.time });
+        let mut batch = Vec::new();
+        push_message(&mut batch, message);
+        self.deferred.push_item(flow, DeferredMessage { batch: batch.into(), time: self.time });
     }
 
     /// Removes the oldest `count` arrivals, of `byte_count` bytes.
     fn remove_arrivals(&mut self, count: usize, byte_count: usize) {
         self.arrival_count -= count;
         self.timed_count = self.timed_count.map(|timed_count| timed_count.saturating_sub(count));
-        self.start += byte_count;
-        if self.start >= self.arrivals.len() / 2 {
-            self.arrivals.drain(..std::mem::take(&mut self.start));
-        }
+        self.arrivals.remove_bytes(byte_count);
     }
 }
 
@@ -160,7 +164,7 @@ impl Server {
         // Handlers send to the executor's outbox, so nothing arrives while the buffer is taken.
         let arrivals = std::mem::take(&mut self.run.inbox.arrivals);
         let mut upcoming = SmallVec::new();
-        self.prefetch_arrivals(&arrivals[self.run.inbox.start..], &mut upcoming);
+        self.prefetch_arrivals(arrivals.get_first_batch(), &mut upcoming);
         let (mut count, mut byte_count) = (0, 0);
         let mut credited_shards = SmallVec::<[_; PREFETCH_COUNT]>::new();
         while step.has_time()
@@ -168,7 +172,10 @@ impl Server {
                 upcoming.get(count)
         {
             (count, byte_count) = (count + 1, end);
-            let expensive_flow = self.run.inbox.find_expensive_flow(object, message);
+            let expensive_flow = self.run.inbox.find_expensive_flow(object, || {
+                let shard = location.map(|(shard_index, _)| &self.shards[shard_index].shard);
+                find_type_flow(message, |reply_id| shard?.find_continuation_tag(object, reply_id))
+            });
             let owned = location.map(|(shard_index, slot)| {
                 self.shards[shard_index].shard.table.suggest_slot(slot);
                 &mut self.shards[shard_index]
@@ -189,9 +196,10 @@ impl Server {
                 step.measure_cost();
                 continue;
             }
-            let cost = self.apply_message(shard, message, step);
+            let (cost, continuation_tag) = self.apply_message(shard, message, step);
             if cost >= MIN_TRACKED_COST {
-                for flow in find_type_flow(message).into_iter().chain([Flow::Object(object)]) {
+                let type_flow = find_type_flow(message, |_| continuation_tag);
+                for flow in type_flow.into_iter().chain([Flow::Object(object)]) {
                     self.run.inbox.deferred.charge_flow(flow, cost);
                 }
             }
@@ -213,7 +221,8 @@ impl Server {
     pub(super) fn apply_deferred_message(&mut self, flow: Flow, step: &mut Step) {
         let inbox = &mut self.run.inbox;
         let Some(message) = inbox.deferred.pop_item(flow) else { return };
-        let (shard, object) = peek_destination(&message.bytes);
+        let bytes = list_messages(&message.batch).next().expect("the batch has one message");
+        let (shard, object) = peek_destination(bytes);
         let object_flow = Some(Flow::Object(object)).filter(|object_flow| *object_flow != flow);
         let expensive = inbox.deferred.get_expensive_flows();
         if let Some(object_flow) = object_flow.filter(|flow| expensive.contains(flow)) {
@@ -221,20 +230,28 @@ impl Server {
             step.measure_cost();
             return;
         }
-        inbox.deferred_cost -= message.bytes.len() + MESSAGE_COST;
-        let cost = self.apply_message(shard, &message.bytes, step);
+        inbox.deferred_cost -= bytes.len() + MESSAGE_COST;
+        let (cost, _) = self.apply_message(shard, bytes, step);
         for flow in object_flow.filter(|_| cost >= MIN_TRACKED_COST).into_iter().chain([flow]) {
             self.run.inbox.deferred.charge_flow(flow, cost);
         }
     }
 
-    /// Applies `message`, or holds it until `shard` is loaded, and returns the cost.
-    fn apply_message(&mut self, shard: ShardId, message: &[u8], step: &mut Step) -> Duration {
+    /// Applies `message`, or holds it until `shard` is loaded, and returns the cost and the tag of
+    /// the continuation that has run, if any.
+    fn apply_message(
+        &mut self,
+        shard: ShardId,
+        message: &[u8],
+        step: &mut Step,
+    ) -> (Duration, Option<u32>) {
         if self.shards.contains_key(&shard) {
-            return self.run_metered(shard, step, |dispatcher| dispatcher.apply_message(message));
+            let mut tag = None;
+            let cost = self.run_metered(shard, step, |it| tag = it.apply_message(message));
+            return (cost, tag);
         }
         push_message(&mut self.run.inbox.held, message);
-        step.measure_cost()
+        (step.measure_cost(), None)
     }
 
     /// Fills `upcoming` with the first messages of `batch`, and prefetches their objects.
@@ -268,18 +285,24 @@ impl Server {
     }
 }
 
-/// Returns `None` for a message that carries no value of the game's.
-fn find_type_flow(message: &[u8]) -> Option<Flow> {
+/// Returns `None` for a message that involves no type of the game's. A reply belongs to the type of
+/// its continuation, whose tag `find_continuation_tag` returns for the reply's id.
+fn find_type_flow(
+    message: &[u8],
+    find_continuation_tag: impl FnOnce(u64) -> Option<u32>,
+) -> Option<Flow> {
     if peek_credit(message).is_some() {
         return None;
     }
     let envelope: Envelope = codec::decode(message).expect("only the engine writes envelopes");
-    match envelope.body {
-        Body::Request { message: value, .. } | Body::Reply { outcome: Ok(value), .. } => {
-            Some(Flow::Type(envelope.shard, value.tag))
+    let tag = match envelope.body {
+        Body::Request { message: value, .. } => value.tag,
+        Body::Reply { call_id, outcome, .. } => {
+            find_continuation_tag(call_id).or(outcome.ok().map(|value| value.tag))?
         }
-        _ => None,
-    }
+        _ => return None,
+    };
+    Some(Flow::Type(envelope.shard, tag))
 }
 
 /// Returns the messages of `batch` that are for shards that `is_kept` accepts.
@@ -311,5 +334,22 @@ mod tests {
         assert_eq!(measure_delay_ms(1_000, 3, 5_000), 100);
         assert_eq!(measure_delay_ms(30, 100, 0), 0);
         assert!((30..100).all(|poll_count| measure_delay_ms(30, poll_count, 5_000) == 300));
+    }
+
+    #[test]
+    fn cuts_and_handoffs_share_the_bytes_of_a_backlog() {
+        let (mut inbox, message, mut batch) = (Inbox::default(), vec![0; 500_000], Vec::new());
+        push_message(&mut batch, &message);
+        for _ in 0..10 {
+            inbox.push_batch(&batch);
+            inbox.defer_message(Flow::Object(ObjectId(0)), &message);
+        }
+        let list_addresses =
+            |list: &BatchList| Vec::from_iter(list.list_messages().map(<[u8]>::as_ptr));
+        let first_cut = inbox.share_messages();
+        assert_eq!(list_addresses(&first_cut).len(), 20);
+        assert_eq!(list_addresses(&inbox.share_messages()), list_addresses(&first_cut));
+        inbox.retain_shards(|_| true);
+        assert_eq!(list_addresses(&inbox.share_messages()), list_addresses(&first_cut));
     }
 }

@@ -4,6 +4,7 @@
 //! cost grows with the world (encoding, loading, freeing) is a job.
 
 mod admission;
+mod batch_list;
 mod channel;
 mod counter;
 mod cut;

@@ -2,21 +2,24 @@
 
 use std::sync::Arc;
 
+use super::batch_list::BatchList;
 use crate::archive::{Block, Change, LayerId, LayerWriter, MessageLog, Operation, Summary, Tail};
-use crate::audit::Totals;
+use crate::audit::Ledger;
 use crate::codec::Slice;
 use crate::columns::Column;
 use crate::ids::{Currency, Epoch, ShardId};
 use crate::node::JobClass;
 use crate::protocol::control::PartReport;
 use crate::rows::{tag, visit_row_holdings};
-use crate::world::{Journal, JournalEntry, list_messages, peek_shard};
+use crate::world::{Journal, JournalEntry, peek_shard};
 
 /// Up to this size a part takes less time to encode than a thread takes to wake and answer.
 const MAX_INLINE_BYTES: usize = 2 << 20;
 const MAX_INLINE_CHANGES: usize = 4096;
 /// This many changes to a column take as long as one to another row.
 const WORDS_PER_CHANGE: usize = 8;
+/// The memory of an entry in a ledger or in totals.
+const TAIL_ENTRY_BYTES: usize = 64;
 /// A shorter row is written whole.
 const MIN_PATCHED_ROW_BYTES: usize = 64;
 
@@ -25,7 +28,9 @@ pub(super) struct ShardCut {
     pub shard: ShardId,
     pub parent: Epoch,
     pub journal: Arc<Journal>,
+    /// Its ledger is outdated: the current one is the parent's with `ledger_changes`.
     pub summary: Summary,
+    pub ledger_changes: Ledger,
 }
 
 /// A server's share of a snapshot, before it is encoded.
@@ -33,8 +38,8 @@ pub(super) struct OpenPart {
     pub epoch: Epoch,
     /// Sorted by shard.
     pub shards: Vec<ShardCut>,
-    /// The in-flight log, as one batch: the inbox at the cut, and the late arrivals.
-    pub in_flight: Vec<u8>,
+    /// The in-flight log: the inbox at the cut, and the late arrivals.
+    pub in_flight: BatchList,
 }
 
 pub(super) struct EncodedPart {
@@ -48,12 +53,15 @@ pub(super) struct EncodedPart {
 impl OpenPart {
     /// A message costs as much as a change, and every part repeats the inbox's whole backlog. A tick
     /// thread that encoded those would have no time left to apply them (`journal/bursts.md`).
-    pub(super) fn choose_job_class(&self) -> JobClass {
+    /// Each layer also repeats the ledger and the totals of its shard's tail in `parents`.
+    pub(super) fn choose_job_class(&self, parents: &[Arc<Tail>]) -> JobClass {
         let journals = self.shards.iter().map(|cut| &cut.journal);
         let byte_count = journals.clone().map(|journal| journal.byte_count).sum::<usize>()
-            + self.in_flight.len();
+            + self.in_flight.get_byte_count();
         let change_count = journals.map(|journal| weigh_changes(journal)).sum::<usize>()
-            + list_messages(&self.in_flight).take(MAX_INLINE_CHANGES + 1).count();
+            + parents.iter().map(|parent| count_tail_entries(parent)).sum::<usize>()
+            + self.shards.iter().map(|cut| cut.ledger_changes.flows.len()).sum::<usize>()
+            + self.in_flight.list_messages().take(MAX_INLINE_CHANGES + 1).count();
         match byte_count <= MAX_INLINE_BYTES && change_count <= MAX_INLINE_CHANGES {
             true => JobClass::Inline,
             false => JobClass::Urgent,
@@ -62,10 +70,10 @@ impl OpenPart {
 
     /// `parents` has the tail of each shard's previous snapshot.
     pub(super) fn encode(self, parents: &[Arc<Tail>]) -> EncodedPart {
-        let capacity = 2 * self.in_flight.len() / self.shards.len().max(1);
+        let capacity = 2 * self.in_flight.get_byte_count() / self.shards.len().max(1);
         let mut logs =
             Vec::from_iter(self.shards.iter().map(|_| MessageLog::with_capacity(capacity)));
-        for message in list_messages(&self.in_flight) {
+        for message in self.in_flight.list_messages() {
             // A message for a foreign shard is left out, and the audit then reports it.
             let shard = peek_shard(message);
             if let Ok(index) = self.shards.binary_search_by_key(&shard, |cut| cut.shard) {
@@ -77,7 +85,7 @@ impl OpenPart {
             EncodedPart { report, tails: Vec::new(), blocks: Vec::new(), changed_bytes: 0 };
         let mut writer = LayerWriter::new(LayerId { shard: ShardId(0), from: 0, to: self.epoch });
         for ((cut, parent), in_flight) in self.shards.into_iter().zip(parents).zip(logs) {
-            part.add_shard(&mut writer, cut, parent.held.clone(), in_flight);
+            part.add_shard(&mut writer, cut, parent, in_flight);
         }
         part.report.byte_count = part.blocks.iter().map(|block| block.bytes.len() as u64).sum();
         part
@@ -89,9 +97,13 @@ impl EncodedPart {
         &mut self,
         writer: &mut LayerWriter,
         cut: ShardCut,
-        mut held: Totals,
+        parent: &Tail,
         in_flight: MessageLog,
     ) {
+        let (mut held, mut ledger) = (parent.held.clone(), parent.summary.ledger.clone());
+        if cut.ledger_changes != Ledger::default() {
+            Arc::make_mut(&mut ledger).add_ledger(&cut.ledger_changes);
+        }
         let layer = LayerId { shard: cut.shard, from: cut.parent, to: self.report.epoch };
         writer.start_layer(layer);
         let balances = cut.journal.get_column_entries(Column::Gold).iter();
@@ -127,7 +139,7 @@ impl EncodedPart {
             before.and(after).expect("only the engine writes asset rows");
             self.add_change(writer, Change { object: *object, key: *key, operation });
         }
-        let tail = Tail { summary: cut.summary, held, in_flight };
+        let tail = Tail { summary: Summary { ledger, ..cut.summary }, held, in_flight };
         tail.add_to_audit(&mut self.report.audit).expect("only the engine writes envelopes");
         self.blocks.extend(Some(writer.finish(&tail)).filter(|_| layer.from != 0));
         self.tails.push((cut.shard, Arc::new(tail)));
@@ -141,6 +153,14 @@ impl EncodedPart {
         self.report.change_count += 1;
         self.blocks.extend(writer.push_change(&change));
     }
+}
+
+fn count_tail_entries(Tail { summary, held, .. }: &Tail) -> usize {
+    summary.ledger.flows.len() + summary.ledger.net.currencies.len() + held.currencies.len()
+}
+
+pub(super) fn estimate_tail_bytes(tail: &Tail) -> usize {
+    tail.in_flight.get_byte_count() + count_tail_entries(tail) * TAIL_ENTRY_BYTES
 }
 
 /// Returns the number of changes to ordinary rows that take as long to encode as `journal`.
@@ -186,16 +206,32 @@ fn find_changed_range(before: &[u8], after: &[u8]) -> std::ops::Range<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::world::push_message;
+    use crate::rows::Holding;
 
     #[test]
     fn a_backlog_of_small_messages_is_encoded_off_the_tick_thread() {
         let is_inline = |message_count| {
-            let mut part = OpenPart { epoch: 1, shards: Vec::new(), in_flight: Vec::new() };
-            (0..message_count).for_each(|_| push_message(&mut part.in_flight, &[0; 16]));
-            matches!(part.choose_job_class(), JobClass::Inline)
+            let mut part =
+                OpenPart { epoch: 1, shards: Vec::new(), in_flight: BatchList::default() };
+            let mut batch = Vec::new();
+            (0..message_count).for_each(|_| crate::world::push_message(&mut batch, &[0; 16]));
+            part.in_flight.push_batch(&batch);
+            matches!(part.choose_job_class(&[]), JobClass::Inline)
         };
         assert_eq!([1_000, 10_000].map(is_inline), [true, false]);
+    }
+
+    #[test]
+    fn a_large_ledger_is_encoded_off_the_tick_thread() {
+        let is_inline = |currency_count| {
+            let mut parent = Tail::default();
+            let ledger = Arc::make_mut(&mut parent.summary.ledger);
+            (0..currency_count)
+                .for_each(|id| ledger.record_mint(Holding::Amount(Currency(id), 1), 0));
+            let part = OpenPart { epoch: 1, shards: Vec::new(), in_flight: BatchList::default() };
+            matches!(part.choose_job_class(&[Arc::new(parent)]), JobClass::Inline)
+        };
+        assert_eq!([10, 10_000].map(is_inline), [true, false]);
     }
 
     #[test]

@@ -55,7 +55,12 @@ impl Server {
     /// in memory. A server that is not a member keeps nothing.
     fn start_run(&mut self, placement: &Placement, is_member: bool, effects: &mut Effects) {
         let id = self.generate_id();
-        self.run = Run { id, is_member, uploader: Uploader::new(id), ..Run::default() };
+        let run = Run { id, is_member, uploader: Uploader::new(id), ..Run::default() };
+        let abandoned = std::mem::replace(&mut self.run, run);
+        let byte_count = abandoned.inbox.get_cost()
+            + abandoned.channels.get_unacknowledged_bytes()
+            + abandoned.ticker.journal_bytes;
+        free_value(abandoned, byte_count, effects);
         self.executor.start_generation(placement);
         self.update_owners();
 

@@ -8,10 +8,14 @@ use super::step::Step;
 use super::{Effects, Server};
 use crate::ids::NodeId;
 use crate::protocol::session::{ConnectionId, EventKind, RequestKind, SessionEvent};
-use crate::protocol::session::{SessionRequest, SessionRequests};
+use crate::protocol::session::{MAX_UNACKNOWLEDGED_ACTIONS, SessionRequest, SessionRequests};
 
 /// What a queued request counts for in `server.max_queue_bytes`, beside an action's JSON.
 const REQUEST_COST: usize = 256;
+
+/// The queues take this much whatever `server.max_queue_bytes` is. A gateway repeats a dropped
+/// request only after a timeout, so they must hold the work for that long.
+const MIN_QUEUE_COST: usize = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct RequestQueue {
@@ -42,8 +46,19 @@ impl RequestQueue {
         });
     }
 
+    /// Returns a query one result at a time, since each can have megabytes.
     fn pop_request(&mut self, connection: ConnectionId) -> Option<(NodeId, SessionRequest)> {
-        self.queues.pop_item(connection).inspect(|(_, request)| self.cost -= get_cost(request))
+        let (gateway, mut request) = self.queues.pop_item(connection)?;
+        if let RequestKind::Query { first_seq, count: count @ 2.. } = request.kind {
+            let count = count.min(MAX_UNACKNOWLEDGED_ACTIONS as u32) - 1;
+            let kind = RequestKind::Query { first_seq: first_seq.saturating_add(1), count };
+            let rest = (gateway, SessionRequest { kind, ..request });
+            self.queues.update_items(connection, |queue| queue.push_front(rest));
+            request.kind = RequestKind::Query { first_seq, count: 1 };
+        } else {
+            self.cost -= get_cost(&request);
+        }
+        Some((gateway, request))
     }
 }
 
@@ -75,7 +90,7 @@ impl Server {
         self.run.is_running = true;
         self.executor.unanswered_checks.record_answer(gateway);
         self.advance_epoch(color, effects);
-        let max_cost = self.config.settings.server.max_queue_bytes;
+        let max_cost = self.config.settings.server.max_queue_bytes.max(MIN_QUEUE_COST);
         for request in requests {
             self.run.requests.push_request(gateway, request, max_cost);
         }
@@ -125,6 +140,19 @@ mod tests {
         for (connection, expected) in [(busy, 0..500), (idle, 0..1)] {
             let served = std::iter::from_fn(|| queue.pop_request(connection));
             assert!(served.filter_map(|(_, request)| get_seq(&request)).eq(expected));
+        }
+        assert!(queue.queues.is_empty() && queue.cost == 0);
+    }
+
+    #[test]
+    fn a_query_is_served_one_result_at_a_time() {
+        let (mut queue, connection) = (RequestQueue::default(), ConnectionId::default());
+        let kind = RequestKind::Query { first_seq: 5, count: 3 };
+        let request = SessionRequest { shard: ShardId(0), actor: ObjectId(1), connection, kind };
+        queue.push_request(NodeId::new(Role::Gateway, 0), request, REQUEST_COST);
+        for seq in 5..8 {
+            let kind = queue.pop_request(connection).unwrap().1.kind;
+            assert!(matches!(kind, RequestKind::Query { first_seq, count: 1 } if first_seq == seq));
         }
         assert!(queue.queues.is_empty() && queue.cost == 0);
     }

@@ -11,6 +11,7 @@ use super::step::{STEP_TIME, Step};
 use crate::node::Time;
 use crate::protocol::session::ConnectionId;
 use crate::protocol::traffic::Flow;
+use crate::settings::TICK_PERIOD;
 
 /// A handler with an estimate up to this starts at any time. Brief preemptions cause such estimates.
 pub(super) const MAX_UNPLANNED_COST: Duration = Duration::from_millis(10);
@@ -47,6 +48,11 @@ pub(super) struct Scheduler {
     next_max_cost: Option<Duration>,
     /// The last step stopped before a slow handler, so that its outputs do not wait for that.
     is_flushing: bool,
+    /// The last step outlasted a tick period, and the rest of its poll ran on the time before it. The
+    /// next poll runs no handler, so that the heartbeat and acknowledgements wait for only one.
+    has_stalled: bool,
+    /// The current poll is such a one.
+    is_pausing: bool,
     /// When the last handler that was expected to be slow ended.
     pub slow_handler_end: Time,
 }
@@ -58,6 +64,10 @@ impl Server {
             return;
         }
         self.update_pressure();
+        self.run.scheduler.is_pausing = std::mem::take(&mut self.run.scheduler.has_stalled);
+        if self.run.scheduler.is_pausing {
+            return;
+        }
         let mut step = Step::new(self.clock.clone(), now);
         let max_cost = self.run.scheduler.next_max_cost.take();
         match max_cost.or_else(|| self.advance_tick(&mut step)) {
@@ -65,6 +75,7 @@ impl Server {
             // The driver first delivers what has arrived during the tick's step.
             max_cost => self.run.scheduler.next_max_cost = max_cost,
         }
+        self.run.scheduler.has_stalled = step.now - now > TICK_PERIOD;
         self.run.inbox.update_delay(now);
     }
 
@@ -87,9 +98,10 @@ impl Server {
         let (ticker, scheduler) = (&self.run.ticker, &self.run.scheduler);
         if !self.run.is_running {
             Time::MAX
-        } else if scheduler.is_flushing {
+        } else if scheduler.is_flushing || scheduler.is_pausing {
             now + FLUSH_DELAY
         } else if ticker.is_in_tick()
+            || scheduler.has_stalled
             || scheduler.next_max_cost.is_some()
             || self.choose_turn(ticker.get_gap_slack(now)).is_some()
         {

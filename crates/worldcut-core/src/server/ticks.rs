@@ -62,7 +62,7 @@ pub(super) struct Ticker {
     max_batch_length: u32,
     /// The time that queued work has taken since the tick started.
     pub queued_work_time: Duration,
-    /// The memory that journals held at the start of the tick.
+    /// The memory that journals and in-flight logs held at the start of the tick.
     pub journal_bytes: usize,
 }
 
@@ -117,7 +117,12 @@ impl Server {
         // Servers start at one directive. Their ticks would stay in phase, and arrive as one burst.
         let phase =
             TICK_PERIOD * (self.config.id.index % PHASE_COUNT * 7 % PHASE_COUNT) / PHASE_COUNT;
-        let (start, due) = (step.now, *self.run.ticker.due.get_or_insert(step.now + phase));
+        let start = step.now;
+        let Some(due) = self.run.ticker.due else {
+            // The driver learns the first tick's deadline only after this poll.
+            self.run.ticker.due = Some(start + phase);
+            return Some(self.run.ticker.get_gap_slack(start));
+        };
         if !self.run.ticker.is_in_tick() {
             if start < due {
                 return Some(self.run.ticker.get_gap_slack(start));
@@ -188,7 +193,7 @@ impl Server {
         run.requests.queues.decay_costs();
         run.inbox.deferred.decay_costs();
         run.tick_queue.deferred.decay_costs();
-        self.run.ticker.journal_bytes = self.sum_journal_bytes();
+        self.run.ticker.journal_bytes = self.sum_journal_bytes() + self.sum_in_flight_bytes();
         let max_missed = if self.run.ticker.is_overloaded { 0 } else { MAX_MISSED_TICKS };
         let first_tick = self.executor.tick.saturating_sub(max_missed);
         for (_, owned) in self.shards.iter_mut().filter(|(id, _)| self.executor.owns_shard(**id)) {
@@ -283,5 +288,69 @@ impl Server {
         let remaining = self.executor.send_allowance.take().unwrap_or_default();
         self.run.admission.record_sends(shard, allowance - remaining);
         cost
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use super::super::cut::OwnedShard;
+    use super::*;
+    use crate::api::Game;
+    use crate::ids::{NodeId, Role};
+    use crate::node::NodeConfig;
+    use crate::topology::{Machine, Topology, WorldMap};
+    use crate::world::{Executor, Shard};
+
+    /// Returns a running server with one shard.
+    fn start_server(game: Game) -> Server {
+        let (machines, map) =
+            (vec![Machine { host: "localhost".into(), rack: 0 }], WorldMap::new(1, 1));
+        let topology = Arc::new(Topology::new(machines, map, |_| 0));
+        let (id, settings, defects) =
+            (NodeId::new(Role::Server, 0), Default::default(), Default::default());
+        let (shard, tail) = Shard::create(ShardId(0), &game, Executor::new(id, map, 0, defects));
+        let config = NodeConfig { id, incarnation: 0, topology, settings, defects };
+        let mut server = Server::new(config, Arc::new(game));
+        server.shards.insert(ShardId(0), OwnedShard::new(shard, 0, tail));
+        server.run.is_running = true;
+        server
+    }
+
+    #[test]
+    fn the_first_tick_of_a_run_has_a_deadline_before_it_starts() {
+        let (mut server, now) = (start_server(Game::new(Default::default())), Time::from_secs(1));
+        server.run_world(now);
+        assert_eq!((server.executor.tick, server.get_tick_deadline()), (0, now + TICK_MARGIN));
+        assert_eq!(server.get_work_deadline(now), now);
+        server.run_world(now);
+        assert_eq!(server.executor.tick, 1);
+    }
+
+    /// The driver writes the heartbeat to its socket only if a poll's deadline is in the future.
+    #[test]
+    fn a_poll_without_handlers_separates_two_long_handlers() {
+        let (mut game, run_count) = (Game::new(Default::default()), Arc::new(AtomicU32::new(0)));
+        let [system_count, clock_count] = [run_count.clone(), run_count.clone()];
+        game.add_system(move |_| _ = system_count.fetch_add(1, Relaxed));
+        let mut server = start_server(game);
+        server
+            .set_clock(Arc::new(move || Duration::from_millis(1_200) * clock_count.load(Relaxed)));
+        let mut has_flushed = true;
+        for _ in 0..20 {
+            let (now, previous_count) = ((server.clock)(), run_count.load(Relaxed));
+            server.run_world(now);
+            if run_count.load(Relaxed) > previous_count {
+                assert!(
+                    std::mem::take(&mut has_flushed),
+                    "no heartbeat after run {previous_count}"
+                );
+            } else {
+                has_flushed |= server.get_work_deadline(now) > now;
+            }
+        }
+        assert!(run_count.load(Relaxed) > 2);
     }
 }

@@ -7,6 +7,7 @@ use serde_json::json;
 
 use super::*;
 use crate::api::{Asset, Error, Message, Outcome, Stored};
+use crate::protocol::traffic::Pressure;
 use crate::quarantine::HandlerId;
 
 const GOLD: Currency = Currency::GOLD;
@@ -258,4 +259,21 @@ fn json_that_a_gateway_could_not_read_is_refused_before_it_commits() {
     assert_eq!(published.unwrap_err().code, Error::INTERNAL);
     let result = world.run_action(player, json!({"kind": "list"}));
     assert_eq!(result.unwrap_err().code, Error::INTERNAL);
+}
+
+#[test]
+fn under_pressure_a_large_reply_fails_only_before_a_commit() {
+    let mut market = Market::new();
+    let mut buy_under_pressure = |answer, deliveries_before| {
+        let gold = market.world.get_balance(market.shop, GOLD);
+        let id = market.submit_purchase(1, answer, "");
+        (0..deliveries_before).for_each(|_| assert!(market.world.deliver_message()));
+        market.world.executor.pressure = Pressure::Full;
+        let description = market.describe_result(id);
+        market.world.executor.pressure = Pressure::Normal;
+        (description, market.world.get_balance(market.shop, GOLD) - gold)
+    };
+    assert_eq!(buy_under_pressure("", 0), ("value".into(), 1));
+    assert_eq!(buy_under_pressure("medium", 0), (Error::OVERLOADED.into(), 0));
+    assert_eq!(buy_under_pressure("medium", 1), ("value".into(), 1));
 }

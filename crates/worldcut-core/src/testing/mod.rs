@@ -211,6 +211,7 @@ impl TestWorld {
         for shard in &mut self.shards {
             shard.table.rotate_journal();
             held.add_totals(&shard.count_holdings().expect("only the engine writes asset rows"));
+            shard.merge_ledger_changes();
             expected.add_totals(&shard.summary.ledger.net);
         }
         for message in &self.in_flight {
@@ -229,7 +230,7 @@ impl TestWorld {
     pub fn roll_back(&mut self) {
         for (shard, summary) in self.shards.iter_mut().zip(&self.snapshot.0) {
             shard.table.undo_journals(std::iter::empty());
-            shard.summary = summary.clone();
+            shard.set_summary(summary.clone());
             shard.mirrors = Mirrors::default();
             self.executor.tick = summary.tick;
         }

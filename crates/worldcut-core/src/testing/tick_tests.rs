@@ -75,3 +75,35 @@ fn known_issue_an_object_that_migrates_to_an_earlier_shard_misses_no_tick() {
     let Visits([visits, ..]) = world.get_component(monster, ()).unwrap();
     assert_eq!(visits, [1, 2, 3], "the object has missed a tick");
 }
+
+#[test]
+fn a_system_stays_tracked_after_a_panic_of_its_handler() {
+    let mut world = TestWorld::new(|game| {
+        game.add_system(|zone| {
+            let tracker = zone.dispatcher.executor.process.tracker.clone();
+            let system = tracker.get_running_handler();
+            let result = zone.create_object("monster", |_| panic!("the initializer panics"));
+            if result.is_err() && system.is_some() && tracker.get_running_handler() == system {
+                zone.create_object("witness", |_| Ok(())).unwrap();
+            }
+        });
+    });
+    let count_objects =
+        |world: &mut TestWorld| world.run_system(ShardId(0), |zone| zone.get_object_count());
+    let expected = count_objects(&mut world) + 1;
+    run_shard_tick(&mut world, ShardId(0));
+    assert_eq!(count_objects(&mut world), expected);
+    assert_eq!(world.executor.process.tracker.get_running_handler(), None);
+}
+
+#[test]
+fn a_mint_does_not_copy_the_ledger_that_a_snapshot_shares() {
+    let mut world = TestWorld::new(|_| {});
+    world.create_object(ShardId(0), "bank", |context| context.mint_currency(Currency::GOLD, 5, 0));
+    let (shard, saved) = (&mut world.shards[0], &world.snapshot.0[0]);
+    assert!(std::sync::Arc::ptr_eq(&shard.summary.ledger, &saved.ledger));
+    assert_eq!(shard.take_ledger_changes().net.get_amount(Currency::GOLD), 5);
+    assert_eq!(shard.get_supply(Currency::GOLD), 5);
+    world.roll_back();
+    assert_eq!(world.shards[0].get_supply(Currency::GOLD), 0);
+}

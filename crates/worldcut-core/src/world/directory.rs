@@ -5,8 +5,6 @@
 //! message that finds no object goes to the home, which forwards it, parks it while the object is
 //! in transit, or returns it if the object no longer exists.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
 use super::arrivals::{ARRIVAL_KEY, decode_arrival};
@@ -117,7 +115,7 @@ impl Dispatcher<'_> {
         self.take_object_rows(id);
         self.executor.destructions.add_object(id, self.executor.epoch);
         self.executor.border_sets.extend(self.shard.mirrors.report_destruction(self.shard.id, id));
-        Arc::make_mut(&mut self.shard.summary.ledger).record_destruction(Holding::Object(id), 0);
+        self.shard.ledger_changes.record_destruction(Holding::Object(id), 0);
         if id.get_home() != self.shard.id {
             self.send_body(id.get_home(), id, Body::Tombstone);
         }

@@ -1,7 +1,6 @@
 //! Applies a message to its object: stages the handler's effects, then commits or discards them.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 
 use super::{Executor, Shard};
 use crate::api::{ATTACHED_POCKET, CallRow, Context, Error, MAIN_POCKET, MAX_OBJECT_BYTES};
@@ -72,8 +71,9 @@ impl Dispatcher<'_> {
         })
     }
 
-    /// Applies one encoded envelope that is addressed to this shard.
-    pub(crate) fn apply_message(&mut self, message: &[u8]) {
+    /// Applies one encoded envelope that is addressed to this shard. Returns the tag of the
+    /// continuation that it has run, if any.
+    pub(crate) fn apply_message(&mut self, message: &[u8]) -> Option<u32> {
         let envelope: Envelope = codec::decode(message).expect("only the engine writes envelopes");
         self.shard.summary.outstanding += -Tally::from_bytes(message);
         match envelope.body {
@@ -87,10 +87,11 @@ impl Dispatcher<'_> {
             }
             Body::Split { row } => self.store_split(row.0),
             _ => match self.shard.table.find_object(envelope.to) {
-                Some(slot) => self.deliver_message(slot, &envelope),
+                Some(slot) => return self.deliver_message(slot, &envelope),
                 None => self.forward_message(envelope),
             },
         }
+        None
     }
 
     /// Like [`Self::apply_message`], for a credit to `to` whose cargo [`super::peek_credit`] has
@@ -99,28 +100,30 @@ impl Dispatcher<'_> {
     pub(crate) fn apply_credit(&mut self, message: &[u8], to: ObjectId, cargo: (Currency, u64)) {
         let (table, (currency, amount)) = (&mut self.shard.table, cargo);
         let Some(slot) = table.find_object(to).filter(|_| currency == Currency::GOLD) else {
-            return self.apply_message(message);
+            self.apply_message(message);
+            return;
         };
         self.shard.summary.outstanding += -Tally::from_bytes(message);
         let Word(balance) = table.get_slot(slot).1.get_word(Column::Gold);
         table.write_word(slot, Column::Gold, Word(balance + amount));
     }
 
-    fn deliver_message(&mut self, slot: usize, envelope: &Envelope) {
+    fn deliver_message(&mut self, slot: usize, envelope: &Envelope) -> Option<u32> {
         let game = self.game;
         if let Some((invocation, message)) = Invocation::from_request(slot, envelope) {
             self.answer_request(invocation, &envelope.cargo, |context| {
                 game.run_handler(context, message)
             });
-            return;
+            return None;
         }
         self.pay_in_cargo(slot, &envelope.cargo);
         if let Body::Reply { call_id, from: (callee, callee_shard), outcome } = envelope.body {
             self.executor.process.hints.record_shard(callee, callee_shard);
             let reply =
                 outcome.map_err(|(code, text)| Error::new(code.to_owned(), text.to_owned()));
-            self.finish_call(slot, call_id, reply);
+            return self.finish_call(slot, call_id, reply);
         }
+        None
     }
 
     /// Commits assets to the main pocket by themselves, so that no handler can undo it.
@@ -133,7 +136,7 @@ impl Dispatcher<'_> {
         }
     }
 
-    fn finish_call(&mut self, slot: usize, reply_id: u64, reply: Result<Typed>) {
+    fn finish_call(&mut self, slot: usize, reply_id: u64, reply: Result<Typed>) -> Option<u32> {
         let (progress, call_id) = Progress::from_reply(reply_id, reply.as_ref().err());
         let key = RowKey::new(tag::CALL, call_id);
         let (id, object) = self.shard.table.get_slot(slot);
@@ -163,6 +166,7 @@ impl Dispatcher<'_> {
                 context.answer_origin(Err(&progress.qualify_error(error).truncate()))
             });
         }
+        call.continuation.map(|continuation| continuation.tag)
     }
 
     /// Runs a handler that must reply. If it fails, the error is the reply, and `cargo` returns.
@@ -277,10 +281,10 @@ impl Dispatcher<'_> {
             shard.table.write_row(ObjectId::from_zone(shard.id), key, Some(row));
         }
         for (holding, reason) in staging.mints.drain(..) {
-            Arc::make_mut(&mut shard.summary.ledger).record_mint(holding, reason);
+            shard.ledger_changes.record_mint(holding, reason);
         }
         for (holding, reason) in staging.destructions.drain(..) {
-            Arc::make_mut(&mut shard.summary.ledger).record_destruction(holding, reason);
+            shard.ledger_changes.record_destruction(holding, reason);
         }
         self.executor.events.append(&mut staging.events);
     }
@@ -308,6 +312,15 @@ impl Dispatcher<'_> {
     }
 }
 
+impl Shard {
+    /// Returns the tag of the continuation that the reply `reply_id` would run on `object`.
+    pub(crate) fn find_continuation_tag(&self, object: ObjectId, reply_id: u64) -> Option<u32> {
+        let (_, call_id) = Progress::from_reply(reply_id, None);
+        let row = self.table.get_row(object, RowKey::new(tag::CALL, call_id))?;
+        Some(codec::decode::<CallRow>(row).ok()?.continuation?.tag)
+    }
+}
+
 impl Context<'_> {
     /// Turns a panic of `step` into the error `internal`.
     #[inline]
@@ -318,7 +331,14 @@ impl Context<'_> {
         catch_unwind(AssertUnwindSafe(|| step(self))).unwrap_or_else(|_| {
             let message = format!("a handler of object {} panicked", self.id);
             let error = Error::new(Error::INTERNAL, message);
-            self.executor.leave_handler(self.game, Some(&error));
+            match self.executor.process.tracker.get_running_handler() {
+                // The system that has run `step` goes on, and the watchdog must still see it.
+                Some((_, handler)) if handler.is_system() => {
+                    let executor = &mut *self.executor;
+                    executor.process.handler_meter.record_error(self.game, executor.tick, &error);
+                }
+                _ => self.executor.leave_handler(self.game, Some(&error)),
+            }
             Err(error)
         })
     }

@@ -75,6 +75,8 @@ pub(crate) struct Executor {
     pub congested: BTreeMap<NodeId, Pressure>,
     /// The same for single flows, on any server.
     pub congested_flows: BTreeMap<Flow, Pressure>,
+    /// Until this tick, large replies that cannot be refused are going to a congested server.
+    pub reply_backlog_end: Tick,
     /// During a task of a tick, how many more messages it may send.
     pub send_allowance: Option<u32>,
     pub staging: Staging,
@@ -120,6 +122,7 @@ impl Executor {
             pressure: Pressure::Normal,
             congested: BTreeMap::new(),
             congested_flows: BTreeMap::new(),
+            reply_backlog_end: 0,
             send_allowance: None,
             staging: Staging::default(),
             scratch: Vec::new(),

@@ -9,7 +9,7 @@ use super::table::Table;
 use super::{Executor, Mirrors, Value, Views, list_messages};
 use crate::api::{Game, ZONE_KIND};
 use crate::archive::{MessageLog, Summary, Tail};
-use crate::audit::Totals;
+use crate::audit::{Ledger, Totals};
 use crate::codec::DecodeError;
 use crate::columns::Column;
 use crate::compatibility::{BUILD_KEY, record_layouts};
@@ -20,7 +20,13 @@ use crate::topology::{Area, Position, WorldMap};
 pub(crate) struct Shard {
     pub id: ShardId,
     pub table: Table,
+    /// Its ledger is that of the last [`Self::set_summary`]. Snapshots share it, and a change would
+    /// copy all of it on the tick thread.
     pub summary: Summary,
+    /// What was minted and destroyed since the last cut.
+    pub ledger_changes: Ledger,
+    /// The net of the changes between the ledger in `summary` and the last cut.
+    net_changes: Totals,
     pub mirrors: Mirrors,
     pub views: Views,
     /// The current tick makes up for a missed one, so it follows the last without a pause.
@@ -40,6 +46,8 @@ impl Shard {
             id,
             table: Table::default(),
             summary: Summary::default(),
+            ledger_changes: Ledger::default(),
+            net_changes: Totals::default(),
             mirrors: Mirrors::default(),
             views: Views::default(),
             is_catching_up: false,
@@ -56,7 +64,7 @@ impl Shard {
         let zone_object = ObjectId::from_zone(id);
         let meta = Value::encode(&Meta { kind: ZONE_KIND, migration_count: 0 }, &mut Vec::new());
         shard.table.write_row(zone_object, RowKey::META, Some(meta));
-        Arc::make_mut(&mut shard.summary.ledger).record_mint(Holding::Object(zone_object), 0);
+        shard.ledger_changes.record_mint(Holding::Object(zone_object), 0);
         if let Some(genesis) = &game.genesis {
             genesis(
                 &mut Dispatcher { game, shard: &mut shard, executor: &mut executor }.get_zone(),
@@ -67,8 +75,33 @@ impl Shard {
             list_messages(batch).for_each(|message| in_flight.push_message(message));
         });
         let held = shard.count_holdings().expect("only the engine writes asset rows");
+        shard.merge_ledger_changes();
         let tail = Tail { summary: shard.summary.clone(), held, in_flight };
         (shard, tail)
+    }
+
+    /// Returns to the `summary` of a snapshot.
+    pub(crate) fn set_summary(&mut self, summary: Summary) {
+        self.summary = summary;
+        (self.ledger_changes, self.net_changes) = Default::default();
+    }
+
+    /// Returns the amount of `currency` that this shard has ever minted, minus what it has destroyed.
+    pub(crate) fn get_supply(&self, currency: Currency) -> i128 {
+        let terms = [&self.summary.ledger.net, &self.net_changes, &self.ledger_changes.net];
+        terms.into_iter().map(|totals| totals.get_amount(currency)).sum()
+    }
+
+    /// Returns the changes of the epoch that a cut ends, for the snapshot to add to its parent's ledger.
+    pub(crate) fn take_ledger_changes(&mut self) -> Ledger {
+        self.net_changes.add_totals(&self.ledger_changes.net);
+        std::mem::take(&mut self.ledger_changes)
+    }
+
+    /// Makes the ledger in `summary` current, for a shard that no server cuts.
+    pub(crate) fn merge_ledger_changes(&mut self) {
+        let changes = std::mem::take(&mut self.ledger_changes);
+        Arc::make_mut(&mut self.summary.ledger).add_ledger(&changes);
     }
 
     /// Applies the next block of a path through the archive, and returns its tail, if it has one.

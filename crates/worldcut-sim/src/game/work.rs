@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use worldcut_core::api::{Context, Game, ObjectId, Result};
-use worldcut_derive::{Component, Message};
+use worldcut_core::api::{Context, Error, Game, ObjectId, Result};
+use worldcut_derive::{Component, Message, Stored};
 
 const WORKER_KIND: &str = "worker";
 
@@ -40,7 +40,43 @@ pub enum Work {
     Tick(u32, Box<Work>),
     /// Creates a worker, and sends it the work.
     Spawn(Box<Work>),
+    /// Makes a call with `request`, and does `then` in its continuation.
+    Call {
+        to: ObjectId,
+        request: Box<Work>,
+        then: Box<Work>,
+    },
+    /// Calls `to` for a reply of `byte_count` bytes, and does `then` if that arrives.
+    Download {
+        to: ObjectId,
+        byte_count: usize,
+        then: Box<Work>,
+    },
+    Fail,
 }
+
+/// A request to the caller itself, since only a request's handler can make a call.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(crate = worldcut_core::api, tag = 32)]
+struct StartCall(Work);
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(crate = worldcut_core::api, tag = 33)]
+struct FinishCall(Work);
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(crate = worldcut_core::api, tag = 34, reply = Text)]
+struct ReadText {
+    byte_count: usize,
+}
+
+#[derive(Serialize, Deserialize, Stored)]
+#[worldcut(crate = worldcut_core::api, tag = 35)]
+struct Text(String);
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(crate = worldcut_core::api, tag = 36)]
+struct FinishDownload(Work);
 
 #[derive(Serialize, Deserialize, Component)]
 #[worldcut(crate = worldcut_core::api, tag = 31)]
@@ -56,10 +92,35 @@ pub(super) fn register_work(game: &mut Game, clock: &WorkClock) {
         run_work(cx, work, &request_clock)?;
         cx.reply(())
     });
+    register_calls(game, clock);
     game.add_tick_handler(WORKER_KIND, move |cx| {
         let TickWork { remaining_count, work } = cx.get(())?;
         run_work(cx, work.clone(), &tick_clock)?;
         run_work(cx, Work::Tick(remaining_count - 1, work.into()), &tick_clock)
+    });
+}
+
+fn register_calls(game: &mut Game, clock: &WorkClock) {
+    let [call_clock, read_clock, download_clock] = [(); 3].map(|()| clock.clone());
+    game.add_default_handler(|cx, StartCall(work)| match work {
+        Work::Call { to, request, then } => cx.call_then(to, *request, &[], FinishCall(*then)),
+        Work::Download { to, byte_count, then } => {
+            cx.call_then(to, ReadText { byte_count }, &[], FinishDownload(*then))
+        }
+        _ => unreachable!("only a call is sent as `StartCall`"),
+    });
+    game.add_continuation(move |cx, FinishCall(work), _: Result<()>| {
+        run_work(cx, work, &call_clock)?;
+        cx.reply(())
+    });
+    game.add_default_handler(move |cx, ReadText { byte_count }| {
+        read_clock.add_cost(byte_count as u64 / 100);
+        cx.reply(Text("x".repeat(byte_count)))
+    });
+    game.add_continuation(move |cx, FinishDownload(work), text: Result<Text>| {
+        text?;
+        run_work(cx, work, &download_clock)?;
+        cx.reply(())
     });
 }
 
@@ -76,6 +137,8 @@ pub(super) fn run_work(cx: &mut Context, work: Work, clock: &WorkClock) -> Resul
             cx.set((), TickWork { remaining_count, work: *work });
         }
         Work::Spawn(work) => _ = cx.create_object(WORKER_KIND, *work)?,
+        Work::Call { .. } | Work::Download { .. } => cx.send(cx.get_id(), StartCall(work), &[])?,
+        Work::Fail => return Err(Error::new("failed", "the work is `Work::Fail`")),
     }
     Ok(())
 }

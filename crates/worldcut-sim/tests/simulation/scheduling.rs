@@ -75,6 +75,27 @@ fn slow_timers_requests_and_tick_handlers_of_many_objects_delay_no_other() -> Re
 }
 
 #[test]
+fn slow_continuations_of_many_objects_delay_no_other() -> Result {
+    for request in [*build_computation(0), Work::Fail] {
+        let (to, then) = (ObjectId::from_zone(ShardId(1)), build_computation(14_000));
+        let call = Work::Call { to, request: request.into(), then };
+        check_backlog(1, Work::Repeat(500, Work::Spawn(call.into()).into()), 60)?;
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "did not tick for")]
+fn known_issue_an_unpredicted_handler_of_70_ms_keeps_tick_gaps_below_100_ms() {
+    for delay_ms in (0..50).step_by(10) {
+        let mut simulation = start_idle_cluster().unwrap();
+        simulation.run_for(milliseconds(delay_ms)).unwrap();
+        simulation.submit_action(BUSY_PLAYER, Operation::Work(*build_computation(70_000)));
+        simulation.finish().unwrap_or_else(|violation| panic!("{violation}"));
+    }
+}
+
+#[test]
 fn slow_tick_handlers_among_cheap_ones_do_not_stretch_a_tick() -> Result {
     let mut simulation = start_idle_cluster()?;
     for (worker_count, cost_us) in [(40, 0), (20, 14_000)] {
