@@ -58,18 +58,28 @@ class VisibleObject {
         this.id = id;
         this.kind = kind;
     }
-    applyEdit(reader) {
-        const [operation, index] = [reader.readNumber(), reader.readNumber()];
-        if (operation === EDIT_REMOVE) {
-            this.#rows.splice(index, 1);
+    /** Keeps the rows from the edited one on in a stack, so that edits in order take linear time. */
+    applyEdits(reader) {
+        const [rows, rest] = [this.#rows, []];
+        for (let count = reader.readNumber(); count > 0; count--) {
+            const [operation, index] = [reader.readNumber(), reader.readNumber()];
+            while (rows.length > index)
+                rest.push(rows.pop());
+            while (rows.length < index && rest.length > 0)
+                rows.push(rest.pop());
+            if (operation === EDIT_REMOVE) {
+                rest.pop();
+            }
+            else if (operation === EDIT_REPLACE) {
+                rest[rest.length - 1].json = reader.readText();
+            }
+            else {
+                const [name, key] = [reader.readText(), String(reader.readBigInt())];
+                rest.push({ name, key, json: reader.readText() });
+            }
         }
-        else if (operation === EDIT_REPLACE) {
-            this.#rows[index].json = reader.readText();
-        }
-        else {
-            const [name, key] = [reader.readText(), String(reader.readBigInt())];
-            this.#rows.splice(index, 0, { name, key, json: reader.readText() });
-        }
+        while (rest.length > 0)
+            rows.push(rest.pop());
     }
     /** Returns a fresh copy, which the application may change. */
     buildEntry() {
@@ -122,10 +132,8 @@ export class View {
         const object = this.#objects.get(handle);
         if (flags & FLAG_MOVED)
             [object.x, object.y].forEach((axis) => axis.applyMove(reader));
-        if (flags & FLAG_EDITED) {
-            for (let count = reader.readNumber(); count > 0; count--)
-                object.applyEdit(reader);
-        }
+        if (flags & FLAG_EDITED)
+            object.applyEdits(reader);
         if (flags === 0)
             this.#objects.delete(handle);
     }
