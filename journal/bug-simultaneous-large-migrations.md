@@ -12,6 +12,6 @@ repeated or counts as overdue, and later parts wait for its acknowledgement.
 
 **Tests.** `one_snapshot_is_open_while_a_server_has_a_large_backlog`, `a_large_write_gets_time_in_proportion_to_its_size`.
 
-In one run afterwards, the second of two such journeys took 1.9 s, with no rollback. The stores then held 1.5 GiB.
+In one run afterwards, the second of two such migrations took 1.9 s, with no rollback. The stores then held 1.5 GiB.
 
 **Cost.** Snapshots do not overlap during such a backlog. A large write that is lost is repeated later.
