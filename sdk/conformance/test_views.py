@@ -112,7 +112,7 @@ def send_many_edits(socket: ServerConnection) -> None:
 def test_edits_of_many_rows_take_linear_time(language: str) -> None:
     """In quadratic time an SDK would move terabytes."""
     with ExitStack() as cleanup:
-        url = start_mock_gateway(send_many_edits, cleanup)
+        url = start_mock_gateway(send_many_edits, cleanup, compression=None)
         driver = Driver(language, {"gateways": [url], "token": "", "resubmit_lost": False})
         cleanup.callback(driver.kill_process)
         [plot] = driver.wait_for_event("update")["update"]["objects"]
