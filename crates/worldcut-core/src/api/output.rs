@@ -154,8 +154,13 @@ pub(crate) fn check_json(json: &[u8]) -> Result<()> {
     result.map_err(|error| Error::new(Error::INTERNAL, format!("unreadable JSON: {error}")))
 }
 
+/// Removes the module path of a type, and those of its arguments.
+fn format_event_name(path: &'static str) -> String {
+    path.split_inclusive(['<', '(', '[', ' ']).map(super::shorten_type_name).collect()
+}
+
 fn encode_event<E: Serialize>(event: &E) -> Result<Notification> {
-    let name = super::shorten_type_name(type_name::<E>());
+    let name = format_event_name(type_name::<E>());
     let json = serde_json::to_string(event)
         .map_err(|error| Error::new(Error::INTERNAL, format!("cannot encode {name}: {error}")))?;
     check_json(json.as_bytes())?;
@@ -163,7 +168,7 @@ fn encode_event<E: Serialize>(event: &E) -> Result<Notification> {
         let message = format!("{name} has {} bytes of JSON, above {MAX_EVENT_BYTES}", json.len());
         return Err(Error::new(Error::LIMIT_EXCEEDED, message));
     }
-    Ok(Notification { name: name.to_owned(), value: JsonText(json) })
+    Ok(Notification { name, value: JsonText(json) })
 }
 
 fn read_events(context: &mut Context, request: ReadEvents) -> Outcome<ReadEvents> {
@@ -182,4 +187,28 @@ fn read_events(context: &mut Context, request: ReadEvents) -> Outcome<ReadEvents
     }
     let events = context.list_released_events().take(MAX_READ_COUNT).collect();
     context.reply(Events { events, shard_count: context.get_map().get_shard_count() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Serialize)]
+    struct Granted<T>(T);
+
+    #[derive(Serialize)]
+    struct Order;
+
+    #[test]
+    fn an_event_has_the_name_of_its_type_and_of_its_arguments() {
+        assert_eq!(encode_event(&Order).unwrap().name, "Order");
+        assert_eq!(encode_event(&&Order).unwrap().name, "Order");
+        assert_eq!(encode_event(&Granted((Order, 1u8))).unwrap().name, "Granted<(Order, u8)>");
+    }
+
+    #[test]
+    fn a_saved_event_whose_json_cannot_be_read_is_delivered_as_a_string() {
+        let text = r#"{"$serde_json::private::RawValue":1}"#;
+        assert_eq!(serde_json::to_value(JsonText(text.into())).unwrap(), text);
+    }
 }
