@@ -280,6 +280,7 @@ mod tests {
             completed_count: 2,
             is_catalog_stale: false,
             is_recovery_pending: false,
+            snapshot_interval_ms: 0,
             is_idle: false,
             backup_age_ms: None,
             recent_snapshots: [7, 9].map(|id| SnapshotInfo { id, ..Default::default() }).into(),

@@ -8,7 +8,7 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-import { createCertificate, launchBrowser, openPage, pageErrors, pressElement, runCommand, waitForMatch } from "./support.mjs";
+import { createCertificate, launchBrowser, openPage, pageErrors, pressElement, runCommand, runWithPausedNodes, waitForMatch } from "./support.mjs";
 
 const { DASHBOARD_SCREENSHOT_PATH } = process.env;
 const WORKLOAD_PATH = fileURLToPath(new URL("../cli/workload.toml", import.meta.url));
@@ -40,11 +40,7 @@ const forEachPage = (action) => Promise.all(pages.map(action));
 const waitForText = (selector, pattern) => forEachPage((page) => waitForMatch(page, selector, pattern));
 const pressInEachPage = (selector, fractions) => forEachPage((page) => pressElement(page, selector, fractions));
 
-async function runWhilePaused(isTarget, action) {
-  const pids = (await runWorldcut("status")).nodes.filter(isTarget).map((node) => node.pid);
-  pids.forEach((pid) => process.kill(pid, "SIGSTOP"));
-  await action().finally(() => pids.forEach((pid) => process.kill(pid, "SIGCONT")));
-}
+const runWhilePaused = (isTarget, action) => runWithPausedNodes(directory, isTarget, action);
 
 test("a non-Latin token is refused, and a link's token signs an open page in", async () => {
   await waitForText("#state", /signed out/);
@@ -102,6 +98,14 @@ test("each cell of a split zone names its own shard and server", async () => {
   }
 });
 
+test("the details of a zone follow its shard to another server, without a pointer event", async () => {
+  await pressInEachPage("#map", [0.9, 0.9]);
+  const [, shard, server] = await waitForMatch(pages[0], "#map-details", /^Shard (\d+) on (server-\d):/);
+  await runWorldcut("server", "drain", server);
+  await waitForText("#map-details", new RegExp(`^Shard ${shard} on (?!${server})server-\\d:`));
+  await runWorldcut("server", "undrain", server);
+});
+
 test("paused stores are shown as such, and the state says that nothing is saved", async () => {
   await runWhilePaused((node) => node.role === "store", async () => {
     await waitForText("#state", /not saving/);
@@ -143,4 +147,21 @@ test("a world without changes is idle and saved", async () => {
   await waitForText("#state", /unreachable/);
   await runWorldcut("up", "--detach", "--set", "load.simulation_messages_per_s=0", "--set", "load.migrations_per_min=0");
   await waitForText("#state", /idle, all saved/);
+});
+
+test("a follower judges the age of a snapshot by the leader's interval", async () => {
+  await runWorldcut("down");
+  await runWorldcut("up", "--detach", "--set", "load.simulation_messages_per_s=100", "--set", "snapshot.interval_ms=3600000");
+  const follower = (await runWorldcut("status")).nodes.find((node) => node.role === "manager" && !node.leader);
+  const path = join(directory, "worldcut.toml");
+  await writeFile(path, (await readFile(path, "utf8")).replace("3600000", "20"));
+  for (const verb of ["stop", "start"]) await runWorldcut("node", verb, follower.name);
+  for (let count = 0; !((await runWorldcut("status")).milliseconds_since_snapshot > 3_000); count++) {
+    assert.ok(count < 300, "snapshots complete despite the interval");
+    await sleep(200);
+  }
+  const token = await readFile(join(directory, "credentials/admin-token"), "utf8");
+  const page = await openPage(browsers[0], `${follower.url}/#token=${token}`);
+  const [state] = await waitForMatch(page, "#state", /running|not saving/);
+  assert.equal(state, "running");
 });

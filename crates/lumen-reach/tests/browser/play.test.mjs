@@ -15,7 +15,7 @@ import { pipeline } from "node:stream";
 import { after, before, test } from "node:test";
 import { createServer } from "node:tls";
 
-import { WORLDCUT_BINARY, createCertificate, launchBrowser, openPage, pageErrors, pressElement, runCommand, waitForMatch } from "./support.mjs";
+import { WORLDCUT_BINARY, createCertificate, launchBrowser, openPage, pageErrors, pressElement, runCommand, runWithPausedNodes, waitForMatch } from "./support.mjs";
 
 const { SCREENSHOT_PATH } = process.env;
 const [BROWSER_NAME, ...FEATURES] = process.argv.slice(2);
@@ -283,6 +283,66 @@ test("each open offer has a button, and only an accepted one is shown as saved",
   await createSnapshot();
   await waitForAction(page, "an item for 12 gold", "expired");
   await buyer.close();
+});
+
+test("a restore revokes the saved actions after its snapshot, and no earlier one", async () => {
+  const buyer = await openTab(page.browserContext());
+  for (const owner of [page, buyer]) await moveCharacter(owner, { x: 110.3, y: 110.3 });
+  await waitForMatch(page, "#target", `^Character ${await readActor(buyer)}$`);
+  const lootItem = async () => {
+    await submitAction(page, { kind: "loot" });
+    await waitForGold((await submitAction(page, { kind: "inspect" })).gold);
+  };
+  await lootItem();
+  const gold = await readGold();
+  await runAction("#pay", 31);
+  await waitForGold(gold - 31);
+  const { id } = await createSnapshot();
+  await waitForAction(page, "Pay 31 gold", "saved");
+  await lootItem();
+  await runAction("#pay", 32);
+  await runAction("#trade", 33);
+  await waitForAction(page, "an item for 33 gold", "open");
+  await createSnapshot();
+  await waitForAction(page, "Pay 32 gold", "saved");
+
+  await runWorldcut("snapshot", "restore", `${id}`);
+  await waitForAction(page, "Pay 32 gold", "revoked");
+  await waitForGold(gold - 31);
+  await createSnapshot();
+  await waitForAction(page, "an item for 33 gold", "revoked");
+  await waitForAction(page, "Pay 31 gold", "saved");
+  await buyer.close();
+});
+
+test("the page marks its values while no gateway answers, and replaces an expired token", async () => {
+  const actor = await readActor(page);
+  const { token } = await runWorldcut("token", "--actor", actor, "--lifetime", "1s");
+  await page.evaluate((token) => void ((window.oldClient = gameClient).token = token), token);
+  const isGateway = (node) => node.role === "gateway";
+  await runWithPausedNodes(directory, isGateway, async () => {
+    await waitForMatch(page, "#staleness", "may be out of date");
+    // The SDK's next connection presents the expired token.
+    await page.evaluate(() => new Promise((resolve) => {
+      window.WebSocket = new Proxy(WebSocket, { construct: (original, args) => (resolve(), new original(...args)) });
+    }));
+  });
+  await page.waitForFunction(() => gameClient !== oldClient);
+  await page.waitForSelector("#staleness", { hidden: true });
+  await submitAction(page, { kind: "loot" });
+  await waitForGold((await submitAction(page, { kind: "inspect" })).gold);
+  assert.equal(await readActor(page), actor);
+});
+
+test("a page that is opened while the managers are down starts once they return", async () => {
+  const context = await browser.createBrowserContext();
+  const tab = await runWithPausedNodes(directory, (node) => node.role === "manager", async () => {
+    const tab = await openPage(context, pageUrl);
+    await waitForMatch(tab, "#notice", /./);
+    return tab;
+  });
+  await readActor(tab);
+  await context.close();
 });
 
 test("in a split zone the page names the server of the character's cell", async () => {

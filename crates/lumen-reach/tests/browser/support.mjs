@@ -26,6 +26,13 @@ export async function runCommand(directory, ...args) {
   return JSON.parse(stdout);
 }
 
+/** Runs `action` while the nodes for which `isTarget` holds are stopped by SIGSTOP. */
+export async function runWithPausedNodes(directory, isTarget, action) {
+  const pids = (await runCommand(directory, "status")).nodes.filter(isTarget).map((node) => node.pid);
+  pids.forEach((pid) => process.kill(pid, "SIGSTOP"));
+  return action().finally(() => pids.forEach((pid) => process.kill(pid, "SIGCONT")));
+}
+
 /** Returns the paths of a self-signed certificate that expires in 10 days, and of its key. */
 export async function createCertificate(directory) {
   const [certificate, key] = ["public.pem", "public.key"].map((name) => join(directory, name));

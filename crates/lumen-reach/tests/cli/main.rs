@@ -11,6 +11,7 @@ mod interruptions;
 mod lifecycle;
 mod machine_changes;
 mod membership;
+mod monitoring;
 mod repair;
 mod services;
 mod shutdown;

@@ -38,6 +38,8 @@ pub(super) struct ClusterState {
     leader: Option<NodeId>,
     /// Heartbeats since the last directive. A clock would count this process's pauses.
     silent_heartbeat_count: u32,
+    /// From the last directive.
+    pub is_blocked: bool,
     /// These two are of the history of `placement`.
     generation: Generation,
     epochs: Epochs,
@@ -54,6 +56,7 @@ impl ClusterState {
             follower: Follower::default(),
             leader: None,
             silent_heartbeat_count: 0,
+            is_blocked: false,
             generation: 0,
             epochs: Epochs::default(),
             placement: None,
@@ -66,6 +69,7 @@ impl ClusterState {
             return;
         }
         (self.leader, self.silent_heartbeat_count) = (Some(from), 0);
+        self.is_blocked = directive.is_blocked;
         if Some(directive.history) != self.get_history() {
             return;
         }

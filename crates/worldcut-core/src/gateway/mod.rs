@@ -149,7 +149,7 @@ impl Gateway {
 
     /// Returns whether the world is running and this gateway is in contact with its leader.
     pub fn is_ready(&self) -> bool {
-        self.cluster.is_ready() && !self.cluster.is_leader_silent()
+        self.cluster.is_ready() && !self.cluster.is_blocked && !self.cluster.is_leader_silent()
     }
 
     /// Takes the instructions for client sockets, in order.

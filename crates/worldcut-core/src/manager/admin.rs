@@ -347,8 +347,8 @@ impl<'a> Evaluator<'a> {
 
     /// The copy of an idle world's newest snapshot is current, however old that snapshot is.
     fn record_backup(&self, key: RequestKey, id: Epoch, snapshot_time_ms: u64) -> Step {
-        let LeaderContext { catalog, unix_time_ms: now_ms, .. } = self.context;
-        let time_ms = match id == catalog.newest.id {
+        let LeaderContext { catalog, rounds, unix_time_ms: now_ms, .. } = self.context;
+        let time_ms = match id == catalog.newest.id && rounds.is_fully_saved() {
             true => now_ms,
             false => snapshot_time_ms.max(catalog.backup_unix_time_ms.unwrap_or(0)).min(now_ms),
         };

@@ -25,6 +25,7 @@ use super::queries::Queries;
 use super::recovery::Recovery;
 use super::retention::Retention;
 use super::rounds::Rounds;
+use super::snapshot_age::SnapshotAge;
 use super::splitter::Splitter;
 use super::standbys::Standbys;
 use super::tickets::Tickets;
@@ -32,9 +33,12 @@ use super::{Event, ManagerOptions};
 use crate::ids::{Epoch, NodeId, Role};
 use crate::node::{Effects, NodeConfig, Time};
 use crate::protocol::Message;
-use crate::protocol::admin::AdminRequest;
+use crate::protocol::admin::{AdminRequest, ClusterState};
 use crate::protocol::control::Directive;
 use crate::protocol::probe::Probe;
+
+/// Computing the state visits every server.
+const STATE_PERIOD: Duration = Duration::from_millis(250);
 
 pub(super) struct Leader {
     pub term: u64,
@@ -49,6 +53,9 @@ pub(super) struct Leader {
     /// The outstanding proposal is a placement, which may name the next cut as a handoff's last.
     is_placement_pending: bool,
     next_review_time: Time,
+    /// See [`Directive::is_blocked`]. It is computed again at `next_state_time`.
+    is_blocked: bool,
+    next_state_time: Time,
     /// This leader has offered its role to a manager that may have better connectivity.
     has_resigned: bool,
     next_resignation_time: Time,
@@ -86,7 +93,8 @@ impl Leader {
                 raft_node.get_silence(now, previous),
             );
         }
-        let unix_time_ms = options.unix_time_ms;
+        let (unix_time_ms, mut snapshot_age) = (options.unix_time_ms, SnapshotAge::default());
+        snapshot_age.observe_newest(now, unix_time_ms, &raft_node.catalog.newest);
         let leader_id = LeaderId {
             incarnation: config.incarnation,
             term: raft_node.get_term(),
@@ -103,6 +111,7 @@ impl Leader {
                 health,
                 rounds: None,
                 unix_time_ms,
+                snapshot_age,
                 staleness: None,
                 has_found_fork: false,
                 needs_recovery: false,
@@ -113,6 +122,8 @@ impl Leader {
             requested_epoch: 0,
             is_placement_pending: false,
             next_review_time: now,
+            is_blocked: false,
+            next_state_time: now,
             has_resigned: false,
             next_resignation_time: now,
             recovery: Recovery::default(),
@@ -246,8 +257,9 @@ impl Leader {
     ) -> Time {
         let has_quorum_contact = raft_node.has_quorum_contact(now);
         self.observed.health.advance_clock(now, has_quorum_contact);
-        self.observed.unix_time_ms =
-            self.options.unix_time_ms + (now - self.start_time).as_millis() as u64;
+        let unix_time_ms = self.options.read_wall_clock(now - self.start_time);
+        self.observed.unix_time_ms = unix_time_ms;
+        self.observed.snapshot_age.observe_newest(now, unix_time_ms, &raft_node.catalog.newest);
         self.follow_catalog(raft_node);
         if let Some(rounds) = &mut self.observed.rounds {
             let totals = rounds.drain_totals(self.term);
@@ -294,6 +306,13 @@ impl Leader {
         );
         let is_replicated = self.observed.health.clock < self.groups.replicated_until;
         let directive = build_directive(now, self.term, rounds, &raft_node.catalog, is_replicated);
+        if now >= self.next_state_time {
+            let state =
+                super::status::get_state(&self.observed, &self.recovery, &raft_node.catalog);
+            self.is_blocked = matches!(state, ClusterState::Blocked { .. });
+            self.next_state_time = now + STATE_PERIOD;
+        }
+        let directive = Directive { is_blocked: self.is_blocked, ..directive };
         let placement = rounds.map(|rounds| &rounds.placement);
         if let Some(placement) = placement {
             let health = &self.observed.health;
@@ -340,6 +359,7 @@ fn build_directive(
         placement_version: placement.version,
         is_running: rounds.is_running,
         is_idle: rounds.is_idle,
+        is_blocked: false,
         cut: if_announced(rounds.cut),
         sealed: if_announced(rounds.sealed),
         complete: catalog.newest.id,

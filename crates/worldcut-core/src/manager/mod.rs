@@ -65,6 +65,7 @@ mod recovery;
 mod retention;
 mod rounds;
 mod self_test;
+mod snapshot_age;
 mod splitter;
 mod standbys;
 mod status;
@@ -77,6 +78,7 @@ mod trace;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use self::addresses::Addresses;
 use self::consensus::Consensus;
@@ -102,6 +104,8 @@ pub struct ManagerOptions {
     pub may_create_world: bool,
     /// The wall clock at the first call of [`Node::poll`].
     pub unix_time_ms: u64,
+    /// Reads the wall clock, in Unix milliseconds. Without it, `unix_time_ms` is extrapolated.
+    pub wall_clock: Option<Arc<dyn Fn() -> u64 + Send + Sync>>,
     /// For `manager recover`: the surviving managers, which form a new quorum from the most
     /// complete of their logs. Each of them is started once with the same set, while every other
     /// manager is stopped.
@@ -112,6 +116,14 @@ pub struct ManagerOptions {
     pub node_allocator: Option<Arc<dyn NodeAllocator>>,
     /// For `machine readdress`: the hosts of [`NodeConfig::topology`] replace the catalog's.
     pub has_new_hosts: bool,
+}
+
+impl ManagerOptions {
+    /// Returns the wall clock, `elapsed` after it was `unix_time_ms`.
+    fn read_wall_clock(&self, elapsed: Duration) -> u64 {
+        let extrapolate = || self.unix_time_ms + elapsed.as_millis() as u64;
+        self.wall_clock.as_ref().map_or_else(extrapolate, |read_clock| read_clock())
+    }
 }
 
 /// The result of a write to a manager's log.
@@ -169,7 +181,7 @@ impl Manager {
             return;
         }
         let uptime = now - *self.start_time.get_or_insert(now);
-        let unix_time_ms = self.options.unix_time_ms + uptime.as_millis() as u64;
+        let unix_time_ms = self.options.read_wall_clock(uptime);
         let options = ManagerOptions { unix_time_ms, ..self.options.clone() };
         self.leader =
             raft_node.map(|raft_node| Leader::new(now, raft_node, self.config.clone(), options));

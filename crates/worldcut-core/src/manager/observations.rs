@@ -7,6 +7,7 @@ use super::catalog::Catalog;
 use super::health::Health;
 use super::histories::LeaderId;
 use super::rounds::Rounds;
+use super::snapshot_age::SnapshotAge;
 use crate::ids::NodeId;
 use crate::node::NodeConfig;
 use crate::placement::Placement;
@@ -42,6 +43,7 @@ pub(super) struct Observations {
     /// `None` until the first generation starts.
     pub rounds: Option<Rounds>,
     pub unix_time_ms: u64,
+    pub snapshot_age: SnapshotAge,
     /// Why the catalog cannot be the newest one, and when that showed. Either this leader has been
     /// replaced or the managers have lost entries; in both cases it decides nothing more.
     pub staleness: Option<(String, Duration)>,

@@ -315,6 +315,11 @@ impl Rounds {
         });
     }
 
+    /// Returns whether nothing is known to have changed since the newest complete snapshot.
+    pub(super) fn is_fully_saved(&self) -> bool {
+        self.is_idle && !self.has_changes && self.complete >= self.cut
+    }
+
     /// Returns the snapshot to commit as complete, if there is one.
     pub(super) fn take_audited(&mut self) -> Option<SnapshotInfo> {
         self.audited.take().filter(|info| info.id > self.complete && self.fault.is_none())

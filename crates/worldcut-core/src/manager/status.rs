@@ -66,8 +66,11 @@ pub(super) fn build_status(
         warnings.extend(list_archive_warnings(context));
     }
     let newest = &catalog.newest;
+    let state = get_state(observed, recovery, catalog);
+    let is_idle = state == ClusterState::Running
+        && observed.get_context(catalog).is_some_and(|context| context.rounds.is_fully_saved());
     ClusterStatus {
-        state: get_state(observed, recovery, catalog),
+        state,
         is_catalog_stale: observed.staleness.is_some()
             && find_blocked_reason(observed, recovery, catalog).is_some(),
         is_recovery_pending: catalog.is_recovered,
@@ -75,11 +78,9 @@ pub(super) fn build_status(
         voters,
         placement: catalog.placement.clone(),
         newest_complete_snapshot: newest.id,
-        milliseconds_since_snapshot: match newest.unix_time_ms {
-            0 => 0,
-            time_ms => observed.unix_time_ms.saturating_sub(time_ms),
-        },
-        is_idle: observed.get_context(catalog).is_some_and(|context| context.rounds.is_idle),
+        milliseconds_since_snapshot: observed.snapshot_age.get_age_ms(now, newest.id),
+        snapshot_interval_ms: observed.config.settings.snapshot.interval_ms,
+        is_idle,
         backup_age_ms: catalog
             .backup_unix_time_ms
             .map(|time_ms| observed.unix_time_ms.abs_diff(time_ms)),
@@ -110,7 +111,11 @@ pub(super) fn build_status(
     }
 }
 
-fn get_state(observed: &Observations, recovery: &Recovery, catalog: &Catalog) -> ClusterState {
+pub(super) fn get_state(
+    observed: &Observations,
+    recovery: &Recovery,
+    catalog: &Catalog,
+) -> ClusterState {
     let is_running = observed.get_context(catalog).is_some_and(|context| {
         let has_loss = || {
             let mut members = context.placement.members.iter();

@@ -163,7 +163,9 @@ pub struct ClusterStatus {
     pub placement: Option<Arc<Placement>>,
     pub newest_complete_snapshot: Epoch,
     pub milliseconds_since_snapshot: u64,
-    /// The last snapshot had no changes and no later one is open, so its age is no concern.
+    /// The leader's setting, which may differ from that of another manager.
+    pub snapshot_interval_ms: u64,
+    /// Nothing has changed since the newest complete snapshot, so its age is no concern.
     pub is_idle: bool,
     /// Since the newest backup was last known to be current. `None` before the first push.
     pub backup_age_ms: Option<u64>,

@@ -43,6 +43,8 @@ pub struct Directive {
     pub is_running: bool,
     /// The last snapshot had no changes, so the leader waits for a server that `has_changes`.
     pub is_idle: bool,
+    /// The world waits for a node or an operator, even if this generation has run.
+    pub is_blocked: bool,
     /// The newest announced cut of this generation, or 0.
     pub cut: Epoch,
     /// The newest snapshot of this generation that every server has sealed, or 0. It acknowledges

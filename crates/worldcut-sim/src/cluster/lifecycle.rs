@@ -71,6 +71,7 @@ impl Cluster {
                     has_new_hosts: false,
                     may_create_world: self.may_create_world,
                     unix_time_ms: skew_ms + now.as_millis() as u64,
+                    wall_clock: None,
                     forced_voters: self.forced_voters.remove(&node),
                     origin: origin.map(|(origin, _)| origin),
                     node_allocator: self

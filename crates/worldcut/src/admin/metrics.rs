@@ -52,7 +52,7 @@ const CLUSTER_METRICS: &[Metric<ClusterStatus>] = &[
         |status| Some(status.recent_snapshots.last()?.object_count as f64)),
     Metric("gold_supply", Gauge, "The gold in the newest snapshot",
         |status| Some(status.recent_snapshots.last()?.gold_supply as f64)),
-    Metric("replica_groups_degraded", Gauge, "Replica groups with a store that is down or incomplete",
+    Metric("replica_groups_degraded", Gauge, "Replica groups with a store that is down, failing or incomplete",
         |status| Some(list_replica_health(status).iter().filter(|group| group.intact_count < group.store_count).count() as f64)),
     Metric("replica_groups_below_quorum", Gauge, "Replica groups that keep snapshots from completing",
         |status| Some(list_replica_health(status).iter().filter(|group| group.intact_count < group.quorum).count() as f64)),
@@ -122,8 +122,12 @@ pub(super) fn count_gateways(status: &ClusterStatus) -> usize {
 /// Returns the metrics that `manager` exports. `status` is `None` if no leader answers.
 pub(super) fn encode_metrics(
     manager: NodeId,
-    status: Option<ClusterStatus>,
+    mut status: Option<ClusterStatus>,
 ) -> anyhow::Result<String> {
+    // The last report of a node that is down describes what others have taken over.
+    for node in status.iter_mut().flat_map(|it| it.nodes.values_mut()).filter(|it| !it.is_up) {
+        (node.server, node.store, node.gateway) = (None, None, None);
+    }
     let mut registry = Registry::with_prefix("worldcut");
     registry.register_collector(Box::new(Scrape { manager, status }));
     let mut output = String::new();

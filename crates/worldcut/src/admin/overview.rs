@@ -67,7 +67,7 @@ struct ServerCounters {
 #[derive(Serialize, ToSchema)]
 pub(super) struct ReplicaHealth {
     pub store_count: usize,
-    /// The stores that are up and hold all of the group's data.
+    /// The stores that are up, can write, and hold all of the group's data.
     pub intact_count: usize,
     pub quorum: usize,
 }
@@ -107,7 +107,10 @@ impl Overview {
             has_leader: view.is_some(),
             is_demo: cluster.directory.is_demo(),
             is_idle: view.is_some_and(|view| view.is_idle),
-            snapshot_interval_ms: cluster.get_config().get_settings().snapshot.interval_ms,
+            snapshot_interval_ms: view
+                .map_or(cluster.get_config().get_settings().snapshot.interval_ms, |view| {
+                    view.snapshot_interval_ms
+                }),
             retained_snapshots: listed.into_iter().map(Into::into).collect(),
             completed_snapshot_count: view.map_or(0, |view| view.completed_count),
             recent_snapshots: snapshots.cloned().map(Into::into).collect(),
@@ -146,8 +149,11 @@ pub(super) fn list_replica_health(view: &ClusterStatus) -> Vec<ReplicaHealth> {
     let Some(placement) = &view.placement else { return Vec::new() };
     let is_intact = |store: &NodeId, index| {
         let node = view.nodes.get(store).filter(|node| node.is_up);
-        node.and_then(|node| node.store.as_ref())
-            .is_some_and(|store| store.whole_groups.contains(&index))
+        node.and_then(|node| node.store.as_ref()).is_some_and(|store| {
+            let is_whole =
+                store.whole_groups.contains(&index) || store.unavailable_pins.contains_key(&index);
+            is_whole && store.disk_error.is_none()
+        })
     };
     let indices = BTreeSet::from_iter(placement.shards.iter().map(|shard| shard.group));
     let build_health = |index| {

@@ -174,13 +174,15 @@ impl NodeProcess {
             Some(_) => &[Role::Manager, Role::Store],
             None => &[Role::Manager],
         });
+        let hooks = self.hooks.clone();
+        let read_clock = move || {
+            let time = hooks.get_wall_time().duration_since(SystemTime::UNIX_EPOCH);
+            time.unwrap_or_default().as_millis() as u64
+        };
         let options = ManagerOptions {
             may_create_world: !self.cluster.directory.is_world_created()?,
-            unix_time_ms: self
-                .hooks
-                .get_wall_time()
-                .duration_since(SystemTime::UNIX_EPOCH)?
-                .as_millis() as u64,
+            unix_time_ms: read_clock(),
+            wall_clock: Some(Arc::new(read_clock)),
             forced_voters: options.forced_voters.map(FromIterator::from_iter),
             origin: self.cluster.read_origin()?,
             node_allocator: Some(Arc::new(self.cluster.clone())),

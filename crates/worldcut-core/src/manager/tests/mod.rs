@@ -6,6 +6,7 @@ mod builds;
 mod cluster;
 mod consensus;
 mod health;
+mod monitoring;
 mod nodes;
 mod placement;
 mod probation;

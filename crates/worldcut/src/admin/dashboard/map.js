@@ -14,6 +14,8 @@ const MAP_SCALES = {
 
 /** The areas as last drawn, each with its box in CSS pixels. */
 let drawnAreas = [];
+/** The point of the last pointer event, as fractions of the map's size. */
+let selectedPoint;
 
 /** Returns each whole zone and each cell, with the values of the shard that holds it. */
 function listAreas(view) {
@@ -51,6 +53,7 @@ export function renderMap(view) {
   for (const area of drawnAreas) drawArea(context, area, getColor(area));
   const scale = getValue ? `Darkest is 0; brightest is ${formatValue(maximum)}.` : "One color for each server.";
   getElement("map-legend").textContent = `The numbers are shards. ${scale} An outlined shard is moving to another server.`;
+  renderAreaDetails();
 }
 
 function drawArea(context, { left, right, top, bottom, shard, server, target }, color) {
@@ -67,8 +70,17 @@ function drawArea(context, { left, right, top, bottom, shard, server, target }, 
   if (hasSecondLine) context.fillText(`server-${server}`, left + width / 2, top + height / 2 + 7);
 }
 
-/** Describes the area under a pointer event. */
-export function showAreaDetails({ offsetX: x, offsetY: y }) {
+/** Describes the area under a pointer event, from now on. */
+export function showAreaDetails({ offsetX, offsetY, target }) {
+  selectedPoint = [offsetX / target.clientWidth, offsetY / target.clientHeight];
+  renderAreaDetails();
+}
+
+function renderAreaDetails() {
+  if (!selectedPoint) return;
+  const { clientWidth, clientHeight } = getElement("map");
+  const clamp = (fraction, size) => Math.max(0, Math.min(fraction * size, size - 1));
+  const [x, y] = [clamp(selectedPoint[0], clientWidth), clamp(selectedPoint[1], clientHeight)];
   const area = drawnAreas.find(({ left, right, top, bottom }) => left <= x && x < right && top <= y && y < bottom);
   if (!area) return;
   const { isCell, zone, shard, server, target, object_count, busy_fraction } = area;

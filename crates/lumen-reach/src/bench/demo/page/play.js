@@ -1,6 +1,6 @@
 /** Logs in, and turns input into the reference game's actions. */
 
-import { recordAction, recordInventory, recordOffer, recordStep } from "./history.js";
+import { recordAction, recordInventory, recordOffer, recordRestore, recordStep } from "./history.js";
 import { callApi, logIn } from "./login.js";
 import { addSender, refreshOffers } from "./offers.js";
 import { Scene } from "./scene.js";
@@ -13,6 +13,9 @@ const MAX_PENDING_STEP_COUNT = 4;
 const MAX_QUEUED_TAP_COUNT = 20;
 const POLL_PERIOD_MS = 400;
 const NOTICE_DURATION_MS = 6_000;
+/** Without a result of `inspect` for this long, the page says that its values are old. */
+const STALENESS_DELAY_MS = 2_000;
+const RETRY_DELAY_MS = 1_000;
 const DIRECTIONS = {
   ArrowLeft: [-1, 0],
   ArrowRight: [1, 0],
@@ -22,16 +25,19 @@ const DIRECTIONS = {
 
 const getElement = (id) => document.getElementById(id);
 const setText = (id, text) => (getElement(id).textContent = text);
+const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 
 const pressedKeys = new Set();
 /** The key presses that have not caused a step yet. A tap can end between two steps. */
 const tappedKeys = [];
-let client, scene, generation, noticeTimer, playerLocation, selectedId, targetId;
+let client, scene, generation, noticeTimer, stalenessTimer, playerLocation, selectedId, targetId;
 /** What remains of the walk to the last click. */
 let remainingOffset = { x: 0, y: 0 };
 let pendingStepCount = 0;
 let items = [];
 let isDemoStopped = false;
+/** `client` has started its session, and has not stopped. */
+let hasSession = false;
 /** The player's position when its zone was last requested. */
 let locatedPosition;
 
@@ -44,9 +50,9 @@ function showNotice(text, isPermanent = false) {
 
 /** Runs `task` again and again, never twice at a time, until the client stops. */
 async function pollRepeatedly(task) {
-  const sleep = () => new Promise((resolve) => setTimeout(resolve, POLL_PERIOD_MS));
+  const { closed } = client;
   do await task().catch((error) => showNotice(error.message));
-  while (!(await Promise.race([client.closed, sleep()])));
+  while (!(await Promise.race([closed, sleep(POLL_PERIOD_MS)])));
 }
 
 async function refreshWorld() {
@@ -73,8 +79,11 @@ async function pollWorld() {
 /** Other players pay and steal without notice, so the inventory is polled. */
 async function refreshInventory() {
   const inspection = client.submit({ kind: "inspect" });
+  stalenessTimer ??= setTimeout(() => (getElement("staleness").hidden = false), STALENESS_DELAY_MS);
   const result = await inspection.result;
   if (!result?.ok) return;
+  clearTimeout(stalenessTimer);
+  [stalenessTimer, getElement("staleness").hidden] = [undefined, true];
   recordInventory(result.value, inspection);
   items = result.value.items;
   setText("gold", result.value.gold.toLocaleString());
@@ -106,14 +115,21 @@ function enterWorld() {
 }
 
 function handleSync(sync) {
-  if (sync.generation > generation && !isDemoStopped) {
+  // A new session does not learn of the restores since the previous one.
+  const mayHaveMissedRestore = !hasSession && generation !== undefined && sync.generation !== generation;
+  if (sync.history_lost || mayHaveMissedRestore) {
+    recordRestore(undefined);
+  } else if (sync.restored !== undefined) {
+    recordRestore(sync.restored);
+    showNotice(`The world was restored to snapshot ${sync.restored}.`);
+  } else if (sync.generation > generation && !isDemoStopped) {
     showNotice("The world rolled back to its last snapshot.");
   }
   generation = sync.generation;
   setText("generation", generation);
   locatedPosition = undefined;
   // The game may have moved the character away while it had no connection.
-  if (client) enterWorld();
+  if (hasSession) enterWorld();
 }
 
 function handleUpdate({ objects, event }) {
@@ -201,15 +217,24 @@ function drawFrames(previousMs) {
   });
 }
 
-async function play() {
-  const { actor, token, gateways } = await logIn();
-  scene = new Scene(getElement("scene"), getElement("minimap"), undefined, actor);
-  await refreshWorld();
-  client = await Client.connect({ gateways, token, onSync: handleSync, onUpdate: handleUpdate });
-  recordAction(enterWorld(), "Enter the world");
+/** Starts a session, and waits for as long as the world or its gateways do not answer. */
+async function connectClient(actor) {
+  for (; ; await sleep(RETRY_DELAY_MS)) {
+    try {
+      await refreshWorld();
+      const { token, gateways } = await (await callApi("POST", `login/${actor}`)).json();
+      getElement("notice").hidden = true;
+      return await Client.connect({ gateways, token, onSync: handleSync, onUpdate: handleUpdate });
+    } catch (error) {
+      showNotice(`Waiting for the world: ${error.message}`, true);
+    }
+  }
+}
 
-  bindControls();
-  drawFrames(performance.now());
+/** Returns why `client` has stopped. */
+async function runSession(actor) {
+  hasSession = true;
+  recordAction(enterWorld(), "Enter the world");
   pollRepeatedly(pollWorld);
   pollRepeatedly(refreshInventory);
   const listOthers = () => [...scene.characters.keys()].filter((id) => id !== actor);
@@ -217,7 +242,25 @@ async function play() {
   const stepTimer = setInterval(takeStep, STEP_PERIOD_MS);
   const reason = await client.closed;
   clearInterval(stepTimer);
-  throw reason;
+  hasSession = false;
+  [getElement("actions").disabled, getElement("staleness").hidden] = [true, false];
+  // Each button uses the session that listed its offer.
+  getElement("offers").replaceChildren();
+  return reason;
+}
+
+async function play() {
+  const { actor } = await logIn();
+  scene = new Scene(getElement("scene"), getElement("minimap"), undefined, actor);
+  client = await connectClient(actor);
+  bindControls();
+  drawFrames(performance.now());
+  for (;;) {
+    const reason = await runSession(actor);
+    // A reconnect is refused once the token has expired.
+    if (reason.code !== "unauthorized") throw reason;
+    client = await connectClient(actor);
+  }
 }
 
 play().catch((error) => showNotice(`Disconnected: ${error.message}`, true));

@@ -1,0 +1,53 @@
+//! Metrics and health checks during faults.
+
+use worldcut::cluster::Cluster;
+use worldcut::runtime::Faults;
+
+use crate::http::{find_endpoint, send_request};
+use crate::support::{TestCluster, WORKLOAD, wait_until};
+
+fn read_metrics(cluster: &TestCluster) -> String {
+    let leader = cluster.list_nodes().into_iter().find(|node| node["leader"] == true);
+    let url = leader.map(|leader| format!("{}/metrics", leader["url"].as_str().unwrap()));
+    url.map(|url| send_request("GET", &url, &find_endpoint(cluster).1, "").1).unwrap_or_default()
+}
+
+#[test]
+fn a_gateway_is_not_ready_without_servers_and_dead_nodes_have_no_values() {
+    let cluster = TestCluster::start("--no-restart");
+    let url = cluster.get_node("gateway-0")["url"].as_str().unwrap().replace("ws://", "http://");
+    let get_readiness = || send_request("GET", &format!("{url}/readyz"), "", "").0;
+    wait_until(|| get_readiness() == 200);
+    let series = [r#"server_shards{node="server-1""#, r#"gateway_connections{node="gateway-1""#];
+    wait_until(|| series.iter().all(|name| read_metrics(&cluster).contains(name)));
+
+    cluster.kill_nodes(|node| node["role"] == "server" || node["name"] == "gateway-1");
+    wait_until(|| cluster.run_json("status")["state"] == "blocked");
+    wait_until(|| get_readiness() == 503);
+    wait_until(|| {
+        let metrics = read_metrics(&cluster);
+        metrics.contains(r#"node_up{node="server-1",role="server"} 0"#)
+            && !series.iter().any(|name| metrics.contains(name))
+    });
+    cluster.run_command("up --detach --no-restart");
+    wait_until(|| get_readiness() == 200);
+}
+
+#[test]
+fn full_disks_count_against_a_replica_groups_quorum() {
+    let cluster = TestCluster::new();
+    cluster.run_command(&format!("init --workload {WORKLOAD} --hosts 127.0.0.1"));
+    let nodes = Cluster::open(cluster.get_directory()).unwrap();
+    nodes.enable_fault_hooks().unwrap();
+    cluster.run_command("up --detach");
+    assert!(read_metrics(&cluster).contains("worldcut_replica_groups_below_quorum 0"));
+    let store = "store-0".parse().unwrap();
+    let faults = Faults { fill_disk: true, ..Faults::default() };
+    faults.write_file(&nodes.get_faults_path(store), nodes.get_pid(store).unwrap()).unwrap();
+    wait_until(|| {
+        let metrics = read_metrics(&cluster);
+        let value =
+            metrics.lines().find_map(|it| it.strip_prefix("worldcut_replica_groups_below_quorum "));
+        value.is_some_and(|value| value.parse::<f64>().unwrap() > 0.0)
+    });
+}
