@@ -115,7 +115,6 @@ impl Store {
             }
         };
         requirements.placement = placement.clone();
-        requirements.has_unread_data = self.has_unread_layers(None);
         requirements.record_complete(now, directive.complete);
         if is_new {
             self.index.graphs.values_mut().for_each(|graph| requirements.check_pins(graph));

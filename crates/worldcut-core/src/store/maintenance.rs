@@ -53,6 +53,7 @@ impl Store {
         for error in outcome.read_errors {
             self.scrubber.handle_read_error(error, &mut self.index);
         }
+        self.update_unread_data();
         let shards: BTreeSet<_> = outcome.blocks.iter().map(|b| b.entry.key.id.shard).collect();
         self.index.insert_blocks(now, outcome.blocks);
         if let Some(requirements) =
@@ -116,6 +117,12 @@ impl Store {
             self.scrubber.scanned_damage.corrupt_file_name = None;
             self.scrubber.scanned_damage.corrupt_layers.clear();
         }
+    }
+
+    /// Must precede garbage collection whenever a read may have failed.
+    pub(super) fn update_unread_data(&mut self) {
+        let has_unread_data = self.has_unread_layers(None);
+        self.requirements.iter_mut().for_each(|it| it.has_unread_data = has_unread_data);
     }
 
     /// Returns whether a read has failed, so that the index may lack intact layers of `shard`, or of

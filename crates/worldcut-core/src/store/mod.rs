@@ -240,11 +240,10 @@ impl Store {
         self.pending_writes.expire_writes(now);
         self.immutable_epochs.advance_time(now, self.watermark);
         self.start_read_retry(now, effects);
-        let has_unread_data = self.has_unread_layers(None);
+        self.update_unread_data();
         let is_replicated = self.check_replication(now);
         if let Some(requirements) = &mut self.requirements {
             requirements.is_replicated = is_replicated;
-            requirements.has_unread_data = has_unread_data;
             requirements.is_low_on_space = self.files.space.is_low();
             requirements.advance_time(
                 now,

@@ -197,7 +197,7 @@ impl Requirements {
         let last_missing_pin = self.list_missing_pins(graph).last().unwrap_or(0);
         // A repair of a pin after the head starts at the head. With little space, such a pin keeps
         // no earlier layer: otherwise merges would free none of their inputs, and fill the disk.
-        let last_gap = match self.is_low_on_space {
+        let last_gap = match must_free_space {
             true => self.list_missing_pins(graph).filter(|pin| *pin < head).last().unwrap_or(0),
             false => last_missing_pin,
         };

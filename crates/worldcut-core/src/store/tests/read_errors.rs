@@ -8,6 +8,7 @@ use crate::disk::Disk;
 use crate::lineage::HistoryId;
 use crate::store::read_retry::{ADOPTION_DELAY, MIN_UNREAD_FILE_AGE};
 use crate::store::recovery::Recovery;
+use crate::store::space::SHARED_RESERVE_BYTES;
 
 const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 
@@ -142,4 +143,24 @@ fn a_corrupt_frame_is_reported_and_a_torn_one_is_not() {
     assert_eq!(cluster.get_status(0).read_error, Some(format!("{name} is corrupt")));
     cluster.assert_replicas_converge();
     assert_eq!(cluster.get_status(0).read_error, None);
+}
+
+#[test]
+fn a_store_that_is_low_on_space_keeps_the_layers_that_follow_an_unread_one() {
+    let mut cluster = Cluster::new(1);
+    cluster.settings.merge_delay_ms = 600_000;
+    cluster.start_store(0);
+    cluster.kill_store(2);
+    for _ in 0..3 {
+        cluster.complete_snapshots(3);
+        cluster.run_for(2 * SECOND);
+    }
+    cluster.kill_store(1);
+    cluster.start_generation(cluster.complete);
+    cluster.disks[0].set_capacity(SHARED_RESERVE_BYTES);
+    let names = cluster.list_file_names(0);
+    let first_log = names.iter().find(|name| name.ends_with(".log")).unwrap();
+    restart_with_read_errors(&mut cluster, first_log, WHOLE_FILE);
+    cluster.run_for(10 * SECOND);
+    assert_store_resumes(&mut cluster);
 }
