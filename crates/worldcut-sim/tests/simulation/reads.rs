@@ -56,6 +56,9 @@ fn stores_that_start_on_each_others_disks_delete_nothing() -> Result {
         simulation.power_on(&nodes, milliseconds(100));
         simulation.run_for(milliseconds(1_000))?;
         assert_eq!(has_progress(&mut simulation, milliseconds(9_000))?, !is_exchanged);
+        // A store's start syncs its directory, so that no power loss undoes a removal.
+        simulation.inject_fault(Fault::Stop(nodes.clone(), StopMode::Crash), milliseconds(100));
+        simulation.run_for(milliseconds(1_000))?;
     }
     simulation.finish().map(drop)
 }
