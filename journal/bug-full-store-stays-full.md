@@ -9,8 +9,7 @@ was never set. The older test had two shards.
 
 **Fix.** A file is closed at an eighth of the reserve, and a full store empties one with a 32nd of garbage. A new base takes unreserved
 space, unless the old one's file can then be emptied. The newest layers are merged under pressure too. With only that, the tester's script
-caught a store that had just cleared its error and filled again while it caught up. The error now lasts until half a reserve is free, or 4
-s. Files that were written before a disk shrank, or by an older build, can still be too large to empty.
+caught a store that had just cleared its error and filled again while it caught up. The error now lasts until half a reserve is free, or 60 s; 4 s was too short. Files that were written before a disk shrank, or by an older build, can still be too large to empty.
 
 **Test.** `a_store_whose_log_has_filled_its_disk_recovers`, `a_store_of_many_shards_that_pins_have_filled_recovers`.
 

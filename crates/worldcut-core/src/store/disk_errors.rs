@@ -10,6 +10,8 @@ use crate::timeouts::MAX_WRITE_TIMEOUT;
 const EMPTY_FRAME_DELAY: Duration = Duration::from_millis(500);
 /// A write that has not failed again for this long is no longer being retransmitted.
 const WRITE_FAILURE_EXPIRY: Duration = MAX_WRITE_TIMEOUT.saturating_mul(2);
+/// The same on a disk that the next writes or merges would probably fill again.
+const NEARLY_FULL_EXPIRY: Duration = Duration::from_secs(60);
 /// A job other than the log's hangs after this many failure timeouts. It may wait for a core.
 pub(super) const JOB_TIMEOUTS: u32 = 4;
 /// The same for a compaction that writes nothing, which may have much to read first.
@@ -31,9 +33,9 @@ impl Store {
     /// A smaller frame than the one that failed proves nothing: a quota may leave room for it. Nor does
     /// one that only just fits while compaction frees space.
     pub(super) fn record_write_success(&mut self, now: Time, byte_count: usize) {
-        self.write_failure.take_if(|failure| {
-            byte_count >= failure.byte_count && !self.files.space.is_nearly_full()
-                || now >= failure.time + WRITE_FAILURE_EXPIRY
+        self.write_failure.take_if(|failure| match self.files.space.is_nearly_full() {
+            true => now >= failure.time + NEARLY_FULL_EXPIRY,
+            false => byte_count >= failure.byte_count || now >= failure.time + WRITE_FAILURE_EXPIRY,
         });
         self.update_disk_error(now);
     }
