@@ -35,7 +35,7 @@ impl Follower {
     }
 
     /// Returns whether the leader is in a history that `placement` does not know. The node must then
-    /// neither act on `placement` nor report its numbers.
+    /// neither compare the numbers of `placement` with other nodes' nor report them.
     pub(crate) fn is_superseded(&self, placement: Option<&Placement>) -> bool {
         let known = self.history.zip(placement);
         known.is_some_and(|(history, placement)| placement.lineage.find_history(history).is_none())

@@ -182,14 +182,15 @@ impl Server {
         self.origin_reader = Some(reader);
     }
 
-    /// Returns whether this server is a member of a placement that the leader's history continues.
-    fn is_active(&self) -> bool {
-        self.run.is_member && !self.follower.is_superseded(self.placement.as_deref())
+    /// Returns whether the leader is in a history that the placement does not know. That history may
+    /// use the same generation, so the server then exchanges no batches. It still ticks.
+    fn is_superseded(&self) -> bool {
+        self.follower.is_superseded(self.placement.as_deref())
     }
 
-    /// Returns the placement if [`Self::is_active`].
+    /// Returns the placement if this server is a member of it.
     fn get_placement(&self) -> Option<Arc<Placement>> {
-        self.placement.clone().filter(|_| self.is_active())
+        self.placement.clone().filter(|_| self.run.is_member)
     }
 
     /// Returns an id that an earlier incarnation is unlikely to have used.
@@ -260,9 +261,8 @@ impl Node for Server {
         match message {
             Message::Directive(directive) => self.handle_directive(now, from, directive, effects),
             Message::Placement(placement) => self.handle_placement(placement, effects),
-            // A sibling history may use the generation of this server's placement.
             Message::BatchTotal(_) | Message::Marker(_) | Message::Traffic(_)
-                if !self.is_active() => {}
+                if self.is_superseded() => {}
             Message::BatchTotal(total) => self.handle_batch_total(total),
             Message::Marker(marker) => self.handle_marker(&marker),
             Message::Preload(preload) => self.handle_preload(now, preload, effects),
@@ -324,6 +324,9 @@ impl Node for Server {
             deadline = deadline.min(self.poll_uploads(now, &placement, effects));
             deadline = deadline.min(self.poll_rewrite(now, &placement, effects));
             self.report_delays(now, &placement, effects);
+        }
+        if self.is_superseded() {
+            effects.sends.retain(|(_, message)| !matches!(message, Message::Traffic(_)));
         }
         deadline.min(self.report_status(now, effects))
     }

@@ -1,7 +1,8 @@
-//! A server that was cut off while the others started cold from old disks, and reused its numbers.
+//! Servers whose placement is of another history than the leader's.
 
 use std::time::Duration;
 
+use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{AdminRequest, ClusterState};
 use worldcut_sim::Plan;
 
@@ -26,4 +27,22 @@ fn a_server_of_a_sibling_history_joins_again() -> Result {
     assert_eq!(simulation.get_status()?.state, ClusterState::Running);
     assert_eq!(simulation.get_placement().generation, 2);
     Ok(())
+}
+
+/// Late duplicates of directives make the server alternate between the two histories.
+#[test]
+fn a_server_keeps_ticking_until_it_has_the_placement_of_a_new_history() -> Result {
+    let mut plan = Plan::without_faults(1);
+    plan.network.duplicate_probability = 0.2;
+    plan.network.duplicate_delay_limit = milliseconds(2_000);
+    let mut simulation = start_loaded_cluster(plan)?;
+    let request = request_retained_snapshot(&mut simulation, false);
+    let id = wait_for_snapshot(&mut simulation, request)?.epoch;
+    simulation.hold_messages(|_, to, message| {
+        to == SERVERS[0] && matches!(message, Message::Placement(it) if it.generation > 1)
+    });
+    simulation.send_admin_request(AdminRequest::RestoreSnapshot { id });
+    simulation.run_for(milliseconds(1_900))?;
+    assert_eq!(simulation.get_placement().generation, 2);
+    simulation.finish().map(drop)
 }
