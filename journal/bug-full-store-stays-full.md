@@ -14,3 +14,7 @@ caught a store that had just cleared its error and filled again while it caught 
 **Test.** `a_store_whose_log_has_filled_its_disk_recovers`, `a_store_of_many_shards_that_pins_have_filled_recovers`.
 
 **Cost.** More and smaller files where the disk is under 72 times `store.segment_bytes`. More merging while space is low.
+
+**What remains.** A store that has cleared its error can be full again for some seconds, while writes resume and its merges use space
+that they have not yet freed. In 16 clusters that happened in two, and every store had cleared its error within 30 s of the deletion.
+Counting compaction's pending garbage as free space might remove it, and was not tried.
