@@ -10,7 +10,7 @@ repeated `machine replace`. `down --timeout 0s` stopped no remote node. A failed
 **Fix.** `Stop` is for a whole machine: the node that gets it marks all nodes of its machine as stopped, and unless it is a manager kills them. A supervisor exits once those are gone. `down` fails for
 unreachable nodes, and has a fixed timeout for them. A first start from a directory checks that it can bind the node's port. For the repeat, see `bug-removed-machine-keeps-rights.md`.
 
-A remote machine on which every node waits for its restart at once still looks stopped.
+For a remote machine on which every node waits for its restart at once, see `bug-down-misses-restarting-machine.md`.
 
 **Tests.** `down_fails_and_names_the_nodes_that_it_can_neither_suspend_nor_stop`, `down_stops_other_hosts_even_without_time_for_a_snapshot`,
 `a_machine_that_is_stopped_from_another_host_keeps_no_crashed_or_unknown_node`, `a_start_in_the_wrong_directory_makes_no_node_local`.

@@ -114,3 +114,18 @@ fn a_start_in_the_wrong_directory_makes_no_node_local() {
     hosts.operator.run_command("down");
     hosts.wait_until_stopped();
 }
+
+#[test]
+fn down_stops_a_machine_on_which_every_node_waits_for_its_restart() {
+    let hosts = Hosts::start(3, "--no-restart");
+    hosts.signal_machine(2, Signal::KILL);
+    wait_until(|| !hosts.is_running(2));
+    let mut down = hosts.operator.build_command("down --machine machine-2").spawn().unwrap();
+    // This is the supervisor's restart delay.
+    std::thread::sleep(Duration::from_secs(2));
+    let mut supervisor = hosts.machines[2].build_command("supervise --machine=2").spawn().unwrap();
+    assert!(down.wait().unwrap().success());
+    wait_until(|| supervisor.try_wait().unwrap().is_some() || hosts.is_running(2));
+    assert!(!hosts.is_running(2), "the supervisor has restarted a node");
+    supervisor.wait().unwrap();
+}

@@ -1,6 +1,6 @@
 //! Shuts a world down without losing an accepted action, and stops machines.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -12,12 +12,17 @@ use worldcut_core::settings::HEARTBEAT_PERIOD;
 use worldcut_core::topology::MachineIndex;
 
 use super::Cluster;
+use super::supervisor::{CHECK_PERIOD, MAX_RESTART_DELAY};
 use crate::admin::{AdminClient, GatewayState};
 
 /// How long `down` waits for a cluster that is blocked, or for a remote node to exit.
 const SHUTDOWN_BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long `down --machine` waits for the leader's topology. There may be no leader.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a node has to show that it runs, before it is asked to stop.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that waits for its restart listens again within this time.
+const RESTART_TIMEOUT: Duration = MAX_RESTART_DELAY.saturating_add(Duration::from_secs(2));
 
 type GatewayStates = BTreeMap<NodeId, GatewayState>;
 
@@ -39,6 +44,7 @@ impl Cluster {
         let saved = tokio::time::timeout(timeout, self.take_final_snapshot(admin, timeout)).await;
         let saved = saved.unwrap_or_else(|_| bail!("no snapshot completed in {timeout:?}"));
 
+        let unanswered = self.list_nodes_of_silent_machines(admin, self.list_nodes(None)?).await?;
         let mut unreachable = self.stop_everywhere(admin, self.list_role(Role::Manager)).await?;
         // No client can connect without a leader, so this last check is conclusive.
         let saved = match saved {
@@ -51,6 +57,7 @@ impl Cluster {
         others.retain(|node| node.role != Role::Manager);
         unreachable.extend(self.stop_everywhere(admin, others).await?);
         self.stop_supervisors()?;
+        let unreachable = stop_restarting_nodes(admin, unanswered, unreachable).await;
         let loss = "actions that were not yet durable may be lost";
         match (saved, check_all_stopped(unreachable)) {
             (Ok(snapshot), Ok(())) => Ok(Some(snapshot)),
@@ -158,7 +165,29 @@ impl Cluster {
         let nodes = self.list_nodes(Some(machine))?;
         self.stop_supervisor(Some(machine))?;
         let admin = admin.with_timeout(SHUTDOWN_BLOCKED_TIMEOUT);
-        check_all_stopped(self.stop_everywhere(&admin, nodes).await?)
+        let unanswered = self.list_nodes_of_silent_machines(&admin, nodes.clone()).await?;
+        let unreachable = self.stop_everywhere(&admin, nodes).await?;
+        check_all_stopped(stop_restarting_nodes(&admin, unanswered, unreachable).await)
+    }
+
+    /// Returns those of `nodes` whose machine is remote and has no store or manager that answers.
+    async fn list_nodes_of_silent_machines(
+        &self,
+        admin: &AdminClient,
+        mut nodes: Vec<NodeId>,
+    ) -> Result<Vec<NodeId>> {
+        let topology = self.get_topology();
+        let mut excluded = BTreeSet::new();
+        for node in &nodes {
+            excluded.extend(self.can_signal(*node)?.then(|| topology.get_machine(*node)));
+        }
+        nodes.retain(|node| !excluded.contains(&topology.get_machine(*node)));
+        let probed = nodes.iter().filter(|node| matches!(node.role, Role::Store | Role::Manager));
+        let probed = probed.copied().collect();
+        let answering = admin.with_timeout(PROBE_TIMEOUT).list_answering(probed).await;
+        excluded.extend(answering.into_iter().map(|node| topology.get_machine(node)));
+        nodes.retain(|node| !excluded.contains(&topology.get_machine(*node)));
+        Ok(nodes)
     }
 
     /// Stops the nodes of this directory and PID namespace with a signal, and others with a
@@ -182,6 +211,23 @@ impl Cluster {
     fn can_signal(&self, node: NodeId) -> Result<bool> {
         Ok(self.is_local(node) && !self.directory.get_lock(node).is_held_in_other_namespace()?)
     }
+}
+
+/// Repeats the request to stop `nodes` for as long as a supervisor may delay a restart, since a
+/// machine on which no node listens has not received it. Returns `unreachable`, with those of `nodes`
+/// that cease to react.
+async fn stop_restarting_nodes(
+    admin: &AdminClient,
+    nodes: Vec<NodeId>,
+    mut unreachable: Vec<NodeId>,
+) -> Vec<NodeId> {
+    let start = Instant::now();
+    // With an unreachable node the command fails, and has to be repeated.
+    while !nodes.is_empty() && unreachable.is_empty() && start.elapsed() < RESTART_TIMEOUT {
+        sleep(CHECK_PERIOD).await;
+        unreachable = admin.stop_nodes(nodes.clone()).await;
+    }
+    unreachable
 }
 
 /// Returns the generation of `status`, unless a rollback is under way or began within `delay`.

@@ -27,7 +27,7 @@ pub(crate) const CHECK_PERIOD: Duration = Duration::from_millis(200);
 /// How long a supervisor has to start a node before a command does.
 const START_DELAY: Duration = CHECK_PERIOD.saturating_mul(5);
 /// The delay between two restarts of one node doubles up to this.
-const MAX_RESTART_DELAY: Duration = Duration::from_secs(10);
+pub(super) const MAX_RESTART_DELAY: Duration = Duration::from_secs(10);
 
 /// Supervises the nodes of one machine, or of all machines.
 pub(crate) struct Supervisor {
