@@ -273,3 +273,16 @@ fn a_machine_whose_topology_lacks_every_other_manager_rejoins() {
     wait_until(|| read_topology(&copies[2]) == expected);
     wait_until(|| copies[2].list_nodes().iter().all(|node| node["up"] == true));
 }
+
+#[test]
+fn a_directory_with_mistyped_hosts_adopts_those_of_the_leader() {
+    let copies = start_copies(3);
+    copies[2].run_command("down --machine machine-2");
+    let expected = read_topology(&copies[2]);
+    let leader = copies[0].list_nodes().into_iter().find(|node| node["leader"] == true).unwrap();
+    let mut hosts = ["127.0.0.1"; 3];
+    hosts[usize::from(leader["name"] == "manager-0")] = "127.0.0.9";
+    copies[2].run_command(&format!("machine readdress --hosts {}", hosts.join(",")));
+    copies[2].run_command("up --detach --machine machine-2");
+    wait_until(|| read_topology(&copies[2]) == expected);
+}

@@ -2,7 +2,8 @@
 //!
 //! They normally come from its catalog. But a catalog cannot advance without them, so two sources
 //! take precedence until it has caught up: a newer placement from the leader, and the hosts that an
-//! operator has given a stopped cluster.
+//! operator has given a stopped cluster. The first leader commits its own such hosts before it does
+//! anything else, and the other managers then discard theirs.
 
 use std::sync::Arc;
 
@@ -13,8 +14,8 @@ use crate::topology::{Hosts, Topology};
 pub(super) struct Addresses {
     /// The topology that the transport has.
     pub topology: Arc<Topology>,
-    /// The same, before `new_hosts` were applied to it.
-    source: Arc<Topology>,
+    /// The same, before `new_hosts` were applied to it. `None` after they were discarded.
+    source: Option<Arc<Topology>>,
     new_hosts: Hosts,
     announced_placement: Option<Arc<Placement>>,
 }
@@ -22,11 +23,22 @@ pub(super) struct Addresses {
 impl Addresses {
     pub(super) fn new(topology: Arc<Topology>, has_new_hosts: bool) -> Self {
         let new_hosts = if has_new_hosts { topology.list_hosts() } else { Hosts::new() };
-        Self { source: topology.clone(), topology, new_hosts, announced_placement: None }
+        Self { source: Some(topology.clone()), topology, new_hosts, announced_placement: None }
     }
 
     pub(super) fn handle_placement(&mut self, placement: Arc<Placement>) {
+        self.adopt_leader_hosts(&placement.topology);
         self.announced_placement = Some(placement);
+    }
+
+    /// Discards the new hosts, given the `topology` of a running leader. Otherwise a typo in this
+    /// manager's directory would be committed whenever it is next elected.
+    pub(super) fn adopt_leader_hosts(&mut self, topology: &Topology) {
+        let new_hosts = std::mem::take(&mut self.new_hosts);
+        if !new_hosts.is_empty() && topology.with_hosts(&new_hosts).is_some() {
+            tracing::warn!("ignoring `machine readdress`: the leader has committed other hosts");
+            self.source = None;
+        }
     }
 
     /// Returns the change that must be committed before any node or tool receives `catalog`.
@@ -46,12 +58,11 @@ impl Addresses {
         }
         let placement =
             self.announced_placement.as_ref().or_else(|| catalog?.placement.as_ref())?;
-        if Arc::ptr_eq(&placement.topology, &self.source) {
+        if self.source.as_ref().is_some_and(|source| Arc::ptr_eq(source, &placement.topology)) {
             return None;
         }
-        self.source = placement.topology.clone();
-        let topology =
-            self.source.with_hosts(&self.new_hosts).map_or(self.source.clone(), Arc::new);
+        let source = self.source.insert(placement.topology.clone());
+        let topology = source.with_hosts(&self.new_hosts).map_or(source.clone(), Arc::new);
         (std::mem::replace(&mut self.topology, topology.clone()) != topology).then_some(topology)
     }
 }

@@ -193,6 +193,11 @@ impl Manager {
 
     fn update_topology(&mut self, effects: &mut Effects<Event>) {
         let mut raft_node = self.consensus.get_raft_node();
+        if let Some(raft_node) = raft_node.as_ref().filter(|it| it.has_change_of_leader())
+            && let Some(placement) = &raft_node.catalog.placement
+        {
+            self.addresses.adopt_leader_hosts(&placement.topology);
+        }
         if let Some(raft_node) = raft_node.as_mut().filter(|raft_node| raft_node.can_propose())
             && let Some(change) = self.addresses.plan_change(&raft_node.catalog)
         {

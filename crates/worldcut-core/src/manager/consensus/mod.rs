@@ -83,10 +83,13 @@ fn to_node_id(raft_id: u64) -> NodeId {
     NodeId::new(Role::Manager, (raft_id - 1) as u32)
 }
 
-fn apply_entry(catalog: &mut Catalog, entry: &Entry) {
-    if entry.get_entry_type() == EntryType::EntryNormal && !entry.data.is_empty() {
+/// Returns whether `entry` has changes of the catalog.
+fn apply_entry(catalog: &mut Catalog, entry: &Entry) -> bool {
+    let has_changes = entry.get_entry_type() == EntryType::EntryNormal && !entry.data.is_empty();
+    if has_changes {
         catalog.apply_changes(codec::decode(&entry.data).expect("the leader encoded it"));
     }
+    has_changes
 }
 
 enum Phase {

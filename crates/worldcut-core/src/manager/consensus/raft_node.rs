@@ -49,6 +49,8 @@ pub(crate) struct RaftNode {
     /// Follows the commit index even where the library's own applied index waits for the local
     /// disk, so that a leader's slow disk delays nothing.
     pub applied_index: u64,
+    /// The term of the last entry with changes that this Raft node has applied.
+    applied_change_term: Option<u64>,
     /// The term in which this manager, as the leader, has found its catalog stale.
     pub stale_term: Option<u64>,
     disk: Arc<dyn Disk>,
@@ -105,6 +107,7 @@ impl RaftNode {
             applied_index: image.get_checkpoint_index(),
             led_term: image.hard_state.0.term,
             node: RawNode::new(&config, image, &logger).expect("the configuration is valid"),
+            applied_change_term: None,
             stale_term: None,
             disk,
             rng,
@@ -166,6 +169,11 @@ impl RaftNode {
     /// Returns whether this manager leads, and has applied every entry of earlier terms.
     pub(crate) fn is_established_leader(&self) -> bool {
         self.is_leader() && self.node.raft.raft_log.match_term(self.applied_index, self.get_term())
+    }
+
+    /// Returns whether the catalog has a change that the current leader has proposed.
+    pub(crate) fn has_change_of_leader(&self) -> bool {
+        self.get_leader().is_some() && self.applied_change_term == Some(self.get_term())
     }
 
     /// Returns whether the catalog is the state to which a new proposal would apply.
@@ -420,7 +428,9 @@ impl RaftNode {
         let context = GetEntriesContext::empty(false);
         let entries = log.slice(self.applied_index + 1, log.committed + 1, None, context);
         for entry in entries.expect("unapplied entries are not compacted") {
-            apply_entry(&mut self.catalog, &entry);
+            if apply_entry(&mut self.catalog, &entry) {
+                self.applied_change_term = Some(entry.term);
+            }
             self.applied_index = entry.index;
             self.appended_bytes += entry.data.len();
             if let Some(change) = image::parse_membership_change(&entry) {

@@ -1,6 +1,7 @@
 //! Real managers among nodes that speak only the control protocol, so that a test can make a node
 //! report anything. `worldcut-sim` runs the managers with the real nodes.
 
+mod addresses;
 mod admin;
 mod builds;
 mod cluster;

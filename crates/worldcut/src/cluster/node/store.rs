@@ -15,6 +15,7 @@ use crate::admin::AdminClient;
 use crate::cluster::TOPOLOGY_FILE;
 use crate::cluster::lifecycle::draw_delay;
 use crate::cluster::supervisor::CHECK_PERIOD;
+use crate::cluster::topology_file::StoredTopology;
 use crate::cluster::topology_sync::{load_topology, merge_topology};
 use crate::runtime::{Driver, block_on};
 
@@ -78,12 +79,13 @@ impl NodeProcess {
     }
 
     /// A command may have written a newer topology than the `announced` one. So this writes what the
-    /// leader reports after the file was read, and only if the file has not changed since.
+    /// leader reports after the file was read, and only if the file has not changed since. A leader
+    /// has committed its own new hosts, so they replace any others that the file has.
     async fn synchronize_topology(&self, mut announced: Arc<Topology>) -> Result<()> {
         loop {
             let directory = self.cluster.directory.clone();
             let old = spawn_blocking(move || load_topology(&directory)).await??;
-            if merge_topology(&old, &announced) == old {
+            if !old.has_new_hosts && old.topology == *announced {
                 return Ok(());
             }
             // Every store has the same announcement. Only a machine whose nodes change cannot wait.
@@ -91,10 +93,13 @@ impl NodeProcess {
             if old.topology.list_host_nodes(id).eq(announced.list_host_nodes(id)) {
                 tokio::time::sleep(draw_delay(self.cluster.compute_poll_period())).await;
             }
+            let addresses = Arc::new(merge_topology(&old, &announced).topology);
             let status =
-                AdminClient::new(announced, &self.cluster.credentials).get_status().await?;
+                AdminClient::new(addresses, &self.cluster.credentials).get_status().await?;
             announced = status.placement.context("the leader has no placement")?.topology.clone();
-            let (cluster, new) = (self.cluster.clone(), merge_topology(&old, &announced));
+            let new =
+                StoredTopology { topology: Topology::clone(&announced), has_new_hosts: false };
+            let cluster = self.cluster.clone();
             let replace_old = move |stored| Ok(if stored == old { new } else { stored });
             spawn_blocking(move || cluster.edit_topology(replace_old)).await??;
         }
