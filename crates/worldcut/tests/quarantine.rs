@@ -2,6 +2,7 @@
 //!
 //! This binary is both the test and, when a cluster starts it as a node, the faulty game.
 
+use std::io::Write;
 use std::process::{Command, ExitCode};
 use std::time::Duration;
 
@@ -191,6 +192,23 @@ async fn check_operator_commands(Fixture { cluster, client, .. }: Fixture<'_>) -
     Ok(())
 }
 
+async fn check_panic_with_blocked_log(Fixture { cluster, client, .. }: Fixture<'_>) -> Result<()> {
+    drop(client);
+    cluster.stop_all()?;
+    for server in cluster.get_topology().list_nodes(Role::Server) {
+        let path = cluster.get_log_path(server);
+        std::fs::remove_file(&path)?;
+        ensure!(Command::new("mkfifo").arg(&path).status()?.success());
+        let mut pipe = std::fs::File::options().read(true).write(true).open(path)?;
+        // Nobody reads the pipe, so this fills it and never returns.
+        std::thread::spawn(move || pipe.write_all(&vec![b'\n'; 16 << 20]));
+    }
+    let Fixture { client, .. } = Fixture::start(cluster).await?;
+    let code = perform_action(&client, "fail", "panic").await?;
+    ensure!(code == "internal", "the action ended as {code}");
+    Ok(())
+}
+
 /// The action is in no snapshot, so no other server can run it and report the handler.
 async fn check_report_after_restart(Fixture { cluster, admin, client }: Fixture<'_>) -> Result<()> {
     ensure!(perform_action(&client, "fail", "panic").await? == "internal");
@@ -244,6 +262,9 @@ fn main() -> ExitCode {
     }));
     trials.push(Trial::test("an_operator_sees_errors_and_sets_and_ends_a_quarantine", || {
         run_test(LONG_FAILURE_TIMEOUT_MS, check_operator_commands)
+    }));
+    trials.push(Trial::test("a_panic_does_not_wait_for_a_blocked_log", || {
+        run_test(2_000, check_panic_with_blocked_log)
     }));
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }

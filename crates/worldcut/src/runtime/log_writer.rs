@@ -18,9 +18,14 @@ pub(crate) fn start_log_writer() -> io::Result<Arc<LogWriter>> {
 
 /// Waits a short time for the queued lines to be written, before the process ends.
 pub(crate) fn flush_log() {
-    let Some(LogWriter { queue, changed }) = LOG_WRITER.get().map(Arc::as_ref) else { return };
+    wait_for_log(FLUSH_TIMEOUT);
+}
+
+/// Returns whether every queued line is written within `timeout`.
+pub(super) fn wait_for_log(timeout: Duration) -> bool {
+    let Some(LogWriter { queue, changed }) = LOG_WRITER.get().map(Arc::as_ref) else { return true };
     let is_busy = |queue: &mut Queue| queue.is_writing || !queue.bytes.is_empty();
-    drop(changed.wait_timeout_while(queue.lock().unwrap(), FLUSH_TIMEOUT, is_busy));
+    !changed.wait_timeout_while(queue.lock().unwrap(), timeout, is_busy).unwrap().1.timed_out()
 }
 
 #[derive(Default)]

@@ -14,6 +14,7 @@ use signal_hook_registry::register_sigaction;
 use worldcut_core::quarantine::{HandlerFault, HandlerId, HandlerTracker};
 
 use super::fatal_report::{FatalReporter, read_saved_handler};
+use super::log_writer::wait_for_log;
 use super::thread_monitor::{ThreadMonitor, ThreadState};
 
 /// The watchdog counts its own checks, so that a pause of the whole process is no handler timeout.
@@ -24,6 +25,9 @@ const BLOCKED_TIMEOUT_FACTOR: u32 = 10;
 
 /// The shortest time between the messages of two panics of one handler.
 const PANIC_LOG_PERIOD: Duration = Duration::from_secs(10);
+
+/// How long the tick thread waits for the log before it takes it for blocked.
+const PANIC_LOG_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// Linux's `si_code` of a signal to one thread, as from `abort`. An operator's `kill` has another,
 /// and says nothing about the handler that happens to be running.
@@ -112,6 +116,12 @@ fn limit_panic_messages(tracker: Arc<HandlerTracker>) {
                 return;
             }
             next_times.insert(handler.tag, now + PANIC_LOG_PERIOD);
+            // The earlier hook writes on this thread, so this line first tests the log. It may be a
+            // game's crash reporter, and so is skipped only if it would block.
+            tracing::error!("{handler} has panicked");
+            if !wait_for_log(PANIC_LOG_TIMEOUT) {
+                return tracing::error!("{handler} {info}");
+            }
         }
         print_panic(info);
     }));
