@@ -39,3 +39,17 @@ fn a_machine_restarts_with_the_last_valid_configuration() {
         assert_eq!(cluster.get_node("gateway-0")["up"], true);
     }
 }
+
+#[test]
+fn up_records_the_shape_in_a_directory_of_an_earlier_release() {
+    let cluster = TestCluster::start("--set cluster.machines=3");
+    let [shape_path, config_path] =
+        ["shape.json", "worldcut.toml"].map(|name| cluster.get_directory().join(name));
+    std::fs::remove_file(shape_path).unwrap();
+    cluster.run_command("up --detach");
+    cluster.run_command("down");
+    // Unlike the number of servers, this cannot be derived from `topology.json`.
+    let text = std::fs::read_to_string(&config_path).unwrap();
+    std::fs::write(config_path, text.replace("machines = 3", "machines = 2")).unwrap();
+    cluster.expect_error("up --detach", "cluster.machines in worldcut.toml is 2");
+}

@@ -5,9 +5,11 @@ use super::*;
 use crate::ids::Role;
 use crate::manager::build_initial_placement;
 use crate::placement::Member;
+use crate::protocol::admin::AdminRequest;
 use crate::protocol::control::{BatchCounts, Directive};
 use crate::protocol::marker::ServerSet;
 use crate::protocol::session::SessionEvents;
+use crate::protocol::trust::KeyShare;
 use crate::settings::Settings;
 use crate::topology::{Machine, WorldMap};
 
@@ -299,6 +301,35 @@ fn a_control_message_without_a_tag_is_dropped() {
         }
     }
     let mut port = build_port(receiver, &build_topology(3, 3, 3));
+    port.handle_packet(SECOND, &packet, |_, message| panic!("delivered {message:?}")).unwrap();
+}
+
+#[test]
+fn a_privileged_message_without_a_valid_tag_is_dropped_in_every_kind_of_frame() {
+    let request = AdminRequest::DeleteSnapshot { id: 1 };
+    let messages = [
+        Message::Stop,
+        Message::AdminRequest { request_id: 1, request },
+        Message::SuspendClients { request_id: 1, duration: SECOND },
+        Message::Consensus(Default::default()),
+        Message::Trust { request_id: None, trust: Box::default() },
+    ];
+    let [manager, tool] = [Role::Manager, Role::Tool].map(|role| NodeId::new(role, 1));
+    let (receiver, tag) = (NodeId::new(Role::Manager, 0), authenticator::Tag::default());
+    let mut port = build_port(receiver, &build_topology(3, 3, 3));
+    let share = Message::KeyShare(KeyShare { bytes: [1; _], needs_reply: false });
+    let mut packet = Vec::new();
+    for sender in [manager, tool] {
+        port.observe_direct_message(SECOND, sender, &share);
+        let build_header = |kind| Header::new(kind, sender, receiver);
+        for message in &messages {
+            build_header(Kind::Message).append_value(&mut packet, message);
+            build_header(Kind::Urgent).append_value(&mut packet, message);
+            build_header(Kind::Control).append_value(&mut packet, &(tag, message));
+            let receivers = vec![(receiver, tag)];
+            build_header(Kind::Multicast).append_value(&mut packet, &(receivers, message));
+        }
+    }
     port.handle_packet(SECOND, &packet, |_, message| panic!("delivered {message:?}")).unwrap();
 }
 

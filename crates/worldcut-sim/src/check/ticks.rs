@@ -34,9 +34,6 @@ impl Ticks {
     /// A rollback stops every shard, and a handoff may leave a server with none.
     pub fn record_placement(&mut self, server: NodeId, placement: &Placement) {
         let ticks = self.0.entry(server).or_default();
-        if placement.generation > ticks.generation || placement.handoff.is_some() {
-            (ticks.generation, ticks.last_tick_time) = (placement.generation, None);
-        }
         let handoff = placement.handoff.as_ref().filter(|handoff| handoff.last_epoch.is_some());
         ticks.is_being_emptied = handoff.is_some_and(|handoff| {
             let mut shards = placement.topology.map.list_shards();
@@ -44,6 +41,9 @@ impl Ticks {
                 placement.get_owner(shard, 0) != server || handoff.targets.contains_key(&shard)
             })
         });
+        if placement.generation > ticks.generation || ticks.is_being_emptied {
+            (ticks.generation, ticks.last_tick_time) = (placement.generation, None);
+        }
     }
 
     pub fn check_tick(&mut self, server: NodeId, now: Time) -> Result<(), Violation> {
