@@ -114,7 +114,7 @@ pub enum NodeDetails {
         busy_fraction: f32,
         /// The shard that takes most of that time.
         busiest_shard: Option<u16>,
-        /// The longest recent time between two ticks.
+        /// The longest time between two ticks since the process started.
         max_tick_gap_ms: f32,
         /// Whether an operator has drained it.
         drained: bool,
