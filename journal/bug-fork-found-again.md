@@ -13,4 +13,5 @@ Lowering the store's generation instead would have needed a watermark that can g
 The disaster `lost-quorum` no longer runs the command for the second case.
 
 **Cost.** The second case costs one rollback. The catalog's log has one more kind of entry. If the leader changes before a choice with
-`--accept-data-loss`, and the store returns after all, the fork is found again.
+`--accept-data-loss`, and the store returns after all, the fork is found again
+(`known_issue_a_choice_holds_although_only_an_earlier_leader_saw_the_other_branch`).

@@ -14,4 +14,4 @@ is over 2²⁰ above all that is known becomes a branch of its own, so an operat
 **Tests.** `a_store_that_could_not_read_a_file_proves_nothing`, `a_store_without_a_placement_and_far_ahead_has_another_history`.
 
 **Cost.** The command refuses in more cases. The guessed branch is taken for a sibling of the newest history. If it really began with a restore and an operator
-chooses it, the lineage lacks that restore.
+chooses it, the lineage lacks that restore (`known_issue_a_restore_is_remembered_although_its_only_witness_has_damaged_pins`).

@@ -12,4 +12,5 @@ leader's standbys skip the removed names, and a repeated command finds the nodes
 
 **Tests.** `the_leader_stops_and_revokes_a_removed_machine_whose_names_are_not_used_again`. `repeats_of_an_interrupted_replacement_leave_one_successor` expected the reuse of `machine-3`, and now expects `machine-4`.
 
-**Cost.** A node accepts `Stop` from a manager. The names of nodes that an earlier release removed, or that only a lost catalog knew, can still be used once more.
+**Cost.** A node accepts `Stop` from a manager. The names of nodes that an earlier release removed, or that only a lost catalog knew, can still be used once more
+(`known_issue_a_name_stays_unused_after_a_removal_that_left_no_record`).

@@ -9,6 +9,6 @@
 **Fix.** Nodes report `transport.mode` and `transport.relay_count`. The command refuses to restart a machine whose file selects other routers than the running nodes use, and its drain fails after
 `--timeout` without a moved shard. Making the two kinds of node work together was not tried, so a node that crashes between the edit and `down` still restarts with the new mode.
 
-**Tests.** `a_rolling_restart_refuses_another_transport_mode`.
+**Tests.** `a_rolling_restart_refuses_another_transport_mode`. Expected to fail: `known_issue_a_node_that_crashes_after_an_edit_keeps_the_transport_mode_of_the_others`.
 
 **Cost.** Such a change needs `down` and `up`.

@@ -22,4 +22,5 @@ mod seeds;
 mod siblings;
 mod slowness;
 mod splits;
+mod starvation;
 mod support;

@@ -69,3 +69,19 @@ fn a_store_that_was_added_while_the_running_ones_were_down_counts_as_silent() {
     let result = check_recovery(&grown, &Settings::default(), &statuses, None);
     assert!(result.as_ref().is_err_and(|it| it.contains("store-2, store-3")), "{result:?}");
 }
+
+/// `up --restore` does nothing only if the lineage has the restore.
+#[test]
+#[should_panic(expected = "the chosen lineage lacks the restore")]
+fn known_issue_a_restore_is_remembered_although_its_only_witness_has_damaged_pins() {
+    let topology = build_topology();
+    // The last store alone has the history that a restore of snapshot 9 began.
+    let statuses = [build_status(9, true), build_status(9, true), build_status(1 << 33, false)];
+    let statuses = topology.list_nodes(Role::Store).zip(&statuses);
+    let empty = Branch::new(build_empty_placement(&topology, &Settings::default()), (0, 0));
+    let branches = Branches::new(empty, &topology, statuses, Defects::default());
+    let choice = RecoveryChoice::from_history(HistoryId(1 << 33));
+    let (branch, _) = select_branch(&branches, Some(choice), false).unwrap();
+    let restore = branch.placement.lineage.find_last_restore();
+    assert!(restore.is_some(), "the chosen lineage lacks the restore");
+}

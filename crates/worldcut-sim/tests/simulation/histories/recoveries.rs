@@ -183,3 +183,20 @@ fn known_issue_a_durable_action_does_not_outlive_both_its_disks_and_its_server()
     let has_resumed = has_progress(&mut simulation, milliseconds(20_000)).unwrap();
     assert!(has_resumed, "no copy of the durable payment is left");
 }
+
+#[test]
+#[should_panic(expected = "the chosen fork blocks the world again")]
+fn known_issue_a_choice_holds_although_only_an_earlier_leader_saw_the_other_branch() {
+    let (mut simulation, [_, running]) = create_fork().unwrap();
+    simulation.power_off(&STORES[..1]);
+    let leader = simulation.get_status().unwrap().leader;
+    simulation.inject_fault(Fault::Stop(vec![leader], StopMode::Crash), milliseconds(1_000));
+    simulation.run_for(milliseconds(5_000)).unwrap();
+    let choice = RecoveryChoice { history: Some(running), ..DATA_LOSS };
+    assert_eq!(simulation.finish_recovery(choice).unwrap(), Ok(()));
+    take_snapshot(&mut simulation).unwrap();
+    simulation.power_on(&STORES[..1], Duration::ZERO);
+    simulation.run_for(milliseconds(3_000)).unwrap();
+    let state = format!("{:?}", simulation.get_status().unwrap().state);
+    assert!(!state.contains("has forked"), "the chosen fork blocks the world again");
+}
