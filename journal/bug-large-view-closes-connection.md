@@ -11,3 +11,5 @@
 **Tests.** `a_view_above_the_limit_of_a_socket_closes_none`. The older test of a full socket now fills it beyond its updates.
 
 **Cost.** Results wait behind such a keyframe. Differences are still dropped while it is unread, so a slow link gets one keyframe after another.
+
+At 100 Mbit/s all 150 actions became durable, but the player still reconnected 8 times. The keyframe takes about as long as the SDK's silence timeout, which is the likely cause.

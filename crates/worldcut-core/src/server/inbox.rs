@@ -52,7 +52,8 @@ pub(super) struct Inbox {
     /// Messages for shards that are still being loaded.
     held: Vec<u8>,
     pub deferred: FairQueue<Flow, DeferredMessage>,
-    deferred_cost: usize,
+    deferred_count: usize,
+    deferred_byte_count: usize,
     /// A time that advances by at most a tick period between two polls, so that neither a pause of
     /// the process nor one slow handler counts as a backlog.
     time: Time,
@@ -74,8 +75,11 @@ impl Inbox {
 
     /// Returns the size of the backlog, for comparison with `server.max_queue_bytes`.
     pub(super) fn get_cost(&self) -> usize {
-        let byte_count = self.arrivals.get_byte_count() + self.held.len();
-        byte_count + self.arrival_count * MESSAGE_COST + self.deferred_cost
+        self.get_byte_count() + (self.arrival_count + self.deferred_count) * MESSAGE_COST
+    }
+
+    pub(super) fn get_byte_count(&self) -> usize {
+        self.arrivals.get_byte_count() + self.held.len() + self.deferred_byte_count
     }
 
     /// Returns the arrivals and the deferred messages in a list that shares their bytes.
@@ -144,7 +148,8 @@ impl Inbox {
     }
 
     fn defer_message(&mut self, flow: Flow, message: &[u8]) {
-        self.deferred_cost += message.len() + MESSAGE_COST;
+        self.deferred_count += 1;
+        self.deferred_byte_count += message.len();
         let mut batch = Vec::new();
         push_message(&mut batch, message);
         self.deferred.push_item(flow, DeferredMessage { batch: batch.into(), time: self.time });
@@ -230,7 +235,8 @@ impl Server {
             step.measure_cost();
             return;
         }
-        inbox.deferred_cost -= bytes.len() + MESSAGE_COST;
+        inbox.deferred_count -= 1;
+        inbox.deferred_byte_count -= bytes.len();
         let (cost, _) = self.apply_message(shard, bytes, step);
         for flow in object_flow.filter(|_| cost >= MIN_TRACKED_COST).into_iter().chain([flow]) {
             self.run.inbox.deferred.charge_flow(flow, cost);

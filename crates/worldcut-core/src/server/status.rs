@@ -100,7 +100,8 @@ impl Server {
     }
 
     fn has_large_backlog(&self) -> bool {
-        self.run.channels.get_unacknowledged_bytes() > LARGE_BACKLOG_BYTES
+        self.run.channels.get_unacknowledged_bytes().max(self.run.inbox.get_byte_count())
+            > LARGE_BACKLOG_BYTES
     }
 
     fn list_unreachable(&self, now: Time) -> Vec<NodeId> {

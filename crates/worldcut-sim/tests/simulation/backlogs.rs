@@ -39,6 +39,21 @@ fn large_replies_stop_at_the_queue_limit_of_their_caller() -> Result {
 }
 
 #[test]
+fn a_server_reports_a_large_inbox_after_its_senders_have_their_acknowledgements() -> Result {
+    let mut simulation = start_cluster(Plan { has_views: false, ..Plan::without_faults(1) })?;
+    let (to, then) = (ObjectId::from_zone(ShardId(1)), Work::Compute { cost_us: 20_000 }.into());
+    let download = Work::Download { to, byte_count: 200_000, then };
+    simulation.submit_action(0, Operation::Work(Work::Repeat(100, download.into())));
+    simulation.run_for(milliseconds(600))?;
+    simulation.hold_messages(|from, _, message| {
+        matches!(message, Message::ServerStatus(status) if status.has_large_backlog && from == SERVERS[0])
+    });
+    wait_for_held_message(&mut simulation)?;
+    simulation.release_messages();
+    simulation.finish().map(drop)
+}
+
+#[test]
 fn actions_behind_a_small_queue_limit_wait_for_no_retransmission() -> Result {
     let mut plan = Plan { has_views: false, ..Plan::without_faults(1) };
     plan.settings.server.max_queue_bytes = 1_000;

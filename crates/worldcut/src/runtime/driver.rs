@@ -29,6 +29,10 @@ const EVENT_QUEUE_CAPACITY: usize = 4096;
 /// How long a busy node is polled before its sockets are. A tick has dozens of short slices.
 const YIELD_PERIOD: Duration = Duration::from_micros(500);
 
+/// The sends of a poll that starts this long after the previous one are written at once. They may
+/// have the only heartbeat between two long handlers.
+const LONG_POLL_GAP: Duration = Duration::from_millis(100);
+
 /// Runs `node` on the calling thread until it receives [`Message::Stop`].
 pub fn run_node<N: Node + 'static>(
     node: N,
@@ -101,7 +105,7 @@ impl<N: Node> Driver<N> {
 
     async fn run_loop(&mut self, mut after_poll: impl FnMut(&mut N)) {
         let mut timer = pin!(sleep_until(self.start));
-        let mut last_yield = self.start;
+        let (mut last_yield, mut last_poll) = (self.start, Duration::ZERO);
         while self.handle_inputs().is_continue() {
             let now = self.start.elapsed();
             let next_poll = self.node.poll(now, &mut self.effects);
@@ -109,6 +113,11 @@ impl<N: Node> Driver<N> {
             let has_handled_event = self.perform_effects();
             let is_busy = has_handled_event || next_poll <= now;
             let transport_deadline = self.transport.flush_port(is_busy);
+            // The wait below runs no other task if an input is already queued.
+            if now - std::mem::replace(&mut last_poll, now) > LONG_POLL_GAP {
+                tokio::task::yield_now().await;
+                last_yield = Instant::now();
+            }
             if is_busy {
                 if last_yield.elapsed() >= YIELD_PERIOD {
                     // This runs the ready tasks and polls the sockets.
