@@ -52,7 +52,7 @@ def test_a_close_during_a_large_write_is_not_final(language: str, cleanup: ExitS
         socket.socket.shutdown(sockets.SHUT_WR)
         time.sleep(0.2)
 
-    driver = start_driver(language, cleanup, refuse_actions, max_queue=1)
+    driver = start_driver(language, cleanup, refuse_actions, max_queue=1, compression=None)
     action_ids = [driver.submit_action(text="x" * 50_000) for _ in range(300)]
     is_submitted.set()
     assert driver.wait_for_status(action_ids[0]) == "lost"
