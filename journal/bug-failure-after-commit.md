@@ -22,3 +22,7 @@ Treating every callee as committed was simpler, but the reference game's `trade_
 
 **Cost.** One new field and one new error code. Games that match on an engine's code now get `incomplete` after a
 commit. The id of a call that follows effects, and of a reply without any, takes up to 10 bytes.
+
+**After the fix.** An independent model tester of this fix found a callee that kept the gold, made a read-only call, and
+then failed with a plain code. Its own earlier effects now count as a callee's
+(`a_callee_whose_own_later_step_fails_is_incomplete`).

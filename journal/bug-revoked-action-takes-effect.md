@@ -22,3 +22,7 @@ had to keep a session number with each result.
 
 **Cost.** Two new variants of the action row, and so block format 3. A result's row is one byte longer. A client of the
 third release still works, but keeps the old rule, and so still calls an action that was under way revoked.
+
+**After the fix.** An independent model tester of this fix checked 308,939 durable actions through 46 restores, and
+found no violation. It also found that the checker trusted `start_epoch`, which must now not precede an epoch that the
+client had seen.

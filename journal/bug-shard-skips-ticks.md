@@ -16,3 +16,7 @@ a shard's tick still ends that tick early for a shard that moves.
 **Test.** `a_shard_makes_up_for_the_ticks_of_a_move_or_a_pause`.
 
 **Cost.** After a move or a pause, a few ticks can take up to 30 ms longer.
+
+**After the fix.** An independent model tester of this fix found that the missed ticks shared one budget of 20 ms,
+beyond which their tick handlers were merged. Each now has its own, so such a tick can take up to 50 ms
+(`missed_ticks_run_their_tick_handlers`).

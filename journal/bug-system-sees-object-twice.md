@@ -18,3 +18,7 @@ slowest.
 `known_issue_an_object_that_migrates_to_an_earlier_shard_misses_no_tick` shows the open case.
 
 **Cost.** One short-lived row for each migration, in block format 3.
+
+**After the fix.** An independent model tester of this fix found that a deferred tick handler could run early in the
+next tick, and then again in it. The tick now skips a handler that has seen it
+(`a_deferred_tick_handler_sees_no_tick_twice`).

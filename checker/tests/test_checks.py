@@ -438,6 +438,12 @@ def test_a_snapshot_has_nothing_of_an_action_that_started_later(tmp_path: Path) 
     assert any("character A in snapshot 2" in it for it in run.list_violations(tmp_path))
 
 
+def test_an_action_starts_in_no_epoch_before_one_that_was_seen(tmp_path: Path) -> None:
+    run = build_run()
+    run.edit_frame("steal result", start_epoch=2)
+    assert any("precedes epoch 4" in it for it in run.list_violations(tmp_path))
+
+
 def test_an_unfinished_payment_may_already_be_credited(tmp_path: Path) -> None:
     run = build_run()
     run.exports[2] = build_export((90, 110), (["a"], ["b"]))

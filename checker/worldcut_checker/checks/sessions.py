@@ -159,7 +159,7 @@ class SessionReplay:
         is_same = action.result in (None, frame)
         if not require(is_same, "P5", f"{subject} contradicts {action.outcome} {action.result}"):
             return
-        is_causal = frame["epoch"] >= action.seen_epoch
+        is_causal = frame["epoch"] >= frame.get("start_epoch", frame["epoch"]) >= action.seen_epoch
         require(is_causal, "P2", f"{subject} precedes epoch {action.seen_epoch}, seen before it")
         action.result, action.result_generation = frame, self.generation
         if frame not in action.results:

@@ -56,6 +56,9 @@ use crate::settings::HEARTBEAT_PERIOD;
 /// The most results that one poll reports as durable.
 const MAX_DURABLE_PER_POLL: usize = 16_384;
 
+/// How often a gateway looks for idle connections that their servers may have closed.
+const CONFIRMATION_PERIOD: std::time::Duration = std::time::Duration::from_secs(1);
+
 /// The driver's name for a client socket. It is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SocketId(pub u64);
@@ -110,6 +113,7 @@ pub struct Gateway {
     answer_delay: AnswerDelay,
     outbox: Outbox,
     next_heartbeat: Time,
+    next_confirmation: Time,
     /// See [`Message::SuspendClients`].
     suspension: Range<Time>,
     /// The index in `connections` at which the last search for due affinity hints ended.
@@ -139,6 +143,7 @@ impl Gateway {
             answer_delay: AnswerDelay::default(),
             outbox: Outbox::default(),
             next_heartbeat: Time::ZERO,
+            next_confirmation: Time::ZERO,
             suspension: Time::ZERO..Time::ZERO,
         }
     }
@@ -307,6 +312,16 @@ impl Gateway {
         }
     }
 
+    fn confirm_attachments(&mut self, now: Time) {
+        if now < self.next_confirmation {
+            return;
+        }
+        self.next_confirmation = now + CONFIRMATION_PERIOD;
+        for (socket, connection) in &mut self.connections {
+            self.dirty.extend(connection.confirm_attachment(now).then_some(*socket));
+        }
+    }
+
     fn send_affinity_hints(&mut self, now: Time) {
         let (connection_count, mut hint_count) = (self.connections.len(), 0);
         for _ in 0..connection_count.min(MAX_SCANNED_PER_HEARTBEAT) {
@@ -448,6 +463,7 @@ impl Node for Gateway {
             self.send_heartbeat(now, effects);
             self.send_affinity_hints(now);
         }
+        self.confirm_attachments(now);
         if let Some(request) = self.tickets.poll_request(now) {
             self.cluster.send_to_leader(request, effects);
         }

@@ -17,6 +17,7 @@ use super::retry::RetryTimer;
 use super::view_relay::ViewRelay;
 use super::window::{Slot, Window};
 use crate::ids::ShardId;
+use crate::node::Time;
 use crate::protocol::session::{
     ConnectionId, EventKind, MAX_SESSION_ID_BYTES, MAX_UNACKNOWLEDGED_ACTIONS, Refusal,
     RequestKind, ResultKind, Resume, SavedResult, SessionEvent, SessionRequest,
@@ -45,6 +46,10 @@ const PROBE_TIMEOUT_COUNT: u32 = 2;
 /// an answer. The leader replaces a dead server sooner, so the fault is on this gateway's side.
 const UNREACHABLE_MARGIN: Duration = Duration::from_secs(3);
 
+/// A server checks each open connection every 5 s. After this long without any event, it may have
+/// closed the connection while it could not reach this gateway.
+const MAX_EVENT_INTERVAL: Duration = Duration::from_secs(12);
+
 /// After `Departed`, this many repeats go to the destination whatever a server suggests. Until the
 /// actor's home has learned of its arrival, every suggestion is older.
 pub(super) const DESTINATION_ATTEMPT_COUNT: u8 = 4;
@@ -72,6 +77,7 @@ pub(super) struct Session {
     pub repeated_seqs: BTreeSet<u64>,
     /// What the answers to those repeats would take, one by one.
     repeated_byte_count: usize,
+    last_event_time: Time,
     pub timer: RetryTimer,
     /// Present if the client asked for affinity hints.
     pub hint_timer: Option<HintTimer>,
@@ -110,6 +116,7 @@ impl Session {
             unflushed_byte_count: 0,
             repeated_seqs: BTreeSet::new(),
             repeated_byte_count: 0,
+            last_event_time: Time::ZERO,
             timer: RetryTimer::default(),
             view_relay: ViewRelay::new(hello.binary_views),
             hint_timer: hello.affinity.then(HintTimer::default),
@@ -135,6 +142,13 @@ impl Session {
             resume: self.resume,
             principal: self.identity.principal,
         })
+    }
+
+    /// Returns whether an idle connection has to attach again to learn that its server still has it.
+    pub(super) fn is_unconfirmed(&self, now: Time) -> bool {
+        self.window.is_some()
+            && self.timer.get_deadline().is_none()
+            && now > self.last_event_time + MAX_EVENT_INTERVAL
     }
 
     pub(super) fn repeat_requests(&mut self, context: &Context) -> Result<(), GatewayError> {
@@ -211,6 +225,7 @@ impl Session {
         event: SessionEvent,
         context: &mut Context,
     ) -> Result<(), GatewayError> {
+        self.last_event_time = context.now;
         let is_new_shard = self.update_shard(&event);
         match event.kind {
             // An action has destroyed the actor. The error is final, so `durable` must precede it.

@@ -10,7 +10,7 @@ use foldhash::fast::FixedState;
 use super::Server;
 use super::fair_queue::FairQueue;
 use super::step::{STEP_TIME, Step};
-use crate::ids::{ObjectId, ShardId};
+use crate::ids::{ObjectId, ShardId, Tick};
 use crate::protocol::traffic::Flow;
 use crate::world::{Dispatcher, TickTask};
 
@@ -20,9 +20,16 @@ pub(super) struct TickQueue {
     tasks: HashSet<(ShardId, TickTask), FixedState>,
     /// The flow and the number of each object's deferred tasks. One flow keeps them in order.
     objects: HashMap<ObjectId, (Flow, usize), FixedState>,
+    /// The tick that each deferred tick handler saw, if it has run since the server's tick started.
+    seen_ticks: HashMap<(ShardId, TickTask), Tick, FixedState>,
 }
 
 impl TickQueue {
+    pub(super) fn start_tick(&mut self) {
+        self.deferred.decay_costs();
+        self.seen_ticks.clear();
+    }
+
     /// Returns false if the tick should run `task` itself.
     #[inline]
     pub(super) fn defer_task(
@@ -31,10 +38,11 @@ impl TickQueue {
         task: TickTask,
         is_over_budget: bool,
     ) -> bool {
-        let may_defer = is_over_budget || self.deferred.has_flows();
+        let may_defer = is_over_budget || self.deferred.has_flows() || !self.seen_ticks.is_empty();
         let Some(object) = task.get_object().filter(|_| may_defer) else { return false };
         let shard = dispatcher.shard.id;
-        if self.tasks.contains(&(shard, task)) {
+        let has_run = self.seen_ticks.get(&(shard, task)) == Some(&dispatcher.shard.summary.tick);
+        if has_run || self.tasks.contains(&(shard, task)) {
             return true;
         }
         let Some(task_type) = dispatcher.find_task_type(task) else { return false };
@@ -69,6 +77,10 @@ impl Server {
     pub(super) fn run_deferred_task(&mut self, flow: Flow, step: &mut Step) {
         let cost = match self.run.tick_queue.pop_task(flow) {
             Some((shard, task)) if self.runs_shard(shard) => {
+                if let TickTask::TickHandler(_) = task {
+                    let tick = self.shards[&shard].shard.summary.tick;
+                    self.run.tick_queue.seen_ticks.insert((shard, task), tick);
+                }
                 self.run_tick_work(shard, step, |dispatcher| dispatcher.run_tick_task(task))
             }
             _ => step.measure_cost(),

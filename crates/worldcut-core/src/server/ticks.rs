@@ -166,7 +166,7 @@ impl Server {
         // One long tick can be a pause of the process.
         ticker.is_overloaded =
             !ticker.is_catching_up && !has_time && ticker.previous_work_time >= CATCH_UP_BUDGET;
-        ticker.is_catching_up = true;
+        (ticker.is_catching_up, ticker.handler_time) = (true, Duration::ZERO);
         for (&id, owned) in self.shards.iter_mut().filter(|_| has_time) {
             if owned.shard.summary.tick < self.executor.tick && self.executor.owns_shard(id) {
                 owned.shard.is_catching_up = true;
@@ -192,7 +192,7 @@ impl Server {
         (ticker.handler_time, ticker.queued_work_time) = Default::default();
         run.requests.queues.decay_costs();
         run.inbox.deferred.decay_costs();
-        run.tick_queue.deferred.decay_costs();
+        run.tick_queue.start_tick();
         self.run.ticker.journal_bytes = self.sum_journal_bytes() + self.sum_in_flight_bytes();
         let max_missed = if self.run.ticker.is_overloaded { 0 } else { MAX_MISSED_TICKS };
         let first_tick = self.executor.tick.saturating_sub(max_missed);
@@ -293,8 +293,8 @@ impl Server {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+    use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+    use std::sync::{Arc, Mutex};
 
     use super::super::cut::OwnedShard;
     use super::*;
@@ -327,6 +327,53 @@ mod tests {
         assert_eq!(server.get_work_deadline(now), now);
         server.run_world(now);
         assert_eq!(server.executor.tick, 1);
+    }
+
+    /// Returns the ticks that each of 80 tick handlers of `cost_us` sees in 5 s, if the server has
+    /// missed `missed_count` ticks at the start.
+    fn record_ticks(cost_us: u64, missed_count: u64) -> Vec<Vec<u64>> {
+        let (mut game, time_us) = (Game::new(Default::default()), Arc::new(AtomicU64::new(0)));
+        let ticks = Arc::new(Mutex::new(BTreeMap::<_, Vec<u64>>::new()));
+        let (handler_time_us, clock_time_us, seen) =
+            (time_us.clone(), time_us.clone(), ticks.clone());
+        game.set_genesis(|zone| {
+            for _ in 0..80 {
+                let initialize = |cx: &mut crate::api::Context| {
+                    cx.set_ticking(true);
+                    Ok(())
+                };
+                zone.create_object("worker", initialize).unwrap();
+            }
+        });
+        game.add_tick_handler("worker", move |cx| {
+            handler_time_us.fetch_add(cost_us, Relaxed);
+            seen.lock().unwrap().entry(cx.get_id()).or_default().push(cx.get_tick());
+            Ok(())
+        });
+        let mut server = start_server(game);
+        server.set_clock(Arc::new(move || Duration::from_micros(clock_time_us.load(Relaxed))));
+        server.executor.tick = missed_count;
+        while time_us.fetch_add(100, Relaxed) < 5_000_000 {
+            server.run_world((server.clock)());
+        }
+        ticks.lock().unwrap().values().cloned().collect()
+    }
+
+    #[test]
+    fn missed_ticks_run_their_tick_handlers() {
+        for ticks in record_ticks(50, 14) {
+            assert!(
+                ticks.len() > 110 && ticks.iter().copied().eq(1..=ticks.len() as u64),
+                "{ticks:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_deferred_tick_handler_sees_no_tick_twice() {
+        for ticks in [700, 990, 1_300, 2_000].into_iter().flat_map(|cost| record_ticks(cost, 0)) {
+            assert!(ticks.is_sorted_by(|earlier, later| earlier < later), "{ticks:?}");
+        }
     }
 
     /// The driver writes the heartbeat to its socket only if a poll's deadline is in the future.

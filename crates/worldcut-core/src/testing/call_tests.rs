@@ -171,6 +171,28 @@ fn a_failure_of_the_engine_after_a_commit_is_incomplete() {
     assert_eq!(market.buy(1, "", "reply"), (Error::INCOMPLETE.into(), 1));
 }
 
+/// A dealer keeps the attached gold, and passes the purchase on without a price.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 9, reply = Answer, crate = crate::api)]
+struct Resell(Buy);
+
+#[test]
+fn a_callee_whose_own_later_step_fails_is_incomplete() {
+    let Market { mut world, buyer, shop } = Market::new();
+    world.game.add_action("resell", |cx, Unhandled| {
+        let (shop, dealer) = (cx.get_id(), ObjectId::from_zone(ShardId(1)));
+        let buy = Buy { shop, price: 0, answer: String::new(), then: "panic".into() };
+        cx.call(dealer, Resell(buy), &[Asset::Amount(GOLD, 1)])
+    });
+    world.game.add_default_handler(move |cx, Resell(buy)| {
+        cx.move_assets(Pocket::Attached, Pocket::Main, &[Asset::All])?;
+        start_purchase(cx, Buy { shop, ..buy })
+    });
+    let result = world.run_action(buyer, json!({"kind": "resell"}));
+    assert_eq!(result.unwrap_err().code, Error::INCOMPLETE);
+    assert_eq!(world.get_balance(buyer, GOLD), 98);
+}
+
 #[test]
 fn a_failure_after_a_callee_that_changed_nothing_keeps_its_code() {
     let mut market = Market::new();

@@ -229,8 +229,7 @@ fn known_issue_a_client_that_reconnects_learns_that_it_destroyed_its_actor() {
 fn the_players_of_a_gateway_that_never_answers_go_offline() {
     let mut fixture = Fixture::new();
     fixture.attach("a", 0, None).unwrap();
-    let actor = fixture.actor;
-    let mut is_online_after = |tick_count| {
+    let is_online_after = |fixture: &mut Fixture, tick_count| {
         for _ in 0..tick_count {
             fixture.world.executor.tick += 1;
             fixture.world.run_system(HOME, |zone| {
@@ -239,8 +238,13 @@ fn the_players_of_a_gateway_that_never_answers_go_offline() {
                 zone.dispatcher.executor.events.clear();
             });
         }
-        fixture.world.run_handler(actor, |cx| Ok(cx.is_online())).unwrap()
+        fixture.world.run_handler(fixture.actor, |cx| Ok(cx.is_online())).unwrap()
     };
-    assert!(is_online_after(300));
-    assert!(!is_online_after(100));
+    assert!(is_online_after(&mut fixture, 300));
+    assert!(!is_online_after(&mut fixture, 100));
+
+    // Those checks say nothing about a connection that arrives much later, as by a migration.
+    assert!(!is_online_after(&mut fixture, 300));
+    fixture.reconnect("a", 0, None).unwrap();
+    assert!(is_online_after(&mut fixture, 300));
 }

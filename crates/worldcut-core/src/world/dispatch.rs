@@ -161,6 +161,11 @@ impl Dispatcher<'_> {
             }),
         };
         if let Err(error) = result {
+            // For its own caller, this object is a callee.
+            let progress = match (progress, origin) {
+                (Progress::CallerChanged, Origin::Caller { .. }) => Progress::CalleeCommitted,
+                _ => progress,
+            };
             self.execute_engine_step(invocation, |context| {
                 context.attach_refund_after(refund, |_| Ok(()))?;
                 context.answer_origin(Err(&progress.qualify_error(error).truncate()))

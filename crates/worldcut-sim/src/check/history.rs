@@ -119,6 +119,7 @@ impl History {
         player: usize,
         restored: Option<Epoch>,
         world: &Snapshot,
+        catalog: &Catalog,
     ) -> Result<(), Violation> {
         let snapshot = restored.unwrap_or(Epoch::MAX);
         for (action, result) in self.confirmed[player].extract_if(.., |it| it.1.epoch > snapshot) {
@@ -128,9 +129,12 @@ impl History {
             }
             // It was under way in the restored snapshot, so it loses its result and finishes again.
             ensure!(
-                world.has_started(action),
+                world.has_started(action)
+                    && catalog
+                        .get_snapshot(snapshot)
+                        .is_none_or(|it| it.get_effect(action).is_none()),
                 LostAction,
-                "action {action} started before restored {snapshot}, but the world lacks it"
+                "action {action} started before restored {snapshot}, but was not under way there"
             );
         }
         let epoch = world.epoch;
@@ -166,7 +170,7 @@ impl History {
                 let world = catalog.find_head(generation).ok_or_else(|| {
                     Check::ClientProtocol.fail(format!("generation {generation} has no snapshot"))
                 })?;
-                self.check_sync(player, restored, world)?;
+                self.check_sync(player, restored, world, catalog)?;
             }
             Event::Provisional { id, result } => {
                 let (action, generation) = (actions[id as usize], self.generations[player]);

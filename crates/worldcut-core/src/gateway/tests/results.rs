@@ -67,3 +67,19 @@ fn a_full_gateway_closes_the_connection_with_the_most_actions() {
     let closed = submit_action(0, 100);
     assert!(closed.len() == 1 && closed[0] != SocketId(0), "{closed:?}");
 }
+
+#[test]
+fn an_idle_connection_that_its_server_no_longer_checks_attaches_again() {
+    let mut fixture = Fixture::with_actions(0);
+    let actor = ObjectId::from_genesis(ShardId(0), 0);
+    for _ in 0..4 {
+        fixture.advance_time(5_000);
+        fixture.deliver_event(1, 5, 0, EventKind::CheckConnection { actor });
+    }
+    assert_eq!(fixture.take_requests(), NOTHING);
+    fixture.advance_time(14_000);
+    assert!(fixture.take_requests().contains(&"0@5 attach ack 0".into()));
+    fixture.answer_attach(1, 1);
+    fixture.advance_time(10_000);
+    assert_eq!((fixture.take_requests(), fixture.take_outputs()), (vec![], vec![]));
+}

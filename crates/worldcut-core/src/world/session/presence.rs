@@ -28,7 +28,10 @@ impl UnansweredChecks {
     /// Counts at most one check in each period, and returns whether `gateway` is gone.
     fn record_check(&mut self, gateway: NodeId, tick: Tick) -> bool {
         let (count, last_tick) = self.0.entry(gateway).or_insert((0, tick));
-        if tick >= *last_tick + CHECK_PERIOD_TICKS {
+        if tick > *last_tick + 2 * CHECK_PERIOD_TICKS {
+            // The gateway has had no connection here meanwhile, and may have returned.
+            (*count, *last_tick) = (0, tick);
+        } else if tick >= *last_tick + CHECK_PERIOD_TICKS {
             (*count, *last_tick) = (*count + 1, tick);
         }
         *count >= MAX_UNANSWERED_COUNT
