@@ -60,4 +60,4 @@ to model a failed sync, and relied on timing for that file to have no trailer; i
 ## Left open
 
 Game messages and markers have no tags: a hostile server can send false ones under its own name anyway. Blocks have checksums
-and no signatures, so a hostile store can serve false ones. Client tokens use a shared secret, so every gateway can sign them.
+and no signatures, so a hostile store can serve false ones. Players' and services' tokens use a shared secret, so every gateway can sign them.

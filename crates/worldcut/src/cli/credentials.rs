@@ -79,6 +79,11 @@ pub(super) async fn run_command(
         }
         CredentialsCommand::Revoke { name } => {
             cluster.revoke_certificates(&name).await?;
+            if parse_machine(&name).is_err() {
+                eprintln!(
+                    "note: replace the admin token and token.secret, which {name} still knows"
+                );
+            }
             let text = format!("Revoked every certificate that was issued to {name}.");
             return print_result(options, json!({"name": name}), text);
         }

@@ -69,6 +69,18 @@ fn an_owner_cannot_replace_an_old_snapshot_even_after_a_restart_of_the_store() {
 }
 
 #[test]
+#[should_panic(expected = "differs")]
+fn known_issue_an_owner_cannot_replace_a_recent_snapshot() {
+    let mut cluster = build_cluster(3, 5);
+    let snapshot = cluster.pin_snapshot();
+    cluster.complete_snapshots(2);
+    let base = build_false_base(&mut cluster, SHARDS[0], snapshot);
+    cluster.send_write(&[0], &base);
+    cluster.run_for(SECOND);
+    assert!(cluster.can_restore(&[0], snapshot));
+}
+
+#[test]
 fn a_write_with_an_uncommitted_generation_does_not_fence_the_owner() {
     let mut cluster = build_cluster(4, 1);
     let delta = cluster.build_snapshot(false);
