@@ -248,3 +248,17 @@ fn the_players_of_a_gateway_that_never_answers_go_offline() {
     fixture.reconnect("a", 0, None).unwrap();
     assert!(is_online_after(&mut fixture, 300));
 }
+
+/// An earlier release derived such ids from the wall-clock term of a failed `manager recover`.
+#[test]
+#[should_panic(expected = "the actor is locked out")]
+fn known_issue_a_saved_connection_with_a_wall_clock_term_locks_no_actor_out() {
+    let mut fixture = Fixture::new();
+    fixture.connection.term = 7 << 50;
+    fixture.attach("old", 0, None).unwrap();
+    fixture.world.take_snapshot();
+    fixture.begin_history(Cause::ColdStart);
+    fixture.connection.term = fixture.world.executor.lineage.get_current().first_epoch;
+    let refusal = fixture.reconnect("new", 0, None).err();
+    assert_ne!(refusal, Some(Refusal::Replaced), "the actor is locked out");
+}
