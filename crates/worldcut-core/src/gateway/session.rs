@@ -247,6 +247,10 @@ impl Session {
                 self.timer.redirect(context.now, is_new_shard)
             }
             EventKind::Attached { .. } if self.window.is_some() => self.timer.reset_timeout_count(),
+            // A directive of another history has dropped the window. A second `sync` in one
+            // generation could be from an old answer, and would report later actions as lost.
+            EventKind::Attached { resume, .. }
+                if self.resume.is_some_and(|last| is_same_attachment(last, resume)) => {}
             EventKind::Attached { next_seq, ack_seq, resume, restored } => {
                 // After a restore, the client's acknowledgement is about a void session.
                 let client_ack_seq = if restored.is_some() { 0 } else { self.ack_seq };
@@ -336,6 +340,11 @@ impl Session {
             }
         }
     }
+}
+
+fn is_same_attachment(first: Resume, second: Resume) -> bool {
+    (first.connection, first.generation, first.history)
+        == (second.connection, second.generation, second.history)
 }
 
 fn estimate_frame_bytes(result: &ActionResult) -> usize {

@@ -37,3 +37,21 @@ fn a_lower_term_of_a_sibling_history_counts_once_the_leader_has_timed_out() {
     fixture.advance_time(2_000);
     assert_eq!(fixture.gateway.cluster.get_placement_version(), 0);
 }
+
+#[test]
+fn a_delayed_attach_answer_causes_no_second_sync_in_one_generation() {
+    let mut fixture = Fixture::with_actions(1);
+    fixture.answer_action(1, 1, 5);
+    fixture.announce_completion(1, 5);
+    assert_eq!(fixture.take_outputs(), ["result 1 in 5", "durable [1] in 5"]);
+    let own = fixture.directive.expect("the leader is not silent");
+    // The directive of a restore precedes its placement, and an older directive may follow it.
+    for directive in [Directive { history: HistoryId(7), generation: 2, ..own }, own] {
+        fixture.deliver_message(Message::Directive(directive));
+        fixture.answer_attach(1, 1);
+        assert_eq!(fixture.take_outputs(), NOTHING);
+    }
+    // If no other generation follows, the client has to connect again.
+    fixture.advance_time(20_000);
+    assert_eq!(fixture.take_outputs()[0], "Overloaded");
+}
