@@ -371,9 +371,23 @@ mod tests {
 
     #[test]
     fn a_deferred_tick_handler_sees_no_tick_twice() {
-        for ticks in [700, 990, 1_300, 2_000].into_iter().flat_map(|cost| record_ticks(cost, 0)) {
-            assert!(ticks.is_sorted_by(|earlier, later| earlier < later), "{ticks:?}");
-        }
+        let mut game = Game::new(Default::default());
+        game.add_tick_handler(crate::api::ZONE_KIND, |_| Ok(()));
+        let (mut server, shard) = (start_server(game), ShardId(0));
+        let task = TickTask::TickHandler(crate::ids::ObjectId::from_zone(shard));
+        let is_skipped = |server: &mut Server, tick, is_over_budget| {
+            let (game, executor) = (&*server.game, &mut server.executor);
+            let dispatcher = Dispatcher { game, shard: &mut server.shards[0].shard, executor };
+            dispatcher.shard.summary.tick = tick;
+            server.run.tick_queue.defer_task(&dispatcher, task, is_over_budget)
+        };
+        assert!(is_skipped(&mut server, 1, true));
+        // Tick 2 has started, and has yet to reach the object.
+        server.shards[0].shard.summary.tick = 2;
+        let flow = Flow::Type(shard, u32::MAX);
+        server.run_deferred_task(flow, &mut Step::new(server.clock.clone(), Time::ZERO));
+        assert!(is_skipped(&mut server, 2, false));
+        assert!(!is_skipped(&mut server, 3, false));
     }
 
     /// The driver writes the heartbeat to its socket only if a poll's deadline is in the future.
