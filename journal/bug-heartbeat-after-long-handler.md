@@ -8,6 +8,8 @@
 
 **Fix.** After a step of over 50 ms, one poll runs no handler and lets the driver write to its sockets. A late scan acknowledges every batch.
 
-**Tests.** `a_poll_without_handlers_separates_two_long_handlers`, `the_first_scan_after_a_long_handler_acknowledges_every_batch`. A scenario in the simulator passed without the fix, and was dropped.
+That alone still left one rollback on real processes. The driver's wait runs no other task if an input is already queued, so the heartbeat could stay unwritten. The driver now yields after any poll that follows a gap of 100 ms. One of two runs still failed, perhaps since a change of the leader takes several round trips. The pause now lasts for a sixteenth of the step beyond 100 ms, and six runs of six passed.
 
-**Cost.** One timer wait after each such step.
+**Tests.** `a_pause_separates_two_long_handlers`, `the_first_scan_after_a_long_handler_acknowledges_every_batch`. A scenario in the simulator passed without the fix, and was dropped. No test in the project covers the yield.
+
+**Cost.** One timer wait after each such step, and up to 6% of the time of a server that runs only long handlers.

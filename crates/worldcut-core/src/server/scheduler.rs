@@ -16,6 +16,15 @@ use crate::settings::TICK_PERIOD;
 /// A handler with an estimate up to this starts at any time. Brief preemptions cause such estimates.
 pub(super) const MAX_UNPLANNED_COST: Duration = Duration::from_millis(10);
 
+/// No handler follows a step of over two tick periods for the excess divided by this. Following a
+/// new leader, or sealing a snapshot, takes several round trips of this thread.
+const PAUSE_DIVISOR: u32 = 16;
+
+/// After a large reply, deferred messages wait while more than this is unacknowledged, for at most
+/// [`REPLY_WINDOW_TICKS`]. No snapshot is sealed until those bytes have arrived.
+const REPLY_WINDOW_BYTES: usize = 4 << 20;
+const REPLY_WINDOW_TICKS: u64 = 10;
+
 /// Any deadline in the future makes the driver write to its sockets before the next poll.
 const FLUSH_DELAY: Duration = Duration::from_micros(1);
 
@@ -51,7 +60,9 @@ pub(super) struct Scheduler {
     /// The last step outlasted a tick period, and the rest of its poll ran on the time before it. The
     /// next poll runs no handler, so that the heartbeat and acknowledgements wait for only one.
     has_stalled: bool,
-    /// The current poll is such a one.
+    /// Neither does any poll before this time.
+    resume_time: Time,
+    /// The current poll runs no handler for either reason.
     is_pausing: bool,
     /// When the last handler that was expected to be slow ended.
     pub slow_handler_end: Time,
@@ -64,8 +75,10 @@ impl Server {
             return;
         }
         self.update_pressure();
-        self.run.scheduler.is_pausing = std::mem::take(&mut self.run.scheduler.has_stalled);
-        if self.run.scheduler.is_pausing {
+        let scheduler = &mut self.run.scheduler;
+        scheduler.is_pausing =
+            std::mem::take(&mut scheduler.has_stalled) || now < scheduler.resume_time;
+        if scheduler.is_pausing {
             return;
         }
         let mut step = Step::new(self.clock.clone(), now);
@@ -75,7 +88,12 @@ impl Server {
             // The driver first delivers what has arrived during the tick's step.
             max_cost => self.run.scheduler.next_max_cost = max_cost,
         }
-        self.run.scheduler.has_stalled = step.now - now > TICK_PERIOD;
+        let (scheduler, duration) = (&mut self.run.scheduler, step.now - now);
+        scheduler.has_stalled = duration > TICK_PERIOD;
+        if let Some(excess) = duration.checked_sub(2 * TICK_PERIOD) {
+            scheduler.resume_time = step.now + excess / PAUSE_DIVISOR;
+            scheduler.slow_handler_end = scheduler.resume_time;
+        }
         self.run.inbox.update_delay(now);
     }
 
@@ -99,7 +117,7 @@ impl Server {
         if !self.run.is_running {
             Time::MAX
         } else if scheduler.is_flushing || scheduler.is_pausing {
-            now + FLUSH_DELAY
+            scheduler.resume_time.max(now + FLUSH_DELAY)
         } else if ticker.is_in_tick()
             || scheduler.has_stalled
             || scheduler.next_max_cost.is_some()
@@ -122,6 +140,7 @@ impl Server {
             Class::Inbox => {
                 run.inbox.has_arrivals().then_some((class, Turn::Inbox, Duration::ZERO))
             }
+            Class::DeferredMessages if self.is_reply_window_full() => None,
             Class::DeferredMessages => {
                 let (flow, estimate) = run.inbox.deferred.find_next(max_cost)?;
                 Some((class, Turn::DeferredMessage(flow), estimate))
@@ -132,6 +151,14 @@ impl Server {
             }
         });
         turns.min_by_key(|(class, ..)| run.scheduler.finish_times[*class as usize])
+    }
+
+    fn is_reply_window_full(&self) -> bool {
+        let executor = &self.executor;
+        self.run.channels.get_unacknowledged_bytes() > REPLY_WINDOW_BYTES
+            && executor
+                .large_reply_tick
+                .is_some_and(|tick| executor.tick < tick + REPLY_WINDOW_TICKS)
     }
 
     fn run_turn(&mut self, class: Class, turn: Turn, estimate: Duration, step: &mut Step) {

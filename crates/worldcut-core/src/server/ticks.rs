@@ -392,25 +392,24 @@ mod tests {
 
     /// The driver writes the heartbeat to its socket only if a poll's deadline is in the future.
     #[test]
-    fn a_poll_without_handlers_separates_two_long_handlers() {
+    fn a_pause_separates_two_long_handlers() {
         let (mut game, run_count) = (Game::new(Default::default()), Arc::new(AtomicU32::new(0)));
         let [system_count, clock_count] = [run_count.clone(), run_count.clone()];
         game.add_system(move |_| _ = system_count.fetch_add(1, Relaxed));
         let mut server = start_server(game);
         server
             .set_clock(Arc::new(move || Duration::from_millis(1_200) * clock_count.load(Relaxed)));
-        let mut has_flushed = true;
+        let (mut now, mut wait_time) = (Time::ZERO, TICK_PERIOD);
         for _ in 0..20 {
-            let (now, previous_count) = ((server.clock)(), run_count.load(Relaxed));
+            let start = (server.clock)();
             server.run_world(now);
-            if run_count.load(Relaxed) > previous_count {
-                assert!(
-                    std::mem::take(&mut has_flushed),
-                    "no heartbeat after run {previous_count}"
-                );
+            let (cost, deadline) = ((server.clock)() - start, server.get_work_deadline(now));
+            if cost.is_zero() {
+                wait_time += deadline.saturating_sub(now);
             } else {
-                has_flushed |= server.get_work_deadline(now) > now;
+                assert!(std::mem::take(&mut wait_time) >= TICK_PERIOD, "no pause before {now:?}");
             }
+            now = deadline.max(now + cost);
         }
         assert!(run_count.load(Relaxed) > 2);
     }

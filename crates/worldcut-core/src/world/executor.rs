@@ -77,6 +77,8 @@ pub(crate) struct Executor {
     pub congested_flows: BTreeMap<Flow, Pressure>,
     /// Until this tick, large replies that cannot be refused are going to a congested server.
     pub reply_backlog_end: Tick,
+    /// The last tick in which a handler sent a large reply.
+    pub large_reply_tick: Option<Tick>,
     /// During a task of a tick, how many more messages it may send.
     pub send_allowance: Option<u32>,
     pub staging: Staging,
@@ -123,6 +125,7 @@ impl Executor {
             congested: BTreeMap::new(),
             congested_flows: BTreeMap::new(),
             reply_backlog_end: 0,
+            large_reply_tick: None,
             send_allowance: None,
             staging: Staging::default(),
             scratch: Vec::new(),

@@ -54,6 +54,23 @@ fn a_server_reports_a_large_inbox_after_its_senders_have_their_acknowledgements(
 }
 
 #[test]
+fn large_replies_wait_for_the_acknowledgement_of_earlier_ones() -> Result {
+    let mut simulation = start_cluster(Plan { has_views: false, ..Plan::without_faults(1) })?;
+    simulation.hold_messages(|_, _, message| {
+        matches!(message, Message::Traffic(Traffic { payload: Payload::Batch { messages, is_retransmission: false, .. }, .. })
+            if messages.len() > 200_000)
+    });
+    let (to, then) = (ObjectId::from_zone(ShardId(1)), Work::Compute { cost_us: 0 }.into());
+    let download = Work::Download { to, byte_count: 200_000, then };
+    simulation.submit_action(0, Operation::Work(Work::Repeat(100, download.into())));
+    simulation.run_for(milliseconds(250))?;
+    let reply_count = simulation.get_held_messages().len();
+    assert!((1..30).contains(&reply_count), "{reply_count} replies");
+    simulation.release_messages();
+    simulation.finish().map(drop)
+}
+
+#[test]
 fn actions_behind_a_small_queue_limit_wait_for_no_retransmission() -> Result {
     let mut plan = Plan { has_views: false, ..Plan::without_faults(1) };
     plan.settings.server.max_queue_bytes = 1_000;
