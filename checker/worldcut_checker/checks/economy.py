@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from ..history import Json
 from .report import Report
-from .sessions import Action
+from .sessions import Action, get_start_epoch
 
 BUY_PRICE = 10
 # Only these failures are decided after an action's goods may have left its actor.
@@ -93,7 +93,7 @@ def get_value(action: Action) -> Json | None:
 def get_earliest_epoch(action: Action) -> int:
     """Returns an epoch before which the action has no effect, also if that one is restored."""
     if action.outcome == "durable" and action.result:
-        return int(action.result["start_epoch" if "start_epoch" in action.result else "epoch"])
+        return get_start_epoch(action.result)
     return action.seen_epoch
 
 

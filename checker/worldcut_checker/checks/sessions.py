@@ -36,6 +36,10 @@ class Action:
         return f"action {self.seq} of {self.actor} (sent at {self.send_time} s: {self.request})"
 
 
+def get_start_epoch(result: Json) -> int:
+    return int(result["start_epoch" if "start_epoch" in result else "epoch"])
+
+
 class SeenEpochs:
     """One player can tell another what it has seen, so results order the actions of other clients.
 
@@ -159,7 +163,7 @@ class SessionReplay:
         is_same = action.result in (None, frame)
         if not require(is_same, "P5", f"{subject} contradicts {action.outcome} {action.result}"):
             return
-        is_causal = frame["epoch"] >= frame.get("start_epoch", frame["epoch"]) >= action.seen_epoch
+        is_causal = frame["epoch"] >= get_start_epoch(frame) >= action.seen_epoch
         require(is_causal, "P2", f"{subject} precedes epoch {action.seen_epoch}, seen before it")
         action.result, action.result_generation = frame, self.generation
         if frame not in action.results:
