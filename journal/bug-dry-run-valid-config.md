@@ -7,10 +7,11 @@ binary exited at each restart.
 
 **Cause.** Any command recorded the last valid configuration, although validity depends on the binary.
 
-**Fix.** The directory also keeps the 16 versions before it, and a process takes the newest that its own validator accepts.
+**Fix.** Each node records the configuration with which it starts, and its executable's hash. A binary that refuses the last valid
+version takes the newest of its own records. The [first attempt](bug-patch-revives-old-configuration.md) kept 16 earlier versions.
 Exempting only `snapshot check` would have left the same fault with the new binary's `status`, and during a rolling patch in a
 shared directory.
 
 **Test.** `a_binary_skips_a_configuration_that_only_another_binary_has_accepted`.
 
-**Cost.** A new file, `run/earlier-configs.json`.
+**Cost.** A new file for each node, `run/NODE.config`.

@@ -6,9 +6,10 @@ use anyhow::{Context, Result, ensure};
 use toml::{Table, Value};
 use toml_edit::{DocumentMut, TableLike};
 use worldcut_core::settings::Settings;
-use worldcut_core::topology::WorldMap;
+use worldcut_core::topology::Topology;
 
 use super::config_keys::{has_engine_key, normalize_name};
+use super::node_configs::list_node_configs;
 use super::{Cluster, Config, Shape, read_file, write_durably};
 
 pub(super) const CONFIG_FILE: &str = "worldcut.toml";
@@ -16,10 +17,6 @@ pub(super) const CONFIG_FILE: &str = "worldcut.toml";
 pub(super) const SHAPE_FILE: &str = "shape.json";
 /// The last configuration that the engine and the game accepted.
 const VALID_CONFIG_FILE: &str = "run/valid-config.toml";
-/// The texts that [`VALID_CONFIG_FILE`] had before, newest first. During a patch, the binary that
-/// accepted the last one may not be the one that restarts a node.
-const EARLIER_CONFIGS_FILE: &str = "run/earlier-configs.json";
-const MAX_EARLIER_CONFIG_COUNT: usize = 16;
 
 /// Returns `None` if `directory` has no configuration file.
 pub(crate) fn find_config(directory: &Path) -> Result<Option<Config>> {
@@ -41,14 +38,14 @@ pub(super) fn create_config(directory: &Path, config: &Config) -> Result<()> {
 
 /// Ignores an edit of `[cluster]`, so that it neither keeps a crashed node from restarting nor
 /// reaches the game or a backup. [`Cluster::check_config_file`] refuses it.
-pub(super) fn load_config(directory: &Path, map: WorldMap) -> Result<Config> {
+pub(super) fn load_config(directory: &Path, topology: &Topology) -> Result<Config> {
     let config = Config::load(directory.join(CONFIG_FILE))
-        .or_else(|error| load_valid_config(directory, &error, |_| Ok(())).ok_or(error))?;
+        .or_else(|error| load_valid_config(directory, topology, &error, |_| Ok(())).ok_or(error))?;
     let path = directory.join(SHAPE_FILE);
     let shape = match config.get_shape() {
         _ if path.try_exists()? => serde_json::from_str(&read_file(&path)?)
             .with_context(|| format!("invalid {}", path.display()))?,
-        shape => shape.with_map(map),
+        shape => shape.with_map(topology.map),
     };
     match compare_shapes(config.get_shape(), shape) {
         Ok(()) => Ok(config),
@@ -60,33 +57,19 @@ pub(super) fn load_config(directory: &Path, map: WorldMap) -> Result<Config> {
 }
 
 /// Returns the configuration to use instead of one with `error`, so that a typo disables neither
-/// commands nor restarts.
+/// commands nor restarts. If only another binary accepts the last valid version, as during a patch,
+/// it is the one with which this binary's nodes run. No older version is ever used.
 fn load_valid_config(
     directory: &Path,
+    topology: &Topology,
     error: &anyhow::Error,
     validate: impl Fn(&Config) -> Result<()>,
 ) -> Option<Config> {
-    let texts = list_valid_configs(directory).into_iter();
-    let config = texts.flat_map(|text| Config::parse(&text)).find(|it| validate(it).is_ok())?;
+    let parse_valid = |text: &String| Config::parse(text).ok().filter(|it| validate(it).is_ok());
+    let config = (read_file(&directory.join(VALID_CONFIG_FILE)).iter().find_map(parse_valid))
+        .or_else(|| list_node_configs(directory, topology).iter().find_map(parse_valid))?;
     eprintln!("warning: using the last valid version of {CONFIG_FILE}: {error:#}");
     Some(config)
-}
-
-/// Returns the configurations that some binary has accepted, newest first.
-fn list_valid_configs(directory: &Path) -> Vec<String> {
-    let earlier = read_file(&directory.join(EARLIER_CONFIGS_FILE)).unwrap_or_default();
-    let earlier: Vec<String> = serde_json::from_str(&earlier).unwrap_or_default();
-    read_file(&directory.join(VALID_CONFIG_FILE)).into_iter().chain(earlier).collect()
-}
-
-fn record_valid_config(directory: &Path, text: &str) -> Result<()> {
-    let mut earlier = list_valid_configs(directory);
-    earlier.retain(|earlier| earlier != text);
-    earlier.truncate(MAX_EARLIER_CONFIG_COUNT);
-    if !earlier.is_empty() {
-        write_durably(&directory.join(EARLIER_CONFIGS_FILE), &serde_json::to_string(&earlier)?)?;
-    }
-    write_durably(&directory.join(VALID_CONFIG_FILE), text)
 }
 
 /// Keeps the comments and formatting of the keys that do not change.
@@ -175,17 +158,19 @@ fn compare_shapes(actual: Shape, expected: Shape) -> Result<()> {
 }
 
 impl Cluster {
-    /// Records the configuration if it passes `validate`, and else uses the last recorded one that
-    /// does.
+    /// Records the configuration if it passes `validate`, and else uses the last valid version.
     pub(crate) fn with_valid_config(mut self, validate: impl Fn(&Config) -> Result<()>) -> Self {
         let (path, text) = (self.directory.join(VALID_CONFIG_FILE), self.config.to_toml());
         let recorded_text = read_file(&path).unwrap_or_default();
         match validate(&self.config).and_then(|()| self.check_tls_paths(&recorded_text)) {
             Ok(()) if recorded_text == text => {}
             // A full disk must not keep nodes from starting.
-            Ok(()) => _ = record_valid_config(&self.directory, &text),
+            Ok(()) => _ = write_durably(&path, &text),
             Err(error) => {
-                if let Some(config) = load_valid_config(&self.directory, &error, validate) {
+                let topology = self.get_topology();
+                if let Some(config) =
+                    load_valid_config(&self.directory, &topology, &error, validate)
+                {
                     self.config = config.into();
                 }
             }
@@ -240,6 +225,11 @@ mod tests {
 
     const TEXT: &str = "# Staging\n[cluster]\nmachines = 1 # one host\nservers = 2\n";
 
+    fn refuse_rules(config: &Config) -> Result<()> {
+        ensure!(config.get_parameters().get("rules").is_none(), "unknown section rules");
+        Ok(())
+    }
+
     #[test]
     fn a_handwritten_file_keeps_its_keys_and_comments() -> Result<()> {
         let directory = tempfile::tempdir()?;
@@ -276,15 +266,24 @@ mod tests {
     #[test]
     fn a_binary_skips_a_configuration_that_only_another_binary_has_accepted() -> Result<()> {
         let directory = tempfile::tempdir()?;
-        let validate_old = |config: &Config| {
-            ensure!(config.get_parameters().get("rules").is_none(), "unknown section rules");
-            Ok(())
-        };
         let expected = Config::parse(TEXT)?;
-        Cluster::create(&directory, &expected)?.with_valid_config(validate_old);
+        let cluster = Cluster::create(&directory, &expected)?.with_valid_config(refuse_rules);
+        cluster.record_node_config("server-0".parse().unwrap())?;
         fs::write(directory.path().join(CONFIG_FILE), format!("{TEXT}[rules]\ntax = 1"))?;
         Cluster::open(&directory)?.with_valid_config(|_| Ok(()));
-        assert_eq!(*Cluster::open(&directory)?.with_valid_config(validate_old).config, expected);
+        assert_eq!(*Cluster::open(&directory)?.with_valid_config(refuse_rules).config, expected);
+        Ok(())
+    }
+
+    #[test]
+    fn a_binary_that_refuses_the_current_configuration_revives_no_earlier_one() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        Cluster::create(&directory, &Config::parse(TEXT)?)?.with_valid_config(|_| Ok(()));
+        let text = format!("{TEXT}[rules]\ntax = 1");
+        fs::write(directory.path().join(CONFIG_FILE), &text)?;
+        Cluster::open(&directory)?.with_valid_config(|_| Ok(()));
+        let cluster = Cluster::open(&directory)?.with_valid_config(refuse_rules);
+        assert_eq!(*cluster.config, Config::parse(&text)?);
         Ok(())
     }
 

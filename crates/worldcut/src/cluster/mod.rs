@@ -16,6 +16,7 @@ mod local_nodes;
 mod lock;
 mod membership;
 mod node;
+mod node_configs;
 mod origin;
 mod ports;
 mod processes;
@@ -98,7 +99,7 @@ impl Cluster {
         }
         let credentials_directory = directory.join(CREDENTIALS_DIRECTORY);
         let topology = load_topology(&directory)?.topology;
-        let config = config_file::load_config(&directory, topology.map)?;
+        let config = config_file::load_config(&directory, &topology)?;
         let trust_copy_path = Some(directory.join(TRUST_COPY_FILE));
         let credentials =
             Credentials::load_with_trust_copy(&credentials_directory, trust_copy_path)?;

@@ -80,6 +80,8 @@ impl NodeProcess {
         #[cfg(target_os = "linux")]
         crate::runtime::tuning::tune_process(id, &cluster.get_topology())?;
         create_directory(&cluster.get_data_directory(id))?;
+        // A full disk must not keep the node from starting.
+        _ = cluster.record_node_config(id);
         let hooks = match is_present(&cluster.directory.join(FAULT_HOOKS_MARKER_FILE))? {
             true => FaultHooks::watch_file(cluster.get_faults_path(id))?,
             false => FaultHooks::default(),
