@@ -8,7 +8,7 @@
 And a leader that had seen the fault never released it.
 
 **Fix.** A quarantine ends once all owners report one program hash, one of them has loaded a shard from another build, and the
-hash is none that ran when this leader saw the fault.
+hash is none under which a handler was fatal. At first [only the leader knew those](bug-reverted-patch-releases-quarantine.md).
 
 **Test.** `a_quarantine_ends_once_a_rolling_patch_has_reached_every_owner`.
 

@@ -268,7 +268,7 @@ impl<'a> Evaluator<'a> {
     fn report_operation(&self, operation: &Operation) -> StepResult {
         match operation {
             Operation::Created(info) => Ok(Step::Reply(AdminReply::Snapshot(info.clone()))),
-            Operation::Done => Ok(Step::Reply(AdminReply::Done)),
+            Operation::Done | Operation::FatalBuilds(_) => Ok(Step::Reply(AdminReply::Done)),
             Operation::Failed(message) => Err(message.clone()),
             Operation::Removal(removed) => self.report_removal(removed),
             Operation::Pending(order) => {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::probation_record::Probation;
-use crate::ids::{Epoch, Generation, NodeId};
+use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::placement::Placement;
 use crate::protocol::admin::{RollbackInfo, SnapshotInfo};
 use crate::topology::{Hosts, Topology};
@@ -24,6 +24,9 @@ pub(super) const SUPERSEDED_RESTORE: &str =
 
 /// The tool that sent an admin request, and the request's id.
 pub(super) type RequestKey = (NodeId, u64);
+
+/// The key of [`Operation::FatalBuilds`]. No node has this id.
+const FATAL_BUILDS_KEY: RequestKey = (NodeId::new(Role::Manager, u32::MAX), 0);
 
 /// Why stores keep a snapshot that is not the newest, from the weakest reason to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,6 +83,9 @@ pub(super) enum Operation {
     /// A change of the topology that removes these machines and nodes. The catalog keeps it for
     /// good, so that their names are never used again.
     Removal(Arc<Topology>),
+    /// The program hashes under which the automatically quarantined handlers were fatal. The leader
+    /// writes it without a request, and the catalog keeps it until the next one replaces it.
+    FatalBuilds(BTreeSet<u64>),
 }
 
 /// An audit failure, or an inconsistency that a server reported.
@@ -244,7 +250,10 @@ impl Catalog {
         self.operations.push_back((key, operation));
         self.last_rewrite_id = self.get_rewrite_id().unwrap_or(self.last_rewrite_id);
         let is_finished = |(_, operation): &(_, _)| {
-            !matches!(operation, Operation::Pending(_) | Operation::Removal(_))
+            !matches!(
+                operation,
+                Operation::Pending(_) | Operation::Removal(_) | Operation::FatalBuilds(_)
+            )
         };
         if self.operations.len() - self.list_removals().count() > MAX_OPERATIONS
             && let Some(oldest) = self.operations.iter().position(is_finished)
@@ -293,6 +302,14 @@ impl Catalog {
 
     pub(super) fn find_operation(&self, key: RequestKey) -> Option<&Operation> {
         self.operations.iter().find(|(other, _)| *other == key).map(|(_, operation)| operation)
+    }
+
+    /// See [`Operation::FatalBuilds`].
+    pub(super) fn get_fatal_builds(&self) -> BTreeSet<u64> {
+        match self.find_operation(FATAL_BUILDS_KEY) {
+            Some(Operation::FatalBuilds(hashes)) => hashes.clone(),
+            _ => BTreeSet::new(),
+        }
     }
 
     fn list_removals(&self) -> impl Iterator<Item = &Topology> {
@@ -353,6 +370,11 @@ pub(super) fn edit_placement(placement: &Placement, edit: impl FnOnce(&mut Place
     next.version += 1;
     edit(&mut next);
     Change::SetPlacement(next)
+}
+
+/// Returns the change that replaces [`Catalog::get_fatal_builds`] by `hashes`.
+pub(super) fn set_fatal_builds(hashes: BTreeSet<u64>) -> Change {
+    Change::SetOperation(FATAL_BUILDS_KEY, Operation::FatalBuilds(hashes))
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, value: T, max_length: usize) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::catalog::{Change, edit_placement};
+use super::catalog::{Change, edit_placement, set_fatal_builds};
 use super::health::Health;
 use super::observations::LeaderContext;
 use crate::ids::{Incarnation, Tick};
@@ -23,9 +23,8 @@ const MAX_REMEMBERED_INTERRUPTIONS: usize = 4096;
 pub(super) struct Quarantine {
     /// The handlers that have been fatal under this leader.
     pub fatal_handlers: BTreeSet<HandlerId>,
-    /// The servers' program hashes when each of `fatal_handlers` was first reviewed. Until a snapshot
-    /// completes, each rollback makes such a build look new again.
-    fatal_builds: BTreeMap<HandlerId, BTreeSet<u64>>,
+    /// The program hash of the process that reported each of `fatal_handlers`, if it is known.
+    reported_builds: BTreeMap<HandlerId, u64>,
     /// The last report of each handler that has stalled a server.
     stalls: BTreeMap<HandlerId, Stall>,
     /// Newest first, with one for each process.
@@ -70,14 +69,19 @@ impl Quarantine {
                 })
             }
         };
-        self.fatal_handlers.extend(is_fatal.then_some(handler));
+        if is_fatal && self.fatal_handlers.insert(handler) {
+            let status = health.servers.get(&report.server).map(|it| &it.status);
+            let hash =
+                status.filter(|it| it.incarnation == incarnation).and_then(|it| it.program_hash);
+            self.reported_builds.extend(hash.map(|hash| (handler, hash)));
+        }
         self.fatal_handlers.contains(&handler)
     }
 
     /// Adds the handlers that are known to be fatal, or releases all but an operator's once every
     /// owner has a new build. The same build would only run a fatal timer again.
-    pub(super) fn plan_change(&mut self, context: LeaderContext) -> Option<Change> {
-        let LeaderContext { placement, health, .. } = context;
+    pub(super) fn plan_changes(&mut self, context: LeaderContext) -> Vec<Change> {
+        let LeaderContext { catalog, placement, health, .. } = context;
         for released in self.last_quarantined.difference(&placement.quarantined) {
             self.fatal_handlers.remove(released);
         }
@@ -92,43 +96,67 @@ impl Quarantine {
                 quarantined.insert(HandlerId { object: HandlerId::ALL_OBJECTS, tag });
             }
         }
-        self.record_fatal_builds(health);
-        let is_released = !quarantined.is_empty() && self.is_patched(context);
+        let fatal_builds = self.collect_fatal_builds(context);
+        let is_released =
+            has_automatic_quarantine(&quarantined) && is_patched(context, &fatal_builds);
         if is_released {
             self.fatal_handlers.clear();
         }
+        self.reported_builds.retain(|handler, _| self.fatal_handlers.contains(handler));
         quarantined.retain(|it| !is_released || it.object == HandlerId::ALL_OBJECTS_BY_OPERATOR);
         for handler in quarantined.difference(&placement.quarantined) {
             tracing::error!("quarantining {handler}, which hung or ended a server");
         }
         self.last_quarantined.clone_from(&quarantined);
-        (quarantined != placement.quarantined)
-            .then(|| edit_placement(placement, |next| next.quarantined = quarantined))
+        let mut changes = Vec::new();
+        if has_automatic_quarantine(&quarantined) && fatal_builds != catalog.get_fatal_builds() {
+            changes.push(set_fatal_builds(fatal_builds));
+        }
+        if quarantined != placement.quarantined {
+            changes.push(edit_placement(placement, |next| next.quarantined = quarantined));
+        }
+        changes
     }
 
-    fn record_fatal_builds(&mut self, health: &Health) {
-        self.fatal_builds.retain(|handler, _| self.fatal_handlers.contains(handler));
+    /// Returns the program hashes under which the quarantined and the newly fatal handlers were
+    /// fatal. Every server's hash counts for a handler whose process's hash is unknown.
+    fn collect_fatal_builds(&self, context: LeaderContext) -> BTreeSet<u64> {
+        let LeaderContext { catalog, placement, health, .. } = context;
+        let mut hashes = match has_automatic_quarantine(&placement.quarantined) {
+            true => catalog.get_fatal_builds(),
+            false => BTreeSet::new(),
+        };
         for handler in &self.fatal_handlers {
-            let builds = self.fatal_builds.entry(*handler).or_default();
-            if builds.is_empty() {
-                builds.extend(health.servers.values().filter_map(|it| it.status.program_hash));
+            // A new leader may quarantine a handler before any server has reported its hash.
+            if !placement.quarantined.contains(handler) || hashes.is_empty() {
+                let statuses = health.servers.values().map(|it| &it.status);
+                match self.reported_builds.get(handler) {
+                    Some(hash) => _ = hashes.insert(*hash),
+                    None => hashes.extend(statuses.filter_map(|it| it.program_hash)),
+                }
             }
         }
+        hashes
     }
+}
 
-    /// Returns whether every owner runs one build, which is not the one whose handlers were fatal.
-    fn is_patched(&self, LeaderContext { placement, health, .. }: LeaderContext) -> bool {
-        let owners = placement.shards.iter().map(|shard| shard.server);
-        let statuses = owners.map(|server| health.get_member_status(placement, server));
-        let Some(statuses) = statuses.collect::<Option<Vec<_>>>() else { return false };
-        let hashes = BTreeSet::from_iter(statuses.iter().map(|status| status.program_hash));
-        match Vec::from_iter(hashes)[..] {
-            // In a rolling patch, the last servers get their shards from those that have the patch.
-            [Some(hash)] => {
-                statuses.iter().any(|status| status.has_new_build)
-                    && self.fatal_builds.values().all(|builds| !builds.contains(&hash))
-            }
-            _ => false,
+fn has_automatic_quarantine(quarantined: &BTreeSet<HandlerId>) -> bool {
+    quarantined.iter().any(|it| it.object != HandlerId::ALL_OBJECTS_BY_OPERATOR)
+}
+
+/// Returns whether every owner runs one build, which is none of `fatal_builds`. A fatal build looks
+/// new again after a rollback, and when a shard returns to it from another build.
+fn is_patched(context: LeaderContext, fatal_builds: &BTreeSet<u64>) -> bool {
+    let LeaderContext { placement, health, .. } = context;
+    let owners = placement.shards.iter().map(|shard| shard.server);
+    let statuses = owners.map(|server| health.get_member_status(placement, server));
+    let Some(statuses) = statuses.collect::<Option<Vec<_>>>() else { return false };
+    let hashes = BTreeSet::from_iter(statuses.iter().map(|status| status.program_hash));
+    match Vec::from_iter(hashes)[..] {
+        // In a rolling patch, the last servers get their shards from those that have the patch.
+        [Some(hash)] => {
+            statuses.iter().any(|status| status.has_new_build) && !fatal_builds.contains(&hash)
         }
+        _ => false,
     }
 }

@@ -100,8 +100,9 @@ impl Recovery {
             None => plan_first_generation(observed, options.origin.as_ref()),
             Some(context) => {
                 self.start_error = None;
-                if let Some(change) = self.quarantine.plan_change(context) {
-                    return Some(vec![change]);
+                let changes = self.quarantine.plan_changes(context);
+                if !changes.is_empty() {
+                    return Some(changes);
                 }
                 self.due_probes.extend(self.evictions.review(context));
                 let member_plan = self.plan_members(context, false);

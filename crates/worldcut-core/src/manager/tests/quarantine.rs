@@ -64,22 +64,20 @@ fn stalls_quarantine_no_handler_while_most_servers_are_starved() {
 #[test]
 fn a_quarantine_outlasts_a_cold_start_and_ends_with_a_new_build() {
     let mut cluster = Cluster::launch(3, 3);
+    (0..3).for_each(|index| set_build(&mut cluster, index, 1, false));
     cluster.edit_server_status(to_server(0), |status| {
-        (status.program_hash, status.fatal_handler) = (Some(2), Some(HANDLER));
+        (status.program_hash, status.fatal_handler) = (Some(1), Some(HANDLER));
     });
     cluster.run_for(SECOND);
-    for index in 0..3 {
-        set_build(&mut cluster, index, 2, true);
-    }
+    (0..3).for_each(|index| set_build(&mut cluster, index, 1, true));
     cluster.run_for(SECOND);
     assert!(cluster.get_placement().quarantined.contains(&HANDLER));
-    cluster.status_edits.clear();
     cluster.topology.clone().nodes.keys().for_each(|node| cluster.kill_node(*node));
     cluster.start_all();
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.get_placement().generation, 2);
     for index in 0..3 {
-        assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+        assert!(cluster.get_placement().quarantined.contains(&HANDLER), "{index}");
         set_build(&mut cluster, index, 2, true);
         cluster.run_for(SECOND);
     }
@@ -154,5 +152,45 @@ fn a_quarantine_ends_once_a_rolling_patch_has_reached_every_owner() {
         let has_old_owner = (index + 2..4)
             .any(|old| placement.shards.iter().any(|shard| shard.server == to_server(old % 3)));
         assert_eq!(placement.quarantined.contains(&HANDLER), has_old_owner, "{index}");
+    }
+}
+
+#[test]
+fn a_quarantine_outlasts_a_reverted_patch_and_a_change_of_leader() {
+    let mut cluster = Cluster::launch(3, 3);
+    (0..3).for_each(|index| set_build(&mut cluster, index, 1, false));
+    cluster.run_for(SECOND);
+    assert!(report_handler(&mut cluster, 0, HandlerFault::Fatal));
+    // More operations than the catalog keeps.
+    for _ in 0..300 {
+        cluster.run_request(AdminRequest::SetQuarantine { tag: 2, is_quarantined: false });
+    }
+    set_build(&mut cluster, 1, 2, true);
+    cluster.kill_node(cluster.get_leader());
+    cluster.run_for(5 * SECOND);
+    set_build(&mut cluster, 1, 1, true);
+    cluster.run_for(SECOND);
+    assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+}
+
+#[test]
+fn only_the_build_that_was_last_fatal_keeps_a_quarantine() {
+    let mut cluster = Cluster::launch(3, 3);
+    for (fatal_hash, next_hash) in [(1, 2), (2, 1)] {
+        // The patch has reached one server when the handler ends another.
+        for (index, hash) in [(0, fatal_hash), (1, fatal_hash), (2, next_hash)] {
+            set_build(&mut cluster, index, hash, true);
+        }
+        cluster.run_for(SECOND);
+        assert!(report_handler(&mut cluster, fatal_hash as u32 - 1, HandlerFault::Fatal));
+        (0..3).for_each(|index| set_build(&mut cluster, index, fatal_hash, true));
+        cluster.run_for(5 * SECOND);
+        assert!(cluster.get_placement().quarantined.contains(&HANDLER));
+        (0..3).for_each(|index| set_build(&mut cluster, index, next_hash, true));
+        cluster.run_for(SECOND);
+        assert!(cluster.get_placement().quarantined.is_empty());
+        cluster.kill_all();
+        cluster.start_all();
+        cluster.run_for(5 * SECOND);
     }
 }
