@@ -14,7 +14,7 @@ use worldcut_core::ids::Epoch;
 use super::check::describe_damage;
 use super::manifest::parse_layer_epochs;
 use super::staging::delete_staging_files;
-use super::{Backup, LAYERS_PREFIX, MAX_CONCURRENT_REQUESTS};
+use super::{Backup, LAYERS_PREFIX, Listing, MAX_CONCURRENT_REQUESTS};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -37,37 +37,39 @@ impl Backup {
         day_count: usize,
         scrub_duration: Duration,
     ) -> Result<PruneReport> {
-        let listing = self.list_copies().await?;
-        // A damaged manifest may be a named snapshot's, and may be repairable.
-        let (mut kept_ids, warnings): (BTreeSet<_>, _) = listing.damaged.into_iter().unzip();
-        let mut report = PruneReport { warnings, ..PruneReport::default() };
+        let mut listing = self.list_copies().await?;
+        let mut report = PruneReport::default();
         if let Some(directory) = self.directory.clone() {
             let delete = tokio::task::spawn_blocking(move || delete_staging_files(&directory.0));
             report.deleted_bytes += delete.await??;
         }
-        let Some((newest, _)) = listing.copies.last() else { return Ok(report) };
-        let mut days = BTreeSet::new();
-        for (rank, (snapshot, _)) in listing.copies.iter().rev().enumerate() {
-            let is_daily = days.len() < day_count && days.insert(snapshot.unix_time_ms / DAY_MS);
-            if is_daily || rank < recent_count.get() || snapshot.name.is_some() {
-                kept_ids.insert(snapshot.id);
-            } else {
-                report.snapshots.push(snapshot.id);
-            }
-        }
-        if !report.snapshots.is_empty() {
-            let manifest = self.read_manifest(newest.id).await?;
+        let newest_id = listing.copies.last().map(|(snapshot, _)| snapshot.id);
+        report.snapshots = list_expired_ids(&listing, recent_count, day_count);
+        if let Some(newest_id) = newest_id.filter(|_| !report.snapshots.is_empty()) {
+            let manifest = self.read_manifest(newest_id).await?;
             let chains = self.check_chains(&manifest, scrub_duration).await?;
             if let Some(damage) = describe_damage(&manifest, &chains) {
                 bail!("nothing is deleted until `backup push` repairs the newest copy; {damage}");
             }
+            // During the scrub, a push may have named a copy, or displaced the newest ones.
+            listing = self.list_copies().await?;
+            let expired_ids = list_expired_ids(&listing, recent_count, day_count);
+            report.snapshots.retain(|id| expired_ids.contains(id));
         }
+        // A damaged manifest may be a named snapshot's, and may be repairable.
+        let (mut kept_ids, warnings): (BTreeSet<_>, _) = listing.damaged.into_iter().unzip();
+        report.warnings = warnings;
+        let Some(newest_id) = newest_id.min(listing.copies.last().map(|(it, _)| it.id)) else {
+            return Ok(report);
+        };
+        let listed_ids = listing.copies.iter().map(|(snapshot, _)| snapshot.id);
+        kept_ids.extend(listed_ids.filter(|id| !report.snapshots.contains(id)));
         self.delete_manifests(&report.snapshots).await?;
         kept_ids.extend(self.collect_referenced_ids().await?);
 
         for cluster in self.list_prefixes(&LAYERS_PREFIX.into()).await? {
             let shards = stream::iter(self.list_prefixes(&cluster).await?);
-            let sizes = shards.map(|shard| self.prune_layers(shard, &kept_ids, newest.id));
+            let sizes = shards.map(|shard| self.prune_layers(shard, &kept_ids, newest_id));
             let sizes: Vec<_> = sizes.buffered(MAX_CONCURRENT_REQUESTS).try_collect().await?;
             report.deleted_bytes += sizes.iter().sum::<u64>();
         }
@@ -88,6 +90,18 @@ impl Backup {
         self.delete_objects(unused.into_iter().map(|object| object.location).collect()).await?;
         Ok(byte_count)
     }
+}
+
+/// Returns the intact copies that [`Backup::prune_snapshots`] does not keep, newest first.
+fn list_expired_ids(listing: &Listing, recent_count: NonZeroUsize, day_count: usize) -> Vec<Epoch> {
+    let (mut days, mut expired_ids) = (BTreeSet::new(), Vec::new());
+    for (rank, (snapshot, _)) in listing.copies.iter().rev().enumerate() {
+        let is_daily = days.len() < day_count && days.insert(snapshot.unix_time_ms / DAY_MS);
+        if !is_daily && rank >= recent_count.get() && snapshot.name.is_none() {
+            expired_ids.push(snapshot.id);
+        }
+    }
+    expired_ids
 }
 
 /// Returns those of one shard's `((from, to), value)` layers that lead neither to one of `kept_ids`
@@ -114,7 +128,61 @@ fn list_unreachable<T>(
 
 #[cfg(test)]
 mod tests {
+    use std::fs::{self, File};
+    use std::pin::pin;
+    use std::time::SystemTime;
+
+    use serde_json::json;
+    use worldcut_core::protocol::admin::SnapshotInfo;
+    use worldcut_core::topology::WorldMap;
+
     use super::*;
+    use crate::backup::manifest::{Chain, FORMAT_VERSION};
+    use crate::backup::{Location, Manifest};
+
+    /// Writes a copy of snapshot `id`. Its layer is intact unless it is downloaded.
+    async fn write_copy(backup: &Backup, id: Epoch) -> Result<Manifest> {
+        let mut manifest: Manifest = serde_json::from_value(json!({
+            "format_version": FORMAT_VERSION,
+            "cluster_id": "test",
+            "snapshot": SnapshotInfo { id, ..SnapshotInfo::default() },
+            "map": WorldMap::new(1, 1),
+            "config": "",
+            "layer_ends": [[id, "0"]],
+            "chains": [{"layer_count": 1}],
+        }))?;
+        let layer = manifest.map.list_shards().flat_map(|it| manifest.list_layers(it)).next();
+        let layer = layer.unwrap();
+        let e_tag = backup.write_object(&manifest.get_layer_path(layer), "0".into()).await?;
+        manifest.chains[0] = Chain::default();
+        manifest.chains[0].push_layer(layer, 1, e_tag.as_deref());
+        backup.write_object(&format!("snapshots/{id}.json").into(), manifest.encode()).await?;
+        Ok(manifest)
+    }
+
+    #[tokio::test]
+    async fn a_copy_that_is_named_during_the_scrub_is_kept() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let backup = Location::parse(directory.path().to_str().unwrap(), None)?.open_backup()?;
+        let mut named = write_copy(&backup, 1).await?;
+        named.snapshot.name = Some("release".into());
+        write_copy(&backup, 2).await?;
+        write_copy(&backup, 3).await?;
+        // A prune deletes this file between its listing and its scrub.
+        let staging_path = directory.path().join("snapshots/4.json#1");
+        File::create(&staging_path)?.set_modified(SystemTime::UNIX_EPOCH)?;
+        let mut prune = pin!(backup.prune_snapshots(NonZeroUsize::MIN, 0, Duration::ZERO));
+        let report = std::future::poll_fn(|context| {
+            if !staging_path.exists() {
+                fs::write(directory.path().join("snapshots/1.json"), named.encode())?;
+                File::create(&staging_path)?;
+            }
+            prune.as_mut().poll(context)
+        });
+        assert_eq!(report.await?.snapshots, [2]);
+        assert!(backup.check_chains(&named, Duration::ZERO).await?[0].is_ok());
+        Ok(())
+    }
 
     fn list_deleted(layers: &[(Epoch, Epoch)], kept_ids: &[Epoch]) -> Vec<(Epoch, Epoch)> {
         let layers = layers.iter().map(|layer| (*layer, *layer)).collect();
