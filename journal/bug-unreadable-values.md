@@ -12,7 +12,7 @@ component's own fields. Only `set` required a registered type.
 panics, which fails the handler without effect. Blobs, items' data and timers must be registered. Three options were rejected by
 reasoning. The derive cannot see nested types, and actions may use these attributes. Samples at the start miss a predicate such as
 `is_100`. Comparing a second encoding with the first fails on a `HashMap`'s order, and passes some values whose fields have
-shifted.
+shifted. A difference that the game's own deserializer causes [is accepted](bug-write-check-refuses-working-games.md).
 
 **Test.** `compatibility::write_tests`.
 

@@ -352,15 +352,15 @@ impl Game {
         }
     }
 
-    /// Fails unless continuation `C` is registered, and receives the reply of request `M`. The
-    /// request would otherwise take effect, and its reply be lost.
+    /// Fails unless continuation `C` is registered. Request `M` would otherwise take effect, and
+    /// its reply be lost.
     pub(crate) fn check_continuation<M: Message, C: Message>(&self) -> Result<()> {
-        let (code, cause) = match self.signatures.received_replies.get(&C::TAG) {
-            Some(tag) if *tag == M::Reply::TAG => return Ok(()),
-            Some(_) => (Error::INTERNAL, format!("does not receive {}", type_name::<M::Reply>())),
-            None => (Error::UNSUPPORTED, "is not registered".into()),
-        };
-        Err(Error::new(code, format!("continuation {} {cause}", type_name::<C>())))
+        if self.has_continuation(C::TAG) {
+            return Ok(());
+        }
+        let (continuation, request) = (type_name::<C>(), type_name::<M>());
+        let message = format!("continuation {continuation} of {request} is not registered");
+        Err(Error::new(Error::UNSUPPORTED, message))
     }
 
     /// Panics unless `T` has registered `tag` through `method`. The next build's check would refuse

@@ -3,6 +3,9 @@
 //! Serde attributes such as `skip_serializing_if`, or `skip` on a variant, make `Serialize` and
 //! `Deserialize` disagree, in any nested type and for some values only. The encoding is positional,
 //! so the bytes then fail to decode, or decode as another value.
+//!
+//! A game's deserializer may also convert a value on purpose, as by truncating a list. It then does
+//! the same to an encoding that names each field and variant, which tells the two cases apart.
 
 use std::any::type_name;
 
@@ -16,12 +19,14 @@ use crate::codec;
 /// `bytes` is the encoding of `value`.
 ///
 /// # Panics
-/// If `bytes` do not decode as a value with the fields and variants of `value`.
+/// If `bytes` do not decode as a value with the fields and variants of `value`, or of what
+/// `T`'s deserializer converts it to.
 pub(crate) fn assert_round_trip<T: Stored>(value: &T, bytes: &[u8]) {
     let compare_structures = || {
         let expected = Structure::measure(value)?;
         let decoded: T = codec::decode(bytes).map_err(Error::custom)?;
-        match Structure::measure(&decoded)? == expected {
+        let actual = Structure::measure(&decoded)?;
+        match actual == expected || measure_converted(value) == Some(actual) {
             true => Ok(()),
             false => Err(Error::custom("it decodes with other fields or variants")),
         }
@@ -29,6 +34,13 @@ pub(crate) fn assert_round_trip<T: Stored>(value: &T, bytes: &[u8]) {
     if let Err(cause) = compare_structures() {
         panic!("a value of {} would not read back as written: {cause}", type_name::<T>());
     }
+}
+
+/// Measures `value` after a round trip through an encoding that does not depend on positions.
+#[cold]
+fn measure_converted<T: Stored>(value: &T) -> Option<Structure> {
+    let converted: T = rmp_serde::from_slice(&rmp_serde::to_vec_named(value).ok()?).ok()?;
+    Structure::measure(&converted).ok()
 }
 
 /// Sums over a value. They depend neither on the order of a hash map's entries, nor on numbers that

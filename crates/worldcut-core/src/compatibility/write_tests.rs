@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::api::{Blob, Component, Context, Error, Game, Message, Result, Stored};
 use crate::ids::ShardId;
@@ -44,6 +44,23 @@ struct Unregistered;
 #[worldcut(tag = 5, crate = crate::api)]
 struct ReceiveText;
 
+/// Its deserializer keeps only the last two entries. JSON has no form for their keys.
+#[derive(Debug, PartialEq, Serialize, Deserialize, Component)]
+#[worldcut(tag = 6, crate = crate::api)]
+struct Journal(#[serde(deserialize_with = "read_last_entries")] Vec<HashMap<(u8, u8), Rank>>);
+
+/// Without its first field, the bytes of `[1, 5]` decode as `2` and `[5]`.
+#[derive(Serialize, Deserialize, Stored)]
+#[worldcut(tag = 7, crate = crate::api)]
+struct Amounts(#[serde(skip_serializing_if = "is_zero")] u32, Vec<u8>);
+
+fn read_last_entries<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> std::result::Result<Vec<T>, D::Error> {
+    let mut entries = Vec::deserialize(deserializer)?;
+    Ok(entries.split_off(entries.len().saturating_sub(2)))
+}
+
 impl Blob for Unregistered {
     const TAG: u32 = 4;
 }
@@ -58,9 +75,15 @@ fn build_refund(count: u32) -> Refund {
 
 fn register(game: &mut Game) {
     game.add_component::<Ranks>();
+    game.add_component::<Journal>();
     game.add_type::<Untyped>();
+    game.add_type::<Amounts>();
     game.add_default_handler(|context, _: Refund| context.reply(1));
-    game.add_continuation(|context, ReceiveText, _: Result<String>| context.reply(()));
+    game.add_continuation(|context, ReceiveText, reply: Result<String>| {
+        assert_eq!(reply.unwrap_err().code, Error::UNREADABLE);
+        context.set((), Journal(Vec::new()));
+        context.reply(())
+    });
 }
 
 fn run_handler(handler: impl FnOnce(&mut Context) -> Result<()>) -> Result<()> {
@@ -110,6 +133,26 @@ fn a_value_with_an_omitted_field_is_refused_in_every_usage() {
 }
 
 #[test]
+fn a_tuple_struct_with_an_omitted_field_is_refused() {
+    assert_refused("other fields or variants", |context| {
+        context.mint_item(Amounts(0, vec![1, 5]), 0).map(drop)
+    });
+}
+
+#[test]
+fn a_deserializer_may_convert_a_value_unless_the_encoding_has_changed_it() {
+    let build_journal = |rank, count| Journal(vec![HashMap::from([((0, 0), rank)]); count]);
+    let write_journal = |rank| {
+        move |context: &mut Context| {
+            context.set((), build_journal(rank, 3));
+            context.get::<Journal>(()).map(|actual| assert_eq!(actual, build_journal(rank, 2)))
+        }
+    };
+    run_handler(write_journal(Rank::Guest)).unwrap();
+    assert_refused("other fields or variants", write_journal(Rank::Member));
+}
+
+#[test]
 fn a_self_describing_value_is_refused() {
     assert_refused("cannot decode", |context| context.mint_item(Untyped(7.into()), 0).map(drop));
 }
@@ -132,10 +175,18 @@ fn a_value_of_an_unregistered_type_is_refused() {
 }
 
 #[test]
-fn a_call_whose_continuation_cannot_receive_the_reply_is_refused() {
-    assert_refused("does not receive u32", |context| {
-        context.call_then(context.get_id(), build_refund(1), &[], ReceiveText).map(drop)
-    });
+fn a_continuation_may_ignore_a_reply_of_another_type() {
+    let mut world = TestWorld::new(register);
+    let object = world.create_object(ShardId(0), "player", |_| Ok(()));
+    let start_call =
+        |context: &mut Context| context.call_then(object, build_refund(1), &[], ReceiveText);
+    world.run_handler(object, start_call).map(drop).unwrap();
+    world.deliver_all_messages();
+    assert_eq!(world.get_component(object, ()), Ok(Journal(Vec::new())));
+}
+
+#[test]
+fn a_call_whose_continuation_is_not_registered_is_refused() {
     assert_refused("is not registered", |context| {
         context.call_then(context.get_id(), build_refund(1), &[], Unregistered).map(drop)
     });
