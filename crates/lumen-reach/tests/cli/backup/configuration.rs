@@ -22,7 +22,11 @@ fn write_config(cluster: &TestCluster, text: &str) {
 /// has no valid version.
 fn push_invalid_config(cluster: &TestCluster, backup: &TestBackup, text: &str) {
     write_config(cluster, text);
-    _ = fs::remove_file(cluster.get_directory().join("run/valid-config.toml"));
+    for entry in cluster.get_directory().join("run").read_dir().unwrap().flatten() {
+        if entry.file_name().to_string_lossy().contains("config") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
     cluster.run_command("snapshot create");
     backup.push_from(cluster);
 }
