@@ -1,0 +1,21 @@
+# What the fixes of the fourth release cost together
+
+Each `bug-*.md` names its own cost in availability, formats and protocols. Their cost in speed was measured only together,
+on a virtual machine with 32 AMD EPYC cores that ran nothing else, with `--profile quick`. The commits alternated.
+
+## `local-250`
+
+With 600,000 objects, for 30 s after 10 s of warm-up, with its crash at 15 s.
+
+| | `e7b341b` | `d6bd11e` |
+|---|---|---|
+| Valid | no (one gap) / yes / yes | yes / yes / yes |
+| Main number, ms | 160 / 154 / 156 | 157 / 158 / 167 |
+| Median to the result, ms | 28.3 / 27.2 / 27.3 | 27.6 / 27.5 / 27.7 |
+| Cores | 16.2 / 14.4 / 14.5 | 15.3 / 15.1 / 15.4 |
+| Resume, ms | 832 / 619 / 595 | 631 / 625 / 637 |
+| Longest tick gap, ms | 114 / 83 / 77 | 77 / 96 / 77 |
+| Peak memory, GB | 22.6 / 24.2 / 23.9 | 24.7 / 24.8 / 24.5 |
+
+In the first run the host kept the machine's CPUs waiting for 2.5 s, against under 0.8 s in the others. Without it, the fixes cost
+about 5% more CPU time. The likeliest cause, which was not measured alone, is that each value is decoded once more when it is written.
