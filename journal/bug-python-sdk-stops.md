@@ -9,6 +9,7 @@ became a frame of 72 KB, and got `malformed`.
 
 **Fix.** The SDK aborts only a connection that is not lost yet, and writes compact UTF-8.
 
-**Test.** `test_a_close_during_a_large_write_is_not_final` and `test_text_keeps_its_size`, for all four SDKs.
+**Test.** `test_python_aborts_a_socket_that_closed_after_a_flush`.
+`test_a_close_during_a_large_write_is_not_final`, which does not hit that race, and `test_text_keeps_its_size`, for all four SDKs.
 
 **Cost.** None.

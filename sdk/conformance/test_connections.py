@@ -1,17 +1,21 @@
 """An SDK stops only for the documented reasons, and sends what the game has submitted."""
 
+import asyncio
 import json
 import socket as sockets
 import subprocess
 import threading
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
+from websockets.asyncio.client import connect
+from websockets.exceptions import ConnectionClosed
 from websockets.sync.server import ServerConnection
 
-from harness import DRIVER_COMMANDS
+from harness import DRIVER_COMMANDS, start_mock_gateway
 from scripted_gateway import confirm_action, receive_actions, send_frame, start_driver
+from worldcut._client import _abort_socket
 
 for_each_language = pytest.mark.parametrize("language", DRIVER_COMMANDS)
 
@@ -56,6 +60,24 @@ def test_a_close_during_a_large_write_is_not_final(language: str, cleanup: ExitS
     action_ids = [driver.submit_action(text="x" * 50_000) for _ in range(300)]
     is_submitted.set()
     assert driver.wait_for_status(action_ids[0]) == "lost"
+
+
+def test_python_aborts_a_socket_that_closed_after_a_flush(cleanup: ExitStack) -> None:
+    async def close_during_write(url: str) -> None:
+        socket = await connect(url, compression=None, write_limit=1 << 30)
+        while socket.transport.get_write_buffer_size() == 0:
+            await socket.send("x" * (16 << 20))
+        socket.transport.close()
+        await socket.wait_closed()
+        _abort_socket(socket)
+        assert socket.transport.is_closing()
+
+    def discard_messages(socket: ServerConnection) -> None:
+        with suppress(ConnectionClosed):
+            while True:
+                socket.recv()
+
+    asyncio.run(close_during_write(start_mock_gateway(discard_messages, cleanup, max_size=None)))
 
 
 def test_csharp_rejects_the_syntax_of_javascript(cleanup: ExitStack) -> None:
