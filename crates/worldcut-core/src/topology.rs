@@ -95,6 +95,12 @@ impl Topology {
         self.nodes.get(&node).map(|address| address.machine)
     }
 
+    /// Returns the number of machines that have a manager.
+    pub fn count_manager_machines(&self) -> usize {
+        let machines = self.list_nodes(Role::Manager).map(|manager| self.get_machine(manager));
+        BTreeSet::from_iter(machines).len()
+    }
+
     /// Returns the URL of the public port of `node`, which must be in this topology.
     pub fn format_public_url(&self, node: NodeId, scheme: &str) -> String {
         let address = &self.nodes[&node];

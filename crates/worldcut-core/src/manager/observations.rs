@@ -78,7 +78,7 @@ impl Observations {
 
     /// Returns the number of managers that should vote.
     pub(super) fn get_voter_count(&self) -> usize {
-        self.config.settings.manager.get_voter_count(self.get_topology().machines.len())
+        self.config.settings.manager.get_voter_count(self.get_topology().count_manager_machines())
     }
 
     /// Returns whether the leader may act on `catalog` as the newest one.
