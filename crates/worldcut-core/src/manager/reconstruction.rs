@@ -12,6 +12,7 @@ use super::generations::{
 use super::health::Health;
 use super::join_names;
 use super::observations::Observations;
+use super::topology_change::compute_recovered_target;
 use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::inventory::Relation;
@@ -131,13 +132,21 @@ pub(super) fn plan_generation(
     if next.members.is_empty() {
         return Err(waiting);
     }
-    assign_lost_shards(&mut next, &BTreeSet::new(), &Targets::new(), catalog);
+    let mut changes = plan_departures(observed, catalog, &next);
+    let mut updated_catalog = catalog.clone();
+    updated_catalog.apply_changes(changes.clone());
+    assign_lost_shards(&mut next, &BTreeSet::new(), &Targets::new(), &updated_catalog);
     let description = match cause {
         Cause::Fork => format!("an operator chose history {}", branch.get_id()),
         _ => observed.recovery_cause.clone().unwrap_or("an operator ran `manager recover`".into()),
     };
-    let mut changes =
-        start_generation(catalog, observed.unix_time_ms, next, &member_plan, description);
+    changes.extend(start_generation(
+        catalog,
+        observed.unix_time_ms,
+        next,
+        &member_plan,
+        description,
+    ));
     let (id, generation) = (branch.snapshot, branch.generation);
     let base = catalog.find_snapshot(id).cloned();
     changes.push(Change::SetBase(base.unwrap_or(SnapshotInfo {
@@ -147,6 +156,21 @@ pub(super) fn plan_generation(
     })));
     changes.extend(adopt_snapshots(catalog, &branches, branch, cause));
     Ok(changes)
+}
+
+/// Ends the removals and drains of an old catalog that the placement `next` shows to be outdated.
+fn plan_departures(observed: &Observations, catalog: &Catalog, next: &Placement) -> Vec<Change> {
+    let settings = &observed.config.settings.manager;
+    let target = compute_recovered_target(catalog, &next.topology, settings);
+    let has_gained_shard = |server: NodeId| {
+        let known_shards = catalog.placement.iter().flat_map(|placement| &placement.shards);
+        known_shards
+            .zip(&next.shards)
+            .any(|(old, new)| old.server != server && new.server == server)
+    };
+    let undrained = catalog.drained.iter().filter(|server| has_gained_shard(**server));
+    let undrained = undrained.map(|&server| Change::SetDrained { server, is_drained: false });
+    undrained.chain([Change::SetTargetTopology(target)]).collect()
 }
 
 /// An old catalog lacks the nodes that were added since, and so cannot query them.

@@ -32,8 +32,10 @@ pub trait NodeAllocator: Send + Sync {
 
 #[derive(Default)]
 pub(super) struct Standbys {
-    /// When the managers were last counted, or an operator was last changing the topology.
+    /// When the managers were last counted, or an operator last changed the topology.
     last_review_time: Duration,
+    /// The catalog's target topology at the last call.
+    target_topology: Option<Arc<Topology>>,
 }
 
 impl Standbys {
@@ -45,7 +47,8 @@ impl Standbys {
         is_in_contact: impl Fn(NodeId) -> bool,
     ) -> Option<Vec<Change>> {
         let LeaderContext { catalog, placement, health, .. } = context;
-        if catalog.target_topology.is_some() {
+        if catalog.target_topology != self.target_topology {
+            self.target_topology.clone_from(&catalog.target_topology);
             self.last_review_time = health.clock;
         }
         if health.clock < self.last_review_time + health.timeout {
@@ -59,22 +62,29 @@ impl Standbys {
         let log_error =
             |error: &_| tracing::error!("cannot add a manager to machine-{machine}: {error}");
         let manager = added.inspect_err(log_error).ok()?;
-        let mut topology = Topology::clone(&placement.topology);
-        topology.nodes.extend(known.nodes.remove_entry(&manager));
+        let add_manager = |topology: &Arc<Topology>| {
+            let mut topology = Topology::clone(topology);
+            topology.nodes.insert(manager, known.nodes[&manager].clone());
+            Arc::new(topology)
+        };
         tracing::info!("adding {manager} to machine-{machine}");
-        Some(vec![edit_placement(placement, |next| next.topology = Arc::new(topology))])
+        Some(vec![
+            edit_placement(placement, |next| next.topology = add_manager(&placement.topology)),
+            Change::SetTargetTopology(catalog.target_topology.as_ref().map(add_manager)),
+        ])
     }
 }
 
 /// Returns a healthy machine without a manager, in a rack with the fewest, if too few machines
-/// have one or if it would spread the voters over more racks.
+/// have one or if it would spread the voters over more racks. Departing nodes do not count, since a
+/// removal may wait for the successor of its voter.
 fn choose_machine(
     context: LeaderContext,
     allocator: &dyn NodeAllocator,
     is_in_contact: impl Fn(NodeId) -> bool,
 ) -> Option<MachineIndex> {
-    let LeaderContext { placement, health, settings, .. } = context;
-    let topology = &placement.topology;
+    let LeaderContext { catalog, placement, health, settings, .. } = context;
+    let topology = catalog.target_topology.as_ref().unwrap_or(&placement.topology);
     let get_machine = |node: NodeId| topology.nodes[&node].machine;
     let has_live_machine = |manager: NodeId| {
         topology.list_nodes(Role::Store).any(|store| {

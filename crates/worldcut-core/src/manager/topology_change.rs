@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Event;
-use super::catalog::{Change, Operation, RequestKey, edit_placement};
+use super::catalog::{Catalog, Change, Operation, RequestKey, edit_placement};
 use super::observations::LeaderContext;
 use crate::ids::{NodeId, Role};
 use crate::node::Effects;
@@ -46,6 +46,20 @@ pub(super) fn plan_topology_change(
         Change::SetTargetTopology(Some(Arc::new(target))),
         Change::SetOperation(key, operation),
     ])
+}
+
+/// Returns the target for a recovery that resumes with `topology`. The catalog's own may be old, and
+/// lack nodes that were added since; so only the nodes that a removal names remain departing.
+pub(super) fn compute_recovered_target(
+    catalog: &Catalog,
+    topology: &Topology,
+    settings: &ManagerSettings,
+) -> Option<Arc<Topology>> {
+    let removed = catalog.collect_removed(catalog.target_topology.as_ref()?);
+    let mut target = topology.clone().difference(&removed);
+    target.nodes.retain(|_, address| target.machines.contains_key(&address.machine));
+    (target != *topology && check_topology(topology, &target, settings).is_ok())
+        .then(|| Arc::new(target))
 }
 
 /// Returns how many shards and replicas are on nodes that stay, and how many there are.

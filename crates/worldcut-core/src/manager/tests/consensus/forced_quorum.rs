@@ -3,10 +3,12 @@
 use super::{Cluster, SECOND, to_manager};
 use crate::ids::NodeId;
 
-fn start_forced_manager(cluster: &mut Cluster, survivors: &[NodeId]) {
-    cluster.options.forced_voters = Some(survivors.iter().copied().collect());
-    cluster.start_node(survivors[0]);
-    cluster.options.forced_voters = None;
+impl Cluster {
+    pub(in crate::manager::tests) fn start_forced_manager(&mut self, survivors: &[NodeId]) {
+        self.options.forced_voters = Some(survivors.iter().copied().collect());
+        self.start_node(survivors[0]);
+        self.options.forced_voters = None;
+    }
 }
 
 /// Returns five managers without a quorum, of which the first waits for the second to recover it.
@@ -14,7 +16,7 @@ fn start_waiting_recovery() -> Cluster {
     let mut cluster = Cluster::launch(5, 2);
     (1..4).for_each(|index| cluster.kill_node(to_manager(index)));
     cluster.run_for(2 * SECOND);
-    start_forced_manager(&mut cluster, &[0, 1].map(to_manager));
+    cluster.start_forced_manager(&[0, 1].map(to_manager));
     cluster.run_for(SECOND);
     cluster
 }
@@ -46,7 +48,7 @@ fn a_recovery_deposes_no_working_leader_that_it_or_a_peer_can_reach() {
         let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
         let term = cluster.newest.term;
         cluster.disconnect(follower, |peer| peer == leader && !is_leader_reachable);
-        start_forced_manager(&mut cluster, &[follower]);
+        cluster.start_forced_manager(&[follower]);
         cluster.run_for(15 * SECOND);
         assert_eq!((cluster.newest.term, cluster.newest.generation), (term, 1));
     }
@@ -64,6 +66,6 @@ fn a_recovery_replaces_a_running_leader_whose_catalog_is_stale() {
     cluster.run_for(3 * SECOND);
     cluster.expect_blocked("but the catalog ends at");
     let follower = cluster.list_followers()[0];
-    start_forced_manager(&mut cluster, &[follower]);
+    cluster.start_forced_manager(&[follower]);
     cluster.expect_progress(5 * SECOND);
 }

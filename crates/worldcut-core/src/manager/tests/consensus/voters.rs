@@ -35,12 +35,19 @@ fn launch_grown_cluster(racks: &[u32], manager_machines: &[MachineIndex]) -> Clu
     }
     cluster.options.node_allocator = Some(Arc::new(Allocator));
     let mut cluster = cluster.create_world();
+    start_added_nodes(&mut cluster);
+    cluster
+}
+
+/// Runs for 15 s, and starts the nodes that are added to the topology meanwhile.
+fn start_added_nodes(cluster: &mut Cluster) {
     for _ in 0..15 {
-        cluster.topology = cluster.get_placement().topology.clone();
-        cluster.start_all();
+        let topology = cluster.get_placement().topology.clone();
+        let added = Topology::clone(&topology).difference(&cluster.topology);
+        cluster.topology = topology;
+        added.nodes.into_keys().for_each(|node| cluster.start_node(node));
         cluster.run_for(SECOND);
     }
-    cluster
 }
 
 fn list_voter_machines(cluster: &mut Cluster) -> Vec<MachineIndex> {
@@ -100,6 +107,37 @@ fn a_vacancy_gives_no_machine_half_of_the_votes() {
     cluster.kill_node(to_manager(3));
     cluster.run_for(4 * SECOND);
     assert_eq!(list_voter_machines(&mut cluster), [0, 1, 2]);
+}
+
+#[test]
+fn status_expects_no_second_voter_on_a_machine() {
+    let mut cluster = Cluster::new(1, 4, 2);
+    Arc::make_mut(&mut cluster.topology).nodes.get_mut(&to_manager(3)).unwrap().machine = 0;
+    let mut cluster = cluster.create_world();
+    cluster.run_for(2 * SECOND);
+    let status = cluster.get_status();
+    assert_eq!(status.voters.len(), 3);
+    assert!(!status.warnings.iter().any(|it| it.contains("voting")), "{:?}", status.warnings);
+}
+
+#[test]
+fn a_removal_that_needs_a_successor_for_its_voter_finishes_once_a_machine_is_added() {
+    let mut cluster = launch_grown_cluster(&[0, 1, 2, 3], &[0, 1, 2, 3]);
+    let topology = cluster.topology.clone();
+    let lost = topology.nodes.iter().filter(|(_, address)| address.machine == 3);
+    lost.for_each(|(node, _)| cluster.kill_node(*node));
+    cluster.run_for(12 * SECOND);
+    let removal = cluster.build_removal(2);
+    cluster.ask_managers(1, &removal);
+    cluster.run_for(3 * SECOND);
+    let addition = cluster.build_change(|topology| {
+        topology.machines.insert(4, topology.machines[&0].clone());
+        Allocator.add_node(topology, Role::Store, 4).unwrap();
+    });
+    cluster.ask_managers(2, &addition);
+    start_added_nodes(&mut cluster);
+    assert!(!cluster.topology.machines.contains_key(&2), "the removal has not finished");
+    assert_eq!(list_voter_machines(&mut cluster), [0, 1, 4]);
 }
 
 #[test]
