@@ -5,6 +5,7 @@ mod requests;
 mod snapshot_names;
 mod statuses;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use self::snapshot_names::SnapshotNames;
@@ -59,6 +60,8 @@ pub(super) struct Leader {
     /// This leader has offered its role to a manager that may have better connectivity.
     has_resigned: bool,
     next_resignation_time: Time,
+    /// The stores that ignore this leader, since they have seen the term of a forced one.
+    superseded_stores: BTreeSet<NodeId>,
     recovery: Recovery,
     groups: GroupMaintenance,
     handoffs: Handoffs,
@@ -126,6 +129,7 @@ impl Leader {
             next_state_time: now,
             has_resigned: false,
             next_resignation_time: now,
+            superseded_stores: BTreeSet::new(),
             recovery: Recovery::default(),
             groups: GroupMaintenance::default(),
             handoffs: Handoffs::default(),
@@ -161,10 +165,14 @@ impl Leader {
             }
             (Role::Store, Message::StoreStatus(status)) if is_known => {
                 let version = status.placement_version;
+                self.record_superseded(from, false);
                 self.check_store(from, &status, catalog);
                 self.observed.health.record_store(from, *status);
                 self.check_generation_record(catalog);
                 version
+            }
+            (Role::Store, Message::Superseded { term }) if is_known && term > self.term => {
+                return self.record_superseded(from, true);
             }
             (Role::Store, Message::StoreReport(report)) => {
                 if let Some(rounds) = &mut self.observed.rounds {

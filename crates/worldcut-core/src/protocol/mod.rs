@@ -96,7 +96,12 @@ pub enum Message {
     SuspendClients { request_id: u64, duration: std::time::Duration },
     /// Leader to a store: the snapshots that only an operator removes.
     RetainedSnapshots(Arc<Vec<admin::SnapshotInfo>>),
+    /// Store to a leader whose directive it ignores, since it follows a forced leader of `term`.
+    Superseded { term: u64 },
 }
+
+/// `manager recover` raises the Raft term by at least this much, which elections never do.
+pub(crate) const FORCED_TERM_STEP: u64 = 1 << 20;
 
 /// A class of messages with its own connections, so that one class never queues behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use crate::inventory::Relation;
 use crate::node::{Effects, Time};
 use crate::placement::Placement;
 use crate::protocol::control::Directive;
+use crate::protocol::{FORCED_TERM_STEP, Message};
 
 fn get_watermark(directive: &Directive) -> Watermark {
     let Directive { generation, complete, placement_version, .. } = *directive;
@@ -17,7 +18,13 @@ fn get_watermark(directive: &Directive) -> Watermark {
 }
 
 impl Store {
-    pub(super) fn handle_directive(&mut self, now: Time, from: NodeId, directive: Directive) {
+    pub(super) fn handle_directive(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        directive: Directive,
+        effects: &mut Effects<StoreEvent>,
+    ) {
         let get_order = |directive: &Directive| (directive.term, get_watermark(directive));
         let previous = self.leader.map(|(_, directive)| directive);
         let is_outdated = |previous: Directive| match directive.generation {
@@ -25,7 +32,10 @@ impl Store {
             0 => directive.term < previous.term,
             _ => get_order(&directive) < get_order(&previous),
         };
-        if previous.is_some_and(is_outdated) {
+        if let Some(Directive { term, .. }) = previous.filter(|it| is_outdated(*it)) {
+            if term >= directive.term + FORCED_TERM_STEP {
+                effects.send(from, Message::Superseded { term });
+            }
             return;
         }
         self.is_status_due |= previous.is_none_or(|previous| previous.term < directive.term);

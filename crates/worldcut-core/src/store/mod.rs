@@ -298,7 +298,7 @@ impl Node for Store {
             Message::RetainedSnapshots(snapshots) => self.recovery_file.set_snapshots(snapshots),
             Message::Probe(probe) => probe.forward(effects),
             Message::Fetched(reply) => self.repairer.handle_reply(now, from, reply),
-            Message::Directive(directive) => self.handle_directive(now, from, directive),
+            Message::Directive(directive) => self.handle_directive(now, from, directive, effects),
             Message::Placement(placement) => self.handle_placement(now, placement, effects),
             _ => {}
         }

@@ -9,11 +9,13 @@ use super::image::{Image, LogPosition, build_checkpoint};
 use super::restart::{PeerRole, PeerState};
 use super::to_raft_id;
 use crate::ids::NodeId;
+use crate::manager::catalog::Catalog;
 use crate::manager::join_names;
 use crate::node::Time;
+use crate::protocol::FORCED_TERM_STEP;
 
 /// Added to the term and index, to pass any that the lost managers reached.
-const POSITION_STEP: LogPosition = (1 << 20, 1 << 32);
+const POSITION_STEP: LogPosition = (FORCED_TERM_STEP, 1 << 32);
 
 /// Lets the wall clock outrun the terms that repeated recoveries skip.
 const TERMS_PER_MS: u64 = 1 << 12;
@@ -73,14 +75,33 @@ impl ForcedQuorum {
     /// Commits all of `log`, with this manager as the only voter. As the leader it then adds the
     /// others.
     pub(super) fn build_image(&self, log: &Image) -> Image {
-        let mut catalog = log.decode_catalog();
-        for entry in &log.entries {
-            super::apply_entry(&mut catalog, &entry.0);
-        }
+        let mut catalog = apply_all_entries(log);
         catalog.is_recovered = true;
         let term = log.hard_state.0.term.max(self.min_term) + POSITION_STEP.0;
         let index = log.get_position().1 + POSITION_STEP.1;
         let members = ConfState::from(([to_raft_id(self.id)], []));
         Image::from_checkpoint(build_checkpoint(&catalog, (term, index), members))
     }
+}
+
+fn apply_all_entries(log: &Image) -> Catalog {
+    let mut catalog = log.decode_catalog();
+    for entry in &log.entries {
+        super::apply_entry(&mut catalog, &entry.0);
+    }
+    catalog
+}
+
+/// Returns whether `log` is that of a forced quorum that has started no generation.
+///
+/// Such a log outranks every other, so an ordinary restart counts it as an empty disk: the old
+/// managers may have returned meanwhile. A repeated `manager recover` uses it.
+pub(super) fn is_recovery_unfinished(log: &Image) -> bool {
+    let term = log.get_position().0;
+    if term < FORCED_TERM_STEP {
+        return false;
+    }
+    let catalog = apply_all_entries(log);
+    let first_term = catalog.placement.map_or(0, |it| it.lineage.get_current().first_term);
+    catalog.is_recovered && term >= first_term + FORCED_TERM_STEP
 }

@@ -23,7 +23,7 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 
-use self::forced_quorum::ForcedQuorum;
+use self::forced_quorum::{ForcedQuorum, is_recovery_unfinished};
 use self::image::{Image, LogPosition, Protobuf};
 pub(super) use self::raft_node::RaftNode;
 use self::restart::{PeerState, Restart};
@@ -92,6 +92,13 @@ fn apply_entry(catalog: &mut Catalog, entry: &Entry) -> bool {
     has_changes
 }
 
+/// Returns the sets of voters that may be in force, by the most complete log on `disks`.
+pub fn read_voter_sets<'a>(disks: impl Iterator<Item = &'a dyn Disk>) -> Vec<BTreeSet<NodeId>> {
+    let images = disks.filter_map(|disk| Image::read_file(disk).ok().flatten());
+    let newest = images.max_by_key(|image| (image.get_position(), image.hard_state.0.commit));
+    newest.map(|image| image.list_voter_sets()).unwrap_or_default()
+}
+
 enum Phase {
     Restarted(Box<Restart>),
     Running(Box<RaftNode>),
@@ -128,13 +135,18 @@ impl Consensus {
         };
         let managers = config.topology.list_nodes(Role::Manager);
         let voter_count = config.settings.manager.get_voter_count(config.topology.machines.len());
-        let image = image.unwrap_or_else(|| Image::new(managers, voter_count));
         let forced = survivors.map(|it| ForcedQuorum::new(config.id, it, options.unix_time_ms));
         let mut rng = Pcg64Mcg::seed_from_u64(config.incarnation);
+        let is_ignored = forced.is_none() && image.as_ref().is_some_and(is_recovery_unfinished);
+        if is_ignored {
+            tracing::warn!("ignoring the log of a `manager recover` that did not finish");
+        }
+        let image =
+            image.filter(|_| !is_ignored).unwrap_or_else(|| Image::new(managers, voter_count));
         let restart = Restart::new(config.id, rng.random(), image, Time::ZERO, forced);
         Ok(Self {
             config,
-            may_create_world: options.may_create_world,
+            may_create_world: options.may_create_world && !is_ignored,
             disk,
             rng,
             phase: Phase::Restarted(Box::new(restart)),

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::forced_quorum::ForcedQuorum;
+use super::forced_quorum::{ForcedQuorum, is_recovery_unfinished};
 use super::image::{INITIAL_POSITION, Image, replace_file};
 use super::{PeerMessage, send_to_peer, to_raft_id};
 use crate::disk::Disk;
@@ -178,6 +178,9 @@ impl Restart {
 
     /// Takes this manager's own `log`, which it has read only now.
     pub(super) fn adopt_own_log(&mut self, log: Image) {
+        if self.forced.is_none() && is_recovery_unfinished(&log) {
+            return;
+        }
         if log.get_position() > INITIAL_POSITION {
             self.role = PeerRole::Restarted;
         }

@@ -2,7 +2,7 @@
 
 use super::Leader;
 use crate::defect::Defect;
-use crate::ids::{Epoch, Generation, NodeId};
+use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::inventory::Relation;
 use crate::manager::catalog::Catalog;
 use crate::manager::generations::is_generation_recorded;
@@ -11,6 +11,9 @@ use crate::manager::recovery::{self};
 use crate::manager::rounds::Rounds;
 use crate::node::Time;
 use crate::protocol::control::{MAX_OPEN_SNAPSHOTS, ServerStatus, StoreStatus};
+
+const SUPERSEDED_REASON: &str = "most stores follow the leader that a `manager recover` has forced; if \
+    that has stopped, run `manager recover` again, or restart the stores, servers and gateways";
 
 impl Leader {
     pub(super) fn handle_server_status(
@@ -61,6 +64,22 @@ impl Leader {
             tracing::error!("{store} has snapshot {complete}, which this history does not know");
             (self.observed.has_found_fork, self.next_review_time) = (true, Time::ZERO);
             self.observed.inventory_request_time = self.observed.health.clock;
+        }
+    }
+
+    /// Records whether `store` follows a forced leader. While most do, this leader counts as stale,
+    /// so that `manager recover` may replace it if the forced one is lost.
+    pub(super) fn record_superseded(&mut self, store: NodeId, is_superseded: bool) {
+        let stores = &mut self.superseded_stores;
+        _ = if is_superseded { stores.insert(store) } else { stores.remove(&store) };
+        let observed = &mut self.observed;
+        if !stores.is_empty()
+            && 2 * stores.len() > observed.get_topology().list_nodes(Role::Store).count()
+        {
+            let staleness = || (SUPERSEDED_REASON.into(), observed.health.clock);
+            observed.staleness.get_or_insert_with(staleness);
+        } else {
+            observed.staleness.take_if(|(reason, _)| reason == SUPERSEDED_REASON);
         }
     }
 

@@ -159,6 +159,62 @@ fn a_late_store_that_alone_knows_of_recoveries_needs_no_operator() -> Result {
     simulation.finish().map(drop)
 }
 
+/// Returns five machines whose first manager was lost after it had forced a quorum, and before it had
+/// started a generation. The other managers have started again.
+fn interrupt_recovery() -> Result<Simulation> {
+    let mut plan = Plan { machine_count: 5, server_count: 5, ..build_manual_plan() };
+    plan.settings.manager.voter_count = Some(5);
+    let mut simulation = start_cluster(plan)?;
+    pay_durably(&mut simulation, 0)?;
+    let history = simulation.get_history();
+    // The recovery waits two failure timeouts for this gateway.
+    simulation.power_off(&[NodeId::new(Role::Gateway, 4)]);
+    simulation.force_quorum(&MANAGERS[..1]);
+    assert!(simulation.get_status()?.is_recovery_pending);
+    simulation.run_for(milliseconds(500))?;
+    simulation.power_off(&MANAGERS[..1]);
+    assert_eq!(simulation.get_history(), history);
+    let managers = (1..5).map(|index| NodeId::new(Role::Manager, index));
+    let stopped = Vec::from_iter(managers.chain([NodeId::new(Role::Gateway, 4)]));
+    simulation.power_on(&stopped, Duration::ZERO);
+    Ok(simulation)
+}
+
+#[test]
+fn the_manager_of_an_interrupted_recovery_deposes_no_leader_when_it_returns() -> Result {
+    for is_cold_start in [false, true] {
+        let mut simulation = interrupt_recovery()?;
+        let nodes = simulation.list_nodes();
+        let others = Vec::from_iter(nodes.iter().copied().filter(|node| *node != MANAGERS[0]));
+        simulation.power_on(&others, milliseconds(100));
+        take_snapshot(&mut simulation)?;
+        let server = SERVERS[1];
+        let request = simulation.send_admin_request(AdminRequest::DrainServer { server });
+        simulation.wait_for_reply(request)?;
+        simulation.power_on(if is_cold_start { &nodes } else { &MANAGERS[..1] }, milliseconds(100));
+        simulation.run_for(milliseconds(8_000))?;
+        let status = simulation.get_status()?;
+        assert!(status.nodes[&server].is_drained, "the drain was undone");
+        assert_eq!(status.voters.len(), 5);
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_interrupted_recovery_can_be_repeated_beside_the_old_quorum() -> Result {
+    let mut simulation = interrupt_recovery()?;
+    for _ in 0..5 {
+        simulation.run_for(milliseconds(2_000))?;
+        let status = simulation.get_status()?;
+        assert!(status.is_catalog_stale, "`manager recover` would refuse: {:?}", status.state);
+    }
+    assert_eq!(simulation.recover_managers(&MANAGERS[1..2], None)?, Ok(()));
+    take_snapshot(&mut simulation)?;
+    simulation.power_on(&simulation.list_nodes(), Duration::ZERO);
+    simulation.finish().map(drop)
+}
+
 #[test]
 #[should_panic(expected = "the world resumed from old disks")]
 fn known_issue_a_cold_start_from_old_disks_does_not_wait_for_the_current_store() {

@@ -49,6 +49,7 @@ pub(super) fn may_send(role: Role, message: &Message) -> bool {
         Message::ServerStatus(_) | Message::Write(_) => role == Role::Server,
         Message::StoreStatus(_)
         | Message::StoreReport(_)
+        | Message::Superseded { .. }
         | Message::Written(_)
         | Message::Fetched(_) => role == Role::Store,
         Message::GatewayStatus(_) => role == Role::Gateway,
