@@ -22,8 +22,9 @@ start have the same logs as after a clean loss. A commit on all three would help
 `a_cold_start_right_after_a_promotion_tolerates_a_lost_machine` and `a_cold_start_after_a_partition_of_two_voters_tolerates_a_lost_machine`.
 `known_issue_a_cold_start_needs_each_of_three_voters` is expected to fail.
 
-`--machine-losses` starts its random faults before each loss again, as it did before seed 49. A seed may end blocked only in the remaining case: a restarted manager waits for
-a set of at most three voters that has the lost one.
+`--machine-losses` starts its random faults before each loss again, as it did before seed 49. A seed may block only in the remaining case: a restarted manager waits for
+a set of at most three voters that has the lost one, and that the logs on disk had at the loss. The seed then runs `manager recover`, and must finish.
+The first version of this exemption required neither; an independent model tester judged it too loose.
 
 **Cost.** For 15 `T` after two of five voters fail together, a third failure blocks unless a standby has taken over. Once two vote, the third must be promoted again
 before one of them may fail; that takes three commits after its return. A change of voters takes one more commit.

@@ -82,6 +82,7 @@ use std::time::Duration;
 
 use self::addresses::Addresses;
 use self::consensus::Consensus;
+pub use self::consensus::read_voter_sets;
 #[cfg(test)]
 pub(crate) use self::generations::build_initial_placement;
 use self::leader::Leader;

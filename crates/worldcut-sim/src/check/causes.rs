@@ -32,6 +32,9 @@ pub(crate) struct Causes {
     wiped_stores: BTreeSet<NodeId>,
     unused_restore_count: u32,
     is_recovery_expected: bool,
+    /// When a store last reported that it is ahead in a history that the catalog lacks. The leader may
+    /// then start a recovery by itself, unless the cluster has since proved that it needs none.
+    store_ahead_time: Option<Time>,
     /// An operator has agreed to lose durable actions.
     has_choice: bool,
     unexplained: BTreeSet<Generation>,
@@ -52,6 +55,7 @@ impl Causes {
             wiped_stores: BTreeSet::new(),
             unused_restore_count: 0,
             is_recovery_expected: false,
+            store_ahead_time: None,
             has_choice: false,
             unexplained: BTreeSet::new(),
         }
@@ -84,12 +88,17 @@ impl Causes {
         self.is_recovery_expected = true;
     }
 
+    pub(super) fn record_store_ahead(&mut self, now: Time) {
+        self.store_ahead_time = Some(now);
+    }
+
     pub(super) fn observe_directive(&mut self, directive: &Directive, now: Time) {
         if now > self.repair_time + self.timeout
             && directive.cut > 0
             && directive.complete >= *self.proving_epoch.get_or_insert(directive.cut + 1)
         {
             self.outage_duration = Duration::ZERO;
+            self.store_ahead_time.take_if(|time| now > *time + self.timeout);
         }
     }
 
@@ -98,7 +107,8 @@ impl Causes {
         let history = placement.lineage.get_current();
         let cause = (history.first_generation == generation).then_some(history.cause);
         if matches!(cause, Some(Cause::Recovery | Cause::Fork)) {
-            let is_recovery = std::mem::take(&mut self.is_recovery_expected);
+            let is_recovery = std::mem::take(&mut self.is_recovery_expected)
+                | self.store_ahead_time.take().is_some();
             let is_expected = std::mem::take(&mut self.has_choice)
                 || is_recovery && cause == Some(Cause::Recovery);
             ensure!(is_expected, RollbackCause, "no operator asked for generation {generation}");

@@ -22,6 +22,7 @@ use worldcut_client::Event as SessionEvent;
 use worldcut_core::archive::ShardImage;
 use worldcut_core::ids::{Epoch, Generation, NodeId, ShardId};
 use worldcut_core::lineage::Cause;
+use worldcut_core::node::Time;
 use worldcut_core::placement::Placement;
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::{AdminReply, AdminRequest};
@@ -164,7 +165,7 @@ impl Checker {
                 _ => {}
             },
             Message::StoreStatus(status) => {
-                self.record_store_status(from, status);
+                self.record_store_status(from, status, cluster.get_time());
                 if self.replicas.has_removed_file(from, cluster) {
                     self.check_kept_snapshots(cluster)?;
                 }
@@ -293,13 +294,16 @@ impl Checker {
         self.history.check_event(player, gateway, actions, event, &self.catalog)
     }
 
-    fn record_store_status(&mut self, store: NodeId, status: &StoreStatus) {
-        // The leader starts a recovery by itself for a store that alone knows of an earlier one.
+    fn record_store_status(&mut self, store: NodeId, status: &StoreStatus, now: Time) {
+        // The leader starts a recovery by itself for a store that alone knows of an earlier one,
+        // if the store's numbers keep it from following the current placement.
         let own = status.inventory.as_ref().and_then(|it| it.catalog_copy.get_lineage());
         if own.zip(self.catalog.get_placement()).is_some_and(|(own, placement)| {
             placement.lineage.find_history(own.get_current().id).is_none()
+                && (status.placement_version >= placement.version
+                    || status.newest_known.0 > placement.generation)
         }) {
-            self.causes.record_recovery();
+            self.causes.record_store_ahead(now);
         }
         let groups = self.catalog.get_placement().into_iter().flat_map(|current| &current.groups);
         let group_count = groups.filter(|group| group.stores.contains(&store)).count();

@@ -107,12 +107,18 @@ impl Simulation {
             managers.iter().partition(|it| **it == first || self.random.draw_bool(0.5));
         let was_recovering = self.get_placement().lineage.is_recovered(self.get_placement().base);
         let is_corrupt = |it: NodeId| self.cluster.get_disk(it).has_corruption();
-        let has_corrupt_store = self.cluster.topology.list_nodes(Role::Store).any(is_corrupt);
+        let running =
+            self.cluster.topology.list_nodes(Role::Store).filter(|it| Some(*it) != late_store);
+        let corrupt_stores = Vec::from_iter(running.filter(|it| is_corrupt(*it)));
         let count = self.checker.catalog.get_recovery_count();
         match self.recover_managers(&survivors, None)? {
             Ok(()) => self.wait_for_recovery(count)?,
             // A store with a damaged file proves nothing, so the late one is needed too.
-            Err(_) if has_corrupt_store && late_store.is_some() => {
+            Err(reason)
+                if late_store.is_some_and(|late| {
+                    is_refusal_for_corruption(&reason, late, &corrupt_stores)
+                }) =>
+            {
                 self.power_on(late_store.as_slice(), Duration::ZERO);
                 self.recover_without_loss(&survivors)?;
             }
@@ -237,7 +243,7 @@ impl Simulation {
     }
 
     /// Runs until more than `count` recoveries have started a generation.
-    fn wait_for_recovery(&mut self, count: u64) -> Result<(), Violation> {
+    pub(crate) fn wait_for_recovery(&mut self, count: u64) -> Result<(), Violation> {
         self.run_until("the recovery ends", |it| it.checker.catalog.get_recovery_count() > count)
     }
 
@@ -253,4 +259,15 @@ impl Simulation {
         }
         self.run_random_interval()
     }
+}
+
+/// Returns whether `reason` asks for `late_store`, one or more of `corrupt_stores`, and no other store.
+fn is_refusal_for_corruption(reason: &str, late_store: NodeId, corrupt_stores: &[NodeId]) -> bool {
+    let names = reason.split_once("may be only on ").and_then(|(_, it)| it.split_once(", which"));
+    let names = Vec::from_iter(names.into_iter().flat_map(|(names, _)| names.split(", ")));
+    let count_named = |stores: &[NodeId]| {
+        stores.iter().filter(|store| names.contains(&store.to_string().as_str())).count()
+    };
+    let corrupt_count = count_named(corrupt_stores);
+    count_named(&[late_store]) == 1 && corrupt_count > 0 && names.len() == corrupt_count + 1
 }

@@ -8,8 +8,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use worldcut_core::disk::Disk;
 use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::manager::NodeAllocator;
+use worldcut_core::manager::{NodeAllocator, read_voter_sets};
+use worldcut_core::protocol::admin::RecoveryChoice;
 use worldcut_core::settings::VOTER_COUNTS;
 use worldcut_core::topology::{MachineIndex, NodeAddress, Topology};
 
@@ -60,6 +62,8 @@ impl Simulation {
                 self.inject_cold_start(random);
                 return self.finish();
             }
+            let sets = self.list_small_voter_sets();
+            ensure!(sets.is_empty(), Liveness, "status lists {voters:?}, but a log needs {sets:?}");
             if random.draw_bool(0.5) {
                 self.inject_fault(Fault::BackUpDisks, Duration::ZERO);
             }
@@ -67,6 +71,8 @@ impl Simulation {
             self.start_faults();
             let [lost, damaged] = [(); 2].map(|()| random.choose_one(&voters));
             self.run_for(self.draw_delay(random))?;
+            let mut small_sets = self.list_small_voter_sets();
+            small_sets.retain(|voters| voters.contains(&lost));
             let nodes = self.cluster.topology.list_host_nodes(lost).collect();
             self.inject_fault(Fault::Destroy(nodes), Duration::ZERO);
             self.run_for(self.draw_delay(random))?;
@@ -81,20 +87,48 @@ impl Simulation {
             self.run_for(self.draw_delay(random))?;
             match self.finish() {
                 Err(Violation { check: Check::Liveness, .. })
-                    if self.is_one_of_three_awaited(lost) =>
+                    if self.is_any_awaited(&small_sets) =>
                 {
-                    return Ok(self.get_statistics());
+                    return self.recover_blocked_managers();
                 }
                 result => _ = result?,
             }
         }
     }
 
-    /// Returns whether earlier faults had left at most three voters, with `lost` among them, and a
-    /// restarted manager waits for it. That is the only safe behaviour: one of the others may be stale.
-    fn is_one_of_three_awaited(&mut self, lost: NodeId) -> bool {
-        let mut sets = self.cluster.list_awaited_voter_sets().into_iter();
-        sets.any(|voters| voters.len() <= *VOTER_COUNTS.start() && voters.contains(&lost))
+    /// Returns the sets of at most three voters that may be in force, by the managers' disks.
+    fn list_small_voter_sets(&self) -> Vec<BTreeSet<NodeId>> {
+        let managers = self.cluster.topology.list_nodes(Role::Manager);
+        let disks = Vec::from_iter(managers.map(|manager| self.cluster.copy_disk(manager)));
+        let mut sets = read_voter_sets(disks.iter().map(|disk| disk as &dyn Disk));
+        sets.retain(|voters| voters.len() <= *VOTER_COUNTS.start());
+        sets
+    }
+
+    /// Returns whether a restarted manager waits for one of `sets`. If a voter of such a small set is
+    /// lost, that is the only safe behaviour: one of the others may be stale.
+    fn is_any_awaited(&mut self, sets: &[BTreeSet<NodeId>]) -> bool {
+        self.cluster.list_awaited_voter_sets().iter().any(|voters| sets.contains(voters))
+    }
+
+    /// Runs `manager recover`, which must lose no complete snapshot, and checks the final state.
+    fn recover_blocked_managers(&mut self) -> Result<Statistics, Violation> {
+        tracing::info!("recovering the managers, which wait for a lost voter");
+        let topology = Arc::clone(&self.cluster.topology);
+        let live = topology.list_nodes(Role::Manager).filter(|it| !self.cluster.is_lost(*it));
+        let survivors = Vec::from_iter(live);
+        // The stores prove that nothing is lost only if at most one of them is missing.
+        let lost_count = topology.machines.len() - self.list_live_machines().len();
+        let choice = RecoveryChoice { history: None, accepts_data_loss: true };
+        let newest = self.get_newest_snapshot().epoch;
+        let count = self.checker.catalog.get_recovery_count();
+        self.recover_managers(&survivors, (lost_count > 1).then_some(choice))?
+            .map_err(|reason| Check::Liveness.fail(reason))?;
+        self.wait_for_recovery(count)?;
+        let lineage = &self.get_placement().lineage;
+        let is_kept = lineage.is_ancestor(lineage.locate(newest), lineage.get_current().base);
+        ensure!(is_kept, Catalog, "the recovery has lost snapshot {newest}");
+        self.finish()
     }
 
     /// Starts the managers that the leader has added, as the supervisor of a live machine does.
