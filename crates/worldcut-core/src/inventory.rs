@@ -46,19 +46,22 @@ pub fn list_unavailable_snapshots(statuses: &BTreeMap<NodeId, &StoreStatus>) -> 
     let can_answer = |store: &NodeId| {
         statuses.get(store).is_some_and(|it| it.disk_error.is_none() && it.read_error.is_none())
     };
-    let has_snapshot =
-        |status: &StoreStatus, group: &u32, id: &Epoch| match status.unavailable_pins.get(group) {
-            Some(pins) => !pins.snapshots.contains(id),
-            None => status.whole_groups.contains(group),
-        };
     let reports = statuses.values().flat_map(|status| &status.unavailable_pins);
     let reports = reports.filter(|(_, pins)| !pins.possible_sources.iter().any(can_answer));
     let missing =
         reports.flat_map(|(group, pins)| pins.snapshots.iter().map(move |id| (group, id)));
     let missing = BTreeSet::from_iter(missing).into_iter();
     let lost =
-        missing.filter(|(group, id)| !statuses.values().any(|it| has_snapshot(it, group, id)));
+        missing.filter(|(group, id)| !statuses.values().any(|it| has_snapshot(it, **group, **id)));
     lost.map(|(_, id)| *id).collect()
+}
+
+/// Returns whether `status` confirms that its store has snapshot `id` of `group`, and a recent one.
+pub(crate) fn has_snapshot(status: &StoreStatus, group: u32, id: Epoch) -> bool {
+    match status.unavailable_pins.get(&group) {
+        Some(pins) => !pins.snapshots.contains(&id),
+        None => status.whole_groups.contains(&group),
+    }
 }
 
 /// How one node's knowledge relates to another lineage.

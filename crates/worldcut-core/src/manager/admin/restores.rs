@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::{Evaluator, NOT_STARTED, Step, StepResult, WaitingRequest};
 use crate::ids::Epoch;
+use crate::inventory::has_snapshot;
 use crate::lineage::Cause;
 use crate::manager::catalog::{
     Change, Hold, KeptSnapshot, Operation, OrderStage, SUPERSEDED_RESTORE, SnapshotOrder,
@@ -11,6 +12,7 @@ use crate::manager::catalog::{
 use crate::manager::generations::StartError;
 use crate::manager::observations::LeaderContext;
 use crate::manager::retention;
+use crate::placement::ShardPlacement;
 use crate::protocol::admin::AdminReply;
 
 /// How long a restore waits for a snapshot of the running world, beyond [`SAVE_DURATION_FACTOR`] times
@@ -50,6 +52,9 @@ impl Evaluator<'_> {
                 Step::Propose(vec![pin()])
             });
         }
+        if let Some(result) = self.await_stored_copy(&waiting.restore, id) {
+            return result;
+        }
         let mut changes = match self.recovery.plan_restore(self.context, base) {
             Ok(changes) if health.clock < waiting.repeat_time + START_TIMEOUT => changes,
             Ok(_) | Err(StartError::Waiting(_)) => return Ok(NOT_STARTED),
@@ -84,6 +89,30 @@ impl Evaluator<'_> {
         }
         let epoch = *progress.save_epoch.get_or_insert(rounds.cut + 1);
         (catalog.newest.id < epoch).then_some(Step::AwaitSnapshot(epoch))
+    }
+
+    /// Returns the wait for a store of each group to confirm snapshot `id`, or the refusal at its end.
+    ///
+    /// A store reports a missing snapshot only once it has the newest. Until then the servers may
+    /// have the only copy of the world, which the restore frees. A blocked world has none to lose.
+    fn await_stored_copy(&self, progress: &RestoreProgress, id: Epoch) -> Option<StepResult> {
+        let LeaderContext { placement, health, .. } = self.context;
+        let is_confirmed = |shard: &ShardPlacement| {
+            let mut stores = placement.groups[shard.group as usize].list_holders();
+            stores.any(|it| {
+                health.is_up(it) && has_snapshot(&health.stores[&it].status, shard.group, id)
+            })
+        };
+        if self.blocked_reason.is_some() || placement.shards.iter().all(is_confirmed) {
+            return None;
+        }
+        if Some(health.clock) < progress.save_deadline {
+            return Some(Ok(NOT_STARTED));
+        }
+        Some(Err(format!(
+            "cannot restore now: the running stores have not confirmed that they have all of \
+                 snapshot {id}; start every store, and repeat the command when they have caught up"
+        )))
     }
 
     /// Returns `None` if snapshot `id` has never been restored, or only by restores that were

@@ -97,3 +97,24 @@ fn a_snapshot_that_no_running_store_has_is_not_restored() {
     expect_failure(reply, "no running store has all of");
     assert_eq!(cluster.get_placement().generation, 1);
 }
+
+#[test]
+fn a_running_world_is_not_replaced_by_a_snapshot_that_no_store_has_confirmed() {
+    let mut cluster = Cluster::launch(3, 3);
+    let id = create_named(&mut cluster, "old");
+    for store in (0..3).map(to_store) {
+        cluster.edit_store_status(store, |status| status.whole_groups.retain(|group| *group != 1));
+    }
+    cluster.run_for(SECOND);
+    let request = AdminRequest::RestoreSnapshot { id };
+    for _ in 0..18 {
+        cluster.ask_managers(1, &request);
+        cluster.run_for(SECOND);
+    }
+    assert_eq!(cluster.get_placement().generation, 1);
+    expect_failure(cluster.finish_request(1, request.clone()), "have not confirmed");
+
+    cluster.status_edits.remove(&to_store(0));
+    expect_snapshot(cluster.run_request(request));
+    assert_eq!(cluster.get_placement().base, id);
+}
