@@ -64,7 +64,9 @@ pub(super) fn retain_if_due(context: LeaderContext, info: &SnapshotInfo) -> Opti
     let (period_ms, interval_ms) =
         (period_s.saturating_mul(1000), context.settings.snapshot.interval_ms);
     let is_due = last.is_none_or(|last| {
-        is_next_period(last.info.unix_time_ms, info.unix_time_ms, period_ms, interval_ms)
+        let is_successor = last.info.id == context.catalog.newest.id;
+        let last_time_ms = last.info.unix_time_ms;
+        is_next_period(last_time_ms, info.unix_time_ms, period_ms, interval_ms, is_successor)
     });
     is_due.then(|| Change::Keep(KeptSnapshot { info: info.clone(), hold: Hold::Automatic }))
 }
@@ -72,12 +74,20 @@ pub(super) fn retain_if_due(context: LeaderContext, info: &SnapshotInfo) -> Opti
 /// Returns whether a snapshot at `time_ms` is the one to retain after that at `last_time_ms`.
 ///
 /// Snapshots differ in how long they take, so it may be early by up to half of `interval_ms`, which
-/// the next one would be late by. If that is more than a little, it must be in another period of
-/// the clock, or the count of retained snapshots would cover less than a day.
-fn is_next_period(last_time_ms: u64, time_ms: u64, period_ms: u64, interval_ms: u64) -> bool {
+/// the next one would be late by. It must be in another period of the clock, or the count of
+/// retained snapshots would cover less than a day. The exception is one that is nearly on time, and
+/// `is_successor`: no snapshot lies between the two.
+fn is_next_period(
+    last_time_ms: u64,
+    time_ms: u64,
+    period_ms: u64,
+    interval_ms: u64,
+    is_successor: bool,
+) -> bool {
     let early_ms = period_ms.saturating_sub(last_time_ms.abs_diff(time_ms));
     early_ms <= interval_ms.min(period_ms) / 2
-        && (early_ms <= period_ms / JITTER_DIVISOR
+        && (early_ms == 0
+            || is_successor && early_ms <= period_ms / JITTER_DIVISOR
             || last_time_ms / period_ms != time_ms / period_ms)
 }
 
@@ -232,7 +242,11 @@ mod tests {
 
     /// Returns how many of `times_ms` are retained, with a period and an interval of five minutes.
     fn count_retained(mut times_ms: Vec<u64>) -> usize {
-        times_ms.dedup_by(|time_ms, last_ms| !is_next_period(*last_ms, *time_ms, 300_000, 300_000));
+        let mut is_successor = true;
+        times_ms.dedup_by(|time_ms, last_ms| {
+            is_successor = is_next_period(*last_ms, *time_ms, 300_000, 300_000, is_successor);
+            !is_successor
+        });
         times_ms.len()
     }
 
@@ -244,6 +258,17 @@ mod tests {
         }
         // Snapshots that servers request in between add none.
         assert_eq!(count_retained((0..3_000).map(|index| index * 10_000).collect()), 100);
+    }
+
+    #[test]
+    fn frequent_snapshots_leave_one_retained_snapshot_in_each_period() {
+        for step_ms in [250, 1_000, 2_900] {
+            assert_eq!(
+                count_retained((0..30_000_000).step_by(step_ms).collect()),
+                100,
+                "{step_ms}"
+            );
+        }
     }
 
     #[test]
