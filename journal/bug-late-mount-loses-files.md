@@ -10,6 +10,7 @@ of the same names.
 **Fix.** Every operation is relative to the locked directory. A store or manager exits when its path names another, so that its next start
 reads the volume.
 
-**Test.** `another_directory_at_the_same_path_is_noticed_and_left_unchanged`. No test in the project covers the exit.
+**Test.** `another_directory_at_the_same_path_is_noticed_and_left_unchanged`,
+`a_store_or_manager_whose_data_directory_is_replaced_restarts_on_the_new_one`.
 
 **Cost.** One `stat` a second.

@@ -115,3 +115,38 @@ fn manager_recover_takes_the_id_from_the_stores_when_nothing_else_has_it() {
     wait_until(|| cluster.run_json("status")["state"] == "running");
     assert_eq!(cluster.run_json("status")["world"], world);
 }
+
+#[test]
+fn a_cold_start_needs_no_readable_world_id() {
+    let cluster = TestCluster::start("--no-restart --set cluster.machines=3");
+    let [payer, payee] = cluster.find_characters();
+    cluster.connect_player(&payer).pay_durably(&payee, 3);
+    cluster.run_command("down");
+    for node in ["manager-0", "store-0", "store-1"] {
+        // Reading a directory fails, as reading a bad sector does.
+        let path = cluster.get_directory().join(format!("data/{node}/world-id"));
+        fs::remove_file(&path).unwrap();
+        fs::create_dir(&path).unwrap();
+    }
+    cluster.run_command("up --detach --no-restart");
+    cluster.connect_player(&payer).pay_durably(&payee, 4);
+    assert_eq!(cluster.get_gold_gain(&payee), 7);
+}
+
+#[test]
+fn a_store_or_manager_whose_data_directory_is_replaced_restarts_on_the_new_one() {
+    let cluster = TestCluster::start("--set cluster.machines=3");
+    let processes = Cluster::open(cluster.get_directory()).unwrap();
+    for node in ["store-1", "manager-1"] {
+        let get_pid = || processes.get_pid(node.parse().unwrap()).unwrap();
+        let directory = cluster.get_directory().join("data").join(node);
+        wait_until(|| directory.join("world-id").exists());
+        let old_pid = get_pid();
+        fs::rename(&directory, directory.with_extension("hidden")).unwrap();
+        fs::create_dir_all(&directory).unwrap();
+        wait_until(|| get_pid().is_some() && get_pid() != old_pid);
+        wait_until(|| directory.join("world-id").exists());
+    }
+    let [payer, payee] = cluster.find_characters();
+    cluster.connect_player(&payer).pay_durably(&payee, 3);
+}

@@ -26,7 +26,8 @@ const HEADER_BYTES: u64 = 16;
 const MARKER_TEXT: &str =
     "While this file exists, managers with empty disks never create a new world.";
 const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
-const WRITE_RETRY_PERIOD: Duration = Duration::from_secs(1);
+const RETRY_PERIOD: Duration = Duration::from_secs(1);
+const READ_ATTEMPT_COUNT: u32 = 5;
 
 impl Cluster {
     /// Returns the id of the world, once this directory or the leader has named it.
@@ -98,7 +99,7 @@ impl Cluster {
         // The marker is written after the adopted directories' ids, so it is read before them.
         let is_upgraded = self.directory.is_world_id_recorded()?;
         let directory = self.get_data_directory(node);
-        let world = read_world_id(&directory.join(WORLD_ID_FILE))?;
+        let world = read_data_world_id(&directory.join(WORLD_ID_FILE));
         Ok(world.or_else(|| (is_upgraded && has_format_1(&directory)).then_some(UNKNOWN_WORLD)))
     }
 
@@ -119,10 +120,10 @@ impl Cluster {
         let identity = self.credentials.identity.clone();
         let Some(world) = self.read_data_world(node)? else {
             std::thread::Builder::new().name("world-id".into()).spawn(move || {
-                let line = format_world_line(identity.wait_for_world());
-                // The node's own writes report a failing disk.
-                while write_durably(&path, &line).is_err() {
-                    std::thread::sleep(WRITE_RETRY_PERIOD);
+                let world = identity.wait_for_world();
+                if record_world_id(&path, world) != world {
+                    tracing::error!(%node, "exiting, because {} names another world", path.display());
+                    std::process::exit(1);
                 }
             })?;
             return Ok(None);
@@ -193,6 +194,29 @@ fn parse_world_line(text: &str) -> Option<WorldId> {
     let words: Vec<_> = text.split_whitespace().take(3).collect();
     let world = WorldId(u64::from_str_radix(words.get(1)?, 16).ok()?);
     format_world_line(world).split_whitespace().eq(words).then_some(world)
+}
+
+/// Returns the id in a data directory's file. One that stays unreadable counts as damaged.
+fn read_data_world_id(path: &Path) -> Option<WorldId> {
+    for _ in 1..READ_ATTEMPT_COUNT {
+        match read_world_id(path) {
+            Ok(world) => return world,
+            Err(_) => std::thread::sleep(RETRY_PERIOD),
+        }
+    }
+    read_world_id(path).inspect_err(|error| tracing::warn!("{error:#}")).ok().flatten()
+}
+
+/// Blocks until the file at `path` has an id, and returns it. It writes `world` only to a file that
+/// it has found missing or damaged. The node's own writes report a failing disk.
+fn record_world_id(path: &Path, world: WorldId) -> WorldId {
+    loop {
+        match read_world_id(path) {
+            Ok(Some(recorded)) => return recorded,
+            Ok(None) if write_durably(path, &format_world_line(world)).is_ok() => return world,
+            _ => std::thread::sleep(RETRY_PERIOD),
+        }
+    }
 }
 
 /// Returns `None` if the file is missing, damaged, or from before worlds had ids.
