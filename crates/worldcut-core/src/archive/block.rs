@@ -320,6 +320,9 @@ impl LayerWriter {
 
 #[cfg(test)]
 mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_pcg::Pcg64Mcg;
+
     use super::*;
     use crate::archive::Operation;
     use crate::ids::ItemId;
@@ -331,6 +334,20 @@ mod tests {
     fn build_change(key: u64, value: &[u8]) -> Change<'_> {
         let operation = Operation::Put(Slice(value));
         Change { object: ObjectId(7), key: RowKey::new(20, key), operation }
+    }
+
+    /// A block travels in one frame of the transport, so a shard cannot save over 1 GiB in flight.
+    #[test]
+    #[should_panic(expected = "one block has every message in flight")]
+    fn known_issue_the_size_of_a_block_does_not_grow_with_the_messages_in_flight() {
+        let mut messages = vec![0_u8; 8 * TARGET_BODY_BYTES];
+        Pcg64Mcg::seed_from_u64(1).fill(&mut messages[..]);
+        let tail = Tail { in_flight: messages.chunks(64 << 10).collect(), ..Tail::default() };
+        let block = LayerWriter::new(LAYER).finish(&tail);
+        assert!(
+            block.bytes.len() <= 2 * TARGET_BODY_BYTES,
+            "one block has every message in flight"
+        );
     }
 
     #[test]

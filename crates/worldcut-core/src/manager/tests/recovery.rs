@@ -355,3 +355,20 @@ fn servers_that_lose_their_stores_at_different_times_are_removed_in_one_rollback
     assert_eq!(cluster.get_placement().members.len(), 4);
     assert_eq!(cluster.newest.generation, 2);
 }
+
+/// A server reports only the stores that it uses, so this fault shows after the rollback.
+#[test]
+#[should_panic(expected = "one lost server has cost several rollbacks")]
+fn known_issue_a_rollback_gives_no_shard_to_a_server_that_cannot_reach_its_stores() {
+    let mut cluster = Cluster::launch(6, 6);
+    let (server, stores) = (to_server(1), [3, 4, 5].map(to_store));
+    let shard_count = cluster.count_shards(server);
+    cluster.disconnect(server, |peer| stores.contains(&peer));
+    cluster.kill_node(to_server(3));
+    cluster.run_until(5 * SECOND, |cluster| cluster.get_placement().generation == 2);
+    if cluster.count_shards(server) > shard_count {
+        cluster.edit_server_status(server, move |status| status.unreachable = stores.to_vec());
+    }
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.newest.generation, 2, "one lost server has cost several rollbacks");
+}
