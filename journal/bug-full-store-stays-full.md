@@ -7,14 +7,27 @@
 **Cause.** Only a whole file frees space, and one log or base file had more live data than the reserve could take. The limit on new bases
 was never set. The older test had two shards.
 
-**Fix.** A file is closed at an eighth of the reserve, and a full store empties one with a 32nd of garbage. A new base takes unreserved
-space, unless the old one's file can then be emptied. The newest layers are merged under pressure too. With only that, the tester's script
-caught a store that had just cleared its error and filled again while it caught up. The error now lasts until half a reserve is free, or 60 s; 4 s was too short. Files that were written before a disk shrank, or by an older build, can still be too large to empty.
+**Fix.** A file is closed at an eighth of the reserve, and a nearly full store empties one with a 32nd of garbage. A new base takes unreserved
+space, unless the old one's file can then be emptied. The newest layers are merged under pressure too. The error lasts until half a reserve
+is free, or 60 s; 4 s was too short.
 
-**Test.** `a_store_whose_log_has_filled_its_disk_recovers`, `a_store_of_many_shards_that_pins_have_filled_recovers`.
+With only that, stores cleared their errors and filled again. Sampling the disks every 0.3 s, and reading the code, gave these causes:
 
-**Cost.** More and smaller files where the disk is under 72 times `store.segment_bytes`. More merging while space is low.
+| Cause | Fix |
+|---|---|
+| Plans followed each other at once, and only a heartbeat removed the files that they had emptied. | With little space, a plan waits for the removal. |
+| A repair that failed on a full disk left its streams open, so its peers kept the old files for 30 s. | An ended repair closes its streams. |
+| Compaction copied files and bases that a fetch, a partial layer or the repair of a pin still kept. | Such a file is not reclaimed, and such a base counts as freeing nothing. |
+| While a tool's lease kept the first base, the head got a second one, which took all the space that the deletion had freed. | With little space, no base is written across a pin. A base that frees nothing leaves one and a half reserves. |
 
-**What remains.** A store that has cleared its error can be full again for some seconds, while writes resume and its merges use space
-that they have not yet freed. In 16 clusters that happened in two, and every store had cleared its error within 30 s of the deletion.
-Counting compaction's pending garbage as free space might remove it, and was not tried.
+After the first two fixes, 3 of 8 clusters still filled again. I had blamed the open streams for the space that stayed in use for 25 s, but
+that was the lease.
+
+**Tests.** `store/tests/space.rs`, `a_file_is_not_reclaimed_while_a_fetch_has_one_of_its_blocks`,
+`a_base_is_merged_into_the_reserve_only_if_its_file_can_then_be_emptied`.
+
+**Cost.** More and smaller files where the disk is under 72 times `store.segment_bytes`. More merging while space is low, and a longer chain
+of deltas to load after a pinned base.
+
+**What remains.** Files that were written before a disk shrank, or by an older build, can be too large to empty
+(`known_issue_a_store_recovers_from_a_full_disk_with_files_from_a_larger_one`). That needs the release of parts of a file, which was not tried.

@@ -15,7 +15,7 @@ While one read is overdue, a new fetch gets no answer before its first chunk has
 the handoff after it each stalled on the same store.
 
 **Test.** `a_fetch_leaves_a_store_whose_reads_hang`, `a_hung_bulk_write_is_a_disk_error_that_the_log_does_not_clear`,
-`pins_that_cannot_be_written_are_a_disk_error`.
+`pins_that_cannot_be_written_are_a_disk_error`, `a_hung_write_of_pins_is_a_disk_error_until_it_ends`, `a_hung_compaction_is_a_disk_error_until_it_ends`.
 
 **Cost.** The first fetch that asks the hung store loses up to a failure timeout and 0.8 s. A background job that gets no core for four
 timeouts also counts as a disk error.

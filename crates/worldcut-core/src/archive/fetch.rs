@@ -183,9 +183,7 @@ impl Fetch {
 
     /// Sends the requests that are due, and returns the time of the next call.
     pub fn poll(&mut self, now: Time, sends: &mut Vec<(NodeId, Message)>) -> Time {
-        while let Some(store) = self.streams_to_close.pop_first() {
-            self.send_request(store, None, sends);
-        }
+        self.close_streams(sends);
         if self.is_received() || self.stores.is_empty() {
             return now + PROBE_PERIOD;
         }
@@ -214,6 +212,23 @@ impl Fetch {
             store.unanswered_count += 1;
         }
         self.next_probe
+    }
+
+    /// Closes every stream that may be open. A store would otherwise keep the stream's files until its timeout.
+    pub fn cancel(mut self, sends: &mut Vec<(NodeId, Message)>) {
+        // A store whose answer is still in flight has a stream too.
+        let asked = self.stores.iter().filter(|store| store.unanswered_count > 0);
+        self.streams_to_close.extend(asked.map(|store| store.id));
+        let is_received = self.is_received();
+        self.streams_to_close
+            .extend(self.stream.take().filter(|_| !is_received).map(|it| it.store));
+        self.close_streams(sends);
+    }
+
+    fn close_streams(&mut self, sends: &mut Vec<(NodeId, Message)>) {
+        while let Some(store) = self.streams_to_close.pop_first() {
+            self.send_request(store, None, sends);
+        }
     }
 
     fn send_request(

@@ -1,16 +1,18 @@
 //! Schedules garbage collection, compaction and scrubbing, and delays them during a recovery.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
 
 use super::compaction::Outcome;
-use super::{Store, StoreEvent};
+use super::file::File;
+use super::{Event, Store, StoreEvent};
 use crate::archive::LayerId;
 use crate::bulk::Work;
 use crate::ids::ShardId;
-use crate::node::{Effects, Time};
+use crate::node::{Effects, JobClass, Time};
 
 /// How often garbage collection visits each shard in the lifetime of one log file. Each heartbeat
 /// takes a share of the shards, so that no call is long.
@@ -22,6 +24,13 @@ pub(super) const RECOVERY_DURATION: Duration = Duration::from_secs(2);
 impl Store {
     pub(super) fn start_background_work(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
         self.scrubber.poll(now, &mut self.budget, &self.files, effects);
+        if self.files.space.is_low() {
+            // Successive plans would fill the disk before the files that they have emptied are gone.
+            self.remove_unused_files(now, effects);
+            if self.removal_count > 0 {
+                return;
+            }
+        }
         let requirements = self.requirements.as_ref().filter(|it| it.is_current(self.watermark));
         if let Some(requirements) = requirements.filter(|_| self.catalog.is_generation_synced())
             && self.compactor.admit_plan(now, requirements, &mut self.files, &mut self.budget)
@@ -35,6 +44,31 @@ impl Store {
                 variant,
                 effects,
             );
+        }
+    }
+
+    pub(super) fn remove_unused_files(&mut self, now: Time, effects: &mut Effects<StoreEvent>) {
+        let mut unused_files = self.files.take_unused_files(now);
+        self.files.space.set_archive_bytes(self.files.get_disk_bytes());
+        if !unused_files.is_empty() {
+            self.removal_count += 1;
+            effects.spawn(JobClass::Background, move || {
+                unused_files.retain(|file| !file.remove());
+                StoreEvent(Event::Removed(unused_files))
+            });
+        }
+    }
+
+    pub(super) fn handle_removal(
+        &mut self,
+        now: Time,
+        failed_files: Vec<Arc<File>>,
+        effects: &mut Effects<StoreEvent>,
+    ) {
+        self.removal_count -= 1;
+        self.files.retry_removals(now, failed_files);
+        if self.files.space.is_low() {
+            self.start_background_work(now, effects);
         }
     }
 

@@ -68,7 +68,7 @@ use self::streams::{ChunkRead, ReadClass, Streams};
 use crate::bulk::{Budget, Work};
 use crate::disk::Disk;
 use crate::ids::{Generation, NodeId};
-use crate::node::{Effects, JobClass, Node, NodeConfig, Time};
+use crate::node::{Effects, Node, NodeConfig, Time};
 use crate::placement::Placement;
 use crate::protocol::Message;
 use crate::protocol::admin::AdminReply;
@@ -110,6 +110,8 @@ pub struct Store {
     bulk: Appender,
     streams: Streams,
     compactor: Compactor,
+    /// The running jobs that remove files.
+    removal_count: usize,
     repairer: Repairer,
     scrubber: Scrubber,
     read_retry: ReadRetry,
@@ -173,6 +175,7 @@ impl Store {
             bulk: Appender::new(FileKind::Bulk, &config, Pcg64Mcg::from_rng(&mut random)),
             streams: Streams::new(random.random(), config.settings.failure.get_timeout()),
             compactor: Compactor::new(&config.settings.store),
+            removal_count: 0,
             repairer: Repairer::new(&config, Pcg64Mcg::from_rng(&mut random)),
             scrubber: Scrubber::new(&config.settings.store, recovery.scanned_damage),
             read_retry: ReadRetry::new(recovery.unread_files),
@@ -255,14 +258,7 @@ impl Store {
         self.start_background_work(now, effects);
         self.check_disk(now);
         self.catalog.poll(effects);
-        let mut unused_files = self.files.take_unused_files(now);
-        self.files.space.set_archive_bytes(self.files.get_disk_bytes());
-        if !unused_files.is_empty() {
-            effects.spawn(JobClass::Background, move || {
-                unused_files.retain(|file| !file.remove());
-                StoreEvent(Event::Removed(unused_files))
-            });
-        }
+        self.remove_unused_files(now, effects);
     }
 
     /// Returns the topology of the newest placement that the store has received.
@@ -324,7 +320,7 @@ impl Node for Store {
             }
             Event::RecoveryFileWritten(result) => self.recovery_file.handle_write(result),
             Event::ReadRetried(attempt) => self.read_retry.finished_attempt = Some(attempt),
-            Event::Removed(failed_files) => self.files.retry_removals(now, failed_files),
+            Event::Removed(failed_files) => self.handle_removal(now, failed_files, effects),
             Event::Finished => {}
         }
     }

@@ -4,7 +4,7 @@
 //! merged where possible, and whatever else is live in them is moved, so that they can be removed.
 //! A store that is low on space may get no more logs, so it visits every shard.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -28,7 +28,7 @@ const MIN_JOINED_FAN_IN: usize = 32;
 /// With little space left, all layers up to a pin are merged once the first is at most this many
 /// times the size of the rest. Until then, the release of the pins between them has freed nothing.
 const LOW_SPACE_TIER_RATIO: u64 = 4;
-/// A full store copies at most this many live bytes to free one. The garbage that this leaves is
+/// A nearly full store copies at most this many live bytes to free one. The garbage that this leaves is
 /// a quarter of compaction's reserve.
 const MAX_RECLAIM_RATIO: u64 = 32;
 /// The same for a store that is only low on space.
@@ -76,14 +76,21 @@ impl FoldBudget {
     }
 
     /// Returns `segment` without its base, if a new base would spend compaction's reserve while other
-    /// shards keep the file of the old one.
-    fn exclude_shared_base<'a, 'b>(&mut self, segment: &'b [Step<'a>]) -> &'b [Step<'a>] {
+    /// shards or a fetch keep the file of the old one. Layers up to `last_gap` stay for a repair.
+    fn exclude_shared_base<'a, 'b>(
+        &mut self,
+        segment: &'b [Step<'a>],
+        last_gap: Epoch,
+    ) -> &'b [Step<'a>] {
         let Some(base) = segment.first().filter(|step| step.from == 0).map(|step| step.layer)
         else {
             return segment;
         };
         let max_live_bytes = base.byte_count.saturating_add(self.max_reclaimable_bytes);
-        if base.blocks.iter().all(|block| block.file.live_bytes.load(Relaxed) <= max_live_bytes) {
+        let is_reclaimable = |block: &Arc<StoredBlock>| {
+            Arc::strong_count(block) == 1 && block.file.live_bytes.load(Relaxed) <= max_live_bytes
+        };
+        if base.key.id.to > last_gap && base.blocks.iter().all(is_reclaimable) {
             return segment;
         }
         let is_admitted = base.byte_count <= self.free_bytes;
@@ -159,11 +166,22 @@ impl Plan {
         free_bytes: u64,
     ) -> Self {
         let get_live_bytes = |file: &File| file.live_bytes.load(Relaxed);
-        let ratio = if files.space.is_full() { MAX_RECLAIM_RATIO } else { LOW_SPACE_RECLAIM_RATIO };
+        let ratio =
+            if files.space.is_nearly_full() { MAX_RECLAIM_RATIO } else { LOW_SPACE_RECLAIM_RATIO };
         let mut candidates = Vec::from_iter(files.list_files().filter(|file| {
             !file.is_open.load(Relaxed)
                 && (1..file.get_garbage_bytes() * ratio).contains(&get_live_bytes(file))
         }));
+        let layers = index.graphs.values().flat_map(Graph::list_layers);
+        let blocks = layers.flat_map(|layer| &layer.blocks);
+        // A file stays while a fetch or a partial layer has one of its blocks.
+        let mut movable_bytes = BTreeMap::from_iter(candidates.iter().map(|file| (file.number, 0)));
+        for block in blocks.clone().filter(|block| Arc::strong_count(block) == 1) {
+            movable_bytes
+                .entry(block.file.number)
+                .and_modify(|sum| *sum += u64::from(block.entry.length));
+        }
+        candidates.retain(|file| movable_bytes[&file.number] == get_live_bytes(file));
         candidates.sort_by_cached_key(|file| {
             100 * get_live_bytes(file) / file.get_garbage_bytes().max(1)
         });
@@ -175,8 +193,6 @@ impl Plan {
             fits
         });
         let names = BTreeSet::from_iter(candidates.iter().map(|file| &file.name));
-        let layers = index.graphs.values().flat_map(Graph::list_layers);
-        let blocks = layers.flat_map(|layer| &layer.blocks);
         let moves =
             Vec::from_iter(blocks.filter(|block| names.contains(&block.file.name)).cloned());
         let input_bytes = moves.iter().map(|block| u64::from(block.entry.length)).sum();
@@ -245,6 +261,7 @@ pub(super) fn select_merges<'a>(
 ) -> Vec<Vec<Step<'a>>> {
     let paths = graph.find_kept_paths();
     let head = requirements.find_newest(graph);
+    let last_gap = head.map_or(0, |head| requirements.find_last_gap(graph, head));
     let roots = requirements.placement.pinned.iter().copied().chain(head);
     let boundaries = find_boundaries(graph, &paths, roots);
     let is_boundary = |epoch| boundaries.contains(&epoch);
@@ -260,14 +277,16 @@ pub(super) fn select_merges<'a>(
         let segment = keep_settled(segment);
         let is_head = Some(end) == head;
         if requirements.is_low_on_space
-            && let steps = budget.exclude_shared_base(&segment)
+            && let steps = budget.exclude_shared_base(&segment, last_gap)
             && may_free_space(steps)
         {
             // There may not be the space for the output of a second merge.
             return vec![find_fitting_run(steps, free_bytes).to_vec()];
         }
         // The head gets a base of its own, even across pins, or restores would slow down with age.
-        let fold = if is_head { keep_settled(paths.build_path(end)) } else { segment.clone() };
+        // That frees nothing while a pin keeps the old base, so it waits while space is low.
+        let is_own_base = is_head && !requirements.is_low_on_space;
+        let fold = if is_own_base { keep_settled(paths.build_path(end)) } else { segment.clone() };
         if budget.admit_fold(&fold, is_head) {
             // A pin that is not settled yet has a merge up to the same epoch. The base displaces it.
             let get_end = |steps: &[Step]| steps.last().map(Step::get_to);
@@ -368,15 +387,19 @@ mod tests {
 
     const BASE_BYTES: u32 = 1_000;
 
+    /// Returns the only block of the layer that follows epoch `from`.
+    fn build_block(file: &Arc<File>, from: Epoch, length: u32) -> Arc<StoredBlock> {
+        let key = LayerKey { id: LayerId { shard: ShardId(0), from, to: from + 1 }, variant: 1 };
+        let entry = Entry { key, index: 0, is_last: true, length, covers: Covers::new() };
+        StoredBlock::new(file, 0, entry)
+    }
+
     /// Returns an index of one chain from epoch 0, with the file kind and length of each layer.
     fn build_chain(layers: &[(FileKind, u32)]) -> Index {
         let mut files = FileTable::new(Arc::new(MemoryDisk::new(0)));
-        let blocks = (0..).zip(layers).map(|(from, &(kind, length))| {
-            let key =
-                LayerKey { id: LayerId { shard: ShardId(0), from, to: from + 1 }, variant: 1 };
-            let entry = Entry { key, index: 0, is_last: true, length, covers: Covers::new() };
-            StoredBlock::new(&files.create_file(kind), 0, entry)
-        });
+        let blocks = (0..)
+            .zip(layers)
+            .map(|(from, &(kind, length))| build_block(&files.create_file(kind), from, length));
         let mut index = Index::default();
         index.insert_blocks(Time::ZERO, blocks.collect());
         index
@@ -396,6 +419,40 @@ mod tests {
         let index = build_chain(&layers);
         let steps = index.get_graph(ShardId(0)).find_kept_paths().build_path(layers.len() as u64);
         merged_count - find_pinned_merge_start(&steps[1..])
+    }
+
+    #[test]
+    fn a_file_is_not_reclaimed_while_a_fetch_has_one_of_its_blocks() {
+        let mut files = FileTable::new(Arc::new(MemoryDisk::new(0)));
+        let file = files.create_file(FileKind::Pack);
+        file.is_open.store(false, Relaxed);
+        let [live, garbage] = [0, 1].map(|from| build_block(&file, from, BASE_BYTES));
+        drop(garbage);
+        let mut index = Index::default();
+        index.insert_blocks(Time::ZERO, vec![live.clone()]);
+        let count_moves = || Plan::reclaim_files(&files, &index, u64::MAX, u64::MAX).moves.len();
+        assert_eq!(count_moves(), 0);
+        drop(live);
+        assert_eq!(count_moves(), 1);
+    }
+
+    #[test]
+    fn a_base_is_merged_into_the_reserve_only_if_its_file_can_then_be_emptied() {
+        let index = build_chain(&[(FileKind::Pack, BASE_BYTES); 3]);
+        let steps = index.get_graph(ShardId(0)).find_kept_paths().build_path(3);
+        let is_base_merged = |free_bytes, last_gap| {
+            let mut budget =
+                FoldBudget { free_bytes, max_reclaimable_bytes: 500, ..FoldBudget::new(100) };
+            budget.exclude_shared_base(&steps, last_gap)[0].from == 0
+        };
+        assert!(is_base_merged(0, 0));
+        assert!(!is_base_merged(0, 2), "the repair of a pin keeps the base");
+        let fetched_block = steps[0].layer.blocks[0].clone();
+        assert!(!is_base_merged(0, 0), "a fetch keeps the base");
+        drop(fetched_block);
+        let _other_block = build_block(&steps[0].layer.blocks[0].file, 0, 501);
+        assert!(!is_base_merged(0, 0), "another shard keeps the file");
+        assert!(is_base_merged(BASE_BYTES.into(), 0));
     }
 
     #[test]

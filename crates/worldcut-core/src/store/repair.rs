@@ -58,6 +58,8 @@ pub(super) struct Repairer {
     random: Pcg64Mcg,
     /// By `fetch_id`.
     repairs: BTreeMap<u64, Repair>,
+    /// The fetches of ended repairs, which the next poll cancels.
+    ended_fetches: Vec<Fetch>,
     retry_times: BTreeMap<(Target, ShardId), Time>,
     /// The pins whose last repair found no source, with the holders that did not answer.
     unavailable_pins: BTreeMap<(Epoch, ShardId), Vec<NodeId>>,
@@ -70,6 +72,7 @@ impl Repairer {
             id: config.id,
             random,
             repairs: BTreeMap::new(),
+            ended_fetches: Vec::new(),
             retry_times: BTreeMap::new(),
             unavailable_pins: BTreeMap::new(),
             fetched_bytes: 0,
@@ -89,7 +92,7 @@ impl Repairer {
             now < *retry_time + FAILURE_EXPIRY
                 || matches!(target, Target::Pin(pin) if self.unavailable_pins.contains_key(&(pin, shard)))
         });
-        self.repairs.retain(|_, Repair { shard, target, fetch, .. }| {
+        let ended = self.repairs.extract_if(.., |_, Repair { shard, target, fetch, .. }| {
             if fetch.is_unavailable() {
                 self.retry_times.insert((*target, *shard), now + RETRY_DELAY);
                 if let Target::Pin(pin) = *target {
@@ -97,10 +100,11 @@ impl Repairer {
                     self.unavailable_pins.insert((pin, *shard), sources);
                 }
             }
-            !fetch.is_unavailable()
-                && requirements.assigned_shards.contains(shard)
-                && list_missing_targets(index.get_graph(*shard), requirements).any(|t| t == *target)
+            fetch.is_unavailable()
+                || !requirements.assigned_shards.contains(shard)
+                || list_missing_targets(index.get_graph(*shard), requirements).all(|t| t != *target)
         });
+        self.ended_fetches.extend(ended.map(|(_, repair)| repair.fetch));
         let mut candidates = Vec::new();
         for shard in requirements.assigned_shards.iter().copied() {
             let graph = index.get_graph(shard);
@@ -188,6 +192,7 @@ impl Repairer {
         bulk: &mut Appender,
         sends: &mut Vec<(NodeId, Message)>,
     ) -> Time {
+        self.ended_fetches.drain(..).for_each(|fetch| fetch.cancel(sends));
         let mut deadline = Time::MAX;
         for (fetch_id, repair) in &mut self.repairs {
             while !bulk.has_backlog() {
@@ -233,13 +238,14 @@ impl Repairer {
 
     /// Ends a repair whose blocks are all durable.
     pub(super) fn finish_repair(&mut self, fetch_id: u64) {
-        self.repairs.remove(&fetch_id);
+        self.ended_fetches.extend(self.repairs.remove(&fetch_id).map(|repair| repair.fetch));
     }
 
     /// Ends every repair, because blocks that they had queued were lost.
     pub(super) fn abort_repairs(&mut self, now: Time) {
         for repair in std::mem::take(&mut self.repairs).into_values() {
             self.retry_times.insert((repair.target, repair.shard), now + RETRY_DELAY);
+            self.ended_fetches.push(repair.fetch);
         }
     }
 }

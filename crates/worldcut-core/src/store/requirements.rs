@@ -131,6 +131,11 @@ impl Requirements {
         pins.filter(move |pin| !is_checked && !graph.is_reachable(*pin))
     }
 
+    /// Returns the last pin before `head` that `graph` lacks, or else 0.
+    pub(super) fn find_last_gap(&self, graph: &Graph, head: Epoch) -> Epoch {
+        self.list_missing_pins(graph).filter(|pin| *pin < head).last().unwrap_or(0)
+    }
+
     /// Records in `graph` that it holds every pin, if it does, which spares later searches.
     pub(super) fn check_pins(&self, graph: &mut Graph) {
         if self.list_missing_pins(graph).next().is_none() {
@@ -198,7 +203,7 @@ impl Requirements {
         // A repair of a pin after the head starts at the head. With little space, such a pin keeps
         // no earlier layer: otherwise merges would free none of their inputs, and fill the disk.
         let last_gap = match must_free_space {
-            true => self.list_missing_pins(graph).filter(|pin| *pin < head).last().unwrap_or(0),
+            true => self.find_last_gap(graph, head),
             false => last_missing_pin,
         };
         let is_fragment = |to| to <= if to > head { last_missing_pin } else { last_gap };

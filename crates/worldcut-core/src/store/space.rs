@@ -75,20 +75,15 @@ impl Space {
         is_low(self.free_bytes.load(Relaxed), self.archive_bytes.load(Relaxed))
     }
 
-    /// Returns whether only compaction may still write.
-    pub(super) fn is_full(&self) -> bool {
+    /// Returns whether the writes that a full store has missed could fill it again at once.
+    pub(super) fn is_nearly_full(&self) -> bool {
         self.get_unreserved_bytes() == 0
     }
 
-    /// Returns whether the writes that a full store has missed could fill it again at once.
-    pub(super) fn is_nearly_full(&self) -> bool {
-        self.get_unreserved_bytes() <= self.get_compaction_reserve() / 2
-    }
-
     /// Returns the free bytes that a new base may take. It frees nothing while a pin needs the old
-    /// one.
+    /// one, so it leaves half of compaction's reserve for new layers.
     pub(super) fn get_unreserved_bytes(&self) -> u64 {
-        let reserved_bytes = SHARED_RESERVE_BYTES + self.get_compaction_reserve();
+        let reserved_bytes = SHARED_RESERVE_BYTES + self.get_compaction_reserve() * 3 / 2;
         self.free_bytes.load(Relaxed).saturating_sub(reserved_bytes)
     }
 

@@ -57,6 +57,8 @@ pub(super) struct Cluster {
     pub tick_delays: [Duration; STORE_COUNT],
     /// Jobs of this store and class do not run.
     pub hung_jobs: Option<(usize, JobClass)>,
+    /// The oldest job of store 0 does not run.
+    pub is_oldest_job_hung: bool,
     /// How long each job of store 0 takes at least.
     pub job_duration: Duration,
     /// The newest cut of a busy world. With `None`, the world does not run.
@@ -124,6 +126,7 @@ impl Cluster {
             max_row_bytes: 200,
             tick_delays: Default::default(),
             hung_jobs: None,
+            is_oldest_job_hung: false,
             job_duration: Duration::ZERO,
             cut: None,
             placement,
@@ -246,7 +249,8 @@ impl Cluster {
                 store.handle_event(self.now, event, &mut effects);
             }
             let duration = if index == 0 { self.job_duration } else { Duration::ZERO };
-            let ready_jobs = jobs.extract_if(.., |(time, job)| {
+            let start = usize::from(index == 0 && self.is_oldest_job_hung).min(jobs.len());
+            let ready_jobs = jobs.extract_if(start.., |(time, job)| {
                 self.random.random_bool(0.8)
                     && self.now >= *time + duration
                     && self.hung_jobs != Some((index, job.class))

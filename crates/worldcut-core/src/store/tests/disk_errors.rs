@@ -5,6 +5,16 @@ use super::{SECOND, build_cluster};
 use crate::disk::Disk;
 use crate::node::JobClass;
 
+/// Returns an idle cluster in which store 0 starts no read that could hang.
+fn build_cluster_without_scrubbing() -> Cluster {
+    let mut cluster = Cluster::new(1);
+    cluster.settings.scrub_period_ms = 600_000;
+    cluster.start_store(0);
+    cluster.complete_snapshots(2);
+    cluster.run_for(3 * SECOND);
+    cluster
+}
+
 #[test]
 fn a_fetch_leaves_a_store_whose_reads_hang() {
     let mut cluster = build_cluster(1, 5);
@@ -32,11 +42,7 @@ fn a_fetch_completes_from_the_only_store_although_each_read_exceeds_the_timeout(
 
 #[test]
 fn a_hung_bulk_write_is_a_disk_error_that_the_log_does_not_clear() {
-    let mut cluster = Cluster::new(1);
-    cluster.settings.scrub_period_ms = 600_000;
-    cluster.start_store(0);
-    cluster.complete_snapshots(2);
-    cluster.run_for(3 * SECOND);
+    let mut cluster = build_cluster_without_scrubbing();
     cluster.hung_jobs = Some((0, JobClass::Background));
     cluster.complete_snapshot(true);
     cluster.run_for(9 * SECOND);
@@ -108,5 +114,37 @@ fn a_disk_whose_syncs_all_exceed_the_timeout_is_failing_without_interruption() {
     }
     cluster.job_duration = std::time::Duration::ZERO;
     cluster.assert_replicas_converge();
+    assert_eq!(cluster.get_status(0).disk_error, None);
+}
+
+fn is_reporting(cluster: &Cluster, job: &str) -> bool {
+    cluster.get_status(0).disk_error.is_some_and(|error| error.starts_with(job))
+}
+
+#[test]
+fn a_hung_write_of_pins_is_a_disk_error_until_it_ends() {
+    let mut cluster = build_cluster_without_scrubbing();
+    cluster.is_oldest_job_hung = true;
+    cluster.pin_snapshot();
+    cluster.run_for(7 * SECOND);
+    assert!(!is_reporting(&cluster, "a write of pins"));
+    cluster.run_for(2 * SECOND);
+    assert!(is_reporting(&cluster, "a write of pins"));
+    cluster.is_oldest_job_hung = false;
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_status(0).disk_error, None);
+}
+
+#[test]
+fn a_hung_compaction_is_a_disk_error_until_it_ends() {
+    let mut cluster = build_cluster_without_scrubbing();
+    cluster.hung_jobs = Some((0, JobClass::Background));
+    cluster.complete_snapshots(10);
+    cluster.run_for(59 * SECOND);
+    assert_eq!(cluster.get_status(0).disk_error, None);
+    cluster.run_for(4 * SECOND);
+    assert!(is_reporting(&cluster, "a compaction"));
+    cluster.hung_jobs = None;
+    cluster.run_for(SECOND);
     assert_eq!(cluster.get_status(0).disk_error, None);
 }

@@ -1,6 +1,6 @@
 //! A store takes no snapshot of one history for that of a sibling with the same number.
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, get_store_id};
 use super::{SECOND, build_cluster};
 use crate::lineage::HistoryId;
 
@@ -53,4 +53,33 @@ fn a_store_that_has_lost_its_pins_rejoins_its_own_history() {
     cluster.start_store(0);
     cluster.assert_replicas_converge();
     assert_eq!(cluster.get_status(0).read_error, None);
+}
+
+/// Layers on disk name no history, so the store takes those of the abandoned branch for the chosen one's.
+#[test]
+#[should_panic(expected = "differs")]
+fn known_issue_a_store_serves_no_abandoned_branch_whose_epochs_overlap_the_chosen_one() {
+    let mut cluster = build_cluster(1, 3);
+    cluster.run_for(SECOND);
+    cluster.kill_store(2);
+    cluster.kill_store(3);
+    let (placement, complete) = (cluster.placement.clone(), cluster.complete);
+    cluster.start_history(HistoryId(1));
+    cluster.complete_snapshots(2);
+    let mut abandoned = cluster.placement.lineage.clone();
+    (0..2).for_each(|store| cluster.kill_store(store));
+
+    (cluster.placement, cluster.complete) = (placement, complete);
+    cluster.start_history(HistoryId(2));
+    cluster.placement.groups[0].stores[1] = get_store_id(3);
+    cluster.run_for(SECOND);
+    (2..4).for_each(|store| cluster.start_store(store));
+    cluster.complete_snapshots(2);
+
+    cluster.start_history(HistoryId(3));
+    abandoned.merge(&cluster.placement.lineage);
+    cluster.placement.lineage = abandoned;
+    cluster.start_store(0);
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.can_restore(&[0, 2], cluster.complete));
 }

@@ -164,3 +164,17 @@ fn a_store_that_is_low_on_space_keeps_the_layers_that_follow_an_unread_one() {
     cluster.run_for(10 * SECOND);
     assert_store_resumes(&mut cluster);
 }
+
+/// A torn write can leave the same bytes, and nothing on the disk says that this frame was synced.
+#[test]
+#[should_panic(expected = "the store reports no loss")]
+fn known_issue_a_corrupt_last_frame_of_an_unclosed_file_is_reported() {
+    let mut cluster = build_cluster_with_last_copy();
+    let files = cluster.disks[0].list_files().unwrap();
+    let (name, length) = files.iter().rfind(|(name, _)| name.ends_with(".log")).unwrap();
+    cluster.disks[0].corrupt_byte(name, length - 1);
+    cluster.start_store(0);
+    let read_error = cluster.get_status(0).read_error;
+    let is_intact = cluster.can_restore(&[0], cluster.complete);
+    assert!(is_intact || read_error.is_some(), "the store reports no loss");
+}
