@@ -2,10 +2,10 @@
 //!
 //! The causes are an operator, a server that stopped, and pauses or outages of servers that add up
 //! to half the failure timeout. A cause lasts until the cluster has proved that it recovered, by
-//! completing a snapshot that it cut a whole timeout after the last repair. The loss of two stores'
-//! disks explains only a rollback for a rewrite.
+//! completing a snapshot that it cut a whole timeout after the last repair. The loss of two disks
+//! of one replica group lasts as long, and explains only a rollback for a rewrite.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use worldcut_core::ids::{Epoch, Generation, NodeId, Role};
@@ -29,7 +29,8 @@ pub(crate) struct Causes {
     repair_time: Time,
     /// The snapshot whose completion proves the recovery.
     proving_epoch: Option<Epoch>,
-    wiped_stores: BTreeSet<NodeId>,
+    /// By the index of a replica group, its stores that were wiped since the cluster last recovered.
+    wiped_stores: BTreeMap<usize, BTreeSet<NodeId>>,
     unused_restore_count: u32,
     is_recovery_expected: bool,
     /// When a store last reported that it is ahead in a history that the catalog lacks. The leader may
@@ -38,6 +39,8 @@ pub(crate) struct Causes {
     /// An operator has agreed to lose durable actions.
     has_choice: bool,
     unexplained: BTreeSet<Generation>,
+    /// The generations that started while some group had two `wiped_stores`.
+    rewrite_generations: BTreeSet<Generation>,
 }
 
 impl Causes {
@@ -52,12 +55,13 @@ impl Causes {
             outage_duration: Duration::ZERO,
             repair_time: Time::ZERO,
             proving_epoch: None,
-            wiped_stores: BTreeSet::new(),
+            wiped_stores: BTreeMap::new(),
             unused_restore_count: 0,
             is_recovery_expected: false,
             store_ahead_time: None,
             has_choice: false,
             unexplained: BTreeSet::new(),
+            rewrite_generations: BTreeSet::new(),
         }
     }
 
@@ -70,10 +74,16 @@ impl Causes {
             Fault::Outage(outage) if has_server(&outage.receivers) => duration,
             _ => Duration::ZERO,
         };
-        if let Fault::WipeDisk(store @ NodeId { role: Role::Store, .. }) = fault {
-            self.wiped_stores.insert(*store);
-        }
         (self.repair_time, self.proving_epoch) = (self.repair_time.max(end_time), None);
+    }
+
+    /// Counts `node` in its groups of `placement`, since a later placement may have replaced it.
+    pub fn record_wiped_disk(&mut self, node: NodeId, placement: &Placement) {
+        for (index, group) in placement.groups.iter().enumerate() {
+            if group.list_holders().any(|store| store == node) {
+                self.wiped_stores.entry(index).or_default().insert(node);
+            }
+        }
     }
 
     pub fn record_restore(&mut self) {
@@ -98,6 +108,7 @@ impl Causes {
             && directive.complete >= *self.proving_epoch.get_or_insert(directive.cut + 1)
         {
             self.outage_duration = Duration::ZERO;
+            self.wiped_stores.clear();
             self.store_ahead_time.take_if(|time| now > *time + self.timeout);
         }
     }
@@ -121,6 +132,9 @@ impl Causes {
             && !self.is_network_a_cause
         {
             self.unexplained.insert(generation);
+            if self.wiped_stores.values().any(|stores| stores.len() >= 2) {
+                self.rewrite_generations.insert(generation);
+            }
         }
         Ok(())
     }
@@ -135,7 +149,8 @@ impl Causes {
                 "generation {generation}: {cause}"
             );
             let is_explained = !self.unexplained.contains(generation)
-                || cause.starts_with(SHARDS_NEED_REWRITE) && self.wiped_stores.len() >= 2;
+                || cause.starts_with(SHARDS_NEED_REWRITE)
+                    && self.rewrite_generations.contains(generation);
             ensure!(
                 is_explained,
                 RollbackCause,

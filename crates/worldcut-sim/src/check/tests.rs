@@ -6,6 +6,8 @@ use std::time::Duration;
 use worldcut_client::Outcome;
 use worldcut_core::api::Stored;
 use worldcut_core::ids::{ObjectId, Role};
+use worldcut_core::placement::ReplicaGroup;
+use worldcut_core::protocol::admin::{RollbackInfo, SHARDS_NEED_REWRITE};
 use worldcut_core::rows::{RowKey, tag};
 
 use super::*;
@@ -127,4 +129,40 @@ fn a_pause_or_crash_that_the_checkers_are_not_told_of_is_a_violation() {
     simulation.inject_fault(Fault::Stop(vec![SERVER], StopMode::Crash), duration);
     simulation.checker.causes = causes::Causes::new(&simulation.plan);
     assert_eq!(get_check(simulation.finish()), Check::RollbackCause);
+}
+
+#[test]
+fn a_rollback_for_a_rewrite_needs_two_recently_wiped_stores_of_one_group() {
+    let stores = [0, 1, 2].map(|index| NodeId::new(Role::Store, index));
+    let is_explained = |simulation: &mut Simulation, cause: &str| {
+        let current = Placement::clone(simulation.get_placement());
+        let (causes, generation) = (&mut simulation.checker.causes, current.generation + 1);
+        causes.record_generation(&Placement { generation, ..current }).unwrap();
+        let (cause, lost_servers) = (cause.into(), Vec::new());
+        let rollback = RollbackInfo { generation, base: 1, unix_time_ms: 0, cause, lost_servers };
+        causes.check_rollbacks(&[rollback]).is_ok()
+    };
+    let wipe_stores = |stores: &[NodeId]| {
+        let mut simulation = run_payment();
+        for store in stores {
+            simulation.inject_fault(Fault::WipeDisk(*store), Duration::from_millis(10));
+        }
+        simulation
+    };
+    assert!(is_explained(&mut wipe_stores(&stores[..2]), SHARDS_NEED_REWRITE));
+    assert!(!is_explained(&mut wipe_stores(&stores[..2]), "server-0 is silent"));
+    assert!(!is_explained(&mut wipe_stores(&stores[..1]), SHARDS_NEED_REWRITE));
+
+    let mut simulation = wipe_stores(&stores[..2]);
+    simulation.start_load();
+    simulation.run_for(3 * simulation.plan.get_failure_timeout()).unwrap();
+    simulation.finish().unwrap();
+    assert!(!is_explained(&mut simulation, SHARDS_NEED_REWRITE), "the cluster has recovered");
+
+    let mut simulation = run_payment();
+    let groups = stores.map(|store| ReplicaGroup { stores: vec![store], retiring: Vec::new() });
+    let placement =
+        Placement { groups: groups.into(), ..Placement::clone(simulation.get_placement()) };
+    stores.iter().for_each(|store| simulation.checker.causes.record_wiped_disk(*store, &placement));
+    assert!(!is_explained(&mut simulation, SHARDS_NEED_REWRITE), "the stores share no group");
 }

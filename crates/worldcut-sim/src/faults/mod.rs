@@ -106,7 +106,12 @@ impl Simulation {
                     self.cluster.stop_node(node, StopMode::PowerLoss, Duration::MAX);
                 }
             }
-            Fault::WipeDisk(node) => self.replace_disk(node, None, duration),
+            Fault::WipeDisk(node) => {
+                if let Some(placement) = self.checker.catalog.get_placement() {
+                    self.checker.causes.record_wiped_disk(node, placement);
+                }
+                self.replace_disk(node, None, duration);
+            }
             Fault::RevertDisk(node) => {
                 self.replace_disk(node, self.backups.get(&node).cloned(), duration);
             }
