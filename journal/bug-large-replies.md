@@ -12,6 +12,6 @@ That alone kept the server's growth to 300 MiB, but another player waited 3.5 to
 
 The check follows the handler, because only then is the size known. A check before it would have to refuse small requests too, or wait for three times the limit.
 
-**Tests.** `large_replies_stop_at_the_queue_limit_of_their_caller` sent 30 MB against a limit of 1 MiB before the fix. `under_pressure_a_large_reply_fails_only_before_a_commit`. `a_server_reports_a_large_inbox_after_its_senders_have_their_acknowledgements`. `large_replies_wait_for_the_acknowledgement_of_earlier_ones`. No test covers the report of pressure by the middle of a chain.
+**Tests.** `large_replies_stop_at_the_queue_limit_of_their_caller` sent 30 MB against a limit of 1 MiB before the fix. `under_pressure_a_large_reply_fails_only_before_a_commit`. `a_server_reports_a_large_inbox_after_its_senders_have_their_acknowledgements`. `large_replies_wait_for_the_acknowledgement_of_earlier_ones`. `under_pressure_a_broker_forwards_a_large_reply_only_if_its_callee_has_committed` covers the middle of a chain.
 
 **Cost.** An admitted action with a large reply can now end as `overloaded`, and its handler's time is spent. Large replies are limited to 4 MiB for each acknowledgement, and the server's other expensive messages wait with them. At the queue limit, the two servers refuse other players' new actions too.

@@ -299,3 +299,36 @@ fn under_pressure_a_large_reply_fails_only_before_a_commit() {
     assert_eq!(buy_under_pressure("medium", 0), (Error::OVERLOADED.into(), 0));
     assert_eq!(buy_under_pressure("medium", 1), ("value".into(), 1));
 }
+
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 9, reply = Answer, crate = crate::api)]
+struct Delegate {
+    broker: ObjectId,
+    buy: Buy,
+}
+
+#[test]
+fn under_pressure_a_broker_forwards_a_large_reply_only_if_its_callee_has_committed() {
+    for (price, expected) in [(0, Error::OVERLOADED), (1, "value")] {
+        let mut world = TestWorld::new(|game| {
+            game.add_action("delegate", |cx, Delegate { broker, buy }| cx.call(broker, buy, &[]));
+            game.add_handler("broker", start_purchase);
+            game.add_handler("shop", sell);
+            game.add_continuation(conclude);
+        });
+        let buyer = world.create_object(ShardId(0), "buyer", |_| Ok(()));
+        let broker = world.create_object(ShardId(1), "broker", |cx| cx.mint_currency(GOLD, 1, 0));
+        let shop = world.create_object(ShardId(2), "shop", |_| Ok(()));
+        let buy = Buy { shop, price, answer: "medium".into(), then: "reply".into() };
+        let id =
+            world.submit_action(buyer, json!({"kind": "delegate", "broker": broker, "buy": buy}));
+        // The requests reach the broker and the shop, whose reply is then in flight.
+        (0..2).for_each(|_| assert!(world.deliver_message()));
+        world.executor.pressure = Pressure::Full;
+        let mut market = Market { world, buyer, shop };
+        assert_eq!(market.describe_result(id), expected);
+        assert_eq!(market.world.get_balance(shop, GOLD), price);
+        let executor = &market.world.executor;
+        assert_eq!(executor.reply_backlog_end > executor.tick, price > 0, "the report of pressure");
+    }
+}

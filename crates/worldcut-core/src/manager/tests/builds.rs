@@ -7,19 +7,25 @@ use super::{Cluster, SECOND, to_server};
 use crate::ids::ShardId;
 use crate::protocol::admin::{AdminRequest, ClusterState, INCOMPATIBLE_BUILD};
 
+/// Server 0 has just reported that its build cannot read its shard.
+fn launch_with_incompatible_owner() -> Cluster {
+    let mut cluster = Cluster::launch(3, 3);
+    for index in 1..3 {
+        cluster.edit_server_status(to_server(index), |status| status.program_hash = Some(1));
+    }
+    cluster.run_for(SECOND / 5);
+    cluster.edit_server_status(to_server(0), |status| {
+        (status.program_hash, status.is_loaded) = (Some(2), false);
+        status.load_error = Some(INCOMPATIBLE_BUILD.into());
+        status.missing_shards = vec![ShardId(0)];
+    });
+    cluster
+}
+
 #[test]
 fn the_cluster_is_not_blocked_while_an_incompatible_owner_is_replaced() {
     for delay_ms in (0..200).step_by(10) {
-        let mut cluster = Cluster::launch(3, 3);
-        for index in 1..3 {
-            cluster.edit_server_status(to_server(index), |status| status.program_hash = Some(1));
-        }
-        cluster.run_for(SECOND / 5);
-        cluster.edit_server_status(to_server(0), |status| {
-            (status.program_hash, status.is_loaded) = (Some(2), false);
-            status.load_error = Some(INCOMPATIBLE_BUILD.into());
-            status.missing_shards = vec![ShardId(0)];
-        });
+        let mut cluster = launch_with_incompatible_owner();
         cluster.run_for(Duration::from_millis(delay_ms));
         while cluster.newest.generation == 1 {
             let state = cluster.get_status().state;
@@ -27,6 +33,16 @@ fn the_cluster_is_not_blocked_while_an_incompatible_owner_is_replaced() {
         }
         cluster.expect_progress(SECOND);
     }
+}
+
+#[test]
+fn the_status_says_why_an_incompatible_owner_is_banned() {
+    let mut cluster = launch_with_incompatible_owner();
+    cluster.run_for(SECOND);
+    let mut warnings = cluster.get_status().warnings;
+    warnings.retain(|warning| warning.contains("is banned"));
+    let cause = format!("server-0 cannot take shards: {INCOMPATIBLE_BUILD}");
+    assert_eq!(warnings, [format!("server-0 is banned for now: {cause}")]);
 }
 
 fn set_type_hash(cluster: &mut Cluster, indices: Range<u32>, hash: u64) {
