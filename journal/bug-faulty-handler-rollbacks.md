@@ -11,5 +11,6 @@
 The spin stays open, and so do `_exit` and the out-of-memory killer. On a tenth of a core, a correct handler of 0.3 `T` and an endless one behave alike for 3 `T`. Any earlier verdict quarantines correct handlers, which [happened in 20 of 20 runs](quarantine.md#handlers-that-block) when it was tried.
 
 **Tests.** `a_saved_segfault_is_quarantined_by_rollback_1`, which had not ended after 70 s without the fix.
+`known_issue_a_saved_immediate_exit_is_quarantined_by_rollback_1` and `known_issue_a_saved_starved_spin_is_quarantined_by_rollback_1` show what stays open.
 
 **Cost.** A process that faults in a handler ends only after its report.

@@ -13,3 +13,4 @@
 **Cost.** Results wait behind such a keyframe. Differences are still dropped while it is unread, so a slow link gets one keyframe after another.
 
 At 100 Mbit/s all 150 actions became durable, but the player still reconnected 8 times. The keyframe takes about as long as the SDK's silence timeout, which is the likely cause.
+`known_issue_each_frame_of_a_large_view_arrives_within_the_silence_timeout` shows that nothing limits a keyframe's bytes.

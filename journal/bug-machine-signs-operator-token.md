@@ -12,4 +12,6 @@ peer's, and closes the connection when it is revoked. A second secret was reject
 **Tests.** `only_a_valid_operators_certificate_gives_an_operators_token`, `an_operators_token_needs_the_signature_of_an_operators_certificate`.
 
 **Cost.** Operators' tokens must be issued anew, from an operator's directory, also after `credentials retire`. `bench --attach` needs such a directory.
-Players' and services' tokens are unchanged, so a removed host can sign those until the secret is replaced.
+Players' and services' tokens are unchanged, so a removed host can sign those until the secret is replaced
+(`known_issue_a_removed_host_cannot_sign_a_players_token`). A revoked operator keeps the admin token in the same way
+(`known_issue_a_revoked_operator_cannot_restore_the_world_with_the_admin_token`).

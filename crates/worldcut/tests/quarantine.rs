@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use libtest_mimic::{Arguments, Failed, Trial};
+use rustix::thread::{CpuSet, gettid, sched_getcpu, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use worldcut::admin::AdminClient;
@@ -15,6 +16,7 @@ use worldcut::cluster::{Cluster, Config};
 use worldcut::{Context, Game, Message, ObjectId, Outcome, ShardId};
 use worldcut_client::{Client, ClientOptions};
 use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::protocol::admin::ClusterStatus;
 use worldcut_core::protocol::session::Principal;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(180);
@@ -22,6 +24,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// With this, a starved server adds no rollback of its own.
 const LONG_FAILURE_TIMEOUT_MS: u64 = 12_000;
 const OBJECT_COUNT: usize = 200;
+const SECOND_ROLLBACK_ERROR: &str = "the handler has caused a second rollback";
 
 #[derive(Serialize, Deserialize, Message)]
 #[worldcut(tag = 1)]
@@ -39,6 +42,8 @@ fn fail(_: &mut Context, Fail { mode }: Fail) -> Outcome<Fail> {
     match mode.as_str() {
         "abort" => std::process::abort(),
         "exit" => std::process::exit(3),
+        "immediate_exit" => signal_hook::low_level::exit(3),
+        "starved_spin" => spin_with_little_cpu_time(),
         "kill" => panic!("{:?}", signal_hook::low_level::raise(signal_hook::consts::SIGKILL)),
         // SAFETY: none. The first page is never mapped, so the write ends the process.
         #[expect(unsafe_code, reason = "safe code cannot cause a segmentation fault")]
@@ -49,6 +54,22 @@ fn fail(_: &mut Context, Fail { mode }: Fail) -> Outcome<Fail> {
         },
         _ => panic!("a deliberate panic"),
     }
+}
+
+/// Leaves this thread under 1% of a core. A busy host only lowers that share.
+fn spin_with_little_cpu_time() -> ! {
+    fn spin_forever() -> ! {
+        loop {
+            std::hint::spin_loop();
+        }
+    }
+    let mut cores = CpuSet::new();
+    cores.set(sched_getcpu());
+    sched_setaffinity(None, &cores).unwrap();
+    // These threads inherit the affinity, and keep the normal priority.
+    (0..2).for_each(|_| drop(std::thread::spawn(|| spin_forever())));
+    rustix::process::setpriority_process(Some(gettid()), 19).unwrap();
+    spin_forever()
 }
 
 fn schedule(context: &mut Context, Schedule { mode }: Schedule) -> Outcome<Schedule> {
@@ -141,6 +162,25 @@ async fn check_saved_timer(
     Ok(())
 }
 
+/// Ends at the second rollback, without waiting for a later quarantine.
+async fn check_single_rollback(
+    Fixture { cluster, admin, client }: Fixture<'_>,
+    mode: &str,
+) -> Result<()> {
+    cluster.start_supervisor(None)?;
+    ensure!(perform_action(&client, "fail", "panic").await? == "internal");
+    let _action = client.submit(&json!({"kind": "schedule", "mode": mode})).await?;
+    loop {
+        if let Ok(ClusterStatus { rollbacks, warnings, .. }) = admin.get_status().await {
+            ensure!(rollbacks.len() < 2, "{SECOND_ROLLBACK_ERROR}: {rollbacks:?}");
+            if warnings.iter().any(|warning| warning.contains("quarantined")) {
+                return Ok(());
+            }
+        }
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
+}
+
 /// The client's own object has no timer, and its result is durable only if snapshots complete again.
 async fn check_many_timers(
     Fixture { cluster, admin, client }: Fixture<'_>,
@@ -225,10 +265,16 @@ fn run_test(
     failure_timeout_ms: u64,
     check: impl AsyncFnOnce(Fixture) -> Result<()>,
 ) -> Result<(), Failed> {
+    run_test_with_settings(&format!("failure.timeout_ms = {failure_timeout_ms}"), check)
+}
+
+fn run_test_with_settings(
+    settings: &str,
+    check: impl AsyncFnOnce(Fixture) -> Result<()>,
+) -> Result<(), Failed> {
     let directory = tempfile::tempdir()?;
     let config = Config::parse(&format!(
-        "cluster = {{ machines = 3, servers = 3, shards_per_server = 1 }}\n\
-         failure.timeout_ms = {failure_timeout_ms}"
+        "cluster = {{ machines = 3, servers = 3, shards_per_server = 1 }}\n{settings}"
     ))?;
     // A name, unlike an address, must be resolved after the failure.
     let hosts = vec!["localhost".to_owned(); 3];
@@ -238,6 +284,15 @@ fn run_test(
     let result = tokio::runtime::Runtime::new()?.block_on(test);
     cluster.stop_all()?;
     result.map_err(|error| format!("{error:#}").into())
+}
+
+/// Acts as `#[should_panic(expected = ...)]`, which this harness lacks.
+fn expect_failure(result: Result<(), Failed>, expected: &str) -> Result<(), Failed> {
+    match result {
+        Ok(()) => Err(format!("the known issue is fixed: expected the error {expected:?}").into()),
+        Err(error) if error.message().is_some_and(|it| it.contains(expected)) => Ok(()),
+        Err(error) => Err(error),
+    }
 }
 
 fn main() -> ExitCode {
@@ -265,6 +320,17 @@ fn main() -> ExitCode {
     }));
     trials.push(Trial::test("a_panic_does_not_wait_for_a_blocked_log", || {
         run_test(2_000, check_panic_with_blocked_log)
+    }));
+    let known_issues = [("immediate_exit", LONG_FAILURE_TIMEOUT_MS), ("starved_spin", 2_000)];
+    trials.extend(known_issues.map(|(mode, timeout_ms)| {
+        Trial::test(format!("known_issue_a_saved_{mode}_is_quarantined_by_rollback_1"), move || {
+            // Real-time priority would give the spinning thread its core back.
+            let settings =
+                format!("failure.timeout_ms = {timeout_ms}\nserver.boost_late_ticks = false");
+            let result =
+                run_test_with_settings(&settings, async |it| check_single_rollback(it, mode).await);
+            expect_failure(result, SECOND_ROLLBACK_ERROR)
+        })
     }));
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }

@@ -196,3 +196,29 @@ fn pipelined_crossings_journal_few_rows_and_keep_every_result() {
         assert_eq!(world.get_action_state(action), expected);
     }
 }
+
+#[derive(Serialize, Deserialize, Component)]
+#[worldcut(tag = 3, key = u64, crate = crate::api)]
+struct Letter(String);
+
+/// A tick can start only between two steps, so the bytes that one step encodes delay it.
+#[test]
+#[should_panic(expected = "one step of the migration has encoded")]
+fn known_issue_a_migration_encodes_a_large_object_in_several_steps() {
+    const ROW_COUNT: u64 = 3_000;
+    const MAX_STEP_BYTES: usize = 4 << 20;
+    let mut world = TestWorld::new(|game| game.add_component::<Letter>());
+    let mailbox = world.create_object(ShardId(0), "mailbox", |cx| {
+        (0..ROW_COUNT).for_each(|key| cx.set(key, Letter("x".repeat(4 << 10))));
+        Ok(())
+    });
+    world.run_handler(mailbox, |cx| cx.migrate_to(ShardId(1))).unwrap();
+    let byte_count: usize = world.in_flight.iter().map(Vec::len).sum();
+    world.run_ticks(100);
+    assert_eq!(world.find_shard(mailbox), Some(ShardId(1)));
+    world.get_component::<Letter>(mailbox, ROW_COUNT - 1).unwrap();
+    assert!(
+        byte_count <= MAX_STEP_BYTES,
+        "one step of the migration has encoded {byte_count} bytes"
+    );
+}

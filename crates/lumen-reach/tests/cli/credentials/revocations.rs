@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use worldcut::token::{Principal, TokenKey};
-use worldcut_client::{Client, ClientOptions, Outcome};
+use worldcut_client::{Client, ClientError, ClientOptions, Outcome};
 use worldcut_core::ids::ObjectId;
 
 use super::*;
@@ -163,4 +163,38 @@ fn no_log_level_writes_a_token() {
     for prefix in ["eyJ0eXAi", "eyJhbGci", "65794a3065584169", "65794a6862476369"] {
         assert!(!log.contains(prefix), "the log has {prefix}");
     }
+}
+
+#[test]
+#[should_panic(expected = "a revoked operator has restored the world")]
+fn known_issue_a_revoked_operator_cannot_restore_the_world_with_the_admin_token() {
+    let (authority, _host) = start_one_host();
+    let alice = issue_directory(&authority, "--operator alice");
+    let id = alice.run_json("snapshot create --name kept")["id"].take();
+    let (url, token) = find_endpoint(&alice);
+    authority.run_command("credentials revoke alice");
+    assert_revoked(&alice);
+    let (status_code, body) =
+        send_request("POST", &format!("{url}/api/snapshots/{id}/restore"), &token, "");
+    assert_ne!(status_code, 200, "a revoked operator has restored the world");
+    assert_eq!(status_code, 401, "{body}");
+}
+
+#[test]
+#[should_panic(expected = "a gateway has accepted a token of a removed host")]
+fn known_issue_a_removed_host_cannot_sign_a_players_token() {
+    let cluster = TestCluster::start("--set cluster.machines=3");
+    let name = cluster.run_json("machine add")["name"].as_str().unwrap().to_owned();
+    let host = issue_directory(&cluster, &format!("--machine {name}"));
+    cluster.run_command(&format!("machine remove {name}"));
+    assert_revoked(&host);
+
+    let key = TokenKey::load(&host.get_directory().join("credentials")).unwrap();
+    let token = key.issue_token(ObjectId(0), Principal::Player, 10 * TIMEOUT);
+    let gateway = cluster.run_json("status")["gateways"][0].as_str().unwrap().to_owned();
+    let options =
+        ClientOptions { connect_timeout: TIMEOUT, ..ClientOptions::new(vec![gateway], token) };
+    let result = tokio::runtime::Runtime::new().unwrap().block_on(Client::connect(options));
+    let error = result.err().expect("a gateway has accepted a token of a removed host");
+    assert!(matches!(error, ClientError::Refused(_)), "{error}");
 }
