@@ -70,10 +70,15 @@ impl Cluster {
 
     /// Starts those of `nodes` that are not running, and returns when each has a pid.
     pub fn start_nodes(&self, nodes: &[NodeId]) -> Result<()> {
-        self.start_nodes_with(nodes, &[])
+        self.start_nodes_with(nodes, None)
     }
 
-    pub(super) fn start_nodes_with(&self, nodes: &[NodeId], arguments: &[String]) -> Result<()> {
+    /// With `forced_voters`, each of `nodes` removes its own stop marker once it has its lock.
+    pub(super) fn start_nodes_with(
+        &self,
+        nodes: &[NodeId],
+        forced_voters: Option<&[NodeId]>,
+    ) -> Result<()> {
         self.config.check_misplaced_settings()?;
         self.processes.reap_children();
         nodes.iter().try_for_each(|node| self.check_node_exists(*node))?;
@@ -83,7 +88,7 @@ impl Cluster {
         // One node's error must not keep the others down.
         let (mut started, mut result) = (Vec::new(), Ok(()));
         for node in nodes {
-            match self.spawn_unless_running(node, arguments) {
+            match self.spawn_unless_running(node, forced_voters) {
                 Ok(child) => started.extend(child.map(|child| (node.to_string(), child))),
                 Err(error) => result = result.and(Err(error)),
             }
@@ -91,14 +96,22 @@ impl Cluster {
         result.and(self.processes.wait_for_locks(started))
     }
 
-    fn spawn_unless_running(&self, node: NodeId, arguments: &[String]) -> Result<Option<Child>> {
+    fn spawn_unless_running(
+        &self,
+        node: NodeId,
+        forced_voters: Option<&[NodeId]>,
+    ) -> Result<Option<Child>> {
         let is_running = self.directory.get_lock(node).is_held()?;
         // A full disk must not keep a node from starting.
         if !is_running && let Err(error) = self.processes.link_executable(node) {
             tracing::warn!("{error:#}");
         }
-        remove_if_present(&self.directory.get_stop_marker(node))?;
-        (!is_running).then(|| self.processes.spawn_node(node, arguments)).transpose()
+        if is_running || forced_voters.is_none() {
+            remove_if_present(&self.directory.get_stop_marker(node))?;
+        }
+        let names = forced_voters.map(|it| Vec::from_iter(it.iter().map(NodeId::to_string)));
+        let arguments = Vec::from_iter(names.map(|it| format!("--forced-voters={}", it.join(","))));
+        (!is_running).then(|| self.processes.spawn_node(node, &arguments)).transpose()
     }
 
     /// Sends `signal` to `node` if it is running.

@@ -18,7 +18,7 @@ use worldcut_core::store::Store;
 use worldcut_core::topology::Topology;
 
 use super::identity::ExcludedNode;
-use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory, is_present};
+use super::{Cluster, FAULT_HOOKS_MARKER_FILE, create_directory, is_present, remove_if_present};
 use crate::admin::{AdminClient, build_router, build_server};
 use crate::gateway::run_gateway;
 use crate::runtime::{FaultHooks, FileDisk, bind_public_listener, run_node, run_server};
@@ -66,10 +66,15 @@ impl NodeProcess {
         let id = options.name;
         cluster.check_node_exists(id)?;
         let stop_marker = cluster.directory.get_stop_marker(id);
-        if !is_present(&stop_marker)? && !cluster.directory.get_lock(id).acquire()? {
+        // `manager recover` leaves the marker, so that no supervisor starts an ordinary manager first.
+        let is_forced = options.forced_voters.is_some();
+        if (is_forced || !is_present(&stop_marker)?) && !cluster.directory.get_lock(id).acquire()? {
             // A supervisor and an operator's command may start the same node at once.
             tracing::info!(node = %id, "already running");
             return Ok(());
+        }
+        if is_forced {
+            remove_if_present(&stop_marker)?;
         }
         // A stop writes the marker and then kills the lock's holder. So if it has missed this
         // process, the marker exists by now.

@@ -74,8 +74,7 @@ impl Cluster {
             return Ok(());
         }
         self.stop_nodes(&managers)?;
-        let names: Vec<_> = survivors.iter().map(NodeId::to_string).collect();
-        self.start_nodes_with(&local, &[format!("--forced-voters={}", names.join(","))])
+        self.start_nodes_with(&local, Some(&survivors))
     }
 
     /// Returns whether the stores that answered the first poll did not suffice.
