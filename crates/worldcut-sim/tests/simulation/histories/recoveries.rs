@@ -135,12 +135,11 @@ fn a_choice_holds_although_the_store_that_proved_the_fork_was_down() -> Result {
     simulation.finish().map(drop)
 }
 
-#[test]
-fn a_late_store_that_alone_knows_of_recoveries_needs_no_operator() -> Result {
-    let mut simulation = start_cluster(build_manual_plan())?;
+/// Leaves store 0 off, with two recoveries that no other node knows of.
+fn hide_recoveries(mut simulation: Simulation) -> Result<Simulation> {
     pay_durably(&mut simulation, 0)?;
     simulation.hold_messages(|_, to, message| {
-        STORES[1..].contains(&to) && matches!(message, Message::Placement(_))
+        to.role == Role::Store && to != STORES[0] && matches!(message, Message::Placement(_))
     });
     for _ in 0..2 {
         let history = simulation.get_history();
@@ -153,6 +152,26 @@ fn a_late_store_that_alone_knows_of_recoveries_needs_no_operator() -> Result {
     simulation.discard_messages();
     assert_eq!(simulation.recover_managers(&MANAGERS, None)?, Ok(()));
     wait_for_completion(&mut simulation)?;
+    Ok(simulation)
+}
+
+#[test]
+#[should_panic(expected = "the late store has blocked the world")]
+fn known_issue_a_late_store_starts_no_recovery_that_would_block_a_running_world() {
+    let mut simulation = hide_recoveries(start_machines(6).unwrap()).unwrap();
+    simulation.power_on(&[NodeId::new(Role::Manager, 3)], Duration::ZERO);
+    simulation.power_off(&list_stores([4, 5]));
+    simulation.run_for(milliseconds(20_000)).unwrap();
+    pay_durably(&mut simulation, 0).unwrap();
+    simulation.power_on(&STORES[..1], Duration::ZERO);
+    simulation.run_for(milliseconds(20_000)).unwrap();
+    let status = simulation.get_status().unwrap();
+    assert!(!status.is_recovery_pending, "the late store has blocked the world");
+}
+
+#[test]
+fn a_late_store_that_alone_knows_of_recoveries_needs_no_operator() -> Result {
+    let mut simulation = hide_recoveries(start_cluster(build_manual_plan())?)?;
     simulation.power_on(&STORES[..1], Duration::ZERO);
     simulation.run_for(milliseconds(1_000))?;
     pay_durably(&mut simulation, 0)?;

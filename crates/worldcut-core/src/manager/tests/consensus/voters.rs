@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::{Cluster, SECOND, to_manager};
 use crate::ids::{NodeId, Role};
@@ -210,4 +211,24 @@ fn known_issue_a_cold_start_needs_each_of_three_voters() {
     let term = cluster.newest.term;
     cluster.run_for(30 * SECOND);
     assert!(cluster.newest.term > term, "the two remaining managers elect no leader");
+}
+
+/// The leader proposes to demote a silent voter before it has noticed the loss of another.
+#[test]
+#[should_panic(expected = "three of four voters elect no leader")]
+fn known_issue_a_cold_start_needs_a_voter_that_was_lost_just_before_the_demotion_of_another() {
+    let mut cluster = Cluster::launch(4, 2);
+    let followers = cluster.list_followers();
+    let timeout = Duration::from_millis(cluster.settings.failure.timeout_ms);
+    cluster.disconnect(followers[0], |_| true);
+    cluster.run_for(timeout - SECOND / 2);
+    // Without snapshots, no other proposal is outstanding when the demotion is due.
+    cluster.paused.insert(NodeId::new(Role::Server, 0));
+    cluster.run_for(SECOND * 2 / 5);
+    cluster.disconnect(followers[1], |_| true);
+    cluster.run_for(SECOND);
+    let term = cluster.newest.term;
+    start_cold_without(&mut cluster, followers[1]);
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.newest.term > term, "three of four voters elect no leader");
 }
