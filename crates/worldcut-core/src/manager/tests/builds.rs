@@ -156,3 +156,21 @@ fn an_empty_server_that_cannot_read_its_preload_holds_up_no_drain() {
     assert_eq!([0, 3].map(|index| cluster.count_shards(to_server(index))), [0, 0]);
     assert_eq!(cluster.newest.generation, 2);
 }
+
+#[test]
+#[should_panic(expected = "the drain waits for the timeout of the preload")]
+fn known_issue_an_owner_that_cannot_read_its_preload_holds_up_no_drain() {
+    let mut cluster = Cluster::launch(4, 4);
+    set_type_hash(&mut cluster, 0..3, 1);
+    cluster.edit_server_status(to_server(3), |status| {
+        (status.program_hash, status.type_hash) = (Some(2), Some(1));
+        if std::mem::take(&mut status.is_preloaded) {
+            status.load_error = Some(INCOMPATIBLE_BUILD.into());
+        }
+    });
+    cluster.run_for(5 * SECOND);
+    cluster.ask_managers(1, &AdminRequest::DrainServer { server: to_server(0) });
+    cluster.run_for(30 * SECOND);
+    let shard_count = cluster.count_shards(to_server(0));
+    assert_eq!(shard_count, 0, "the drain waits for the timeout of the preload");
+}
