@@ -31,3 +31,8 @@ of deltas to load after a pinned base.
 
 **What remains.** Files that were written before a disk shrank, or by an older build, can be too large to empty
 (`known_issue_a_store_recovers_from_a_full_disk_with_files_from_a_larger_one`). That needs the release of parts of a file, which was not tried.
+
+Such a store can also be full again for some seconds after its error has ended, since emptying a large file takes the whole reserve
+(`known_issue_a_recovered_store_does_not_fill_its_disk_to_empty_a_large_file`). The tester's clusters move their first bases from a larger
+disk, and 1 of 16 still did that. Emptying large files only when no other work is left changed neither result (1 of 8), and was undone. A repair that
+fetches whole bases beside the old ones may be the other cause; that was not checked.

@@ -112,25 +112,40 @@ fn measure_free_reserves(cluster: &Cluster) -> f64 {
     (status.free_bytes.unwrap() - SHARED_RESERVE_BYTES) as f64 / (status.disk_bytes / 8) as f64
 }
 
+fn assert_store_stays_writable(mut cluster: Cluster, seed: u64) {
+    fill_store(&mut cluster, 4);
+    cluster.run_for(5 * SECOND);
+    cluster.change_placement(|placement| placement.pinned.clear());
+    let mut has_recovered = false;
+    for step in 0..1_200 {
+        cluster.run_for(Duration::from_millis(5));
+        let status = cluster.get_status(0);
+        let is_writable = status.disk_error.is_none() && measure_free_reserves(&cluster) > 1.0;
+        assert!(is_writable || !has_recovered, "seed {seed}: the store is full again: {status:?}");
+        has_recovered = is_writable;
+        if has_recovered && step % 20 == 0 {
+            cluster.complete_snapshot(false);
+        }
+    }
+    assert!(has_recovered, "seed {seed}");
+}
+
 #[test]
 fn a_store_that_has_recovered_from_a_full_disk_does_not_fill_it_again() {
     for seed in 0..8 {
-        let mut cluster = build_cluster_with_small_files(seed, 2 + seed % 2);
-        fill_store(&mut cluster, 4);
-        cluster.run_for(5 * SECOND);
-        cluster.change_placement(|placement| placement.pinned.clear());
-        let mut has_recovered = false;
-        for step in 0..1_200 {
-            cluster.run_for(Duration::from_millis(5));
-            let status = cluster.get_status(0);
-            let is_writable = status.disk_error.is_none() && measure_free_reserves(&cluster) > 1.0;
-            assert!(is_writable || !has_recovered, "seed {seed}: {status:?}");
-            has_recovered = is_writable;
-            if has_recovered && step % 20 == 0 {
-                cluster.complete_snapshot(false);
-            }
-        }
-        assert!(has_recovered, "seed {seed}");
+        assert_store_stays_writable(build_cluster_with_small_files(seed, 2 + seed % 2), seed);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the store is full again")]
+fn known_issue_a_recovered_store_does_not_fill_its_disk_to_empty_a_large_file() {
+    for seed in 0..4 {
+        let settings = Cluster::new(seed).settings;
+        assert_store_stays_writable(
+            build_cluster_with_small_disk(seed, 2 + seed % 2, settings),
+            seed,
+        );
     }
 }
 
