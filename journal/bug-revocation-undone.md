@@ -19,4 +19,4 @@ Fixing only the script was rejected: an operator who copies `credentials/` by ha
 `saving_trust_keeps_the_entries_of_other_processes`.
 
 **Cost.** A damaged file keeps its directory's nodes from starting. `revoke` and `retire` wait up to 5 s more for a silent manager. A certificate that is issued for a revoked name,
-without a manager and in a directory that has not seen the revocation, is itself revoked. Authorities of an earlier release have no owner, so only `retire` ends them.
+without a manager and in a directory that has not seen the revocation, is itself revoked. Authorities of an earlier release count as those of `operator`.

@@ -1,6 +1,7 @@
 //! Certificates for machines and operators: roles, revocation, rotation and expiry.
 
 mod revocations;
+mod rotations;
 
 use std::fs;
 

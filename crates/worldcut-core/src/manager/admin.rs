@@ -350,7 +350,12 @@ impl<'a> Evaluator<'a> {
         let LeaderContext { catalog, rounds, unix_time_ms: now_ms, .. } = self.context;
         let time_ms = match id == catalog.newest.id && rounds.is_fully_saved() {
             true => now_ms,
-            false => snapshot_time_ms.max(catalog.backup_unix_time_ms.unwrap_or(0)).min(now_ms),
+            // After a backward step of the wall clock, both stored times may be in the future.
+            false => {
+                let newest_time_ms = now_ms.saturating_sub(self.context.snapshot_age_ms);
+                let previous_ms = catalog.backup_unix_time_ms.filter(|time_ms| *time_ms <= now_ms);
+                snapshot_time_ms.min(newest_time_ms).max(previous_ms.unwrap_or(0))
+            }
         };
         Step::Propose(vec![
             Change::RecordBackup(time_ms),

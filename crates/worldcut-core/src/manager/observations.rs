@@ -23,6 +23,8 @@ pub(super) struct LeaderContext<'a> {
     pub health: &'a Health,
     pub settings: &'a Settings,
     pub unix_time_ms: u64,
+    /// The age of the newest snapshot at `unix_time_ms`, which no step of the wall clock changes.
+    pub snapshot_age_ms: u64,
     pub leader_id: LeaderId,
 }
 
@@ -68,6 +70,7 @@ impl Observations {
             health: &self.health,
             settings: &self.config.settings,
             unix_time_ms: self.unix_time_ms,
+            snapshot_age_ms: self.snapshot_age.get_observed_age_ms(catalog.newest.id),
             leader_id: self.leader_id,
         })
     }

@@ -11,6 +11,8 @@ pub(super) struct SnapshotAge {
     first_seen_time: Time,
     /// The age at that time, by the wall clock. It is 0 if that is behind the snapshot's.
     initial_age_ms: u64,
+    /// The time of the last call of [`Self::observe_newest`].
+    observed_time: Time,
 }
 
 impl SnapshotAge {
@@ -20,8 +22,14 @@ impl SnapshotAge {
                 0 => 0,
                 time_ms => unix_time_ms.saturating_sub(time_ms),
             };
-            *self = Self { id: newest.id, first_seen_time: now, initial_age_ms };
+            (self.id, self.first_seen_time, self.initial_age_ms) = (newest.id, now, initial_age_ms);
         }
+        self.observed_time = now;
+    }
+
+    /// Returns the age at the last call of [`Self::observe_newest`].
+    pub(super) fn get_observed_age_ms(&self, newest_id: Epoch) -> u64 {
+        self.get_age_ms(self.observed_time, newest_id)
     }
 
     /// Returns 0 before the first snapshot, and for one that has completed since the last call of

@@ -34,7 +34,7 @@ pub(super) enum CredentialsCommand {
     },
     /// Start a new authority, without downtime; this also upgrades a directory of an earlier release
     Rotate,
-    /// Finish a rotation: revoke the certificates of all earlier authorities
+    /// Finish a rotation: revoke the certificates of every authority but this directory's
     Retire,
 }
 
@@ -90,7 +90,7 @@ pub(super) async fn run_command(
         CredentialsCommand::Rotate => rotate_authority(cluster).await?,
         CredentialsCommand::Retire => {
             cluster.retire_authorities().await?;
-            "Revoked the certificates of all earlier authorities."
+            "Revoked the certificates of every authority but this directory's."
         }
     };
     print_result(options, json!({"authority": cluster.get_certificate().authority}), text)

@@ -156,8 +156,12 @@ impl Cluster {
     /// Fails if that would also revoke this directory or a node.
     async fn retire_owned_authorities(&self, holder: &str, command: &str) -> Result<()> {
         let mut trust = self.credentials.get_trust();
-        let mut owned = trust.authority_owners.clone();
-        owned.retain(|name, owner| owner == holder && !trust.retired_authorities.contains(name));
+        let mut owned = BTreeSet::from_iter(trust.authorities.keys().cloned());
+        owned.retain(|name| {
+            // `init` records no owner.
+            let owner = trust.authority_owners.get(name).map_or(FIRST_OPERATOR.0, String::as_str);
+            owner == holder && !trust.retired_authorities.contains(name)
+        });
         if owned.is_empty() {
             return Ok(());
         }
@@ -166,11 +170,11 @@ impl Cluster {
             used.extend(self.connect_admin().await?.get_status().await?.certificates.into_keys());
         }
         ensure!(
-            used.iter().all(|certificate| !owned.contains_key(&certificate.authority)),
+            used.iter().all(|certificate| !owned.contains(&certificate.authority)),
             "{holder} has the key of an authority that is in use, and so can issue new \
              certificates; replace it with `credentials rotate` and `credentials retire`"
         );
-        trust.retired_authorities.extend(owned.into_keys());
+        trust.retired_authorities.extend(owned);
         self.publish_revocation(&trust, command).await
     }
 
@@ -220,10 +224,16 @@ impl Cluster {
     }
 
     /// Revokes the certificates of every authority but that of this directory's certificate. Fails
-    /// if a running node still uses one.
+    /// if a running node still uses one, or if this directory lacks the remaining authority's key.
     pub async fn retire_authorities(&self) -> Result<()> {
         self.check_operator("credentials retire")?;
         let current = self.get_certificate().authority;
+        let authority = Authority::load(&self.directory.join(CREDENTIALS_DIRECTORY))?;
+        ensure!(
+            authority.is_some_and(|authority| authority.get_name() == current),
+            "this directory does not have the key of {current}, the only authority that would \
+             remain; run `credentials retire` in the directory in which `credentials rotate` last ran"
+        );
         if !self.is_stopped()? {
             self.wait_for_authority(&current).await?;
         }

@@ -14,7 +14,7 @@ use crate::support::expect_failure;
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns the directories of the authority and of one running machine.
-fn start_one_host() -> (TestCluster, TestCluster) {
+pub(super) fn start_one_host() -> (TestCluster, TestCluster) {
     let authority = TestCluster::new();
     authority.run_command(&format!("init --workload {WORKLOAD} --hosts 127.0.0.1"));
     let host = issue_directory(&authority, "--machine machine-0");
@@ -22,7 +22,7 @@ fn start_one_host() -> (TestCluster, TestCluster) {
     (authority, host)
 }
 
-fn renew_host(authority: &TestCluster, host: &TestCluster) {
+pub(super) fn renew_host(authority: &TestCluster, host: &TestCluster) {
     let issued = issue_directory(authority, "--machine machine-0");
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/install-directory");
     let mut command = Command::new("sh");

@@ -92,3 +92,18 @@ fn the_backup_of_a_changing_world_is_as_old_as_its_snapshot() {
     let age_ms = cluster.get_status().backup_age_ms;
     assert!(age_ms > Some(9_000), "{age_ms:?}");
 }
+
+#[test]
+fn a_repeated_backup_keeps_its_age_after_the_clock_is_stepped_back() {
+    let (mut cluster, clock) = launch_with_clock();
+    cluster.edit_server_status(to_server(0), |status| status.parts.clear());
+    cluster.run_for(10 * SECOND);
+    let newest = cluster.get_status().recent_snapshots.pop().unwrap();
+    let (id, unix_time_ms) = (newest.id, newest.unix_time_ms);
+    cluster.run_request(AdminRequest::RecordBackup { id, unix_time_ms });
+    clock.store(DAY_MS, Ordering::Relaxed);
+    cluster.run_for(SECOND);
+    cluster.run_request(AdminRequest::RecordBackup { id, unix_time_ms });
+    let age_ms = cluster.get_status().backup_age_ms.unwrap();
+    assert!((9_000..20_000).contains(&age_ms), "{age_ms}");
+}

@@ -11,7 +11,7 @@ use rustls::pki_types::pem::PemObject;
 use worldcut_core::protocol::trust::Trust;
 
 use super::authority::parse_certificate;
-use super::trust_file::read_trust;
+use super::trust_file::{read_trust, read_trust_copy};
 use crate::runtime::write_durably;
 
 /// The first authority's certificate. It never changes, so it also identifies the cluster.
@@ -25,6 +25,8 @@ pub(crate) const SHARED_IDENTITY_FILES: [&str; 2] = ["member.pem", "member.key"]
 pub(super) const TRUST_FILE: &str = "trust.json";
 /// A second [`TRUST_FILE`] in the cluster directory, which outlasts a replacement of `credentials/`.
 pub(crate) const TRUST_COPY_FILE: &str = "trust-copy.json";
+/// The [`TRUST_FILE`] that `install-directory` replaced on a host without a [`TRUST_COPY_FILE`].
+const PREVIOUS_TRUST_FILE: &str = "trust-previous.json";
 /// What a machine has instead of [`ADMIN_TOKEN_FILE`].
 const TOKEN_VERIFIER_FILE: &str = "admin-token.verifier";
 
@@ -56,6 +58,10 @@ impl CredentialFiles {
         let first = CertificateDer::from_pem_slice(first_pem.as_bytes())
             .with_context(|| format!("invalid {}", directory.join(AUTHORITY_FILE).display()))?;
         trust.authorities.entry(parse_certificate(&first)?.authority).or_insert(first_pem);
+        // `install-directory` does not validate this file, and a renewal must repair a damaged one.
+        if let Ok(previous) = read_trust_copy(&directory.join(PREVIOUS_TRUST_FILE), &trust) {
+            trust.merge(&previous);
+        }
         let token_verifier = match read_optional(TOKEN_VERIFIER_FILE)? {
             None => read_optional(ADMIN_TOKEN_FILE)?.map(|token| hash_proof(&hash_token(&token))),
             verifier => verifier,
