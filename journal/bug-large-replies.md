@@ -15,3 +15,10 @@ The check follows the handler, because only then is the size known. A check befo
 **Tests.** `large_replies_stop_at_the_queue_limit_of_their_caller` sent 30 MB against a limit of 1 MiB before the fix. `under_pressure_a_large_reply_fails_only_before_a_commit`. `a_server_reports_a_large_inbox_after_its_senders_have_their_acknowledgements`. `large_replies_wait_for_the_acknowledgement_of_earlier_ones`. `under_pressure_a_broker_forwards_a_large_reply_only_if_its_callee_has_committed` covers the middle of a chain.
 
 **Cost.** An admitted action with a large reply can now end as `overloaded`, and its handler's time is spent. Large replies are limited to 4 MiB for each acknowledgement, and the server's other expensive messages wait with them. At the queue limit, the two servers refuse other players' new actions too.
+
+**After the fix.** An independent model tester of this fix found two faults in it. The pressure that a server reported
+for such replies renewed itself, so after a backlog of 3 s it refused every action for as long as the replies went on.
+It is now reported only at the highest level, which the report itself never reaches
+(`the_pressure_that_large_replies_report_does_not_sustain_itself`). A reply behind a forwarder was also refused although
+the action had paid a fee. A call's id now inherits that fact
+(`a_large_reply_behind_a_broker_is_work_under_way_once_the_action_has_committed`).

@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize};
 
-use super::progress::{Progress, READ_ONLY_BIT};
+use super::progress::{Progress, READ_ONLY_BIT, follows_effects, inherit_effects};
 use super::{ATTACHED_POCKET, Asset, Context, Error, MAIN_POCKET, Message, Pocket};
 use super::{Result, Sender, Stored, check_size};
 use crate::codec::Slice;
@@ -173,6 +173,7 @@ impl Context<'_> {
         let staging = &self.executor.staging;
         let own = if staging.has_effects() { Progress::CallerChanged } else { Progress::Unchanged };
         let call_id = own.max(staging.progress).mark_call_id(self.generate_internal_id());
+        let call_id = inherit_effects(self.origin, call_id);
         self.stage_request(to, request, attach, Some(call_id))?;
         let row = CallRow { origin: self.origin, sender: self.sender, continuation };
         self.write_row(RowKey::new(tag::CALL, call_id), &row);
@@ -239,14 +240,14 @@ impl Context<'_> {
     /// Refuses a large reply to the call `call_id` of `caller` like a new action, unless an earlier
     /// step has committed. A reply that must go out makes this server refuse others instead.
     fn admit_large_reply(&mut self, caller: ObjectId, shard: ShardId, call_id: u64) -> Result<()> {
-        let has_changed = |progress| progress >= Progress::CallerChanged;
         let check_limit = |limit| self.check_pressure(shard, &[Flow::Object(caller)], limit);
-        if has_changed(self.executor.staging.progress) {
-            if check_limit(Pressure::High).is_err() {
+        if self.executor.staging.progress >= Progress::CallerChanged {
+            // The report raises the pressure to `High`, so that level must not renew it.
+            if self.check_pressure(shard, &[], Pressure::Full).is_err() {
                 self.executor.reply_backlog_end = self.executor.tick + REPLY_BACKLOG_TICKS;
             }
             Ok(())
-        } else if has_changed(Progress::from_call_id(call_id)) {
+        } else if follows_effects(call_id) {
             check_limit(Pressure::Full)
         } else {
             check_limit(Pressure::High)

@@ -2,8 +2,10 @@
 //!
 //! A call's id reaches its row, its request and its reply, so its highest bits carry that fact.
 
-use super::Error;
+use super::{Error, Origin};
 
+/// A step of a caller further up the chain had effects.
+const UPSTREAM_CHANGED_BIT: u64 = 1 << 60;
 const CALLER_CHANGED_BIT: u64 = 1 << 61;
 const CALLEE_COMMITTED_BIT: u64 = 1 << 62;
 /// Only a reply has this bit: the callee has changed nothing.
@@ -41,11 +43,6 @@ impl Progress {
         }
     }
 
-    /// Returns the caller's progress when it made the call `call_id`.
-    pub(super) fn from_call_id(call_id: u64) -> Self {
-        Self::from_reply(call_id | READ_ONLY_BIT, None).0
-    }
-
     /// Returns the progress after a reply with `reply_id` and `error`, and the id of its call.
     pub(crate) fn from_reply(reply_id: u64, error: Option<&Error>) -> (Self, u64) {
         let has_committed =
@@ -66,5 +63,20 @@ impl Progress {
             return error;
         }
         Error::new(Error::INCOMPLETE, format!("a callee has committed, and then: {error}"))
+    }
+}
+
+/// Returns whether any step before the call `call_id` had effects, on any object of its chain.
+pub(super) fn follows_effects(call_id: u64) -> bool {
+    call_id & (UPSTREAM_CHANGED_BIT | CALLER_CHANGED_BIT | CALLEE_COMMITTED_BIT) != 0
+}
+
+/// Passes that fact on from `origin` to the id of a call that its handler makes.
+pub(super) fn inherit_effects(origin: Origin, call_id: u64) -> u64 {
+    match origin {
+        Origin::Caller { call_id: served_id, .. } if follows_effects(served_id) => {
+            call_id | UPSTREAM_CHANGED_BIT
+        }
+        _ => call_id,
     }
 }

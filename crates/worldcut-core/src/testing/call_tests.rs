@@ -332,3 +332,40 @@ fn under_pressure_a_broker_forwards_a_large_reply_only_if_its_callee_has_committ
         assert_eq!(executor.reply_backlog_end > executor.tick, price > 0, "the report of pressure");
     }
 }
+
+/// Returns the result of a purchase through a broker that changes nothing, under `pressure`, and
+/// whether the server then refuses new work.
+fn buy_through_broker(fee: u64, price: u64, pressure: Pressure) -> (String, bool) {
+    let mut world = TestWorld::new(|game| {
+        game.add_action("delegate", move |cx, Delegate { broker, buy }| {
+            if fee > 0 {
+                cx.mint_currency(GOLD, fee, 0)?;
+            }
+            cx.call(broker, buy, &[])
+        });
+        game.add_handler("broker", start_purchase);
+        game.add_handler("shop", sell);
+    });
+    let buyer = world.create_object(ShardId(0), "buyer", |_| Ok(()));
+    let broker = world.create_object(ShardId(1), "broker", |cx| cx.mint_currency(GOLD, 1, 0));
+    let shop = world.create_object(ShardId(2), "shop", |_| Ok(()));
+    let buy = Buy { shop, price, answer: "medium".into(), then: String::new() };
+    let id = world.submit_action(buyer, json!({"kind": "delegate", "broker": broker, "buy": buy}));
+    (0..1 + price).for_each(|_| assert!(world.deliver_message()));
+    world.executor.pressure = pressure;
+    let mut market = Market { world, buyer, shop };
+    let description = market.describe_result(id);
+    (description, market.world.executor.reply_backlog_end > market.world.executor.tick)
+}
+
+#[test]
+fn a_large_reply_behind_a_broker_is_work_under_way_once_the_action_has_committed() {
+    assert_eq!(buy_through_broker(0, 0, Pressure::High).0, Error::OVERLOADED);
+    assert_eq!(buy_through_broker(1, 0, Pressure::High).0, "value");
+}
+
+#[test]
+fn the_pressure_that_large_replies_report_does_not_sustain_itself() {
+    assert_eq!(buy_through_broker(0, 1, Pressure::High), ("value".into(), false));
+    assert_eq!(buy_through_broker(0, 1, Pressure::Full), ("value".into(), true));
+}
