@@ -15,3 +15,6 @@ anything, and the restore is the remedy.
 **Test.** `a_running_world_is_not_replaced_by_a_snapshot_that_no_store_has_confirmed`.
 
 **Cost.** A world that is not blocked cannot be restored while some group has no store that has caught up.
+
+**Narrowed.** A group with no running store needs no confirmation. Requiring one refused restores that earlier only
+blocked until the stores returned, which two tests of backups showed.

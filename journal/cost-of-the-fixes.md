@@ -19,3 +19,15 @@ With 600,000 objects, for 30 s after 10 s of warm-up, with its crash at 15 s.
 
 In the first run the host kept the machine's CPUs waiting for 2.5 s, against under 0.8 s in the others. Without it, the fixes cost
 about 5% more CPU time. The likeliest cause, which was not measured alone, is that each value is decoded once more when it is written.
+
+## `slice`
+
+For 40 s, with its crash at 12 s and its loss of a machine at 28 s. The host was busy during the first runs.
+
+| | `e7b341b` | `4618339` |
+|---|---|---|
+| Time for which the CPUs waited for the host, s | 372 / 239 / 14 | 849 / 49 / 26 |
+| Valid | no report in 160 s / yes / yes | no (70 gaps) / yes / yes |
+| Main number, ms | none / 34 / 30 | 225 / 31 / 30 |
+| Cores | none / 5.6 / 5.2 | 6.5 / 5.3 / 5.3 |
+| Longest tick gap, ms | none / 64 / 52 | 202 / 62 / 55 |

@@ -98,10 +98,11 @@ impl Evaluator<'_> {
     fn await_stored_copy(&self, progress: &RestoreProgress, id: Epoch) -> Option<StepResult> {
         let LeaderContext { placement, health, .. } = self.context;
         let is_confirmed = |shard: &ShardPlacement| {
-            let mut stores = placement.groups[shard.group as usize].list_holders();
-            stores.any(|it| {
-                health.is_up(it) && has_snapshot(&health.stores[&it].status, shard.group, id)
-            })
+            let stores = placement.groups[shard.group as usize].list_holders();
+            let mut running = stores.filter(|it| health.is_up(*it)).peekable();
+            // A group that is wholly down shows no loss, and the restore blocks until it returns.
+            running.peek().is_none()
+                || running.any(|it| has_snapshot(&health.stores[&it].status, shard.group, id))
         };
         if self.blocked_reason.is_some() || placement.shards.iter().all(is_confirmed) {
             return None;
