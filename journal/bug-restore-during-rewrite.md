@@ -16,5 +16,5 @@ anything, and the restore is the remedy.
 
 **Cost.** A world that is not blocked cannot be restored while some group has no store that has caught up.
 
-**Narrowed.** A group with no running store needs no confirmation. Requiring one refused restores that earlier only
+**Narrowed.** A group with under two running stores needs no confirmation. Requiring one refused restores that earlier only
 blocked until the stores returned, which two tests of backups showed.

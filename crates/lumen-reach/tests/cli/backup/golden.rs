@@ -50,3 +50,8 @@ fn a_backup_of_format_2_restores_whole_and_takes_further_pushes() {
 fn a_backup_with_blocks_of_format_2_restores_whole_and_takes_further_pushes() {
     check_golden_backup("format-2-blocks-2");
 }
+
+#[test]
+fn a_backup_with_blocks_of_format_3_restores_whole_and_takes_further_pushes() {
+    check_golden_backup("format-2-blocks-3");
+}

@@ -99,10 +99,10 @@ impl Evaluator<'_> {
         let LeaderContext { placement, health, .. } = self.context;
         let is_confirmed = |shard: &ShardPlacement| {
             let stores = placement.groups[shard.group as usize].list_holders();
-            let mut running = stores.filter(|it| health.is_up(*it)).peekable();
-            // A group that is wholly down shows no loss, and the restore blocks until it returns.
-            running.peek().is_none()
-                || running.any(|it| has_snapshot(&health.stores[&it].status, shard.group, id))
+            let running = Vec::from_iter(stores.filter(|it| health.is_up(*it)));
+            // With most of a group down, the restore blocks until those stores return.
+            running.len() < 2
+                || running.iter().any(|it| has_snapshot(&health.stores[it].status, shard.group, id))
         };
         if self.blocked_reason.is_some() || placement.shards.iter().all(is_confirmed) {
             return None;
