@@ -7,6 +7,11 @@ use serde_json::Value;
 use super::{TestBackup, export_contents};
 use crate::support::{TestCluster, copy_directory};
 
+/// From blocks of format 3 on, the copy that the restore has replaced has a name too.
+fn is_replaced(name: &Value) -> bool {
+    name.as_str().is_some_and(|name| name.starts_with("before-restore-of-"))
+}
+
 /// The snapshots are a base, a delta, and a change after a restore of the base.
 fn check_golden_backup(name: &str) {
     let source =
@@ -14,7 +19,7 @@ fn check_golden_backup(name: &str) {
     let backup = TestBackup::new();
     copy_directory(&source.join("backup/."), backup.0.path());
     let mut copies = backup.verify_all_copies();
-    copies.retain(|copy| copy["name"].is_string());
+    copies.retain(|copy| copy["name"].is_string() && !is_replaced(&copy["name"]));
     let names: Vec<_> = copies.iter().map(|copy| copy["name"].as_str().unwrap()).collect();
     assert_eq!(names, ["base", "delta", "restored"]);
 
@@ -32,7 +37,8 @@ fn check_golden_backup(name: &str) {
     let report = cluster.run_json(&format!("backup push {backup} --take-over"));
     assert!(report["snapshots"].as_array().unwrap().contains(&id));
     backup.prune_old_copies();
-    let names: Vec<_> = backup.verify_all_copies().iter().map(|it| it["name"].clone()).collect();
+    let mut names = Vec::from_iter(backup.verify_all_copies().iter().map(|it| it["name"].clone()));
+    names.retain(|name| !is_replaced(name));
     assert_eq!(names, ["base".into(), "delta".into(), "restored".into(), Value::Null]);
 }
 
