@@ -288,6 +288,26 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the record of server-1 has revived an obsolete configuration")]
+    fn known_issue_the_record_of_a_stopped_node_revives_no_configuration() {
+        let directory = tempfile::tempdir().unwrap();
+        let obsolete = Config::parse(TEXT).unwrap();
+        let cluster =
+            Cluster::create(&directory, &obsolete).unwrap().with_valid_config(refuse_rules);
+        cluster.record_node_config("server-1".parse().unwrap()).unwrap();
+        cluster.stop_all().unwrap();
+        // The patch runs with a new value and a new key, and never starts server-1.
+        let text = format!("seed = 2\n{TEXT}[rules]\ntax = 1");
+        fs::write(directory.path().join(CONFIG_FILE), text).unwrap();
+        Cluster::open(&directory).unwrap().with_valid_config(|_| Ok(()));
+        let reverted = Cluster::open(&directory).unwrap().with_valid_config(refuse_rules);
+        assert_ne!(
+            *reverted.config, obsolete,
+            "the record of server-1 has revived an obsolete configuration"
+        );
+    }
+
+    #[test]
     fn a_mistyped_certificate_path_is_not_used() -> Result<()> {
         let directory = tempfile::tempdir()?;
         Cluster::create(&directory, &Config::parse(TEXT)?)?;

@@ -235,6 +235,31 @@ fn an_interrupted_recovery_can_be_repeated_beside_the_old_quorum() -> Result {
 }
 
 #[test]
+#[should_panic(expected = "`manager recover` would refuse, and the world is blocked")]
+fn known_issue_an_interrupted_recovery_can_be_repeated_if_its_survivor_leads_the_old_quorum() {
+    // Only some seeds show the fault.
+    for seed in 0..16 {
+        let mut simulation = start_cluster(Plan { seed, ..build_manual_plan() }).unwrap();
+        pay_durably(&mut simulation, 0).unwrap();
+        // The recovery waits two failure timeouts for this gateway.
+        simulation.power_off(&[NodeId::new(Role::Gateway, 1)]);
+        simulation.force_quorum(&MANAGERS[..1]);
+        assert!(simulation.get_status().unwrap().is_recovery_pending);
+        simulation.run_for(milliseconds(500)).unwrap();
+        simulation.power_off(&MANAGERS[..1]);
+        simulation.power_on(&MANAGERS, Duration::ZERO);
+        simulation.power_on(&[NodeId::new(Role::Gateway, 1)], Duration::ZERO);
+        simulation.run_for(milliseconds(12_000)).unwrap();
+        // A leader that is still comparing its catalog with the stores answers no request.
+        let is_replaceable = simulation.get_status().is_ok_and(|status| status.is_catalog_stale);
+        assert!(
+            is_replaceable || take_snapshot(&mut simulation).is_ok(),
+            "`manager recover` would refuse, and the world is blocked: seed {seed}"
+        );
+    }
+}
+
+#[test]
 #[should_panic(expected = "the world resumed from old disks")]
 fn known_issue_a_cold_start_from_old_disks_does_not_wait_for_the_current_store() {
     let mut simulation = start_cluster(build_manual_plan()).unwrap();
