@@ -1,5 +1,6 @@
 //! A whole world in one thread, for unit tests of game logic.
 
+mod allocator;
 #[cfg(test)]
 mod call_tests;
 #[cfg(test)]
@@ -32,6 +33,8 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use serde_json::Value as Json;
 
+#[doc(hidden)]
+pub use self::allocator::SequentialAllocator;
 pub use self::sessions::{ActionId, ActionState};
 use crate::api::{Component, Context, Game, Pocket, Result, Zone};
 use crate::archive::Summary;

@@ -13,10 +13,10 @@ use worldcut_core::manager::{Manager, ManagerOptions};
 use worldcut_core::node::{NodeConfig, Time};
 use worldcut_core::server::Server;
 use worldcut_core::store::Store;
+use worldcut_core::testing::SequentialAllocator;
 
 use super::transport::Transport;
 use super::{Cluster, NodeEvent, Process, StopMode};
-use crate::faults::SequentialAllocator;
 use crate::game;
 use crate::process::{InterruptibleDisk, build_program};
 use crate::simulation::Event;

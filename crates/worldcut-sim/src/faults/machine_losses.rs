@@ -4,16 +4,15 @@
 //! the leader or a cold start in which the machines return at different times.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use worldcut_core::disk::Disk;
 use worldcut_core::ids::{NodeId, Role};
-use worldcut_core::manager::{NodeAllocator, read_voter_sets};
+use worldcut_core::manager::read_voter_sets;
 use worldcut_core::protocol::admin::RecoveryChoice;
 use worldcut_core::settings::VOTER_COUNTS;
-use worldcut_core::topology::{MachineIndex, NodeAddress, Topology};
+use worldcut_core::topology::{MachineIndex, Topology};
 
 use super::{Fault, FaultKind};
 use crate::check::{Check, Violation, ensure};
@@ -27,21 +26,6 @@ use crate::statistics::Statistics;
 /// server, or race with the leader's own topology changes.
 const EXCLUDED_FAULTS: [FaultKind; 4] =
     [FaultKind::DiskLoss, FaultKind::DiskCorruption, FaultKind::Drain, FaultKind::TopologyChange];
-
-pub(crate) struct SequentialAllocator;
-
-impl NodeAllocator for SequentialAllocator {
-    fn add_node(
-        &self,
-        topology: &mut Topology,
-        role: Role,
-        machine: MachineIndex,
-    ) -> io::Result<NodeId> {
-        let node = NodeId::new(role, topology.list_nodes(role).count() as u32);
-        topology.nodes.insert(node, NodeAddress { machine, port: 0, public_port: None });
-        Ok(node)
-    }
-}
 
 impl Plan {
     /// Gives the plan four to eight machines and the default voters, and makes it lose all but three.

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 pub(crate) use generator::FaultGenerator;
 pub use generator::FaultKind;
-pub(crate) use machine_losses::SequentialAllocator;
 use worldcut_core::disk::MemoryDisk;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::protocol::admin::AdminRequest;

@@ -237,12 +237,12 @@ fn a_push_during_a_restore_waits_for_it() {
     backup.verify_all_copies();
 }
 
-#[test]
-fn a_push_during_a_restore_reports_no_fork() {
-    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
-    let id = cluster.run_json("snapshot create")["id"].take();
-    cluster.run_command("snapshot create");
-    backup.push_from(&cluster);
+/// Restores snapshot `id` with three stores stopped, and starts them once a push has been refused.
+pub(super) fn expect_push_error_during_restore(
+    cluster: &TestCluster,
+    backup: &TestBackup,
+    id: &Value,
+) {
     let change_stores = |verb: &str| {
         (1..4).for_each(|index| drop(cluster.run_command(&format!("node {verb} store-{index}"))));
     };
@@ -250,12 +250,21 @@ fn a_push_during_a_restore_reports_no_fork() {
     change_stores("stop");
     let mut command = cluster.build_command(&format!("snapshot restore {id}"));
     let restore = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    wait_until(|| id == get_leader_status(&cluster).newest_complete_snapshot);
-    let is_blocked = || matches!(get_leader_status(&cluster).state, ClusterState::Blocked { .. });
+    wait_until(|| *id == get_leader_status(cluster).newest_complete_snapshot);
+    let is_blocked = || matches!(get_leader_status(cluster).state, ClusterState::Blocked { .. });
     wait_until(is_blocked);
     cluster.expect_error(&format!("backup push {backup}"), "has not finished restoring");
     change_stores("start");
     expect_success(restore.wait_with_output().unwrap());
+}
+
+#[test]
+fn a_push_during_a_restore_reports_no_fork() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    let id = cluster.run_json("snapshot create")["id"].take();
+    cluster.run_command("snapshot create");
+    backup.push_from(&cluster);
+    expect_push_error_during_restore(&cluster, &backup, &id);
     backup.push_from(&cluster);
     backup.verify_all_copies();
 }

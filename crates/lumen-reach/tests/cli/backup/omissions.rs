@@ -1,12 +1,10 @@
 //! A push that cannot copy a retained snapshot says so, and copies the later ones.
 
 use std::fs;
-use std::process::Stdio;
 
-use worldcut_core::protocol::admin::ClusterState;
-
+use super::faults::expect_push_error_during_restore;
 use super::{IDLE_OPTIONS, TestBackup, get_leader_status, wait_until_idle};
-use crate::support::{TestCluster, expect_success, wait_until};
+use crate::support::{TestCluster, wait_until};
 
 #[test]
 fn a_lost_snapshot_is_reported_and_later_ones_are_copied() {
@@ -40,17 +38,7 @@ fn a_push_fails_during_a_blocked_restore_of_the_newest_copy() {
         fs::remove_file(format!("{backup}/snapshots/{}.json", copy["id"])).unwrap();
     }
     let later_id = cluster.run_json("snapshot create --name later")["id"].take();
-    let change_stores = |verb: &str| {
-        (1..4).for_each(|index| drop(cluster.run_command(&format!("node {verb} store-{index}"))));
-    };
-    change_stores("stop");
-    let mut command = cluster.build_command(&format!("snapshot restore {id}"));
-    let restore = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    wait_until(|| id == get_leader_status(&cluster).newest_complete_snapshot);
-    wait_until(|| matches!(get_leader_status(&cluster).state, ClusterState::Blocked { .. }));
-    cluster.expect_error(&format!("backup push {backup}"), "has not finished restoring");
-    change_stores("start");
-    expect_success(restore.wait_with_output().unwrap());
+    expect_push_error_during_restore(&cluster, &backup, &id);
     backup.push_from(&cluster);
     assert!(backup.verify_all_copies().iter().any(|copy| copy["id"] == later_id));
 }

@@ -1,28 +1,13 @@
 //! Which managers vote, and which of them a cold start needs.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Cluster, SECOND, to_manager};
 use crate::ids::{NodeId, Role};
 use crate::manager::NodeAllocator;
-use crate::topology::{MachineIndex, NodeAddress, Topology};
-
-struct Allocator;
-
-impl NodeAllocator for Allocator {
-    fn add_node(
-        &self,
-        topology: &mut Topology,
-        role: Role,
-        machine: MachineIndex,
-    ) -> io::Result<NodeId> {
-        let node = NodeId::new(role, topology.list_nodes(role).count() as u32);
-        topology.nodes.insert(node, NodeAddress { machine, port: 0, public_port: None });
-        Ok(node)
-    }
-}
+use crate::testing::SequentialAllocator;
+use crate::topology::{MachineIndex, Topology};
 
 /// Returns a running cluster whose first managers are on `manager_machines`, as after its growth.
 /// The managers that the leader adds have been started.
@@ -32,9 +17,9 @@ fn launch_grown_cluster(racks: &[u32], manager_machines: &[MachineIndex]) -> Clu
     topology.machines.values_mut().zip(racks).for_each(|(machine, rack)| machine.rack = *rack);
     topology.nodes.retain(|node, _| node.role != Role::Manager);
     for machine in manager_machines {
-        Allocator.add_node(topology, Role::Manager, *machine).unwrap();
+        SequentialAllocator.add_node(topology, Role::Manager, *machine).unwrap();
     }
-    cluster.options.node_allocator = Some(Arc::new(Allocator));
+    cluster.options.node_allocator = Some(Arc::new(SequentialAllocator));
     let mut cluster = cluster.create_world();
     start_added_nodes(&mut cluster);
     cluster
@@ -133,7 +118,7 @@ fn a_removal_that_needs_a_successor_for_its_voter_finishes_once_a_machine_is_add
     cluster.run_for(3 * SECOND);
     let addition = cluster.build_change(|topology| {
         topology.machines.insert(4, topology.machines[&0].clone());
-        Allocator.add_node(topology, Role::Store, 4).unwrap();
+        SequentialAllocator.add_node(topology, Role::Store, 4).unwrap();
     });
     cluster.ask_managers(2, &addition);
     start_added_nodes(&mut cluster);
