@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**A test that changed.** `the_age_of_an_idle_worlds_backup_starts_at_each_push_and_survives_a_restart` failed once at a load
+**Open.** `the_age_of_an_idle_worlds_backup_starts_at_each_push_and_survives_a_restart` failed once at a load
 average of 110. The leader resigned during the push, and its successor did not yet know that the world was idle, so the
-age was too high. The test now judges only a push during which the world stayed idle.
+age was too high. No fix was tried. A version of the test that skipped such a push was weaker, as a model's review found, and was reverted.

@@ -177,18 +177,10 @@ fn the_age_of_an_idle_worlds_backup_starts_at_each_push_and_survives_a_restart()
     wait_until_idle(&cluster);
     assert_eq!(get_leader_status(&cluster).backup_age_ms, None);
     backup.push_from(&cluster);
-    let mut age_ms = 0;
-    // A new leader, as on a starved host, takes snapshots before it knows that the world is idle.
-    wait_until(|| {
-        let (before, start) = (get_leader_status(&cluster), Instant::now());
-        backup.push_from(&cluster);
-        let after = get_leader_status(&cluster);
-        age_ms = after.backup_age_ms.unwrap();
-        let is_same_snapshot = before.newest_complete_snapshot == after.newest_complete_snapshot;
-        let was_idle = before.is_idle && after.is_idle && is_same_snapshot;
-        assert!(!was_idle || u128::from(age_ms) <= start.elapsed().as_millis(), "{age_ms}");
-        was_idle
-    });
+    let start = Instant::now();
+    backup.push_from(&cluster);
+    let age_ms = get_leader_status(&cluster).backup_age_ms.unwrap();
+    assert!(u128::from(age_ms) <= start.elapsed().as_millis(), "{age_ms}");
     cluster.run_command("down");
     cluster.run_command("up --detach");
     assert!(get_leader_status(&cluster).backup_age_ms > Some(age_ms));

@@ -7,21 +7,18 @@ use serde_json::Value;
 use super::{TestBackup, export_contents};
 use crate::support::{TestCluster, copy_directory};
 
-/// From blocks of format 3 on, the copy that the restore has replaced has a name too.
-fn is_replaced(name: &Value) -> bool {
-    name.as_str().is_some_and(|name| name.starts_with("before-restore-of-"))
-}
+const NAMES: &[&str] = &["base", "delta", "restored"];
 
 /// The snapshots are a base, a delta, and a change after a restore of the base.
-fn check_golden_backup(name: &str) {
+fn check_golden_backup(name: &str, expected_names: &[&str]) {
     let source =
         Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/cli/backup/golden/{name}"));
     let backup = TestBackup::new();
     copy_directory(&source.join("backup/."), backup.0.path());
     let mut copies = backup.verify_all_copies();
-    copies.retain(|copy| copy["name"].is_string() && !is_replaced(&copy["name"]));
+    copies.retain(|copy| copy["name"].is_string());
     let names: Vec<_> = copies.iter().map(|copy| copy["name"].as_str().unwrap()).collect();
-    assert_eq!(names, ["base", "delta", "restored"]);
+    assert_eq!(names, expected_names);
 
     let restore_copy = |index: usize| -> TestCluster {
         let cluster = backup.restore_cluster(&copies[index]["id"]);
@@ -30,34 +27,34 @@ fn check_golden_backup(name: &str) {
         cluster
     };
     drop(restore_copy(1));
-    let cluster = restore_copy(2);
+    let cluster = restore_copy(names.len() - 1);
     let [payer, payee] = cluster.find_characters();
     cluster.connect_player(&payer).pay_durably(&payee, 3);
     let id = cluster.run_json("snapshot create")["id"].take();
     let report = cluster.run_json(&format!("backup push {backup} --take-over"));
     assert!(report["snapshots"].as_array().unwrap().contains(&id));
     backup.prune_old_copies();
-    let mut names = Vec::from_iter(backup.verify_all_copies().iter().map(|it| it["name"].clone()));
-    names.retain(|name| !is_replaced(name));
-    assert_eq!(names, ["base".into(), "delta".into(), "restored".into(), Value::Null]);
+    let names = Vec::from_iter(backup.verify_all_copies().iter().map(|it| it["name"].clone()));
+    let expected = expected_names.iter().map(|name| Value::from(*name)).chain([Value::Null]);
+    assert_eq!(names, Vec::from_iter(expected));
 }
 
 #[test]
 fn a_backup_of_format_1_restores_whole_and_takes_further_pushes() {
-    check_golden_backup("format-1");
+    check_golden_backup("format-1", NAMES);
 }
 
 #[test]
 fn a_backup_of_format_2_restores_whole_and_takes_further_pushes() {
-    check_golden_backup("format-2");
+    check_golden_backup("format-2", NAMES);
 }
 
 #[test]
 fn a_backup_with_blocks_of_format_2_restores_whole_and_takes_further_pushes() {
-    check_golden_backup("format-2-blocks-2");
+    check_golden_backup("format-2-blocks-2", NAMES);
 }
 
 #[test]
 fn a_backup_with_blocks_of_format_3_restores_whole_and_takes_further_pushes() {
-    check_golden_backup("format-2-blocks-3");
+    check_golden_backup("format-2-blocks-3", &["base", "delta", "before-restore-of-4", "restored"]);
 }
