@@ -99,6 +99,12 @@ fn the_world_outlasts_one_machine_loss_after_another() {
     assert!(total.rollback_count >= 30, "{total:?}");
 }
 
+#[test]
+#[should_panic(expected = "the recovery has lost snapshot")]
+fn known_issue_a_recovery_after_machine_losses_keeps_the_newest_snapshot() {
+    run_seeds(989..990, |seed| Plan::from_seed(seed).with_machine_losses());
+}
+
 fn cut_links(simulation: &mut Simulation, sides: [&[NodeId]; 2], duration: Duration) {
     let [senders, receivers] = sides.map(Vec::from);
     let outage = Outage { senders, receivers, is_two_way: true, lane: None, is_buffered: false };
