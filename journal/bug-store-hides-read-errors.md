@@ -10,9 +10,7 @@ branch. The store overwrote that `pins` with a sibling history's.
 **Fix.** The status has `read_error`. A store without its lineage joins only a history whose numbers have reached its own. One with unread
 files joins no new history for 30 s, and stays fenced for as long if `recovery` is among them. My first version also reported a corrupt
 block that had been repaired long before, and a simulated recovery then refused. Now a corrupt block counts only if no later snapshot
-supersedes it. A corrupt last frame of an unclosed file still looks like a torn one, since
-nothing on the disk records its sync. Reporting both would disqualify stores after a plain power loss
-(`known_issue_a_corrupt_last_frame_of_an_unclosed_file_is_reported`).
+supersedes it. A corrupt last frame of an unclosed file has [its own entry](bug-corrupt-last-write.md).
 
 **Test.** `unreadable_pins_are_not_replaced_before_they_have_been_read`,
 `a_store_that_has_lost_its_pins_stays_out_of_a_history_that_has_not_reached_its_snapshot`,

@@ -7,10 +7,8 @@ acknowledgement of a delta on top of them.
 
 **Cause.** Until a placement showed the fork, a store compared only generations and epochs.
 
-**Fix.** Writes and fetches name their history, which the store compares with its saved lineage. Layers on disk still have no history, so
-two branches whose epochs overlap can be confused after an operator has chosen between them with `manager recover --history`. That needs a
-history in every block and graph, which was not built
-(`known_issue_a_store_serves_no_abandoned_branch_whose_epochs_overlap_the_chosen_one`).
+**Fix.** Writes and fetches name their history, which the store compares with its saved lineage. The case after `manager recover --history`
+has [its own entry](bug-overlapping-branches.md).
 
 **Test.** `a_store_serves_no_snapshot_of_a_sibling_history`, `a_store_acknowledges_no_write_of_a_sibling_history`.
 

@@ -15,8 +15,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::codec;
 use crate::ids::{Epoch, Generation, impl_id_serde};
 
+mod overlaps;
 #[cfg(test)]
 mod tests;
+
+pub(crate) use self::overlaps::MAX_EPOCH_LAG;
 
 /// Declares a random 64-bit id, which is 16 hexadecimal digits in text and JSON.
 macro_rules! define_random_id {

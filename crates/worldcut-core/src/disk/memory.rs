@@ -22,6 +22,7 @@ struct State {
     /// Reads of the files whose names end with the string fail, if they overlap the range.
     unreadable: Option<(String, Range<u64>)>,
     max_append_bytes: usize,
+    sector_bytes: usize,
     is_removal_failing: bool,
     capacity_bytes: Option<u64>,
     inodes: BTreeMap<InodeNumber, Inode>,
@@ -61,7 +62,7 @@ impl Link {
 }
 
 impl Inode {
-    fn lose_unsynced_bytes(&mut self, random: &mut Pcg64Mcg) {
+    fn lose_unsynced_bytes(&mut self, random: &mut Pcg64Mcg, sector_bytes: usize) {
         let length = match random.random_range(0..3) {
             0 => self.synced_length,
             1 => self.bytes.len(),
@@ -69,7 +70,9 @@ impl Inode {
         };
         if random.random() {
             let start = random.random_range(self.synced_length..=length);
-            self.failed_ranges.push(start..random.random_range(start..=length));
+            let end = random.random_range(start..=length).next_multiple_of(sector_bytes);
+            let start = (start - start % sector_bytes).max(self.synced_length);
+            self.failed_ranges.push(start..end.min(length));
         }
         for range in self.failed_ranges.drain(..) {
             self.bytes[range].fill(0);
@@ -118,6 +121,7 @@ impl MemoryDisk {
             error_probability: 0.0,
             unreadable: None,
             max_append_bytes: usize::MAX,
+            sector_bytes: 1,
             is_removal_failing: false,
             capacity_bytes: None,
             inodes: BTreeMap::new(),
@@ -149,6 +153,11 @@ impl MemoryDisk {
         self.lock_state().max_append_bytes = byte_count;
     }
 
+    /// Makes a power loss tear unsynced bytes only in sectors of `byte_count` bytes.
+    pub fn set_sector_bytes(&self, byte_count: usize) {
+        self.lock_state().sector_bytes = byte_count;
+    }
+
     pub fn set_removal_failing(&self, is_failing: bool) {
         self.lock_state().is_removal_failing = is_failing;
     }
@@ -169,7 +178,7 @@ impl MemoryDisk {
         }
         state.commit_directory();
         for inode in state.inodes.values_mut() {
-            inode.lose_unsynced_bytes(&mut state.random);
+            inode.lose_unsynced_bytes(&mut state.random, state.sector_bytes);
         }
     }
 
@@ -250,6 +259,10 @@ impl Disk for MemoryDisk {
         let capacity_bytes = self.lock_state().capacity_bytes?;
         let used_bytes = self.list_files().ok()?.iter().map(|(_, length)| length).sum();
         Some(capacity_bytes.saturating_sub(used_bytes))
+    }
+
+    fn get_sector_bytes(&self) -> u64 {
+        self.lock_state().sector_bytes as u64
     }
 
     fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {

@@ -22,6 +22,12 @@ pub trait Disk: Send + Sync + 'static {
         None
     }
 
+    /// Returns the unit in which a power loss replaces unsynced bytes with zeros. Units are aligned
+    /// within a file.
+    fn get_sector_bytes(&self) -> u64 {
+        1
+    }
+
     /// Appends `slices` in order, creating the file if needed. After an error, any prefix of them
     /// may have been written.
     fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()>;

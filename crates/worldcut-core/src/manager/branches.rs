@@ -7,15 +7,11 @@ use super::join_names;
 use crate::defect::{Defect, Defects};
 use crate::ids::{Epoch, Generation, NodeId, Role, ShardId};
 use crate::inventory::{Inventory, Relation};
-use crate::lineage::{Cause, History, HistoryId};
+use crate::lineage::{Cause, History, HistoryId, MAX_EPOCH_LAG};
 use crate::placement::{Pins, Placement};
 use crate::protocol::admin::{RecoveryChoice, SnapshotInfo};
 use crate::protocol::control::StoreStatus;
 use crate::topology::Topology;
-
-/// No store trails the newest snapshot of its generation by this many epochs and still has a path
-/// to it. Another history's layers are further away.
-const MAX_EPOCH_LAG: u64 = 1 << 20;
 
 /// The newest known state of one history.
 #[derive(Clone, Debug)]
@@ -77,8 +73,8 @@ pub(super) struct Branches<'a> {
     topology: &'a Topology,
     /// The stores in `inventories` that have read all their files, and so prove what they do not have.
     witnesses: BTreeSet<NodeId>,
-    /// The snapshots, of any history, that a store knows to be complete.
-    complete_epochs: BTreeSet<Epoch>,
+    /// For each store in `inventories`, the snapshots of any history that it knows to be complete.
+    complete_epochs: BTreeMap<NodeId, BTreeSet<Epoch>>,
     /// The branches that no other accounts for. There is at least one.
     pub branches: Vec<Branch>,
     defects: Defects,
@@ -93,7 +89,7 @@ impl<'a> Branches<'a> {
         defects: Defects,
     ) -> Self {
         let (mut inventories, mut witnesses) = (BTreeMap::new(), BTreeSet::new());
-        let mut complete_epochs = BTreeSet::new();
+        let mut complete_epochs = BTreeMap::new();
         let mut histories = BTreeMap::from([(catalog.get_id(), catalog)]);
         let mut statuses = Vec::from_iter(
             statuses
@@ -111,7 +107,8 @@ impl<'a> Branches<'a> {
                 None if complete == 0 => continue,
                 None => guess_placement(&histories, complete),
             };
-            complete_epochs.extend(copy.pins.snapshots.iter().chain(&[complete, placement.base]));
+            let epochs = copy.pins.snapshots.iter().copied().chain([complete, placement.base]);
+            complete_epochs.insert(store, epochs.collect());
             let mut branch = Branch::new(placement, status.newest_known);
             (branch.pins, branch.stores) = (copy.pins.clone(), vec![store]);
             match histories.get_mut(&branch.get_id()) {
@@ -165,10 +162,23 @@ impl<'a> Branches<'a> {
         candidates.rfind(is_whole).filter(|_| is_last_generation).unwrap_or(branch.snapshot)
     }
 
+    /// Returns whether `epoch` on `store` is a snapshot of another history than in `branch`.
+    fn is_foreign(&self, store: NodeId, branch: &Branch, epoch: Epoch) -> bool {
+        let Some(own) = &self.inventories[&store].catalog_copy.placement else { return false };
+        let lineage = &branch.placement.lineage;
+        let highest_epoch =
+            self.complete_epochs[&store].iter().fold(own.first_epoch, |a, b| a.max(*b));
+        own.lineage.locate(epoch) != lineage.locate(epoch)
+            && (own.lineage.list_reassigned_epochs(highest_epoch, lineage).iter())
+                .any(|epochs| epochs.contains(&epoch))
+    }
+
     /// Lists the shards for which no store has a path to `epoch`.
     fn list_missing_shards(&self, branch: &Branch, epoch: Epoch) -> impl Iterator<Item = ShardId> {
+        let stores = self.inventories.iter().filter(|it| !self.is_foreign(*it.0, branch, epoch));
+        let inventories = Vec::from_iter(stores.map(|(_, inventory)| *inventory));
         branch.placement.topology.map.list_shards().filter(move |shard| {
-            let mut held = self.inventories.values().filter_map(|it| it.epochs.get(shard));
+            let mut held = inventories.iter().filter_map(|it| it.epochs.get(shard));
             !held.any(|epochs| epochs.contains(&epoch))
         })
     }
@@ -217,7 +227,10 @@ impl<'a> Branches<'a> {
     pub(super) fn find_chosen(&self, choice: RecoveryChoice) -> Result<Branch, String> {
         let branch = self.find_branch(choice.history)?;
         // The newest epoch that is whole would not do, since a rollback may have abandoned it.
-        let mut older = Vec::from_iter(self.complete_epochs.iter().copied().filter(|it| *it > 0));
+        let older = self.complete_epochs.iter().flat_map(|(store, epochs)| {
+            epochs.iter().copied().filter(|it| *it > 0 && !self.is_foreign(*store, branch, *it))
+        });
+        let mut older = Vec::from_iter(BTreeSet::from_iter(older));
         let lineage = &branch.placement.lineage;
         let head = lineage.locate(branch.snapshot);
         older.retain(|epoch| {

@@ -16,7 +16,7 @@ use super::topology_change::compute_recovered_target;
 use crate::defect::Defects;
 use crate::ids::{Epoch, Generation, NodeId, Role};
 use crate::inventory::Relation;
-use crate::lineage::Cause;
+use crate::lineage::{Cause, Lineage};
 use crate::placement::Placement;
 use crate::protocol::admin::{RecoveryChoice, SnapshotInfo};
 use crate::protocol::control::StoreStatus;
@@ -140,6 +140,7 @@ pub(super) fn plan_generation(
         Cause::Fork => format!("an operator chose history {}", branch.get_id()),
         _ => observed.recovery_cause.clone().unwrap_or("an operator ran `manager recover`".into()),
     };
+    let adoptions = adopt_snapshots(catalog, &branches, branch, &next.lineage, cause);
     changes.extend(start_generation(
         catalog,
         observed.unix_time_ms,
@@ -154,7 +155,7 @@ pub(super) fn plan_generation(
         generation,
         ..Default::default()
     })));
-    changes.extend(adopt_snapshots(catalog, &branches, branch, cause));
+    changes.extend(adoptions);
     Ok(changes)
 }
 
@@ -218,7 +219,8 @@ fn build_placement(
         next.first_epoch = next.first_epoch.max(epoch).max(catalog.highest_epoch);
         next.version = next.version.max(version + SKIPPED_VERSIONS);
     }
-    placements.iter().for_each(|placement| next.lineage.merge(&placement.lineage));
+    let snapshots = Vec::from_iter(branch.pins.snapshots.iter().copied().chain([branch.snapshot]));
+    next.lineage.merge_after(placements.iter().map(|it| &it.lineage), &snapshots);
     // An open end accepts whatever a store that returns later knows of that history.
     last_placements.iter().for_each(|it| next.lineage.set_end(it.get_id().0, None));
     if cause == Cause::Recovery {
@@ -254,10 +256,12 @@ fn list_absent_branches<'a>(health: &'a Health, chosen: &Branch) -> Vec<&'a Plac
 
 /// Keeps the snapshots that `chosen` had pinned, and of each branch that is given up the last one
 /// and the pinned ones that are whole. Only an operator removes those that the catalog lacks.
+/// A snapshot is not kept if the new `lineage` gives its epoch, or an ancestor's, to another history.
 fn adopt_snapshots(
     catalog: &Catalog,
     branches: &Branches,
     chosen: &Branch,
+    lineage: &Lineage,
     cause: Cause,
 ) -> Vec<Change> {
     let keep = |prefix: &str, id: Epoch| {
@@ -270,7 +274,11 @@ fn adopt_snapshots(
     // The stores that are left of a branch may know of a pin for which they lack layers.
     let end = chosen.placement.first_epoch.max(chosen.snapshot + 1);
     let pins = BTreeSet::from_iter(chosen.pins.snapshots.range(..end).copied());
-    let is_released = |id: &&Epoch| cause == Cause::Recovery && !pins.contains(id);
+    let is_void = |id: Epoch, old: &Placement| !old.lineage.is_located_equally(id, lineage);
+    let is_released = |id: &&Epoch| {
+        !pins.contains(id)
+            && (cause == Cause::Recovery || catalog.placement.iter().any(|it| is_void(**id, it)))
+    };
     let released = catalog.kept.keys().filter(is_released).map(|id| Change::Release(*id));
     let unknown = pins.iter().filter(|id| !catalog.kept.contains_key(id));
     let others = branches.branches.iter().filter(|branch| branch.get_id() != chosen.get_id());
@@ -278,7 +286,7 @@ fn adopt_snapshots(
         let is_unknown = |id: &Epoch| !catalog.kept.contains_key(id) && !pins.contains(id);
         let last = Some(branch.snapshot).filter(|id| *id != chosen.snapshot);
         let ids = branch.pins.snapshots.iter().copied().filter(is_unknown).chain(last);
-        ids.filter(|id| branches.is_whole(branch, *id))
+        ids.filter(|id| branches.is_whole(branch, *id) && !is_void(*id, &branch.placement))
     });
     released
         .chain(unknown.map(|id| keep("recovered", *id)))

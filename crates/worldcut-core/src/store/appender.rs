@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand_pcg::Pcg64Mcg;
 
 use super::file::{File, FileKind, FileTable, StoredBlock};
-use super::frame::{self, BULK_FRAME_BYTES, LayerKey, Record, Watermark};
+use super::frame::{self, BULK_FRAME_BYTES, Entry, LayerKey, Record, Watermark};
 use super::index::Index;
 use super::{Event, StoreEvent};
 use crate::archive::LayerId;
@@ -187,6 +187,16 @@ impl Appender {
         self.pending.extend(records.iter().map(|record| (record.entry.key, record.entry.index)));
         self.queue[0].records.splice(..0, records);
         self.due_time = Time::ZERO;
+    }
+
+    /// Drops the queued blocks for which `is_discarded` holds. Later frames go to a new file.
+    pub(super) fn discard_records(&mut self, is_discarded: impl Fn(&Entry) -> bool) {
+        for write in &mut self.queue {
+            for record in write.records.extract_if(.., |record| is_discarded(&record.entry)) {
+                self.pending.remove(&(record.entry.key, record.entry.index));
+            }
+        }
+        self.current.iter_mut().for_each(|current| current.deadline = Time::ZERO);
     }
 
     /// Starts the next frame if none is being written.

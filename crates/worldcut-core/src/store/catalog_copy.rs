@@ -22,6 +22,8 @@ pub(super) struct CatalogFile {
     pub byte_count: u64,
     /// The store has adopted another history than that of the file that it found at its start.
     pub has_changed_history: bool,
+    /// The names of the `VoidEpochs` markers that must be durable before the file has `copy`.
+    pub unsynced_markers: Vec<String>,
     loss: Option<Loss>,
     /// The error of the last write, if it failed.
     pub write_error: Option<String>,
@@ -56,6 +58,16 @@ fn read_copy(disk: &dyn Disk) -> CatalogRead {
     }
 }
 
+/// Creates the empty files `markers`, replaces the file, and returns its size.
+fn write_copy(disk: &dyn Disk, copy: &CatalogCopy, markers: &[String]) -> io::Result<u64> {
+    if !markers.is_empty() {
+        markers.iter().try_for_each(|name| disk.append(name, &[]))?;
+        disk.sync_directory()?;
+    }
+    let bytes = FILE.encode(copy);
+    FILE.replace(disk, &bytes).map(|()| bytes.len() as u64)
+}
+
 impl CatalogFile {
     /// `has_archive` says whether other files prove that the store has had a placement.
     pub(super) fn open(disk: Arc<dyn Disk>, has_archive: bool) -> io::Result<Self> {
@@ -69,6 +81,7 @@ impl CatalogFile {
             copy: CatalogCopy::default(),
             byte_count: 0,
             has_changed_history: false,
+            unsynced_markers: Vec::new(),
             loss: None,
             write_error: None,
             write_start_time: None,
@@ -153,10 +166,9 @@ impl CatalogFile {
         if self.is_dirty && self.writing_generation.is_none() {
             (self.is_dirty, self.writing_generation) = (false, Some(get_generation(&self.copy)));
             let (disk, copy) = (self.disk.clone(), self.copy.clone());
+            let markers = self.unsynced_markers.clone();
             effects.spawn(JobClass::Urgent, move || {
-                let bytes = FILE.encode(&copy);
-                let result = FILE.replace(&*disk, &bytes).map(|()| bytes.len() as u64);
-                StoreEvent(Event::CatalogWritten(result))
+                StoreEvent(Event::CatalogWritten(write_copy(&*disk, &copy, &markers)))
             });
         }
     }
@@ -173,6 +185,9 @@ impl CatalogFile {
             Ok(byte_count) => {
                 (self.byte_count, self.synced_generation) = (byte_count, generation);
                 self.write_error = None;
+                if self.is_generation_synced() {
+                    self.unsynced_markers.clear();
+                }
                 self.poll(effects);
             }
             Err(error) => {

@@ -68,6 +68,7 @@ impl Store {
                 self.yield_to_rollback(now);
             }
             self.generation = self.generation.max(new.generation);
+            self.discard_void_layers(now, &new);
             self.catalog.follow_placement(&new);
             self.catalog.poll(effects);
             let writes = self.pending_writes.take_authorized(&new);

@@ -216,9 +216,14 @@ impl FileTable {
             written_bytes: self.written_bytes.clone(),
             space: self.space.clone(),
         });
-        self.last_number = self.last_number.max(number);
+        self.reserve_numbers(number);
         self.files.insert(number, file.clone());
         file
+    }
+
+    /// Makes every later file's number higher than `last_number`.
+    pub(super) fn reserve_numbers(&mut self, last_number: u64) {
+        self.last_number = self.last_number.max(last_number);
     }
 
     /// Names a new open file. Its first append creates it on disk.

@@ -8,7 +8,7 @@
 //! torn. A closed file ends with a frame that has no blocks.
 
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -143,10 +143,48 @@ pub(super) fn write_trailer(file: &File) {
     }
 }
 
-/// Returns whether an intact frame lies between `offset` and `limit`, which proves that the bytes at
-/// `offset` were synced. Such a frame is not indexed, since it could also be part of a game's value.
-pub(super) fn has_later_frame(file: &File, offset: u64, limit: u64) -> io::Result<bool> {
+/// Returns whether the invalid `range` of the frame at `frame_offset` can be the result of a power
+/// loss: whether it overlaps a sector whose bytes of that frame are all zero.
+pub(super) fn has_torn_sector(
+    file: &File,
+    frame_offset: u64,
+    range: Range<u64>,
+) -> io::Result<bool> {
+    let sector_bytes = file.disk.get_sector_bytes();
+    let start = (range.start - range.start % sector_bytes).max(frame_offset);
+    let end = range.end.next_multiple_of(sector_bytes).min(file.length.load(Relaxed));
+    let bytes = file.disk.read_at(&file.name, start, (end - start) as usize)?;
+    let first_length = ((sector_bytes - start % sector_bytes) as usize).min(bytes.len());
+    let (first, rest) = bytes.split_at(first_length);
+    let mut sectors = std::iter::once(first).chain(rest.chunks(sector_bytes as usize));
+    Ok(sectors.any(|sector| sector.iter().all(|byte| *byte == 0)))
+}
+
+/// Returns the size of the header and directory with which `bytes` start, if they hold all of both.
+/// Either may be damaged.
+fn measure_prefix(bytes: &[u8]) -> Option<usize> {
+    let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+    let (words, _) = header.as_chunks();
+    let length = u32::from_le_bytes(words[2]) as usize;
+    if words[1].starts_with(MAGIC) && length <= rest.len() {
+        return Some(HEADER_BYTES + length);
+    }
+    let prefix = encode_prefix(&codec::decode_next(&mut &rest[..]).ok()?);
+    prefix.starts_with(&words[0]).then_some(prefix.len())
+}
+
+/// Returns whether the frame at `offset`, which [`Frame::read`] rejects, may have been synced. That
+/// holds if no interrupted write can leave its header and directory, or if an intact frame follows
+/// before `limit`. Such a frame is not indexed, since it could also be part of a game's value.
+pub(super) fn is_frame_corrupt(file: &File, offset: u64, limit: u64) -> io::Result<bool> {
     let bytes = file.disk.read_at(&file.name, offset, (limit - offset) as usize)?;
+    // A frame that ends with its directory has no blocks to lose.
+    if let Some(length) = measure_prefix(&bytes).filter(|length| *length < bytes.len())
+        && bytes[..4] != crc32c::crc32c(&bytes[4..length]).to_le_bytes()
+        && !has_torn_sector(file, offset, offset..offset + length as u64)?
+    {
+        return Ok(true);
+    }
     let headers = (offset..).zip(bytes.windows(HEADER_BYTES));
     for (start, _) in headers.filter(|(_, header)| header[4..].starts_with(MAGIC)) {
         match Frame::read(file, start, limit) {

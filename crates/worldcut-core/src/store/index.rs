@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::file::StoredBlock;
+use super::file::{File, StoredBlock};
 use super::frame::{Entry, LayerKey};
+use super::void_epochs::VoidEpochs;
 use crate::ids::{Epoch, ShardId};
 use crate::node::Time;
 
@@ -317,6 +318,7 @@ impl Graph {
 #[derive(Default)]
 pub(super) struct Index {
     pub graphs: BTreeMap<ShardId, Graph>,
+    void_epochs: Vec<VoidEpochs>,
 }
 
 impl Index {
@@ -329,7 +331,25 @@ impl Index {
         self.get_graph(entry.key.id.shard).find_block(entry)
     }
 
-    pub(super) fn insert_blocks(&mut self, now: Time, blocks: Vec<Arc<StoredBlock>>) {
+    /// Removes the layers that `void` contains, and ignores later insertions of their blocks.
+    pub(super) fn add_void_epochs(&mut self, void: VoidEpochs) {
+        for graph in self.graphs.values_mut() {
+            graph.retain_layers(|it| !it.blocks.iter().any(|it| void.contains_layer(&it.entry)));
+            graph.partial_layers.retain(|_, partial| {
+                !partial.blocks.values().any(|block| void.contains_layer(&block.entry))
+            });
+            graph.last_written_base.take_if(|epoch| void.epochs.contains(epoch));
+        }
+        self.void_epochs.push(void);
+    }
+
+    pub(super) fn is_void(&self, file: &File, entry: &Entry) -> bool {
+        let mut voids = self.void_epochs.iter();
+        voids.any(|void| file.number <= void.last_file_number && void.contains_layer(entry))
+    }
+
+    pub(super) fn insert_blocks(&mut self, now: Time, mut blocks: Vec<Arc<StoredBlock>>) {
+        blocks.retain(|block| !self.is_void(&block.file, &block.entry));
         for block in blocks {
             let graph = self.graphs.entry(block.entry.key.id.shard).or_insert(Graph::EMPTY);
             graph.insert_block(now, block);

@@ -37,6 +37,7 @@ mod streams;
 #[cfg(test)]
 mod tests;
 mod urgency;
+mod void_epochs;
 mod writes;
 
 use std::io;
@@ -339,6 +340,7 @@ impl Node for Store {
         self.log.poll(now, self.get_frame_watermark(), &mut self.files, effects);
         let mut deadline = self.streams.poll(now, &mut self.budget, effects);
         if std::mem::take(&mut self.is_repair_due)
+            && self.catalog.unsynced_markers.is_empty()
             && let Some(requirements) = &self.requirements
         {
             self.repairer.schedule_repairs(now, &self.index, requirements, &self.log);

@@ -10,6 +10,7 @@ use super::frame::{Record, Watermark};
 use super::index::Index;
 use super::read_retry::UnreadFile;
 use super::scan::FileScan;
+use super::void_epochs::VoidEpochs;
 use crate::archive::LayerId;
 use crate::disk::Disk;
 use crate::node::Time;
@@ -44,6 +45,10 @@ impl Recovery {
             scanned_damage: ScannedDamage::default(),
             unread_files: Vec::new(),
         };
+        for void in listing.iter().filter_map(|(name, _)| VoidEpochs::parse_marker_name(name)) {
+            recovery.files.reserve_numbers(void.last_file_number);
+            recovery.index.add_void_epochs(void);
+        }
         // Names sort by number, so a block that was copied is indexed at its newest location.
         for (name, length) in listing.iter().cloned() {
             if let Some((number, kind)) = parse_file_name(&name) {
@@ -106,7 +111,8 @@ pub(super) fn index_scan(
     now: Time,
     index: &mut Index,
 ) -> (Vec<Record>, Vec<Arc<StoredBlock>>) {
-    let FileScan { file, last_offset, synced_blocks, last_blocks, .. } = scan;
+    let FileScan { file, last_offset, synced_blocks, mut last_blocks, .. } = scan;
+    last_blocks.retain(|(_, record)| !index.is_void(&file, &record.entry));
     file.synced_length.fetch_max(last_offset, Relaxed);
     let locate_block = |(offset, entry)| StoredBlock::new(&file, offset, entry);
     index.insert_blocks(now, synced_blocks.into_iter().map(locate_block).collect());

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::file::File;
-use super::frame::{Entry, Frame, FrameError, Record, Watermark, has_later_frame};
+use super::frame::{
+    Entry, Frame, FrameError, Record, Watermark, has_torn_sector, is_frame_corrupt,
+};
 use crate::archive::LayerId;
 
 /// A read that failed. The bytes may be intact.
@@ -27,9 +29,9 @@ pub(super) struct FileScan {
     pub failure: Option<ReadFailure>,
     /// Some bytes fail their checksum, as those of a torn write do.
     pub has_invalid_bytes: bool,
-    /// They include a frame that had been synced, so unknown blocks are lost.
+    /// They include a frame that may have been synced, so unknown blocks are lost.
     pub has_corrupt_frame: bool,
-    /// The layers of the synced blocks among them.
+    /// The layers of the blocks among them that may have been synced.
     pub corrupt_layers: Vec<LayerId>,
 }
 
@@ -66,8 +68,8 @@ impl FileScan {
                 Err(FrameError::Io(error)) => scan.record_failure(error),
                 Err(FrameError::Corrupt) => {
                     scan.has_invalid_bytes = true;
-                    match has_later_frame(file, offset, length) {
-                        Ok(has_frame) => scan.has_corrupt_frame = has_frame,
+                    match is_frame_corrupt(file, offset, length) {
+                        Ok(is_corrupt) => scan.has_corrupt_frame = is_corrupt,
                         Err(error) => scan.record_failure(error),
                     }
                 }
@@ -97,7 +99,12 @@ impl FileScan {
         let block = entry.build_block(bytes.map_err(|it| self.record_failure(it)).ok()?.into());
         if block.verify().is_err() {
             self.has_invalid_bytes = true;
-            self.corrupt_layers.extend(is_synced.then_some(entry.key.id));
+            let range = offset..offset + u64::from(entry.length);
+            let is_torn = !is_synced
+                && has_torn_sector(&self.file, self.last_offset, range)
+                    .map_err(|error| self.record_failure(error))
+                    .ok()?;
+            self.corrupt_layers.extend((!is_torn).then_some(entry.key.id));
             return None;
         }
         Some(Record { entry, bytes: block.bytes })

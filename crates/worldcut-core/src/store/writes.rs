@@ -28,6 +28,10 @@ impl Store {
         if write.generation < self.generation || appender.is_full() || self.is_fenced() {
             return;
         }
+        // After a crash the store would void these blocks too, since `pins` has the old lineage.
+        if !self.catalog.unsynced_markers.is_empty() {
+            return;
+        }
         // The durable copy lets a restarted store accept writes before it hears from the leader.
         let placement = self.catalog.copy.placement.as_ref();
         if !placement.is_some_and(|placement| is_authorized(placement, node, &write)) {

@@ -169,6 +169,12 @@ impl Disk for FileDisk {
         Some(space.f_bavail.saturating_mul(space.f_frsize))
     }
 
+    /// The smallest sector of any disk. A file system that leaves stale data instead of zeros makes
+    /// a torn write count as corrupt, which loses nothing.
+    fn get_sector_bytes(&self) -> u64 {
+        512
+    }
+
     fn append(&self, name: &str, slices: &[&[u8]]) -> io::Result<()> {
         if self.hooks.read_faults(|faults| faults.fill_disk) {
             return Err(Errno::NOSPC.into());

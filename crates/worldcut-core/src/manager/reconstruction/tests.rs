@@ -1,8 +1,10 @@
 //! What the stores' statuses prove.
 
+use std::ops::RangeInclusive;
+
 use super::*;
 use crate::inventory::Inventory;
-use crate::lineage::{HistoryId, Lineage};
+use crate::lineage::{History, HistoryId};
 use crate::topology::{Machine, WorldMap};
 
 fn build_topology() -> Arc<Topology> {
@@ -84,4 +86,60 @@ fn known_issue_a_restore_is_remembered_although_its_only_witness_has_damaged_pin
     let (branch, _) = select_branch(&branches, Some(choice), false).unwrap();
     let restore = branch.placement.lineage.find_last_restore();
     assert!(restore.is_some(), "the chosen lineage lacks the restore");
+}
+
+/// Returns the status of a store whose history `id` continues snapshot 9 with `epochs`.
+fn build_branch_status(id: u64, epochs: RangeInclusive<Epoch>) -> StoreStatus {
+    let mut status = build_status(*epochs.end(), true);
+    let copy = &mut status.inventory.as_mut().unwrap().catalog_copy;
+    let placement = Arc::make_mut(copy.placement.as_mut().unwrap());
+    let (parent, first_epoch) = (*placement.lineage.get_current(), *epochs.start());
+    let base = placement.lineage.locate(9);
+    placement.lineage.set_end(parent.id, Some((1, 9)));
+    placement.lineage.add_history(History { id: HistoryId(id), base, first_epoch, ..parent });
+    (placement.base, placement.first_epoch) = (9, first_epoch);
+    status
+}
+
+fn build_branches<'a>(topology: &'a Arc<Topology>, statuses: &'a [StoreStatus]) -> Branches<'a> {
+    let empty = Branch::new(build_empty_placement(topology, &Settings::default()), (0, 0));
+    let statuses = topology.list_nodes(Role::Store).zip(statuses);
+    Branches::new(empty, topology, statuses, Defects::default())
+}
+
+#[test]
+fn a_branch_does_not_continue_from_an_epoch_that_only_a_sibling_has() {
+    let topology = build_topology();
+    let statuses = [build_branch_status(1, 100..=150), build_branch_status(2, 120..=160)];
+    let choice = RecoveryChoice::from_history(HistoryId(1));
+    let branch = build_branches(&topology, &statuses).find_chosen(choice).unwrap();
+    assert_eq!(branch.snapshot, 150);
+}
+
+#[test]
+fn the_chosen_branch_keeps_the_epochs_that_an_abandoned_one_has_also_used() {
+    let topology = build_topology();
+    // The chosen branch has epochs 100 to 150.
+    for (epochs, is_retained) in [
+        (120..=140, false),
+        (120..=160, false),
+        (90..=110, false),
+        (90..=99, true),
+        (151..=160, true),
+    ] {
+        let statuses = [build_branch_status(1, 100..=150), build_branch_status(2, epochs.clone())];
+        let branches = build_branches(&topology, &statuses);
+        let chosen = branches.find_chosen(RecoveryChoice::from_history(HistoryId(1))).unwrap();
+        let mut lineage = chosen.placement.lineage.clone();
+        lineage.merge_after(branches.branches.iter().map(|it| &it.placement.lineage), &[150]);
+        assert!(
+            (100..=150).all(|epoch| lineage.locate(epoch).history == HistoryId(1)),
+            "{epochs:?}"
+        );
+        let void_epochs = chosen.placement.lineage.list_reassigned_epochs(150, &lineage);
+        assert!(void_epochs.iter().all(|it| it.end <= 100 || it.start > 150), "{epochs:?}");
+        let changes =
+            adopt_snapshots(&Catalog::default(), &branches, &chosen, &lineage, Cause::Fork);
+        assert_eq!(changes.len(), usize::from(is_retained), "{epochs:?}");
+    }
 }

@@ -55,10 +55,9 @@ fn a_store_that_has_lost_its_pins_rejoins_its_own_history() {
     assert_eq!(cluster.get_status(0).read_error, None);
 }
 
-/// Layers on disk name no history, so the store takes those of the abandoned branch for the chosen one's.
-#[test]
-#[should_panic(expected = "differs")]
-fn known_issue_a_store_serves_no_abandoned_branch_whose_epochs_overlap_the_chosen_one() {
+/// Returns a cluster in which an operator has just chosen the branch of stores 2 and 3. Store 0 is
+/// starting with the same epochs of another.
+fn build_cluster_with_overlapping_branches() -> Cluster {
     let mut cluster = build_cluster(1, 3);
     cluster.run_for(SECOND);
     cluster.kill_store(2);
@@ -80,6 +79,28 @@ fn known_issue_a_store_serves_no_abandoned_branch_whose_epochs_overlap_the_chose
     abandoned.merge(&cluster.placement.lineage);
     cluster.placement.lineage = abandoned;
     cluster.start_store(0);
+    cluster
+}
+
+#[test]
+fn a_store_serves_no_abandoned_branch_whose_epochs_overlap_the_chosen_one() {
+    let mut cluster = build_cluster_with_overlapping_branches();
     cluster.run_for(5 * SECOND);
     assert!(cluster.can_restore(&[0, 2], cluster.complete));
+    cluster.assert_replicas_converge();
+}
+
+#[test]
+fn an_abandoned_branch_stays_void_after_a_power_loss_at_any_time() {
+    for step_count in 0..40 {
+        let mut cluster = build_cluster_with_overlapping_branches();
+        cluster.run_for(SECOND / 200 * step_count);
+        cluster.disks[0].lose_power();
+        cluster.start_store(0);
+        cluster.assert_replicas_converge();
+        (2..4).for_each(|store| cluster.kill_store(store));
+        cluster.disks[0].lose_power();
+        cluster.start_store(0);
+        assert!(cluster.can_restore(&[0], cluster.complete), "step_count = {step_count}");
+    }
 }

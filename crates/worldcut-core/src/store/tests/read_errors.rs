@@ -1,10 +1,11 @@
 //! A read that fails proves neither that data is missing nor that it is corrupt.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::cluster::{Cluster, get_store_id};
 use super::{SECOND, build_cluster};
-use crate::disk::Disk;
+use crate::disk::{Disk, MemoryDisk};
 use crate::lineage::HistoryId;
 use crate::store::read_retry::{ADOPTION_DELAY, MIN_UNREAD_FILE_AGE};
 use crate::store::recovery::Recovery;
@@ -165,16 +166,70 @@ fn a_store_that_is_low_on_space_keeps_the_layers_that_follow_an_unread_one() {
     assert_store_resumes(&mut cluster);
 }
 
-/// A torn write can leave the same bytes, and nothing on the disk says that this frame was synced.
+/// Returns the name of store 0's newest log, and the offsets of a frame that is then added to it.
+fn write_last_frame(cluster: &mut Cluster) -> (String, Range<u64>) {
+    let find_log = |cluster: &Cluster| {
+        let files = cluster.disks[0].list_files().unwrap();
+        files.into_iter().rfind(|(name, _)| name.ends_with(".log")).unwrap()
+    };
+    cluster.settings.segment_bytes = 1 << 20;
+    cluster.settings.segment_age_ms = 60_000;
+    cluster.disks[0].set_sector_bytes(512);
+    cluster.start_store(0);
+    cluster.kill_store(2);
+    cluster.complete_snapshots(3);
+    let (name, start) = find_log(cluster);
+    cluster.complete_snapshots(1);
+    (name, start..find_log(cluster).1)
+}
+
+fn has_scanned_corruption(disk: MemoryDisk) -> bool {
+    let damage = Recovery::read(Arc::new(disk)).unwrap().scanned_damage;
+    damage.corrupt_file_name.is_some() || !damage.corrupt_layers.is_empty()
+}
+
+#[test]
+fn a_corrupt_last_frame_of_an_unclosed_file_is_reported() {
+    let mut cluster = Cluster::new(1);
+    let (name, offsets) = write_last_frame(&mut cluster);
+    let intact_disk = MemoryDisk::clone(&cluster.disks[0]);
+    for offset in offsets {
+        cluster.disks[0] = Arc::new(intact_disk.clone());
+        cluster.disks[0].corrupt_byte(&name, offset);
+        cluster.start_store(0);
+        let read_error = cluster.get_status(0).read_error;
+        assert!(read_error.is_some(), "the store reports no loss at offset {offset}");
+    }
+}
+
+#[test]
+fn no_power_loss_during_a_write_is_reported_as_corruption() {
+    let mut cluster = Cluster::new(1);
+    cluster.max_row_bytes = 1_000;
+    let (name, offsets) = write_last_frame(&mut cluster);
+    let bytes = cluster.disks[0].read_at(&name, 0, offsets.end as usize).unwrap();
+    let (synced, unsynced) = bytes.split_at(offsets.start as usize);
+    for seed in 0..2_000 {
+        let disk = MemoryDisk::new(seed);
+        disk.set_sector_bytes(512);
+        disk.append(&name, &[synced]).unwrap();
+        disk.sync_file(&name).and_then(|()| disk.sync_directory()).unwrap();
+        disk.append(&name, &[unsynced]).unwrap();
+        disk.lose_power();
+        assert!(!has_scanned_corruption(disk), "seed {seed}");
+    }
+}
+
+/// A power loss during the write can leave the same bytes.
 #[test]
 #[should_panic(expected = "the store reports no loss")]
-fn known_issue_a_corrupt_last_frame_of_an_unclosed_file_is_reported() {
-    let mut cluster = build_cluster_with_last_copy();
-    let files = cluster.disks[0].list_files().unwrap();
-    let (name, length) = files.iter().rfind(|(name, _)| name.ends_with(".log")).unwrap();
-    cluster.disks[0].corrupt_byte(name, length - 1);
-    cluster.start_store(0);
-    let read_error = cluster.get_status(0).read_error;
-    let is_intact = cluster.can_restore(&[0], cluster.complete);
-    assert!(is_intact || read_error.is_some(), "the store reports no loss");
+fn known_issue_a_last_frame_whose_sectors_were_erased_is_reported() {
+    let mut cluster = Cluster::new(1);
+    let (name, offsets) = write_last_frame(&mut cluster);
+    let mut bytes = cluster.disks[0].read_at(&name, 0, offsets.end as usize).unwrap();
+    bytes[offsets.start as usize..].fill(0);
+    let disk = MemoryDisk::new(0);
+    disk.set_sector_bytes(512);
+    disk.append(&name, &[&bytes]).unwrap();
+    assert!(has_scanned_corruption(disk), "the store reports no loss");
 }
