@@ -282,6 +282,7 @@ mod tests {
             is_recovery_pending: false,
             snapshot_interval_ms: 0,
             is_idle: false,
+            unchanged_since: None,
             backup_age_ms: None,
             recent_snapshots: [7, 9].map(|id| SnapshotInfo { id, ..Default::default() }).into(),
             trace: Default::default(),

@@ -5,6 +5,7 @@ mod faults;
 mod golden;
 mod known_issues;
 mod later_changes;
+mod leader_changes;
 mod omissions;
 mod read_errors;
 

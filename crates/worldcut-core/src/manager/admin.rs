@@ -345,10 +345,15 @@ impl<'a> Evaluator<'a> {
         ]))
     }
 
-    /// The copy of an idle world's newest snapshot is current, however old that snapshot is.
+    /// A copy that has an idle world's last change is current, however old its snapshot is.
     fn record_backup(&self, key: RequestKey, id: Epoch, snapshot_time_ms: u64) -> Step {
         let LeaderContext { catalog, rounds, unix_time_ms: now_ms, .. } = self.context;
-        let time_ms = match id == catalog.newest.id && rounds.is_fully_saved() {
+        // A new leader learns from the servers whether the world is idle.
+        if !rounds.is_fenced() && self.blocked_reason.is_none() {
+            return NOT_STARTED;
+        }
+        let is_current = |first_id| (first_id..=catalog.newest.id).contains(&id);
+        let time_ms = match rounds.find_unchanged_since().is_some_and(is_current) {
             true => now_ms,
             // After a backward step of the wall clock, both stored times may be in the future.
             false => {

@@ -54,6 +54,10 @@ pub(super) struct Rounds {
     is_paused: bool,
     /// The time of the newest cut that is known to follow a change.
     last_change_time: Option<Time>,
+    /// The members whose last status had no [`ServerStatus::unchanged_since`], or that have sent none.
+    changing: BTreeSet<NodeId>,
+    /// The highest epoch that is known to have a change.
+    last_changed_epoch: Epoch,
     is_halted: bool,
     /// See [`super::histories::is_generation_recorded`].
     pub is_recorded: bool,
@@ -106,6 +110,8 @@ impl Rounds {
             is_idle: false,
             is_paused: false,
             last_change_time: None,
+            changing: members.clone().collect(),
+            last_changed_epoch: placement.first_epoch,
             is_halted: catalog.get_halting_fault().is_some(),
             is_recorded: false,
             is_cut_known: !is_inherited,
@@ -190,6 +196,13 @@ impl Rounds {
             true => self.backlogged.insert(server),
             false => self.backlogged.remove(&server),
         };
+        match status.unchanged_since {
+            Some(epoch) => {
+                self.changing.remove(&server);
+                self.last_changed_epoch = self.last_changed_epoch.max(epoch);
+            }
+            None => _ = self.changing.insert(server),
+        }
         self.pacer.record_host_interval(server, status.host_interval);
         if status.placement_version >= self.placement.version {
             self.unnotified.remove(&server);
@@ -304,6 +317,7 @@ impl Rounds {
         let change_time = self.last_change_time.get_or_insert(snapshot.cut_time);
         if snapshot.change_count > 0 || audit.in_flight.count > 0 {
             *change_time = snapshot.cut_time.max(*change_time);
+            self.last_changed_epoch = self.last_changed_epoch.max(epoch);
         }
         self.is_paused = snapshot.cut_time >= *change_time + IDLE_DELAY;
         self.is_idle = self.is_paused && epoch == self.cut;
@@ -318,6 +332,16 @@ impl Rounds {
     /// Returns whether nothing is known to have changed since the newest complete snapshot.
     pub(super) fn is_fully_saved(&self) -> bool {
         self.is_idle && !self.has_changes && self.complete >= self.cut
+    }
+
+    /// Returns a complete snapshot after which nothing is known to have changed, if the world is idle.
+    /// The servers remember their last changes, so the result outlasts a change of the leader.
+    pub(super) fn find_unchanged_since(&self) -> Option<Epoch> {
+        let is_reported = self.placement.handoff.is_none()
+            && self.last_changed_epoch <= self.complete
+            && self.changing.is_disjoint(self.get_owners(Epoch::MAX));
+        (is_reported.then_some(self.last_changed_epoch))
+            .or(self.is_fully_saved().then_some(self.complete))
     }
 
     /// Returns the snapshot to commit as complete, if there is one.

@@ -67,8 +67,7 @@ pub(super) fn build_status(
     }
     let newest = &catalog.newest;
     let state = get_state(observed, recovery, catalog);
-    let is_idle = state == ClusterState::Running
-        && observed.get_context(catalog).is_some_and(|context| context.rounds.is_fully_saved());
+    let running = observed.get_context(catalog).filter(|_| state == ClusterState::Running);
     ClusterStatus {
         state,
         is_catalog_stale: observed.staleness.is_some()
@@ -80,7 +79,8 @@ pub(super) fn build_status(
         newest_complete_snapshot: newest.id,
         milliseconds_since_snapshot: observed.snapshot_age.get_age_ms(now, newest.id),
         snapshot_interval_ms: observed.config.settings.snapshot.interval_ms,
-        is_idle,
+        is_idle: running.is_some_and(|context| context.rounds.is_fully_saved()),
+        unchanged_since: running.and_then(|context| context.rounds.find_unchanged_since()),
         backup_age_ms: catalog
             .backup_unix_time_ms
             .map(|time_ms| observed.unix_time_ms.abs_diff(time_ms)),

@@ -167,6 +167,9 @@ pub struct ClusterStatus {
     pub snapshot_interval_ms: u64,
     /// Nothing has changed since the newest complete snapshot, so its age is no concern.
     pub is_idle: bool,
+    /// In an idle world, a complete snapshot after which nothing has changed. The later ones, such as
+    /// those that each new leader takes, are empty.
+    pub unchanged_since: Option<Epoch>,
     /// Since the newest backup was last known to be current. `None` before the first push.
     pub backup_age_ms: Option<u64>,
     /// The number of snapshots that have ever completed.

@@ -102,6 +102,8 @@ pub struct ServerStatus {
     pub type_hash: Option<u64>,
     /// Rows changed, or messages were sent, in the current epoch.
     pub has_changes: bool,
+    /// If the server is idle, the last epoch of this generation in which it had a change, or 0.
+    pub unchanged_since: Option<Epoch>,
     /// The server needs a cut now, to start a base or to bound its journal.
     pub needs_cut: bool,
     /// Results or events of the current epoch fill a budget that only their snapshot frees.

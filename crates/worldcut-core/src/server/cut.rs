@@ -12,7 +12,7 @@ use super::part::{EncodedPart, OpenPart, ShardCut, estimate_tail_bytes};
 use super::{Effects, Event, JobResult, Server, free_value};
 use crate::archive::Tail;
 use crate::defect::{Defect, Defects};
-use crate::ids::Epoch;
+use crate::ids::{Epoch, Tick};
 use crate::protocol::control::BatchTotal;
 use crate::protocol::marker::{Marker, ServerSet};
 use crate::world::{Journal, Mirrors, Shard};
@@ -106,6 +106,8 @@ pub(super) struct Cuts {
     /// See [`crate::protocol::control::Directive::sealed`].
     pub sealed_everywhere: Epoch,
     pub has_sent_messages: bool,
+    /// The last epoch that had a change or a handoff, and the tick of its cut.
+    pub last_change: (Epoch, Tick),
     /// The last cut was the last one for some of this server's shards.
     pub has_given_away_shards: bool,
     /// The last cut was a new world's first. It has no delta, so only a later one can complete.
@@ -149,6 +151,10 @@ impl Server {
         let epoch = self.executor.epoch;
         if !self.is_loaded() {
             self.run.fault = Some(format!("epoch {epoch} was cut before all shards were loaded"));
+        }
+        // The source of a handoff may leave, so its target has to remember the change.
+        if self.has_changes() || self.get_placement().is_some_and(|it| it.handoff.is_some()) {
+            self.run.cuts.last_change = (epoch, self.executor.tick);
         }
         let in_flight = self.run.inbox.share_messages();
         let mut part = OpenPart { epoch, shards: Vec::new(), in_flight };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Effects, Server};
-use crate::ids::{NodeId, Role, ShardId};
+use crate::ids::{Epoch, NodeId, Role, ShardId};
 use crate::node::Time;
 use crate::protocol::control::{PartReport, ServerStatus};
 use crate::protocol::{Lane, Message};
@@ -19,6 +19,9 @@ const LARGE_BACKLOG_BYTES: usize = 8 << 20;
 
 /// A late heartbeat loses about two thirds of its weight in the mean within this time.
 const DELAY_DECAY_TIME: Duration = Duration::from_secs(1);
+
+/// A server counts as idle after this many whole ticks without a change.
+const IDLE_TICKS: u64 = 2;
 
 /// Decides when the next status is due.
 #[derive(Default)]
@@ -85,10 +88,15 @@ impl Server {
         self.reporter.due + slack
     }
 
-    fn has_changes(&self) -> bool {
+    pub(super) fn has_changes(&self) -> bool {
         self.run.cuts.has_sent_messages
             || !self.run.inbox.is_empty()
             || self.shards.values().any(|owned| owned.shard.table.get_journal_bytes() > 0)
+    }
+
+    fn find_unchanged_since(&self) -> Option<Epoch> {
+        let (epoch, tick) = self.run.cuts.last_change;
+        (self.executor.tick > tick + IDLE_TICKS && !self.has_changes()).then_some(epoch)
     }
 
     fn needs_cut(&self) -> bool {
@@ -164,6 +172,7 @@ impl Server {
             program_hash: build.map(|build| build.program_hash),
             type_hash: build.map(|build| build.type_hash),
             has_changes: self.has_changes(),
+            unchanged_since: self.find_unchanged_since(),
             needs_cut: self.needs_cut(),
             is_budget_low: self.executor.low_budget_epoch == Some(self.executor.epoch),
             has_large_backlog: self.has_large_backlog(),

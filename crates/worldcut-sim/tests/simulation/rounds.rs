@@ -3,8 +3,9 @@
 use std::cell::Cell;
 
 use worldcut_core::protocol::Message;
+use worldcut_core::protocol::admin::AdminRequest;
 use worldcut_core::protocol::trace::Step;
-use worldcut_sim::Plan;
+use worldcut_sim::{Fault, Plan, Simulation, StopMode};
 
 use crate::support::*;
 
@@ -90,5 +91,34 @@ fn the_trace_names_the_node_and_the_step_that_a_snapshot_waited_for() -> Result 
         assert_eq!(slowest.lateness_ms > 50.0, step != Step::Write, "{trace:?}");
         assert_eq!(trace.machines[&slowest.machine][&step].max_ms, slowest.lateness_ms);
     }
+    Ok(())
+}
+
+/// Reports a backup of snapshot `id` as soon as the leader has crashed, and returns its age.
+fn record_backup_with_new_leader(simulation: &mut Simulation, id: u64) -> Result<u64> {
+    let leader = simulation.get_status()?.leader;
+    simulation.inject_fault(Fault::Stop(vec![leader], StopMode::Crash), milliseconds(1_000));
+    let request = simulation.send_admin_request(AdminRequest::RecordBackup { id, unix_time_ms: 0 });
+    simulation.wait_for_reply(request)?;
+    Ok(simulation.get_status()?.backup_age_ms.unwrap())
+}
+
+#[test]
+fn a_new_leader_knows_whether_the_world_has_changed_since_a_backup() -> Result {
+    let mut plan = build_manual_plan();
+    plan.settings.snapshot.interval_ms = 15;
+    let mut simulation = start_cluster(plan)?;
+    simulation.run_for(milliseconds(5_000))?;
+    let id = simulation.get_newest_snapshot().epoch;
+    for _ in 0..2 {
+        let age_ms = record_backup_with_new_leader(&mut simulation, id)?;
+        assert!(age_ms < 1_000, "{age_ms}");
+        simulation.run_for(milliseconds(5_000))?;
+    }
+    let action = submit_loot(&mut simulation, 0);
+    wait_for_outcome(&mut simulation, action)?;
+    simulation.run_for(milliseconds(1_000))?;
+    let age_ms = record_backup_with_new_leader(&mut simulation, id)?;
+    assert!(age_ms > 5_000, "{age_ms}");
     Ok(())
 }

@@ -1,7 +1,8 @@
 //! Chooses the snapshots that a backup lacks, and commits their copies.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use object_store::path::Path;
@@ -10,9 +11,10 @@ use worldcut_core::ids::Epoch;
 use worldcut_core::lineage::{Lineage, SnapshotRef};
 use worldcut_core::origin::Origin;
 use worldcut_core::placement::Placement;
-use worldcut_core::protocol::admin::{ClusterStatus, SnapshotInfo};
+use worldcut_core::protocol::admin::{ClusterState, ClusterStatus, SnapshotInfo};
 use worldcut_core::protocol::trust::CertificateRole;
 use worldcut_core::quarantine::HandlerId;
+use worldcut_core::settings::HEARTBEAT_PERIOD;
 
 use super::check::describe_damage;
 use super::manifest::{Chain, FORMAT_VERSION, compute_fingerprint};
@@ -23,6 +25,7 @@ use crate::cluster::Cluster;
 
 /// A location that is still damaged after this many repairs does not keep what is written to it.
 const MAX_REPAIR_COUNT: usize = 3;
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(15);
 const FORK_HINT: &str = "if the cluster is stale or a clone, `backup restore` recovers that snapshot; \
                            to keep the cluster, push to another location";
 
@@ -47,8 +50,8 @@ struct Push<'a> {
     /// The highest id of a complete snapshot when the push started. During a restore that is the
     /// replaced world's.
     end_id: Epoch,
-    /// No snapshot was going to follow `end_id`, so none would be retained instead.
-    is_idle: bool,
+    /// See [`ClusterStatus::unchanged_since`]. No later snapshot of an idle world would be retained.
+    unchanged_since: Option<Epoch>,
     /// The ids of the manifests that the current pass has listed or written, in ascending order.
     known_ids: Vec<Epoch>,
     report: PushReport,
@@ -70,7 +73,7 @@ impl Backup {
             "`backup push` needs an operator's or a manager's certificate, and this directory's has \
              the role `machine`"
         );
-        let status = admin.get_status().await?;
+        let status = wait_for_takeover(admin).await?;
         let retained = admin.list_snapshots().await?.into_iter().filter(|it| it.is_retained);
         let mut push = Push {
             backup: self,
@@ -79,7 +82,7 @@ impl Backup {
             cluster_id: cluster.directory.read_id()?,
             may_take_over,
             end_id: retained.map(|it| it.id).fold(status.newest_complete_snapshot, Epoch::max),
-            is_idle: status.is_idle,
+            unchanged_since: status.unchanged_since,
             known_ids: Vec::new(),
             report: PushReport::default(),
         };
@@ -139,7 +142,7 @@ impl Push<'_> {
         let mut lost_ids: Vec<_> = lost.map(|it| it.id).filter(|id| ids.contains(id)).collect();
         lost_ids.retain(|id| *id > highest_id);
         let min_id = lost_ids.last().copied().unwrap_or(highest_id);
-        let min_id = min_id.max(if self.is_idle { self.end_id } else { 0 });
+        let min_id = min_id.max(self.unchanged_since.unwrap_or(0));
         let present = lineage.locate(status.newest_complete_snapshot);
         let is_sufficient =
             |it: SnapshotRef| it.epoch >= min_id && lineage.is_ancestor(it, present);
@@ -151,7 +154,9 @@ impl Push<'_> {
             return Ok(Some(newest.snapshot.clone()));
         }
         // Without a sufficient retained snapshot, the last copy is of the newest complete one.
-        let last_id = last_retained.map(|it| it.id).filter(|id| is_sufficient(lineage.locate(*id)));
+        let is_last = |id: &Epoch| self.unchanged_since.is_none() || *id == self.end_id;
+        let last_id = last_retained.map(|it| it.id).filter(is_last);
+        let last_id = last_id.filter(|id| is_sufficient(lineage.locate(*id)));
         let last_reader = self.admin.open_snapshot(last_id).await?;
         let last_id = last_reader.get_snapshot().id;
         let is_behind = last_id < next_id.max(highest_id);
@@ -362,6 +367,21 @@ impl Push<'_> {
             return self.backup.delete_manifests(&[id]).await.map(|()| false);
         }
         Ok(true)
+    }
+}
+
+/// Returns the status once a new leader has heard from the servers, and so knows if they are idle.
+async fn wait_for_takeover(admin: &AdminClient) -> Result<ClusterStatus> {
+    let start = Instant::now();
+    loop {
+        let status = admin.get_status().await?;
+        let is_inherited = |it: &Arc<Placement>| it.first_epoch <= status.newest_complete_snapshot;
+        let is_taking_over = status.state == ClusterState::Recovering
+            && status.placement.as_ref().is_some_and(is_inherited);
+        if !is_taking_over || start.elapsed() > TAKEOVER_TIMEOUT {
+            return Ok(status);
+        }
+        tokio::time::sleep(HEARTBEAT_PERIOD).await;
     }
 }
 

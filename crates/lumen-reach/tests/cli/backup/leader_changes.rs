@@ -1,0 +1,28 @@
+//! Pushes of an idle world whose leader changes.
+
+use std::time::Instant;
+
+use serde_json::json;
+
+use super::{IDLE_OPTIONS, TestBackup, get_leader_status, wait_until_idle};
+use crate::support::TestCluster;
+
+fn replace_leader(cluster: &TestCluster) {
+    let leader = get_leader_status(cluster).leader;
+    cluster.run_command(&format!("node stop {leader}"));
+    assert_ne!(get_leader_status(cluster).leader, leader);
+    cluster.run_command(&format!("node start {leader}"));
+}
+
+#[test]
+fn the_empty_snapshots_of_a_new_leader_are_not_copied_and_the_backup_stays_current() {
+    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    wait_until_idle(&cluster);
+    backup.push_from(&cluster);
+    replace_leader(&cluster);
+    wait_until_idle(&cluster);
+    let start = Instant::now();
+    assert_eq!(backup.push_from(&cluster)["snapshots"], json!([]));
+    let age_ms = get_leader_status(&cluster).backup_age_ms.unwrap();
+    assert!(u128::from(age_ms) <= start.elapsed().as_millis(), "{age_ms}");
+}
