@@ -14,4 +14,4 @@ its pending recovery and a term 2²⁰ above its history's first, so the format 
 
 **Cost.** If the survivors restart before the recovery has started a generation, the operator must repeat the command.
 
-**Not covered.** A forced leader that was only paused or cut off continues its recovery. So does one for which a repeated command has timed out.
+A forced leader that was only paused or cut off is [another entry](bug-paused-survivor.md).

@@ -1,11 +1,13 @@
-# An interrupted recovery cannot be repeated if its survivor leads the old quorum
+# An interrupted recovery could not be repeated if its survivor led the old quorum
 
 **Found by** an independent model tester of the recovery fixes. e7b341b passed the same steps, in one run.
 
 **How it showed.** The forced manager was killed before its first generation, and won the election when all managers returned. The world stayed blocked, and `manager recover` refused.
 
-**Cause,** by reading. The stores send that manager both statuses and `Superseded`. Each status resets the time since which the leader counts as stale.
+**Cause.** The stores sent that manager both statuses and `Superseded`. Each status reset the time since which the leader counted as stale, so it never answered `status`.
 
-**Fix.** Open; none was tried, so there is no cost.
+**Fix.** A status ends the mark only if the store has restarted, or has not repeated `Superseded` for a failure timeout.
 
-**Test.** `known_issue_an_interrupted_recovery_can_be_repeated_if_its_survivor_leads_the_old_quorum`, expected to fail.
+**Test.** `an_interrupted_recovery_can_be_repeated_if_its_survivor_leads_the_old_quorum`, which repeats the recovery for 16 seeds.
+
+**Cost.** None.

@@ -5,7 +5,7 @@ mod requests;
 mod snapshot_names;
 mod statuses;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use self::snapshot_names::SnapshotNames;
@@ -60,8 +60,9 @@ pub(super) struct Leader {
     /// This leader has offered its role to a manager that may have better connectivity.
     has_resigned: bool,
     next_resignation_time: Time,
-    /// The stores that ignore this leader, since they have seen the term of a forced one.
-    superseded_stores: BTreeSet<NodeId>,
+    /// The stores that ignore this leader, since they have seen the term of a forced one, and the
+    /// value of [`Health::clock`] at which each last said so.
+    superseded_stores: BTreeMap<NodeId, Duration>,
     recovery: Recovery,
     groups: GroupMaintenance,
     handoffs: Handoffs,
@@ -129,7 +130,7 @@ impl Leader {
             next_state_time: now,
             has_resigned: false,
             next_resignation_time: now,
-            superseded_stores: BTreeSet::new(),
+            superseded_stores: BTreeMap::new(),
             recovery: Recovery::default(),
             groups: GroupMaintenance::default(),
             handoffs: Handoffs::default(),
@@ -165,14 +166,14 @@ impl Leader {
             }
             (Role::Store, Message::StoreStatus(status)) if is_known => {
                 let version = status.placement_version;
-                self.record_superseded(from, false);
+                self.expire_superseded(from, status.incarnation);
                 self.check_store(from, &status, catalog);
                 self.observed.health.record_store(from, *status);
                 self.check_generation_record(catalog);
                 version
             }
             (Role::Store, Message::Superseded { term }) if is_known && term > self.term => {
-                return self.record_superseded(from, true);
+                return self.record_superseded(from);
             }
             (Role::Store, Message::StoreReport(report)) => {
                 if let Some(rounds) = &mut self.observed.rounds {
@@ -281,6 +282,9 @@ impl Leader {
             self.probations.measure_lateness(now, self.observed.config.id, context, effects);
         }
         self.serve_confirmed_requests(now, raft_node, effects);
+        if raft_node.catalog.is_recovered && self.has_recovery_contact() {
+            raft_node.extend_recovery(now);
+        }
         let mut deadline = Time::MAX;
         if raft_node.can_propose() && has_quorum_contact {
             self.is_placement_pending = false;

@@ -149,6 +149,11 @@ impl Simulation {
     /// The second half of [`Self::recover_managers`], without asking the stores.
     pub fn force_quorum(&mut self, survivors: &[NodeId]) {
         self.power_off(&Vec::from_iter(self.cluster.topology.list_nodes(Role::Manager)));
+        self.start_forced_managers(survivors);
+    }
+
+    /// Starts `survivors` as `manager recover` does, and leaves the other managers as they are.
+    pub fn start_forced_managers(&mut self, survivors: &[NodeId]) {
         let voters = BTreeSet::from_iter(survivors.iter().copied());
         self.cluster.forced_voters = survivors.iter().map(|it| (*it, voters.clone())).collect();
         self.checker.causes.record_recovery();

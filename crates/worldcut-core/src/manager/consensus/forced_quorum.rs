@@ -7,7 +7,7 @@ use raft::prelude::ConfState;
 
 use super::image::{Image, LogPosition, build_checkpoint};
 use super::restart::{PeerRole, PeerState};
-use super::to_raft_id;
+use super::{RaftNode, to_raft_id};
 use crate::ids::NodeId;
 use crate::manager::catalog::Catalog;
 use crate::manager::join_names;
@@ -24,7 +24,11 @@ const TERMS_PER_MS: u64 = 1 << 12;
 const MIN_QUERY_DURATION: Duration = Duration::from_millis(300);
 
 /// Shorter than the command's own timeout, so that a command that has failed has no later effect.
-const TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// An unfinished recovery ends after this long without contact, as in a pause or a partition. The
+/// old managers may run the world by then, and its term would depose their leader.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(super) struct ForcedQuorum {
     id: NodeId,
@@ -81,6 +85,22 @@ impl ForcedQuorum {
         let index = log.get_position().1 + POSITION_STEP.1;
         let members = ConfState::from(([to_raft_id(self.id)], []));
         Image::from_checkpoint(build_checkpoint(&catalog, (term, index), members))
+    }
+}
+
+impl RaftNode {
+    /// Records that this manager is in contact with the cluster.
+    pub(crate) fn extend_recovery(&mut self, now: Time) {
+        self.recovery_deadline = now + CONTACT_TIMEOUT;
+    }
+
+    /// Returns whether the log is that of an unfinished recovery that has passed its deadline.
+    pub(super) fn is_recovery_expired(&mut self, now: Time) -> bool {
+        if now <= self.recovery_deadline {
+            return false;
+        }
+        self.extend_recovery(now);
+        self.catalog.is_recovered && is_recovery_unfinished(self.node.store())
     }
 }
 

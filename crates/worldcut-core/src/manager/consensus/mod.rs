@@ -99,6 +99,11 @@ pub fn read_voter_sets<'a>(disks: impl Iterator<Item = &'a dyn Disk>) -> Vec<BTr
     newest.map(|image| image.list_voter_sets()).unwrap_or_default()
 }
 
+fn build_empty_log(NodeConfig { topology, settings, .. }: &NodeConfig) -> Image {
+    let voter_count = settings.manager.get_voter_count(topology.machines.len());
+    Image::new(topology.list_nodes(Role::Manager), voter_count)
+}
+
 enum Phase {
     Restarted(Box<Restart>),
     Running(Box<RaftNode>),
@@ -133,16 +138,13 @@ impl Consensus {
             Ok(image) => (image, None),
             Err(error) => (None, Some(UnreadLog::new(error)?)),
         };
-        let managers = config.topology.list_nodes(Role::Manager);
-        let voter_count = config.settings.manager.get_voter_count(config.topology.machines.len());
         let forced = survivors.map(|it| ForcedQuorum::new(config.id, it, options.unix_time_ms));
         let mut rng = Pcg64Mcg::seed_from_u64(config.incarnation);
         let is_ignored = forced.is_none() && image.as_ref().is_some_and(is_recovery_unfinished);
         if is_ignored {
             tracing::warn!("ignoring the log of a `manager recover` that did not finish");
         }
-        let image =
-            image.filter(|_| !is_ignored).unwrap_or_else(|| Image::new(managers, voter_count));
+        let image = image.filter(|_| !is_ignored).unwrap_or_else(|| build_empty_log(&config));
         let restart = Restart::new(config.id, rng.random(), image, Time::ZERO, forced);
         Ok(Self {
             config,
@@ -201,6 +203,7 @@ impl Consensus {
         bytes: &[u8],
         effects: &mut Effects<Event>,
     ) {
+        self.expire_recovery(now);
         match (codec::decode(bytes), &mut self.phase) {
             (Ok(PeerMessage::Raft(message)), Phase::Running(raft_node)) => {
                 match raft_node.has_lost_entries(&message.0) {
@@ -255,6 +258,7 @@ impl Consensus {
         result: io::Result<()>,
         effects: &mut Effects<Event>,
     ) {
+        self.expire_recovery(now);
         match (&mut self.phase, result) {
             (Phase::Running(raft_node), Ok(())) => {
                 self.stop_cause = None;
@@ -264,6 +268,30 @@ impl Consensus {
             (_, Err(error)) => self.leave_quorum(now, format!("cannot write its log: {error}")),
         }
         self.is_writing = false;
+    }
+
+    /// Continues with an empty log, as a restart would, if an unfinished recovery has timed out. This
+    /// precedes every step that could send the recovery's term.
+    fn expire_recovery(&mut self, now: Time) {
+        let is_expired = match &mut self.phase {
+            Phase::Restarted(restart) => restart.expire_recovery(now),
+            Phase::Running(raft_node) => raft_node.is_recovery_expired(now),
+        };
+        if !is_expired {
+            return;
+        }
+        let (id, log) = (self.config.id, build_empty_log(&self.config));
+        let mut restart = Restart::new(id, self.rng.random(), log, now, None);
+        restart.ignores_unfinished_recovery = true;
+        restart.recovery_failure = match &mut self.phase {
+            Phase::Restarted(previous) => previous.recovery_failure.take(),
+            Phase::Running(raft_node) => {
+                self.is_writing = raft_node.is_writing();
+                Some(format!("{id} was paused, or had no contact with most of the cluster"))
+            }
+        };
+        tracing::warn!("abandoning a `manager recover` that did not finish in time");
+        (self.phase, self.may_create_world) = (Phase::Restarted(Box::new(restart)), false);
     }
 
     /// Stops the Raft node, if it runs, and delays the next write.
@@ -286,6 +314,7 @@ impl Consensus {
 
     /// Returns the time of the next call.
     pub(super) fn poll(&mut self, now: Time, effects: &mut Effects<Event>) -> Time {
+        self.expire_recovery(now);
         if self.get_raft_node().is_some_and(|raft_node| raft_node.is_write_overdue()) {
             self.leave_quorum(now, "a write to its log has timed out".into());
         }
@@ -306,7 +335,6 @@ impl Consensus {
     /// Joins Raft if the restart rule allows it, and otherwise writes any fence that is due.
     fn advance_restart(&mut self, now: Time, effects: &mut Effects<Event>) {
         let Phase::Restarted(restart) = &mut self.phase else { return };
-        restart.expire_recovery(now);
         if let Some(unread) = &mut self.unread_log {
             let may_be_replaced = restart.has_intact_peers()
                 && (restart.needs_fence() || restart.find_wait_reason(false).is_none());

@@ -17,7 +17,7 @@ use super::election::Election;
 use super::image::{self, Append, Image, Protobuf};
 use super::membership::RecentChange;
 use super::restart::{PeerRole, PeerState};
-use super::{PeerMessage, apply_entry, send_to_peer, to_node_id, to_raft_id};
+use super::{PeerMessage, apply_entry, forced_quorum, send_to_peer, to_node_id, to_raft_id};
 use crate::codec;
 use crate::disk::{Disk, encode_record};
 use crate::ids::NodeId;
@@ -53,6 +53,8 @@ pub(crate) struct RaftNode {
     applied_change_term: Option<u64>,
     /// The term in which this manager, as the leader, has found its catalog stale.
     pub stale_term: Option<u64>,
+    /// When this manager abandons an unfinished recovery. See [`super::forced_quorum`].
+    pub(super) recovery_deadline: Time,
     disk: Arc<dyn Disk>,
     rng: Pcg64Mcg,
     start_time: Time,
@@ -109,6 +111,7 @@ impl RaftNode {
             node: RawNode::new(&config, image, &logger).expect("the configuration is valid"),
             applied_change_term: None,
             stale_term: None,
+            recovery_deadline: now + forced_quorum::TIMEOUT,
             disk,
             rng,
             start_time: now,
@@ -308,12 +311,16 @@ impl RaftNode {
         effects: &mut Effects<Event>,
     ) {
         self.last_message_times.insert(message.from, now);
+        let sender = to_node_id(message.from);
         if message.get_msg_type() == MessageType::MsgTimeoutNow && !self.can_campaign() {
             return;
         }
         match self.is_unconfirmed_vote(&message) {
             true => self.hold_vote(message, effects),
             false => self.step_message(message),
+        }
+        if self.get_leader() == Some(sender) {
+            self.extend_recovery(now);
         }
     }
 

@@ -82,7 +82,9 @@ pub(super) struct Restart {
     pub next_query_time: Time,
     forced: Option<ForcedQuorum>,
     /// What `forced` was waiting for when it timed out.
-    recovery_failure: Option<String>,
+    pub recovery_failure: Option<String>,
+    /// This manager has abandoned a recovery, and must not copy its log back from another survivor.
+    pub ignores_unfinished_recovery: bool,
 }
 
 impl Restart {
@@ -109,17 +111,19 @@ impl Restart {
             next_query_time: earliest_join_time,
             forced,
             recovery_failure: None,
+            ignores_unfinished_recovery: false,
         }
     }
 
-    /// Continues as an ordinary restart once a recovery has timed out.
-    pub(super) fn expire_recovery(&mut self, now: Time) {
-        if let Some(forced) = self.forced.take_if(|forced| forced.advance_time(now)) {
-            let reason = forced.find_wait_reason(&self.replies);
-            let failure = format!("{} {}", self.id, reason.as_deref().unwrap_or("was paused"));
-            tracing::warn!("`manager recover` timed out: {failure}");
-            self.recovery_failure = Some(failure);
-        }
+    /// Continues as an ordinary restart once a recovery has timed out. Returns whether it has just
+    /// done so with the log of an earlier, unfinished recovery.
+    pub(super) fn expire_recovery(&mut self, now: Time) -> bool {
+        let Some(forced) = self.forced.take_if(|it| it.advance_time(now)) else { return false };
+        let reason = forced.find_wait_reason(&self.replies);
+        let failure = format!("{} {}", self.id, reason.as_deref().unwrap_or("was paused"));
+        tracing::warn!("`manager recover` timed out: {failure}");
+        self.recovery_failure = Some(failure);
+        is_recovery_unfinished(&self.image)
     }
 
     pub(super) fn get_state(&self) -> PeerState {
@@ -157,7 +161,9 @@ impl Restart {
         state: PeerState,
         log: Option<Image>,
     ) {
-        if nonce != self.nonce {
+        if nonce != self.nonce
+            || self.ignores_unfinished_recovery && log.as_ref().is_some_and(is_recovery_unfinished)
+        {
             return;
         }
         self.merge_log(state.term, log);

@@ -1,8 +1,10 @@
 //! Records the statuses of servers and stores, and checks the catalog against them.
 
+use std::time::Duration;
+
 use super::Leader;
 use crate::defect::Defect;
-use crate::ids::{Epoch, Generation, NodeId, Role};
+use crate::ids::{Epoch, Generation, Incarnation, NodeId, Role};
 use crate::inventory::Relation;
 use crate::manager::catalog::Catalog;
 use crate::manager::generations::is_generation_recorded;
@@ -67,12 +69,41 @@ impl Leader {
         }
     }
 
-    /// Records whether `store` follows a forced leader. While most do, this leader counts as stale,
-    /// so that `manager recover` may replace it if the forced one is lost.
-    pub(super) fn record_superseded(&mut self, store: NodeId, is_superseded: bool) {
-        let stores = &mut self.superseded_stores;
-        _ = if is_superseded { stores.insert(store) } else { stores.remove(&store) };
-        let observed = &mut self.observed;
+    /// Returns whether an operator's choice, or half of the stores or servers, reach this leader.
+    pub(super) fn has_recovery_contact(&self) -> bool {
+        let (health, topology) = (&self.observed.health, self.observed.get_topology());
+        let has_contact = |role: Role| {
+            let nodes = topology.list_nodes(role);
+            let responsive = nodes.filter(|node| health.is_responsive(*node));
+            2 * responsive.count() >= topology.list_nodes(role).count()
+        };
+        self.recovery.choice.is_some() || has_contact(Role::Store) || has_contact(Role::Server)
+    }
+
+    /// Records that `store` follows a forced leader.
+    pub(super) fn record_superseded(&mut self, store: NodeId) {
+        self.superseded_stores.insert(store, self.observed.health.clock);
+        self.check_superseded_stores();
+    }
+
+    /// Forgets that `store` followed a forced leader, if it has restarted or no longer says so. Its
+    /// status alone proves nothing, since the forced leader may have been this manager.
+    pub(super) fn expire_superseded(&mut self, store: NodeId, incarnation: Incarnation) {
+        let health = &self.observed.health;
+        let is_expired = |time: &Duration| {
+            health.get_incarnation(store) != Some(incarnation)
+                || health.clock > *time + health.timeout
+        };
+        if self.superseded_stores.get(&store).is_some_and(is_expired) {
+            self.superseded_stores.remove(&store);
+            self.check_superseded_stores();
+        }
+    }
+
+    /// While most stores follow a forced leader, this one counts as stale, so that `manager recover`
+    /// may replace it if the forced one is lost.
+    fn check_superseded_stores(&mut self) {
+        let (stores, observed) = (&self.superseded_stores, &mut self.observed);
         if !stores.is_empty()
             && 2 * stores.len() > observed.get_topology().list_nodes(Role::Store).count()
         {

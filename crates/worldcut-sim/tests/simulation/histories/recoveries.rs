@@ -235,28 +235,92 @@ fn an_interrupted_recovery_can_be_repeated_beside_the_old_quorum() -> Result {
 }
 
 #[test]
-#[should_panic(expected = "`manager recover` would refuse, and the world is blocked")]
-fn known_issue_an_interrupted_recovery_can_be_repeated_if_its_survivor_leads_the_old_quorum() {
-    // Only some seeds show the fault.
+fn an_interrupted_recovery_can_be_repeated_if_its_survivor_leads_the_old_quorum() -> Result {
+    let mut survivor_leader_count = 0;
     for seed in 0..16 {
-        let mut simulation = start_cluster(Plan { seed, ..build_manual_plan() }).unwrap();
-        pay_durably(&mut simulation, 0).unwrap();
+        let mut simulation = start_cluster(Plan { seed, ..build_manual_plan() })?;
+        pay_durably(&mut simulation, 0)?;
         // The recovery waits two failure timeouts for this gateway.
-        simulation.power_off(&[NodeId::new(Role::Gateway, 1)]);
+        simulation.power_off(&GATEWAYS[1..2]);
         simulation.force_quorum(&MANAGERS[..1]);
-        assert!(simulation.get_status().unwrap().is_recovery_pending);
-        simulation.run_for(milliseconds(500)).unwrap();
+        assert!(simulation.get_status()?.is_recovery_pending);
+        simulation.run_for(milliseconds(500))?;
         simulation.power_off(&MANAGERS[..1]);
         simulation.power_on(&MANAGERS, Duration::ZERO);
-        simulation.power_on(&[NodeId::new(Role::Gateway, 1)], Duration::ZERO);
-        simulation.run_for(milliseconds(12_000)).unwrap();
-        // A leader that is still comparing its catalog with the stores answers no request.
-        let is_replaceable = simulation.get_status().is_ok_and(|status| status.is_catalog_stale);
+        simulation.power_on(&GATEWAYS[1..2], Duration::ZERO);
+        simulation.run_for(milliseconds(12_000))?;
+        let status = simulation.get_status()?;
+        survivor_leader_count += u32::from(status.leader == MANAGERS[0]);
         assert!(
-            is_replaceable || take_snapshot(&mut simulation).is_ok(),
-            "`manager recover` would refuse, and the world is blocked: seed {seed}"
+            status.is_catalog_stale || status.is_recovery_pending,
+            "seed {seed}: `manager recover` would refuse: {:?}",
+            status.state
         );
+        if !status.is_recovery_pending {
+            assert_eq!(simulation.recover_managers(&MANAGERS[..1], None)?, Ok(()));
+        }
+        take_snapshot(&mut simulation)?;
+        simulation.power_on(&MANAGERS[1..], Duration::ZERO);
+        simulation.finish()?;
     }
+    assert!(survivor_leader_count > 0, "the survivor won no election");
+    Ok(())
+}
+
+/// Starts a recovery by `survivors`, among five voters and a standby, and makes them unavailable through `fault` for
+/// 20 s. Meanwhile the other nodes restart, and their leader drains a server.
+fn resume_world_without_survivors(survivors: &[NodeId], fault: Fault) -> Result<Simulation> {
+    let mut plan = Plan { machine_count: 6, server_count: 6, ..build_manual_plan() };
+    plan.settings.manager.voter_count = Some(5);
+    let mut simulation = start_cluster(plan)?;
+    pay_durably(&mut simulation, 0)?;
+    // The recovery waits two failure timeouts for this gateway.
+    simulation.power_off(&GATEWAYS[..1]);
+    simulation.force_quorum(survivors);
+    assert!(simulation.get_status()?.is_recovery_pending);
+    simulation.run_for(milliseconds(500))?;
+    simulation.inject_fault(fault, milliseconds(20_000));
+    let mut others = simulation.list_nodes();
+    others.retain(|node| !survivors.contains(node));
+    simulation.power_on(&others, milliseconds(100));
+    take_snapshot(&mut simulation)?;
+    let request = simulation.send_admin_request(AdminRequest::DrainServer { server: SERVERS[1] });
+    simulation.wait_for_reply(request)?;
+    Ok(simulation)
+}
+
+#[test]
+fn a_paused_or_isolated_survivor_deposes_no_leader_when_it_returns() -> Result {
+    let managers = [0, 5].map(|index| NodeId::new(Role::Manager, index));
+    for survivors in [&managers[..1], &managers] {
+        for fault in [Fault::Pause(survivors.into()), isolate_nodes(survivors)] {
+            let description = format!("{fault:?}");
+            let mut simulation = resume_world_without_survivors(survivors, fault)?;
+            let generation = simulation.get_placement().generation;
+            simulation.run_for(milliseconds(30_000))?;
+            let status = simulation.get_status()?;
+            assert!(status.nodes[&SERVERS[1]].is_drained, "{description}: the drain was undone");
+            assert!(survivors.iter().all(|it| status.nodes[it].is_up), "{description}");
+            assert_eq!(simulation.get_placement().generation, generation, "{description}");
+            simulation.finish()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_repeated_recovery_that_times_out_does_not_continue_the_interrupted_one() -> Result {
+    let mut simulation = interrupt_recovery()?;
+    let mut others = simulation.list_nodes();
+    others.retain(|node| *node != MANAGERS[0]);
+    simulation.power_on(&others, milliseconds(100));
+    take_snapshot(&mut simulation)?;
+    let generation = simulation.get_placement().generation;
+    simulation.start_forced_managers(&MANAGERS[..1]);
+    simulation.run_for(milliseconds(20_000))?;
+    assert_eq!(simulation.get_placement().generation, generation, "the leader was deposed");
+    assert!(simulation.get_status()?.nodes[&MANAGERS[0]].is_up);
+    simulation.finish().map(drop)
 }
 
 #[test]
