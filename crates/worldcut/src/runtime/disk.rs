@@ -194,6 +194,7 @@ impl Disk for FileDisk {
     }
 
     fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.hooks.inject_read_fault()?;
         let file = &self.get_file(name, READ)?.file;
         let mut bytes = vec![0; length];
         file.read_exact_at(&mut bytes, offset)?;

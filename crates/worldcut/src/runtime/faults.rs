@@ -18,6 +18,7 @@ use super::threads::get_io_runtime;
 
 /// Tells a node to read its fault file. A process that has no handler yet ignores this signal.
 const RELOAD_SIGNAL: Signal = Signal::URG;
+const HUNG_READ_POLL_PERIOD: Duration = Duration::from_millis(10);
 
 /// The faults of one node. The default has none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,6 +32,10 @@ pub struct Faults {
     pub slow_disk_ms: f64,
     /// Whether appends fail with `ENOSPC`.
     pub fill_disk: bool,
+    /// Whether reads of files fail with `EIO`.
+    pub fail_reads: bool,
+    /// Whether reads of files block until this is cleared.
+    pub hang_reads: bool,
     /// The time added to the wall clock.
     pub clock_offset_ms: i64,
 }
@@ -153,6 +158,17 @@ impl FaultHooks {
             Some(Partition::All) => true,
             Some(Partition::Nodes(nodes)) => nodes.contains(&peer),
         })
+    }
+
+    /// Blocks or fails, if a read of a file has to.
+    pub(super) fn inject_read_fault(&self) -> io::Result<()> {
+        while self.read_faults(|faults| faults.hang_reads) {
+            std::thread::sleep(HUNG_READ_POLL_PERIOD);
+        }
+        match self.read_faults(|faults| faults.fail_reads) {
+            true => Err(rustix::io::Errno::IO.into()),
+            false => Ok(()),
+        }
     }
 
     pub(super) fn read_faults<T: Default>(&self, read: impl FnOnce(&Faults) -> T) -> T {
