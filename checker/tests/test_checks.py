@@ -444,6 +444,34 @@ def test_an_action_starts_in_no_epoch_before_one_that_was_seen(tmp_path: Path) -
     assert any("precedes epoch 4" in it for it in run.list_violations(tmp_path))
 
 
+@pytest.mark.parametrize(
+    ("upgrade_label", "fields", "is_allowed"),
+    [
+        ("offer", {}, True),
+        ("offer", {"start_epoch": 0}, True),
+        ("offer", {"start_epoch": 3}, False),
+        ("pay", {}, False),
+    ],
+)
+def test_only_an_action_of_an_earlier_release_may_lack_its_start_epoch(
+    upgrade_label: str, fields: Json, is_allowed: bool, tmp_path: Path
+) -> None:
+    run = build_run()
+    del run.events["pay result"]["frame"]["start_epoch"]
+    run.edit_frame("pay result", **fields)
+    run.insert_events(upgrade_label, {"event": "upgrade"})
+    assert (run.list_violations(tmp_path) == []) == is_allowed
+
+
+def test_an_action_of_an_earlier_release_is_in_no_epoch_before_one_that_was_seen(
+    tmp_path: Path,
+) -> None:
+    run = build_run()
+    run.move_gold(2, 7)
+    run.insert_events("restore start", {"event": "upgrade"})
+    assert any("in snapshot 2" in it for it in run.list_violations(tmp_path))
+
+
 def test_an_unfinished_payment_may_already_be_credited(tmp_path: Path) -> None:
     run = build_run()
     run.exports[2] = build_export((90, 110), (["a"], ["b"]))

@@ -66,6 +66,7 @@ async def run_upgrade(cluster: Cluster, seed: int, earlier_binary: Path) -> None
         else:
             nemesis.kill_nodes(await cluster.list_nodes())
         cluster.binary = binary
+        cluster.history.record_event("upgrade")
         await nemesis.start_cluster()
         is_kept = retained.items() <= (await list_retained_snapshots(cluster)).items()
         cluster.history.record_observation("P1", f"the snapshots {retained} are kept", is_kept)

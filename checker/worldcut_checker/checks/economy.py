@@ -93,7 +93,7 @@ def get_value(action: Action) -> Json | None:
 def get_earliest_epoch(action: Action) -> int:
     """Returns an epoch before which the action has no effect, also if that one is restored."""
     if action.outcome == "durable" and action.result:
-        return get_start_epoch(action.result)
+        return get_start_epoch(action, action.result)
     return action.seen_epoch
 
 

@@ -24,6 +24,8 @@ class Action:
     branch: int
     # The highest epoch that had been seen when the action was sent; see `SeenEpochs`.
     seen_epoch: int
+    # Such a release did not report or save the epoch in which an action started.
+    is_of_earlier_release: bool = False
     outcome: Outcome = "open"
     outcome_time: float = 0
     # The current result. A `sync` voids one that is not durable.
@@ -36,7 +38,10 @@ class Action:
         return f"action {self.seq} of {self.actor} (sent at {self.send_time} s: {self.request})"
 
 
-def get_start_epoch(result: Json) -> int:
+def get_start_epoch(action: Action, result: Json) -> int:
+    """Returns the lowest epoch in which `action` may have started."""
+    if action.is_of_earlier_release and not result.get("start_epoch"):
+        return action.seen_epoch
     return int(result["start_epoch" if "start_epoch" in result else "epoch"])
 
 
@@ -71,6 +76,7 @@ class SessionReplay:
     report: Report
     all_actions: list[Action]
     seen_epochs: SeenEpochs
+    upgrade_time: float
     connection: int = 0
     has_sync: bool = False
     generation: int = 0
@@ -89,6 +95,7 @@ class SessionReplay:
         seen_epoch = self.seen_epochs.get_epoch(self.connection)
         branch = self.tree.find_by_generation(self.generation)
         action = Action(self.actor, frame["seq"], frame["action"], time, branch, seen_epoch)
+        action.is_of_earlier_release = time < self.upgrade_time
         self.actions[action.seq] = action
         self.all_actions.append(action)
         self.next_seq += 1
@@ -161,9 +168,11 @@ class SessionReplay:
         if not require(is_fitting, "P5", f"{subject} is not a result of {action}"):
             return
         is_same = action.result in (None, frame)
+        if action.is_of_earlier_release and action.result and "start_epoch" not in action.result:
+            is_same |= frame == action.result | {"start_epoch": 0}
         if not require(is_same, "P5", f"{subject} contradicts {action.outcome} {action.result}"):
             return
-        is_causal = frame["epoch"] >= get_start_epoch(frame) >= action.seen_epoch
+        is_causal = frame["epoch"] >= get_start_epoch(action, frame) >= action.seen_epoch
         require(is_causal, "P2", f"{subject} precedes epoch {action.seen_epoch}, seen before it")
         action.result, action.result_generation = frame, self.generation
         if frame not in action.results:
@@ -199,12 +208,15 @@ def replay_sessions(events: list[Json], tree: BranchTree, report: Report) -> lis
     sessions: dict[str, SessionReplay] = {}
     owners: dict[int, SessionReplay] = {}
     seen_epochs = SeenEpochs()
+    upgrade_time = next((e["time"] for e in events if e["event"] == "upgrade"), 0)
     for event in events:
         kind, time = event["event"], event["time"]
         if kind == "open":
             seen_epochs.add_connection(event["connection"], event["url"])
         elif kind == "attach":
-            session = SessionReplay(event["actor"], tree, report, actions, seen_epochs)
+            session = SessionReplay(
+                event["actor"], tree, report, actions, seen_epochs, upgrade_time
+            )
             session = sessions.setdefault(event["session"], session)
             session.connection, session.has_sync = event["connection"], False
             owners[session.connection] = session

@@ -54,8 +54,9 @@ impl ActionRow<'_> {
     fn copy_result(self) -> Option<SavedResult> {
         let (epoch, epoch_count, kind, json) = match self {
             Self::Result { epoch, epoch_count, kind, json } => (epoch, epoch_count, kind, json),
-            Self::Finished { epoch, is_ok: true, json } => (epoch, 0, ResultKind::Value, json),
-            Self::Finished { epoch, is_ok: false, json } => (epoch, 0, ResultKind::Error, json),
+            // It may have started in any earlier epoch, so no restore is known to revoke it.
+            Self::Finished { epoch, is_ok: true, json } => (epoch, epoch, ResultKind::Value, json),
+            Self::Finished { epoch, is_ok: false, json } => (epoch, epoch, ResultKind::Error, json),
             Self::Started | Self::Running { .. } | Self::Page { .. } => return None,
         };
         let json = Bytes::copy_from_slice(json.0);
@@ -111,6 +112,19 @@ impl Context<'_> {
             }
             row if distance == 0 => Ok(row.copy_result()),
             _ => Ok(None),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_result_of_an_earlier_format_claims_no_start_epoch() {
+        for is_ok in [true, false] {
+            let result = ActionRow::Finished { epoch: 9, is_ok, json: Slice(b"1") }.copy_result();
+            assert_eq!(result.map(|it| (it.start_epoch, it.epoch)), Some((0, 9)));
         }
     }
 }
