@@ -12,6 +12,17 @@ peer's, and closes the connection when it is revoked. A second secret was reject
 **Tests.** `only_a_valid_operators_certificate_gives_an_operators_token`, `an_operators_token_needs_the_signature_of_an_operators_certificate`.
 
 **Cost.** Operators' tokens must be issued anew, from an operator's directory, also after `credentials retire`. `bench --attach` needs such a directory.
-Players' and services' tokens are unchanged, so a removed host can sign those until the secret is replaced
-(`known_issue_a_removed_host_cannot_sign_a_players_token`). A revoked operator keeps the admin token in the same way
-(`known_issue_a_revoked_operator_cannot_restore_the_world_with_the_admin_token`).
+The admin token has [its own entry](bug-revoked-operator-keeps-admin-token.md).
+
+**Open: players' and services' tokens.** A removed host or a revoked operator can sign those until the secret is replaced
+(`known_issue_a_removed_host_cannot_sign_a_players_token`). No gateway can prevent that while the documented tokens keep working. An HS256 token is a function of its claims and the
+secret, so the removed host's token and the login service's are the same bytes, and every existing host already has the secret.
+
+| Option | Why not |
+|---|---|
+| Replace the secret at each removal | The login service's tokens fail until someone gives it the new one, so replacing a dead machine would lock out every player. |
+| Accept the old secret for a while | The removed host keeps its rights for that time, and players are locked out after it. |
+| Tokens with a public-key signature | It ends the bug, but only for a studio that changes its login service, and every cluster that accepts HS256 keeps it. |
+| Only managers verify, or hosts keep only shares of the secret | Up to six machines all have a manager. A host that verifies has had the secret in memory, and existing ones have it on disk. |
+
+These were rejected by reasoning; none was built.

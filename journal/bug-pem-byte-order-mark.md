@@ -8,6 +8,9 @@
 
 **Fix.** The public ports' files are read without such marks, and one without a section is an error that names it.
 
-**Tests.** `a_byte_order_mark_is_ignored_and_a_file_without_a_certificate_is_named`.
+The same mistake made `install-directory` say that a host whose `ca.pem` an editor had saved belongs to another cluster, and a mark before the key hid that in `identity.pem`.
+The script now compares the certificates, not the files.
+
+**Tests.** `a_byte_order_mark_is_ignored_and_a_file_without_a_certificate_is_named`, `credentials_with_byte_order_marks_and_carriage_returns_work_like_clean_ones`.
 
 **Cost.** None.

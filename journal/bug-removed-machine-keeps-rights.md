@@ -12,5 +12,9 @@ leader's standbys skip the removed names, and a repeated command finds the nodes
 
 **Tests.** `the_leader_stops_and_revokes_a_removed_machine_whose_names_are_not_used_again`. `repeats_of_an_interrupted_replacement_leave_one_successor` expected the reuse of `machine-3`, and now expects `machine-4`.
 
-**Cost.** A node accepts `Stop` from a manager. The names of nodes that an earlier release removed, or that only a lost catalog knew, can still be used once more
-(`known_issue_a_name_stays_unused_after_a_removal_that_left_no_record`).
+**Cost.** A node accepts `Stop` from a manager.
+
+**Removals without a record.** An earlier release kept none, and a lost catalog loses it. Machines' indexes only grow, so the leader also revokes every index that is missing below the highest
+(`the_leader_revokes_a_machine_that_left_the_topology_without_a_record`). The removal of the highest index leaves a cluster that cannot be told from one that never had that machine. It keeps
+its certificate, and its name can be used once more (`known_issue_a_name_stays_unused_after_a_removal_that_left_no_record`). Revoking the indexes above the highest was rejected: `manager recover` may
+resume from a topology that lacks a machine which was just added.

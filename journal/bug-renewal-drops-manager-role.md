@@ -8,6 +8,8 @@
 
 **Fix.** The directory records the role that it gives each machine. Without a leader, a machine that may have a standby keeps it.
 
-**Tests.** `a_renewal_without_a_leader_keeps_the_role_manager`.
+That record lacks what another directory or an earlier release issued, so `install-directory` also refuses the role `machine` on a host that has a manager's data.
 
-**Cost.** One file. Roles that an earlier release issued are not in it.
+**Tests.** `a_renewal_without_a_leader_keeps_the_role_manager`, `a_renewal_does_not_take_the_role_manager_from_a_host_that_has_one`.
+
+**Cost.** One file.

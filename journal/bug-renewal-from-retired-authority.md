@@ -6,6 +6,10 @@
 
 **Cause.** A retired directory cannot fetch the entry that retires it, and `issue` treats a failed handshake like a stopped cluster.
 
-**Open.** No fix was tried, for lack of time. `issue` must tell this handshake failure from that after an expiry, when it has to work. A check at reload alone would not survive a restart.
+**Fix.** The transport tells a command why a certificate failed a handshake. `issue` fails if no manager answers, and one calls its certificate revoked or has one from an
+unknown authority. It still works after an expiry, and for hosts that have missed this directory's own rotation. While no manager runs `issue` cannot know, so
+`install-directory` refuses a certificate whose authority the host has retired.
 
-**Test.** `known_issue_a_directory_with_a_retired_authority_issues_no_certificate`, expected to fail.
+**Test.** `a_directory_with_a_retired_authority_issues_no_certificate`.
+
+**Cost.** A directory that has missed an unfinished rotation needs a host's `trust.json` before it issues again. Copying `credentials/` by hand skips the host's check.

@@ -6,6 +6,8 @@
 
 **Cause.** `status` recognizes an expired certificate, but no other cause of a failed handshake.
 
-**Open.** No fix was tried, for lack of time. The transport has to report handshake failures to the command.
+**Fix.** If no manager answers, and a certificate failed the last handshake with one, every request fails with that cause. `status` then prints no state, and exits with 1.
 
-**Test.** `known_issue_status_reports_no_blocked_world_to_a_refused_directory`, expected to fail.
+**Test.** `status_reports_no_blocked_world_to_a_refused_directory`. The tests' `assert_revoked` expected a status of generation 0, and now expects the failure.
+
+**Cost.** None.

@@ -1,12 +1,12 @@
 //! Certificates for machines and operators: roles, revocation, rotation and expiry.
 
+mod admin_tokens;
 mod revocations;
 mod rotations;
 
 use std::fs;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-use serde_json::Value;
 
 use crate::http::{find_endpoint, send_request};
 use crate::support::{TestCluster, WORKLOAD, copy_directory, expect_success, wait_until};
@@ -43,9 +43,9 @@ fn start_hosts(hosts: &[TestCluster]) {
 #[track_caller]
 fn assert_revoked(holder: &TestCluster) {
     let output = holder.build_command("--json status").output().unwrap();
+    assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
     let log = String::from_utf8(output.stderr).unwrap();
     assert!(log.contains("is revoked") || log.contains("not a member"), "{log}");
-    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["generation"], 0);
 }
 
 #[test]

@@ -112,8 +112,12 @@ pub(super) fn finish_topology_change(
     effects: &mut Effects<Event>,
 ) -> Option<Vec<Change>> {
     let LeaderContext { catalog, placement, .. } = context;
+    let current = &placement.topology.machines;
+    // Indexes only grow, so a gap is a removal too, of which an earlier release kept no record.
+    let highest_index = current.keys().next_back().copied().unwrap_or(0);
+    let gaps = (0..highest_index).filter(|index| !current.contains_key(index));
     effects.removed_machines =
-        catalog.collect_removed(&placement.topology).machines.into_keys().collect();
+        catalog.collect_removed(&placement.topology).machines.into_keys().chain(gaps).collect();
     let target = catalog.target_topology.as_ref()?;
     let stores = placement.groups.iter().flat_map(|group| group.list_holders());
     let mut used = stores.chain(placement.members.keys().chain(managers).copied());

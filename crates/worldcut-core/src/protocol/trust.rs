@@ -66,10 +66,19 @@ pub struct Trust {
     /// For each authority that `credentials rotate` started, the operator who has its key.
     #[serde(default)]
     pub authority_owners: BTreeMap<String, String>,
+    /// For each such authority, the certificate that its owner had then.
+    #[serde(default)]
+    pub authority_origins: BTreeMap<String, CertificateInfo>,
     /// The authorities whose certificates are all revoked.
     pub retired_authorities: BTreeSet<String>,
     /// For each holder, the serial up to which its certificates are revoked.
     pub revoked_serials: BTreeMap<String, u64>,
+    /// The verifiers of the admin tokens that a revoked operator may have.
+    #[serde(default)]
+    pub revoked_admin_tokens: BTreeSet<String>,
+    /// In a node's reply to a tool, the verifier of its admin token. A merge ignores it.
+    #[serde(default)]
+    pub admin_token: Option<String>,
 }
 
 impl Trust {
@@ -82,12 +91,33 @@ impl Trust {
         for (name, owner) in &other.authority_owners {
             self.authority_owners.entry(name.clone()).or_insert_with(|| owner.clone());
         }
+        for (name, origin) in &other.authority_origins {
+            self.authority_origins.entry(name.clone()).or_insert_with(|| origin.clone());
+        }
         self.retired_authorities.extend(other.retired_authorities.iter().cloned());
+        self.revoked_admin_tokens.extend(other.revoked_admin_tokens.iter().cloned());
         for (holder, serial) in &other.revoked_serials {
             let highest = self.revoked_serials.entry(holder.clone()).or_default();
             *highest = (*highest).max(*serial);
         }
+        while let Some(name) =
+            self.find_missed_authority(&old, other).or(self.find_missed_authority(other, &old))
+        {
+            self.retired_authorities.insert(name);
+        }
         *self != old
+    }
+
+    /// Returns an authority of `first` that a revocation of its origin has missed: `first` lacks
+    /// that revocation, and `second` lacks the authority. `self` is the union of both.
+    fn find_missed_authority(&self, first: &Self, second: &Self) -> Option<String> {
+        let is_missed = |(name, origin): &(&String, &CertificateInfo)| {
+            !second.authorities.contains_key(*name)
+                && !self.retired_authorities.contains(*name)
+                && self.is_revoked(origin)
+                && !first.is_revoked(origin)
+        };
+        first.authority_origins.iter().find(is_missed).map(|(name, _)| name.clone())
     }
 
     pub fn is_revoked(&self, certificate: &CertificateInfo) -> bool {
@@ -97,5 +127,46 @@ impl Trust {
 
     pub fn compute_hash(&self) -> u64 {
         xxhash_rust::xxh3::xxh3_64(&codec::encode(self))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn add_authority(trust: &mut Trust, name: &str, holder: &str, parent: &str) {
+        let (holder, authority) = (holder.into(), parent.into());
+        trust.authorities.insert(name.into(), String::new());
+        let origin = CertificateInfo { holder, authority, serial: 5, ..Default::default() };
+        trust.authority_origins.insert(name.into(), origin);
+    }
+
+    #[test]
+    fn a_merge_retires_the_authorities_that_a_revocation_missed() {
+        let mut rotated = Trust::default();
+        add_authority(&mut rotated, "b", "bob", "first");
+        add_authority(&mut rotated, "a", "job", "b");
+        let revoked = Trust { revoked_serials: [("bob".into(), 5)].into(), ..Trust::default() };
+        let retired = Trust { retired_authorities: ["first".into()].into(), ..Trust::default() };
+        for other in [&revoked, &retired] {
+            for (first, second) in [(&rotated, other), (other, &rotated)] {
+                let mut merged = first.clone();
+                merged.merge(second);
+                assert!(["a", "b"].iter().all(|name| merged.retired_authorities.contains(*name)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_merge_keeps_the_authority_of_a_finished_rotation() {
+        let mut rotated = Trust::default();
+        add_authority(&mut rotated, "second", "alice", "first");
+        let mut finished = rotated.clone();
+        finished.retired_authorities.insert("first".into());
+        for mut outdated in [Trust::default(), rotated] {
+            assert!(!finished.clone().merge(&outdated));
+            outdated.merge(&finished);
+            assert_eq!(outdated, finished);
+        }
     }
 }

@@ -18,7 +18,7 @@ use worldcut_core::quarantine::HandlerReport;
 use worldcut_core::topology::Topology;
 
 use super::connection::{Connection, Incoming};
-use crate::runtime::Credentials;
+use crate::runtime::{CertificateRejection, Credentials};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
 const REPEAT_PERIOD: Duration = Duration::from_millis(50);
@@ -226,6 +226,11 @@ impl AdminClient {
         self.collect_replies(nodes, build).await.into_iter().filter_map(get_trust).collect()
     }
 
+    /// Returns why the last handshake with a manager has failed, if a certificate was the cause.
+    pub(crate) fn find_rejection(&self) -> Option<CertificateRejection> {
+        self.connection.find_rejection()
+    }
+
     /// Makes `gateways` serve no client for `duration`.
     pub(crate) async fn suspend_clients(
         &self,
@@ -315,7 +320,7 @@ impl AdminClient {
         let mut mailbox = self.connection.open_mailbox();
         let mut answered_at = Instant::now();
         let (mut max_finished_steps, mut step_start) = (0, Instant::now());
-        let mut cause = "no manager is reachable".to_owned();
+        let mut cause = None;
         // A round in which the presumed leader is silent is followed by one that asks everyone.
         let mut leader = *self.leader.lock().unwrap();
         while answered_at.elapsed() < self.timeout {
@@ -340,10 +345,10 @@ impl AdminClient {
                         let (request_id, request) = (mailbox.id, AdminRequest::GetTopology);
                         self.connection.send(from, Message::AdminRequest { request_id, request });
                     }
-                    cause = match leader {
+                    cause = Some(match leader {
                         Some(leader) => format!("the leader, {leader}, does not answer"),
                         None => format!("the managers have no leader: {reason}"),
-                    };
+                    });
                     continue;
                 }
                 (leader, answered_at) = (Some(from), Instant::now());
@@ -367,7 +372,11 @@ impl AdminClient {
                 }
             }
         }
-        bail!(cause)
+        match (cause, self.connection.find_rejection()) {
+            (Some(cause), _) => bail!(cause),
+            (None, Some(rejection)) => bail!(rejection),
+            (None, None) => bail!("no manager is reachable"),
+        }
     }
 }
 

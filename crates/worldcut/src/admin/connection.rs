@@ -5,14 +5,14 @@ use std::sync::{Arc, Mutex};
 
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
-use worldcut_core::ids::{Generation, NodeId};
+use worldcut_core::ids::{Generation, NodeId, Role};
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::AdminReply;
 use worldcut_core::protocol::session::EventKind;
 use worldcut_core::protocol::storage::FetchReply;
 use worldcut_core::topology::Topology;
 
-use crate::runtime::{Credentials, Delivery, ToolClient};
+use crate::runtime::{CertificateRejection, Credentials, Delivery, ToolClient};
 
 /// A full queue drops messages, as the network may.
 const QUEUE_CAPACITY: usize = 4096;
@@ -27,11 +27,14 @@ pub(super) enum Incoming {
 }
 
 type Mailboxes = Arc<Mutex<BTreeMap<u64, mpsc::Sender<Incoming>>>>;
+/// The managers with which the last handshake has failed because of a certificate.
+type Rejections = Arc<Mutex<BTreeMap<NodeId, CertificateRejection>>>;
 
 pub(super) struct Connection {
     outgoing: mpsc::Sender<(NodeId, Message)>,
     topology: watch::Sender<Arc<Topology>>,
     mailboxes: Mailboxes,
+    rejections: Rejections,
     _dispatcher: AbortOnDropHandle<()>,
 }
 
@@ -47,11 +50,16 @@ impl Connection {
         let client = ToolClient::new(topology.clone(), credentials);
         let (outgoing, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let topology = watch::Sender::new(topology);
-        let mailboxes = Mailboxes::default();
-        let dispatcher =
-            dispatch_messages(client, receiver, topology.subscribe(), mailboxes.clone());
+        let (mailboxes, rejections) = (Mailboxes::default(), Rejections::default());
+        let dispatcher = dispatch_messages(
+            client,
+            receiver,
+            topology.subscribe(),
+            mailboxes.clone(),
+            rejections.clone(),
+        );
         let _dispatcher = AbortOnDropHandle::new(tokio::spawn(dispatcher));
-        Self { outgoing, topology, mailboxes, _dispatcher }
+        Self { outgoing, topology, mailboxes, rejections, _dispatcher }
     }
 
     pub(super) fn send(&self, to: NodeId, message: Message) {
@@ -63,6 +71,15 @@ impl Connection {
         let (id, (sender, receiver)) = (rand::random(), mpsc::channel(QUEUE_CAPACITY));
         self.mailboxes.lock().unwrap().insert(id, sender);
         Mailbox { id, receiver, mailboxes: self.mailboxes.clone() }
+    }
+
+    /// Returns the rejection by one of the managers, preferably one that is this directory's fault.
+    pub(super) fn find_rejection(&self) -> Option<CertificateRejection> {
+        let rejections = self.rejections.lock().unwrap();
+        let (manager, rejection) =
+            rejections.iter().max_by_key(|(_, it)| it.is_directory_outdated)?;
+        let reason = format!("cannot connect to {manager}: {rejection}");
+        Some(CertificateRejection { reason, ..*rejection })
     }
 
     pub(super) fn get_topology(&self) -> Arc<Topology> {
@@ -81,14 +98,31 @@ async fn dispatch_messages(
     mut outgoing: mpsc::Receiver<(NodeId, Message)>,
     mut topology: watch::Receiver<Arc<Topology>>,
     mailboxes: Mailboxes,
+    rejections: Rejections,
 ) {
     loop {
         tokio::select! {
             biased;
             Ok(()) = topology.changed() => client.set_topology(topology.borrow().clone()),
             Some((to, message)) = outgoing.recv() => client.send(to, message),
-            delivery = client.receive() => route_delivery(delivery, &mailboxes),
+            delivery = client.receive() => {
+                update_rejections(&delivery, &rejections);
+                route_delivery(delivery, &mailboxes);
+            }
         }
+    }
+}
+
+fn update_rejections(delivery: &Delivery, rejections: &Rejections) {
+    let mut rejections = rejections.lock().unwrap();
+    match delivery {
+        Delivery::Rejection(node, rejection) if node.role == Role::Manager => {
+            rejections.insert(*node, rejection.clone());
+        }
+        Delivery::Message { from: node, .. } | Delivery::Refusal(node) => {
+            rejections.remove(node);
+        }
+        Delivery::Rejection(..) | Delivery::ForeignPeer(_) => {}
     }
 }
 
@@ -109,7 +143,7 @@ fn route_delivery(delivery: Delivery, mailboxes: &Mailboxes) {
             }
             return;
         }
-        Delivery::Message { .. } | Delivery::ForeignPeer(_) => return,
+        Delivery::Message { .. } | Delivery::ForeignPeer(_) | Delivery::Rejection(..) => return,
         Delivery::Refusal(node) => {
             for mailbox in mailboxes.values() {
                 let _ = mailbox.try_send(Incoming::Refusal(node));

@@ -80,9 +80,7 @@ pub(super) async fn run_command(
         CredentialsCommand::Revoke { name } => {
             cluster.revoke_certificates(&name).await?;
             if parse_machine(&name).is_err() {
-                eprintln!(
-                    "note: replace the admin token and token.secret, which {name} still knows"
-                );
+                eprintln!("note: replace token.secret, which {name} still knows");
             }
             let text = format!("Revoked every certificate that was issued to {name}.");
             return print_result(options, json!({"name": name}), text);
@@ -174,6 +172,9 @@ struct MachineCertificate {
 async fn list_certificates(cluster: &Cluster, options: &Options) -> Result<()> {
     cluster.check_started()?;
     let status = cluster.connect_admin().await?.get_status().await?;
+    if let Err(error) = cluster.refresh_trust().await {
+        tracing::warn!("cannot save the managers' revocations: {error:#}");
+    }
     let topology = status.placement.map_or(cluster.get_topology(), |it| it.topology.clone());
     let find_machine = |id: &NodeId| topology.get_machine(*id).filter(|_| status.nodes[id].is_up);
     let pairs = status.certificates.iter().flat_map(|(certificate, nodes)| {

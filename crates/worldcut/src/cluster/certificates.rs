@@ -20,11 +20,12 @@ use super::{
 };
 use crate::admin::AdminClient;
 use crate::runtime::credentials::FIRST_OPERATOR;
+use crate::runtime::credentials::admin_token::may_have_token;
 use crate::runtime::credentials::authority::{
     Authority, DEFAULT_CERTIFICATE_LIFETIME, SHARED_HOLDER, choose_revoked_serial, get_unix_time,
 };
 use crate::runtime::credentials::files::{
-    ADMIN_TOKEN_FILE, AUTHORITY_FILE, SHARED_IDENTITY_FILES, read_optional_file,
+    AUTHORITY_FILE, SHARED_IDENTITY_FILES, read_optional_file,
 };
 use crate::runtime::expiry::{describe_own_expiry, is_expired};
 use crate::runtime::write_durably;
@@ -81,8 +82,23 @@ impl Cluster {
         if has_leader && !admin.list_snapshots().await?.is_empty() {
             self.mark_world_created()?;
         }
-        self.fetch_trust(REFRESH_TIMEOUT).await?;
+        if self.fetch_trust(&admin).await?.is_empty()
+            && let Some(rejection) = admin.find_rejection().filter(|it| it.is_directory_outdated)
+        {
+            bail!(
+                "{rejection}; this directory has missed a rotation or is revoked, so use the one \
+                 in which `credentials rotate` last ran, or copy a host's credentials/trust.json here"
+            );
+        }
         Ok(has_leader)
+    }
+
+    /// Merges the revocations of other directories, and replaces an admin token that they cover.
+    pub(crate) async fn refresh_trust(&self) -> Result<()> {
+        if self.get_certificate().role == CertificateRole::Operator {
+            self.fetch_trust(&self.connect_admin().await?.with_timeout(REFRESH_TIMEOUT)).await?;
+        }
+        Ok(())
     }
 
     /// Returns the role that this directory last issued to each machine, by name.
@@ -124,9 +140,11 @@ impl Cluster {
         let created = DirBuilder::new().recursive(true).mode(0o700).create(&target);
         created.with_context(|| format!("cannot create directory {}", target.display()))?;
         authority.issue_certificate(&target, (holder, role), lifetime, &trust)?;
-        self.credentials.export_trust(&target, role)?;
-        let secret = if role == CertificateRole::Operator { ADMIN_TOKEN_FILE } else { SOURCE_FILE };
-        copy_files(&source, &target, &[AUTHORITY_FILE, SECRET_FILE, secret])?;
+        copy_files(&source, &target, &[AUTHORITY_FILE, SECRET_FILE])?;
+        if role != CertificateRole::Operator {
+            copy_files(&source, &target, &[SOURCE_FILE])?;
+        }
+        self.credentials.complete_directory(&target, role)?;
         let names = [CONFIG_FILE, SHAPE_FILE, ORIGIN_FILE, WORLD_MARKER_FILE, TOPOLOGY_FILE];
         copy_files(&self.directory, directory, &names)?;
         match role {
@@ -138,6 +156,7 @@ impl Cluster {
     }
 
     /// Revokes every certificate that `holder` has been issued, and closes their connections.
+    /// For an operator, that includes every admin token that it may have.
     pub async fn revoke_certificates(&self, holder: &str) -> Result<()> {
         self.check_operator("credentials revoke")?;
         ensure!(
@@ -145,9 +164,16 @@ impl Cluster {
             "{holder} is the holder of this directory's certificate; use `credentials rotate`"
         );
         let command = format!("credentials revoke {holder}");
-        let mut trust = self.fetch_current_trust(&command).await?;
+        let is_machine =
+            holder.strip_prefix("machine-").is_some_and(|it| it.parse::<MachineIndex>().is_ok());
+        let replies = self.fetch_current_trust(&command).await?;
+        let mut trust = self.credentials.get_trust();
         let serial = choose_revoked_serial(holder, &trust, get_unix_time());
         trust.revoked_serials.insert(holder.into(), serial);
+        if !is_machine {
+            let verifiers = replies.into_iter().filter_map(|reply| reply.admin_token);
+            trust.revoked_admin_tokens.extend(verifiers.filter(|it| may_have_token(holder, it)));
+        }
         self.publish_revocation(&trust, &command).await?;
         self.retire_owned_authorities(holder, &command).await
     }
@@ -203,13 +229,15 @@ impl Cluster {
     /// the nodes that have not confirmed that they accept the authority.
     pub async fn rotate_authority(&self) -> Result<Vec<NodeId>> {
         self.check_operator("credentials rotate")?;
-        self.fetch_trust(REFRESH_TIMEOUT).await?;
+        self.refresh_trust().await?;
         let (authority, mut trust) = (Authority::generate()?, self.credentials.get_trust());
         // The holder keeps its name, so that a revocation of that name still applies.
         let old = self.get_certificate();
         ensure!(!trust.is_revoked(&old), "the certificate of {} is revoked", old.holder);
         let holder = if old.holder == SHARED_HOLDER { FIRST_OPERATOR.0 } else { &old.holder };
         trust.authority_owners.insert(authority.get_name(), holder.into());
+        let origin = CertificateInfo { holder: holder.into(), ..old.clone() };
+        trust.authority_origins.insert(authority.get_name(), origin);
         trust.authorities.insert(authority.get_name(), authority.build_certificate()?);
         let unconfirmed = self.publish_trust(&trust).await?;
         let directory = self.directory.join(CREDENTIALS_DIRECTORY);
@@ -238,7 +266,8 @@ impl Cluster {
             self.wait_for_authority(&current).await?;
         }
         let command = "credentials retire";
-        let mut trust = self.fetch_current_trust(command).await?;
+        self.fetch_current_trust(command).await?;
+        let mut trust = self.credentials.get_trust();
         // A manager's confirmation may name an authority that was started meanwhile.
         loop {
             let others = trust.authorities.keys().filter(|name| **name != current);
@@ -295,45 +324,44 @@ impl Cluster {
         _ = self.refresh_topology(&admin).await;
         let mut nodes = self.list_nodes(None)?;
         let confirmed = self.exchange_trust(&admin, nodes.clone()).await?;
-        nodes.retain(|node| !confirmed.contains(node));
+        nodes.retain(|node| !confirmed.contains_key(node));
         Ok(nodes)
     }
 
-    /// Returns this directory's trust with what other directories have added. Fails unless a
-    /// manager has answered.
-    async fn fetch_current_trust(&self, command: &str) -> Result<Trust> {
+    /// Like [`Self::fetch_trust`], but fails unless a manager has answered.
+    async fn fetch_current_trust(&self, command: &str) -> Result<Vec<Trust>> {
         let admin = self.connect_admin().await?.with_timeout(REFRESH_TIMEOUT);
         if !self.is_stopped()? {
             _ = self.refresh_topology(&admin).await;
         }
+        let replies = self.fetch_trust(&admin.with_timeout(PUBLICATION_TIMEOUT)).await?;
         ensure!(
-            self.fetch_trust(PUBLICATION_TIMEOUT).await?,
+            !replies.is_empty(),
             "no manager has confirmed the revocation; run `{command}` when one is reachable"
         );
-        Ok(self.credentials.get_trust())
+        Ok(replies)
     }
 
-    /// Merges the managers' trust. Returns whether one has answered, or all use this directory.
-    async fn fetch_trust(&self, timeout: Duration) -> Result<bool> {
+    /// Merges the managers' trust. Returns their replies, or this directory's if all use it.
+    async fn fetch_trust(&self, admin: &AdminClient) -> Result<Vec<Trust>> {
         if self.is_stopped()? {
-            return Ok(true);
+            return Ok(vec![self.credentials.get_trust_with_verifier()]);
         }
-        let admin = self.connect_admin().await?.with_timeout(timeout);
-        Ok(!self.exchange_trust(&admin, self.list_role(Role::Manager)).await?.is_empty())
+        Ok(self.exchange_trust(admin, self.list_role(Role::Manager)).await?.into_values().collect())
     }
 
-    /// Returns those of `nodes` that have saved this directory's trust, and merges the managers'.
+    /// Returns the replies of those `nodes` that have saved this directory's trust, and merges the managers'.
     async fn exchange_trust(
         &self,
         admin: &AdminClient,
         nodes: Vec<NodeId>,
-    ) -> Result<BTreeSet<NodeId>> {
+    ) -> Result<BTreeMap<NodeId, Trust>> {
         let replies = admin.exchange_trust(nodes, &self.credentials.get_trust()).await;
         for (_, trust) in replies.iter().filter(|(node, _)| node.role == Role::Manager) {
             self.credentials.merge_trust(trust);
         }
         self.credentials.reload()?;
-        Ok(replies.into_keys().collect())
+        Ok(replies)
     }
 }
 

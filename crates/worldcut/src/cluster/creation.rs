@@ -18,6 +18,7 @@ use super::{
     Cluster, Config, LOOPBACK_HOST, check_host, config_file, create_directory, is_present, origin,
     read_file, remove_if_present,
 };
+use crate::runtime::credentials::admin_token::generate_cluster_token;
 use crate::runtime::credentials::files::ADMIN_TOKEN_FILE;
 use crate::runtime::{Credentials, write_durably};
 use crate::token::TokenKey;
@@ -121,5 +122,5 @@ fn generate_credentials(directory: &Path) -> Result<()> {
     DirBuilder::new().mode(0o700).create(directory)?;
     Credentials::generate(directory)?;
     TokenKey::generate(directory)?;
-    write_durably(&directory.join(ADMIN_TOKEN_FILE), &format!("{:032x}", rand::random::<u128>()))
+    write_durably(&directory.join(ADMIN_TOKEN_FILE), &generate_cluster_token())
 }

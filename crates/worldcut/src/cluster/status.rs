@@ -14,6 +14,7 @@ use worldcut_core::topology::Topology;
 use super::node::get_incarnation_pid;
 use super::{Cluster, HandlerSummary, SplitReport, TraceReport, format_machine};
 use crate::admin::AdminClient;
+use crate::runtime::CertificateRejection;
 use crate::runtime::format_build;
 use crate::runtime::wait_for_manager_addresses;
 
@@ -149,7 +150,15 @@ impl Cluster {
                 if answer.is_err() {
                     self.check_certificate_expiry()?;
                 }
-                answer
+                match answer {
+                    Err(error) if error.is::<CertificateRejection>() => {
+                        return Err(error.context(
+                            "the cluster's state is unknown; after a rotation or a revocation, \
+                             this directory needs new credentials from `credentials issue`",
+                        ));
+                    }
+                    answer => answer,
+                }
             }
         };
         self.build_status(answer.as_ref())

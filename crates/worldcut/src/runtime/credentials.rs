@@ -1,5 +1,6 @@
 //! The certificates with which the nodes and tools of one cluster authenticate each other.
 
+pub(crate) mod admin_token;
 pub(crate) mod authority;
 pub(crate) mod files;
 pub(crate) mod signature;
@@ -20,15 +21,13 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use subtle::ConstantTimeEq;
 use tokio::sync::watch;
 use worldcut_core::ids::NodeId;
 use worldcut_core::protocol::trust::{CertificateInfo, CertificateRole, Trust};
 
+use self::admin_token::{TokenProof, renew_token, write_personal_token};
 use self::authority::{Authority, DEFAULT_CERTIFICATE_LIFETIME, get_unix_time, parse_certificate};
-use self::files::{
-    AUTHORITY_FILE, CredentialFiles, TRUST_FILE, TokenProof, hash_proof, hash_token,
-};
+use self::files::{AUTHORITY_FILE, CredentialFiles, TRUST_FILE};
 use self::trust_file::{read_trust_copy, save_trust, write_trust};
 use super::identity::WorldIdentity;
 use super::write_durably;
@@ -162,26 +161,16 @@ impl Credentials {
         _ = receiver.wait_for(|state| state.files.trust.is_revoked(certificate)).await;
     }
 
-    /// Returns credentials with which a manager acts for an operator, if `token` is the admin token.
-    pub(crate) fn with_admin_token(&self, token: &str) -> Option<Self> {
-        let proof = hash_token(token);
-        self.is_valid_proof(&proof).then(|| Self { token_proof: Some(proof), ..self.clone() })
-    }
-
-    pub(super) fn is_valid_proof(&self, proof: &TokenProof) -> bool {
-        let (state, actual) = (self.get_state(), hash_proof(proof));
-        let expected = state.files.token_verifier.as_ref();
-        expected.is_some_and(|expected| expected.as_bytes().ct_eq(actual.as_bytes()).into())
-    }
-
-    /// Writes to `directory` the files, none of them secret, with which a holder of `role` checks
-    /// peers.
-    pub(crate) fn export_trust(&self, directory: &Path, role: CertificateRole) -> Result<()> {
+    /// Adds to `directory`, which has a new certificate with `role`, the files with which its holder
+    /// checks peers, and an operator's admin token.
+    pub(crate) fn complete_directory(&self, directory: &Path, role: CertificateRole) -> Result<()> {
         let files = &self.get_state().files;
-        if role != CertificateRole::Operator {
-            files.write_token_verifier(directory)?;
+        files.write_token_verifier(directory, role)?;
+        write_trust(&directory.join(TRUST_FILE), &files.trust)?;
+        if role == CertificateRole::Operator {
+            write_personal_token(directory, &CredentialFiles::read(directory)?)?;
         }
-        write_trust(&directory.join(TRUST_FILE), &files.trust)
+        Ok(())
     }
 
     pub(super) fn record_role(&self, node: NodeId, role: CertificateRole) {
@@ -238,7 +227,9 @@ impl Shared {
         if applied.is_err() {
             apply_files(old.files.clone())?;
         }
-        applied.and(saved)
+        applied.and(saved)?;
+        let state = self.current.borrow().clone();
+        renew_token(&self.directory, &state)
     }
 
     /// Renews a certificate past half of its lifetime, if the key that signed it is beside it.

@@ -164,7 +164,8 @@ impl<N: Node> Driver<N> {
             Delivery::Message { from, message: Message::Trust { request_id, trust } } => {
                 if let (true, Some(request_id)) = (self.credentials.merge_trust(&trust), request_id)
                 {
-                    let reply = AdminReply::Trust(self.credentials.get_trust().into());
+                    let reply =
+                        AdminReply::Trust(self.credentials.get_trust_with_verifier().into());
                     self.effects.send(from, Message::AdminReply { request_id, reply });
                 }
             }
@@ -173,6 +174,7 @@ impl<N: Node> Driver<N> {
             }
             Delivery::Refusal(peer) => self.node.handle_refusal(time, peer),
             Delivery::ForeignPeer(peer) => self.node.handle_foreign_peer(time, peer),
+            Delivery::Rejection(..) => {}
         });
         if let Some(world) = self.credentials.identity.get_world() {
             self.node.set_world(world);

@@ -1,6 +1,6 @@
 //! What a revoked operator or a machine can do with its files, and what commands say of expiry.
 
-use std::process::Command;
+use std::process::{Command, Output};
 use std::time::Duration;
 
 use serde_json::json;
@@ -23,11 +23,14 @@ pub(super) fn start_one_host() -> (TestCluster, TestCluster) {
 }
 
 pub(super) fn renew_host(authority: &TestCluster, host: &TestCluster) {
-    let issued = issue_directory(authority, "--machine machine-0");
+    expect_success(install_directory(&issue_directory(authority, "--machine machine-0"), host));
+}
+
+pub(super) fn install_directory(issued: &TestCluster, host: &TestCluster) -> Output {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/install-directory");
     let mut command = Command::new("sh");
     command.args(["-c", r#"tar -c -C "$1" . | sh "$0" "$2""#, script]);
-    expect_success(command.arg(issued.get_directory()).arg(host.get_directory()).output().unwrap());
+    command.arg(issued.get_directory()).arg(host.get_directory()).output().unwrap()
 }
 
 #[test]
@@ -165,19 +168,28 @@ fn no_log_level_writes_a_token() {
     }
 }
 
+/// An interrupted removal of an earlier release left neither a record nor a revocation.
 #[test]
-#[should_panic(expected = "a revoked operator has restored the world")]
-fn known_issue_a_revoked_operator_cannot_restore_the_world_with_the_admin_token() {
-    let (authority, _host) = start_one_host();
-    let alice = issue_directory(&authority, "--operator alice");
-    let id = alice.run_json("snapshot create --name kept")["id"].take();
-    let (url, token) = find_endpoint(&alice);
-    authority.run_command("credentials revoke alice");
-    assert_revoked(&alice);
-    let (status_code, body) =
-        send_request("POST", &format!("{url}/api/snapshots/{id}/restore"), &token, "");
-    assert_ne!(status_code, 200, "a revoked operator has restored the world");
-    assert_eq!(status_code, 401, "{body}");
+fn the_leader_revokes_a_machine_that_left_the_topology_without_a_record() {
+    let cluster = TestCluster::start("--set cluster.machines=3");
+    cluster.run_command("machine add");
+    cluster.run_command("machine add");
+    let host = issue_directory(&cluster, "--machine machine-3");
+    cluster.run_command("machine remove machine-3");
+    cluster.run_command("down");
+    let directory = cluster.get_directory();
+    for entry in directory.join("data").read_dir().unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("manager-") {
+            fs::remove_dir_all(entry.path()).unwrap();
+        }
+    }
+    for name in ["credentials/trust.json", "trust-copy.json"] {
+        fs::remove_file(directory.join(name)).unwrap();
+    }
+    cluster.run_command("up --detach --no-wait");
+    cluster.run_command("manager recover");
+    wait_until(|| !host.build_command("snapshot list").output().unwrap().status.success());
+    assert_revoked(&host);
 }
 
 #[test]

@@ -2,8 +2,9 @@
 
 use worldcut_core::protocol::trust::Trust;
 
-use super::revocations::{renew_host, start_one_host};
+use super::revocations::{install_directory, renew_host, start_one_host};
 use super::*;
+use crate::support::expect_failure;
 
 fn read_trust(holder: &TestCluster) -> Trust {
     let path = holder.get_directory().join("credentials/trust.json");
@@ -39,8 +40,7 @@ fn the_first_operator_is_not_revoked_while_its_authority_is_in_use() {
 }
 
 #[test]
-#[should_panic(expected = "a retired authority has issued a certificate")]
-fn known_issue_a_directory_with_a_retired_authority_issues_no_certificate() {
+fn a_directory_with_a_retired_authority_issues_no_certificate() {
     let (authority, host) = start_one_host();
     let alice = issue_directory(&authority, "--operator alice");
     alice.run_command("credentials rotate");
@@ -50,11 +50,41 @@ fn known_issue_a_directory_with_a_retired_authority_issues_no_certificate() {
     let mut command = authority.build_command("credentials issue");
     let output = command.arg("--output").arg(output_directory.path()).output().unwrap();
     assert!(!output.status.success(), "a retired authority has issued a certificate");
+
+    // Without a manager to refuse the directory, the host refuses its certificate.
+    alice.run_command("down");
+    let issued = issue_directory(&authority, "--machine machine-0");
+    expect_failure(install_directory(&issued, &host), "which is retired");
+    renew_host(&alice, &host);
 }
 
 #[test]
-#[should_panic(expected = "status reports a running world as blocked")]
-fn known_issue_status_reports_no_blocked_world_to_a_refused_directory() {
+fn a_renewal_does_not_take_the_role_manager_from_a_host_that_has_one() {
+    let operator = initialize_cluster();
+    let [host, issued] = [(); 2].map(|()| issue_directory(&operator, "--machine machine-4"));
+    expect_success(install_directory(&issued, &host));
+    fs::create_dir_all(host.get_directory().join("data/manager-7")).unwrap();
+    expect_failure(install_directory(&issued, &host), "--manager");
+    let issued = issue_directory(&operator, "--machine machine-4 --manager");
+    expect_success(install_directory(&issued, &host));
+}
+
+#[test]
+fn credentials_with_byte_order_marks_and_carriage_returns_work_like_clean_ones() {
+    let (authority, host) = start_one_host();
+    for (holder, name) in
+        [(&authority, "authority.key"), (&authority, "identity.pem"), (&host, "ca.pem")]
+    {
+        let path = holder.get_directory().join("credentials").join(name);
+        let text = fs::read_to_string(&path).unwrap().replace('\n', "\r\n");
+        fs::write(path, text.replace("-----BEGIN", "\u{feff}-----BEGIN")).unwrap();
+    }
+    renew_host(&authority, &host);
+    authority.run_command("snapshot create");
+}
+
+#[test]
+fn status_reports_no_blocked_world_to_a_refused_directory() {
     let (authority, host) = start_one_host();
     let alice = issue_directory(&authority, "--operator alice");
     authority.run_command("credentials rotate");
@@ -62,13 +92,12 @@ fn known_issue_status_reports_no_blocked_world_to_a_refused_directory() {
     renew_host(&authority, &host);
     host.run_command("up --detach --machine machine-0");
     let output = alice.build_command("--json status").output().unwrap();
-    let status = serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default();
-    assert_ne!(status["state"], "blocked", "status reports a running world as blocked");
+    assert!(output.stdout.is_empty(), "status reports a state that it cannot know: {output:?}");
+    expect_failure(output, "the cluster's state is unknown");
 }
 
 #[test]
-#[should_panic(expected = "machine-4 accepts an authority of a revoked operator")]
-fn known_issue_a_revocation_retires_an_authority_that_no_manager_knows() {
+fn a_revocation_retires_an_authority_that_no_manager_knows() {
     let operator = initialize_cluster();
     let hosts = [0, 1, 2, 3, 4]
         .map(|index| issue_directory(&operator, &format!("--machine machine-{index}")));

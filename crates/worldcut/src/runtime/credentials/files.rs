@@ -4,12 +4,12 @@ use std::path::Path;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
-use aws_lc_rs::digest::{SHA256, digest};
-use base64::prelude::{BASE64_STANDARD, Engine};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use worldcut_core::protocol::trust::Trust;
+use worldcut_core::protocol::trust::{CertificateRole, Trust};
 
+use super::FIRST_OPERATOR;
+use super::admin_token::compute_verifier;
 use super::authority::parse_certificate;
 use super::trust_file::{read_trust, read_trust_copy};
 use crate::runtime::write_durably;
@@ -29,15 +29,14 @@ pub(crate) const TRUST_COPY_FILE: &str = "trust-copy.json";
 const PREVIOUS_TRUST_FILE: &str = "trust-previous.json";
 /// What a machine has instead of [`ADMIN_TOKEN_FILE`].
 const TOKEN_VERIFIER_FILE: &str = "admin-token.verifier";
-
-/// The hash of the admin token. A manager that was sent the token shows this to the leader.
-pub(crate) type TokenProof = [u8; 32];
+/// The same beside a personal token, so that the directory can issue machines' directories.
+const OPERATOR_VERIFIER_FILE: &str = "cluster-token.verifier";
 
 #[derive(Clone, PartialEq)]
 pub(super) struct CredentialFiles {
     pub identity_pem: String,
     pub trust: Trust,
-    /// The hash of the [`TokenProof`].
+    /// The double hash of the cluster's admin token.
     pub token_verifier: Option<String>,
 }
 
@@ -62,16 +61,26 @@ impl CredentialFiles {
         if let Ok(previous) = read_trust_copy(&directory.join(PREVIOUS_TRUST_FILE), &trust) {
             trust.merge(&previous);
         }
-        let token_verifier = match read_optional(TOKEN_VERIFIER_FILE)? {
-            None => read_optional(ADMIN_TOKEN_FILE)?.map(|token| hash_proof(&hash_token(&token))),
-            verifier => verifier,
-        };
+        let certificate = CertificateDer::from_pem_slice(identity_pem.as_bytes()).ok();
+        let certificate = certificate.and_then(|der| parse_certificate(&der).ok());
+        let is_first_operator = certificate.is_some_and(|it| it.holder == FIRST_OPERATOR.0);
+        let token_verifier = read_optional(TOKEN_VERIFIER_FILE)?
+            .or(read_optional(ADMIN_TOKEN_FILE)?
+                .and_then(|token| compute_verifier(&token, is_first_operator)))
+            .or(read_optional(OPERATOR_VERIFIER_FILE)?);
         Ok(Self { identity_pem, trust, token_verifier })
     }
 
-    pub(super) fn write_token_verifier(&self, directory: &Path) -> Result<()> {
-        let verifier = self.token_verifier.as_deref().unwrap_or_default();
-        write_durably(&directory.join(TOKEN_VERIFIER_FILE), verifier)
+    pub(super) fn write_token_verifier(
+        &self,
+        directory: &Path,
+        role: CertificateRole,
+    ) -> Result<()> {
+        let name = match role {
+            CertificateRole::Operator => OPERATOR_VERIFIER_FILE,
+            _ => TOKEN_VERIFIER_FILE,
+        };
+        write_durably(&directory.join(name), self.token_verifier.as_deref().unwrap_or_default())
     }
 }
 
@@ -80,20 +89,12 @@ pub(crate) fn read_optional_file(path: &Path) -> Result<Option<String>> {
     Ok(read_text_file(path)?.filter(|text| !text.is_empty()))
 }
 
-/// Returns the text without what editors add: a byte order mark, carriage returns and surrounding
+/// Returns the text without what editors add: byte order marks, carriage returns and surrounding
 /// white space. Returns `None` if the file is absent.
 pub(super) fn read_text_file(path: &Path) -> Result<Option<String>> {
     let text = match fs::read_to_string(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result.with_context(|| format!("cannot read credentials {}", path.display()))?,
     };
-    Ok(Some(text.trim_start_matches('\u{feff}').trim().replace('\r', "")))
-}
-
-pub(super) fn hash_token(token: &str) -> TokenProof {
-    digest(&SHA256, token.as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes")
-}
-
-pub(super) fn hash_proof(proof: &TokenProof) -> String {
-    BASE64_STANDARD.encode(digest(&SHA256, proof))
+    Ok(Some(text.replace(['\u{feff}', '\r'], "").trim().into()))
 }

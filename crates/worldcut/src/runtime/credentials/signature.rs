@@ -16,24 +16,26 @@ use super::Credentials;
 use super::authority::parse_certificate;
 
 /// Both fields are in Base64.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CertifiedSignature {
     certificate: String,
     signature: String,
 }
 
+/// Signs `message`, which must not start like the signed text of a TLS handshake: with spaces.
+pub(super) fn sign_message(identity_pem: &str, message: &str) -> Result<CertifiedSignature> {
+    let pem = identity_pem.as_bytes();
+    let key = any_supported_type(&PrivateKeyDer::from_pem_slice(pem)?)?;
+    let signer = key.choose_scheme(&[SignatureScheme::ED25519]).context("not an Ed25519 key")?;
+    Ok(CertifiedSignature {
+        certificate: BASE64_STANDARD.encode(CertificateDer::from_pem_slice(pem)?),
+        signature: BASE64_STANDARD.encode(signer.sign(message.as_bytes())?),
+    })
+}
+
 impl Credentials {
-    /// Signs `message`, which must not start like the signed text of a TLS handshake: with spaces.
     pub(crate) fn sign_message(&self, message: &str) -> Result<CertifiedSignature> {
-        let state = self.get_state();
-        let pem = state.files.identity_pem.as_bytes();
-        let key = any_supported_type(&PrivateKeyDer::from_pem_slice(pem)?)?;
-        let signer =
-            key.choose_scheme(&[SignatureScheme::ED25519]).context("not an Ed25519 key")?;
-        Ok(CertifiedSignature {
-            certificate: BASE64_STANDARD.encode(CertificateDer::from_pem_slice(pem)?),
-            signature: BASE64_STANDARD.encode(signer.sign(message.as_bytes())?),
-        })
+        sign_message(&self.get_state().files.identity_pem, message)
     }
 
     /// Returns the certificate that signed `message`, if it is an operator's and is valid at `now`.

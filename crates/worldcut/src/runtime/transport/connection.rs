@@ -23,9 +23,10 @@ use worldcut_core::topology::Topology;
 use super::access::may_act_as;
 use super::link::{Endpoint, LinkId};
 use super::local::{LocalStream, end_encryption, is_same_user};
+use super::rejection::{CertificateRejection, explain_tls_error};
 use super::ring::RingPair;
+use crate::runtime::credentials::admin_token::TokenProof;
 use crate::runtime::credentials::authority::parse_certificate;
-use crate::runtime::credentials::files::TokenProof;
 use crate::runtime::credentials::{Credentials, MEMBER_NAME};
 
 /// Generous, since a manager may have a thousand handshakes queued.
@@ -59,7 +60,7 @@ pub(super) struct Stream {
 #[derive(Clone)]
 pub(super) struct Peer {
     pub certificate: CertificateInfo,
-    /// It has an operator's certificate, or a manager's and the admin token.
+    /// It has an operator's certificate, or a manager's and an admin token.
     pub is_operator: bool,
 }
 
@@ -145,13 +146,15 @@ async fn send_hello<S: Socket>(
         TlsConnector::from(credentials.get_state().client.clone()).connect(name, socket).await;
     let mut stream = TlsStream::from(stream.map_err(explain_tls_error)?);
     let world = credentials.identity.get_world();
-    let certificate = check_certificate(&stream, credentials).map_err(create_rejection)?;
+    let certificate = check_certificate(&stream, credentials)
+        .map_err(|reason| CertificateRejection { reason, is_directory_outdated: false })?;
     let token_proof =
-        credentials.token_proof.filter(|_| certificate.role >= CertificateRole::Manager);
+        credentials.token_proof.clone().filter(|_| certificate.role >= CertificateRole::Manager);
     let hello = Hello { from, to: link.peer, lane: link.lane, world, token_proof };
     write_hello(&mut stream, &hello).await?;
     let reply: Result<_, String> = read_hello(&mut stream).await?;
-    let (peer, peer_world) = reply.map_err(create_rejection)?;
+    let (peer, peer_world) =
+        reply.map_err(|reason| CertificateRejection { reason, is_directory_outdated: true })?;
     check_node(link.peer.get_node(), peer)?;
     credentials.identity.check_hello(peer, peer_world).map_err(io::Error::other)?;
     Ok((Peer { is_operator: certificate.role == CertificateRole::Operator, certificate }, stream))
@@ -189,7 +192,7 @@ async fn receive_hello<S: Socket>(
     check_node(hello.to.get_node(), node)?;
     let peer = hello.from.get_node();
     credentials.identity.check_hello(peer, hello.world).map_err(io::Error::other)?;
-    let has_token = hello.token_proof.is_some_and(|proof| credentials.is_valid_proof(&proof));
+    let has_token = hello.token_proof.as_ref().is_some_and(|it| credentials.is_valid_proof(it));
     let required_role =
         if has_token { CertificateRole::Manager } else { CertificateRole::Operator };
     Ok((hello, Peer { is_operator: certificate.role >= required_role, certificate }, stream))
@@ -265,7 +268,8 @@ fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
 /// Writes the protocol version, and then `value`, whose encoding may depend on the version.
 async fn write_hello(stream: &mut impl Socket, value: &impl Serialize) -> io::Result<()> {
     let value = codec::encode(value);
-    let bytes = [&PROTOCOL_VERSION.to_be_bytes()[..], &[value.len() as u8], &value].concat();
+    let length = u16::try_from(value.len()).map_err(io::Error::other)?;
+    let bytes = [&PROTOCOL_VERSION.to_be_bytes()[..], &length.to_be_bytes(), &value].concat();
     stream.write_all(&bytes).await?;
     stream.flush().await
 }
@@ -277,7 +281,7 @@ async fn read_hello<T: DeserializeOwned>(stream: &mut impl Socket) -> io::Result
             "the peer has protocol version {version}, but this node has {PROTOCOL_VERSION}"
         )));
     }
-    let mut value = vec![0; stream.read_u8().await?.into()];
+    let mut value = vec![0; stream.read_u16().await?.into()];
     stream.read_exact(&mut value).await?;
     codec::decode(&value).map_err(|error| create_rejection(error.to_string()))
 }
@@ -286,14 +290,5 @@ fn check_node(expected: NodeId, actual: NodeId) -> io::Result<()> {
     match expected == actual {
         true => Ok(()),
         false => Err(create_rejection(format!("{actual} listens at the address of {expected}"))),
-    }
-}
-
-fn explain_tls_error(error: io::Error) -> io::Error {
-    match error.kind() {
-        io::ErrorKind::InvalidData => {
-            create_rejection(format!("the peer is not a member of this cluster ({error})"))
-        }
-        _ => error,
     }
 }

@@ -26,6 +26,7 @@ use super::connection::{ActiveStream, Peer, Stream, connect_link, connect_local_
 use super::dialer::SYSTEM_DIALER;
 use super::frame::{FrameReader, Frames, append_frame};
 use super::outbox::{Batch, Outbox};
+use super::rejection::CertificateRejection;
 use super::retransmissions::SegmentCounter;
 use super::ring::{RingPair, WakeOn};
 use super::ring_links::{RingLinks, RingStream};
@@ -81,6 +82,7 @@ pub(super) enum Input {
     /// The peer's host refused a connection.
     Refusal(Endpoint),
     ForeignPeer(ForeignPeer),
+    Rejection(NodeId, CertificateRejection),
     /// The listener accepted a connection. Pass it to [`Links::add_stream`].
     Accepted(LinkId, Stream),
     /// A connection has shared rings. Pass them to [`Links::add_rings`].
@@ -407,6 +409,9 @@ impl Worker {
             }
             io::ErrorKind::InvalidData => {
                 tracing::error!("cannot connect to {peer}: {error}");
+                if let Ok(rejection) = error.downcast() {
+                    _ = self.inputs.send(Input::Rejection(peer.get_node(), rejection)).await;
+                }
                 REJECTION_DELAY
             }
             _ if is_probing => return,

@@ -12,6 +12,7 @@ mod listener;
 mod local;
 mod outbox;
 mod read_schedule;
+mod rejection;
 mod retransmissions;
 mod ring;
 mod ring_links;
@@ -40,6 +41,7 @@ use worldcut_core::topology::Topology;
 pub(crate) use self::dialer::wait_for_manager_addresses;
 use self::link::{Endpoint, Input, Links};
 use self::read_schedule::schedule_read;
+pub use self::rejection::CertificateRejection;
 pub(crate) use self::retransmissions::RetransmissionMeter;
 use self::ring::WakeOn;
 use super::faults::convert_delay;
@@ -66,6 +68,8 @@ pub enum Delivery {
     Refusal(NodeId),
     /// The node answered a connection with the id of another world.
     ForeignPeer(ForeignPeer),
+    /// A certificate failed the handshake with the node.
+    Rejection(NodeId, CertificateRejection),
 }
 
 /// What the threads of one node share.
@@ -336,6 +340,7 @@ impl Transport {
                 }
             }
             Input::ForeignPeer(peer) => deliver(Delivery::ForeignPeer(peer)),
+            Input::Rejection(peer, rejection) => deliver(Delivery::Rejection(peer, rejection)),
             Input::Accepted(link, stream) => self.links.add_stream(link, stream),
             Input::Rings(peer, stream) => self.links.add_rings(peer, stream),
             Input::Closed(link) => self.links.remove_link(link),

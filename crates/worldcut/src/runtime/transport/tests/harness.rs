@@ -165,7 +165,7 @@ impl TestNode {
         loop {
             match self.deliveries.recv_timeout(TIMEOUT).expect("a message arrives") {
                 Delivery::Message { from, message } => return (from, message),
-                Delivery::Refusal(_) | Delivery::ForeignPeer(_) => {}
+                Delivery::Refusal(_) | Delivery::ForeignPeer(_) | Delivery::Rejection(..) => {}
             }
         }
     }

@@ -1,0 +1,67 @@
+//! Which admin tokens a revocation ends, and which keep working.
+
+use super::revocations::{renew_host, start_one_host};
+use super::*;
+
+const TOKEN_PATH: &str = "credentials/admin-token";
+
+fn read_token(holder: &TestCluster) -> String {
+    fs::read_to_string(holder.get_directory().join(TOKEN_PATH)).unwrap()
+}
+
+/// Returns a function that restores a snapshot with a token, and returns the status code.
+fn build_restorer(operator: &TestCluster) -> impl Fn(&str) -> u16 + use<> {
+    let id = operator.run_json("snapshot create --name kept")["id"].take();
+    let url = format!("{}/api/snapshots/{id}/restore", find_endpoint(operator).0);
+    move |token| send_request("POST", &url, token, "").0
+}
+
+#[test]
+fn a_revoked_operator_cannot_restore_the_world_with_the_admin_token() {
+    let (authority, _host) = start_one_host();
+    let [alice, bob] =
+        ["alice", "bob"].map(|name| issue_directory(&authority, &format!("--operator {name}")));
+    let restore_snapshot = build_restorer(&alice);
+    let tokens = [&alice, &bob, &authority].map(read_token);
+    assert_eq!(restore_snapshot(&tokens[0]), 200);
+    authority.run_command("credentials revoke alice");
+    assert_eq!(tokens.each_ref().map(|token| restore_snapshot(token)), [401, 200, 200]);
+    assert_eq!(restore_snapshot("personal-AAAA"), 401);
+}
+
+#[test]
+fn a_revocation_replaces_the_token_that_an_earlier_release_gave_every_operator() {
+    let (authority, host) = start_one_host();
+    let [alice, _bob] =
+        ["alice", "bob"].map(|name| issue_directory(&authority, &format!("--operator {name}")));
+    let restore_snapshot = build_restorer(&authority);
+    let shared_token = "0123456789abcdef0123456789abcdef";
+    fs::write(authority.get_directory().join(TOKEN_PATH), shared_token).unwrap();
+    renew_host(&authority, &host);
+    wait_until(|| restore_snapshot(shared_token) == 200);
+
+    // This directory has never had that token.
+    alice.run_command("credentials revoke bob");
+    assert_eq!(restore_snapshot(shared_token), 401);
+    authority.run_command("credentials list");
+    authority.run_command("down");
+    renew_host(&authority, &host);
+    host.run_command("up --detach --machine machine-0");
+    assert_eq!(restore_snapshot(shared_token), 401);
+    assert_eq!(restore_snapshot(&read_token(&authority)), 200);
+}
+
+#[test]
+fn tokens_follow_a_rotation_by_another_operator() {
+    let (authority, host) = start_one_host();
+    let alice = issue_directory(&authority, "--operator alice");
+    let restore_snapshot = build_restorer(&alice);
+    let old_token = read_token(&alice);
+    alice.run_command("credentials rotate");
+    renew_host(&alice, &host);
+    alice.run_command("credentials retire");
+    let tokens = [old_token, read_token(&alice), read_token(&authority)];
+    assert_eq!(tokens.each_ref().map(|token| restore_snapshot(token)), [401, 200, 200]);
+    alice.run_command("credentials revoke operator");
+    assert_eq!(tokens.each_ref().map(|token| restore_snapshot(token)), [401, 200, 401]);
+}
