@@ -69,6 +69,8 @@ struct Candidate {
 struct Stream {
     store: NodeId,
     id: u64,
+    /// It replaces an unfinished stream of the same store.
+    is_reopened: bool,
     chunk_count: u32,
     /// The index of the next chunk to hand to the caller.
     next_index: u32,
@@ -288,14 +290,22 @@ impl Fetch {
                 self.streams_to_close.insert(store);
                 return;
             }
+            // A failed read ends a stream, and repair may give that store new paths without end.
+            Some(stream) if stream.store == store && stream.is_reopened => {
+                self.drop_stream();
+                self.next_probe = Time::ZERO;
+                return;
+            }
             Some(_) => self.probe_limit = self.probe_limit.saturating_mul(2),
             None => {}
         }
+        let is_reopened = self.stream.as_ref().is_some_and(|stream| stream.store == store);
         self.drop_stream();
         self.streams_to_close.remove(&store);
         self.stream = Some(Stream {
             store,
             id,
+            is_reopened,
             chunk_count: chunk_count.max(1),
             next_index: 0,
             received: BTreeMap::new(),

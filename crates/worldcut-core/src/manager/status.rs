@@ -233,7 +233,8 @@ fn list_node_warnings(
             warnings.push(format!("{node} may lack data: {error}"));
         }
         if store.corrupt_block_count > 0 {
-            warnings.push(format!("{node} has found {} corrupt blocks", store.corrupt_block_count));
+            let count = store.corrupt_block_count;
+            warnings.push(format!("{node} has found {count} unreadable or corrupt blocks"));
         }
         let settings = &observed.config.settings.retention;
         warnings.extend(retention::describe_excess(*node, store, settings));

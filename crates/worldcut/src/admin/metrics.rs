@@ -86,7 +86,7 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
         |node| Some(node.store.as_ref()?.written_bytes as f64)),
     Metric("store_repaired_bytes", Counter, "Bytes copied from other stores to restore a replica",
         |node| Some(node.store.as_ref()?.repaired_bytes as f64)),
-    Metric("store_corrupt_blocks", Counter, "Blocks that failed their checksum",
+    Metric("store_corrupt_blocks", Counter, "Blocks that failed a read or their checksum",
         |node| Some(node.store.as_ref()?.corrupt_block_count as f64)),
     Metric("store_disk_failing", Gauge, "Whether the store's last write failed",
         |node| Some(node.store.as_ref()?.disk_error.is_some().into())),

@@ -88,3 +88,26 @@ fn urgent_fetches_share_the_widest_window() {
         assert!(requests.flatten().eq(0..expected_window), "{fetch_count} fetches");
     }
 }
+
+/// Each failed read ends a stream, and repair gives the store a new path that it cannot read either.
+#[test]
+fn a_fetch_leaves_a_store_that_keeps_replacing_its_stream() {
+    let stores = [0, 1].map(|index| NodeId::new(Role::Store, index));
+    let to = SnapshotRef { epoch: BASE.to, ..SnapshotRef::default() };
+    let mut fetch = Fetch::new(1, BASE.shard, BASE.from, to, stores.into());
+    let mut asked_stores = Vec::new();
+    for step in 0..5 {
+        let (now, mut sends) = (step * SECOND, Vec::new());
+        fetch.poll(now, &mut sends);
+        for (store, message) in sends {
+            let Message::Fetch(request) = message else { unreachable!() };
+            let (sequence, Some(pending)) = (request.sequence, request.chunks) else { continue };
+            let stream_id = if store == stores[0] { sequence } else { 0 };
+            let body = FetchReplyBody::Open { sequence, stream_id, chunk_count: 1, pending };
+            fetch.handle_reply(now, store, FetchReply { fetch_id: 1, body });
+            asked_stores.push(store.index);
+        }
+        assert!(!fetch.is_unavailable());
+    }
+    assert_eq!(asked_stores, [0, 0, 0, 1, 1]);
+}
