@@ -150,24 +150,25 @@ class Nemesis:
                 for name in re.findall(r"server-\d+", text):
                     await self.cluster.try_command("server", "undrain", name)
 
+    async def is_healthy(self) -> bool:
+        status = await self.cluster.get_status()
+        warnings = [text for text in status["warnings"] if not LASTING_WARNING.search(text)]
+        await self.end_probations(warnings)
+        voter_count = sum(node.get("voter", False) for node in status["nodes"])
+        is_complete = voter_count == self.cluster.read_voter_count()
+        is_running = status["state"] == "running" and not warnings
+        return is_running and is_complete and await self.has_intact_replicas()
+
+    async def has_intact_replicas(self) -> bool:
+        newest = (await self.cluster.query_json("snapshot", "list"))[-1]
+        arguments = ("snapshot", "verify", newest["id"], "--json")
+        return (await self.cluster.try_command(*arguments)).exit_status == 0
+
     async def wait_until_healthy(self) -> None:
         """Waits for progress, for every node to rejoin, and for three intact replicas."""
         await self.players.wait_for_progress()
-
-        async def is_healthy() -> bool:
-            status = await self.cluster.get_status()
-            warnings = [text for text in status["warnings"] if not LASTING_WARNING.search(text)]
-            await self.end_probations(warnings)
-            voter_count = sum(node.get("voter", False) for node in status["nodes"])
-            is_complete = voter_count == self.cluster.read_voter_count()
-            if status["state"] != "running" or warnings or not is_complete:
-                return False
-            newest = (await self.cluster.query_json("snapshot", "list"))[-1]
-            arguments = ("snapshot", "verify", newest["id"], "--json")
-            return (await self.cluster.try_command(*arguments)).exit_status == 0
-
         await wait_until(
-            "`status` has all voters and no warning, and `snapshot verify` passes", is_healthy
+            "`status` has all voters and no warning, and `snapshot verify` passes", self.is_healthy
         )
 
 

@@ -113,7 +113,7 @@ def check_period(period: Period, actions: list[Action], report: Report) -> None:
         if event["event"] == "receive" and event["frame"]["type"] == "closed":
             description = f"connection {event['connection']} closed without an error in {subject}"
             report.require(period.can_disconnect, "P5", description)
-    if period.name == "down_up":
+    if period.name.endswith("down_up"):
         for action in actions:
             is_kept = action.outcome != "lost" or not action.results
             report.require(is_kept, "P5", f"`down` lost the accepted {action}")
@@ -170,7 +170,7 @@ def check_warnings(events: list[Json], report: Report) -> None:
     causes: dict[str, float] = {}
     unexplained: set[str] = set()
     for event in events:
-        if event["event"] == "damage" and event["kind"] == "corrupt":
+        if event["event"] == "damage" and event["kind"] in ("corrupt", "fail_reads"):
             causes["corrupt blocks"] = 0
         elif event["event"] == "fatal_request":
             exit_time = first_exit_times.get(event["object"], math.inf)

@@ -4,12 +4,14 @@ from . import (
     damage,
     handlers,
     hosts,
+    intervals,
     network,
     operations,
     outbox,
     overlaps,
     overload,
     processes,
+    reads,
     recoveries,
     repairs,
     restores,
@@ -19,10 +21,21 @@ from . import (
 
 FAULTS = {
     name: fault
-    for module in (processes, damage, storage, network, operations, repairs, zones, overload)
+    for module in (
+        processes,
+        damage,
+        storage,
+        network,
+        operations,
+        repairs,
+        zones,
+        overload,
+        reads,
+        intervals,
+    )
     for name, fault in module.FAULTS.items()
 }
-OVERLAP_FAULTS = overlaps.FAULTS | recoveries.FAULTS
+OVERLAP_FAULTS = overlaps.FAULTS | recoveries.FAULTS | reads.OVERLAP_FAULTS
 HOST_FAULTS = hosts.FAULTS | restores.FAULTS
 GAME_FAULTS = handlers.FAULTS | outbox.FAULTS
 SATURATION_FAULTS = overload.SATURATION_FAULTS

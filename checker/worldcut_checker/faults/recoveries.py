@@ -56,6 +56,21 @@ async def recover_on_lagging_machine(nemesis: Nemesis) -> None:
     await nemesis.start_cluster()
 
 
+async def recover_after_group_change(nemesis: Nemesis) -> None:
+    """A store that its groups have replaced returns, with their old members in its catalog."""
+    cluster = nemesis.cluster
+    replaced, others = await nemesis.select_nodes("store", "all")
+    nemesis.kill_nodes(replaced)
+    await nemesis.players.wait_for_progress()
+    await wait_until("the other stores have three replicas", nemesis.has_intact_replicas)
+    await nemesis.players.wait_for_progress()
+    nemesis.kill_nodes(others)
+    wipe_disks([node for node in others if node["role"] == "manager"])
+    await nemesis.start_nodes(replaced + others)
+    await cluster.run_command("manager", "recover")
+    await nemesis.start_cluster()
+
+
 async def start_machines_in_turn(nemesis: Nemesis) -> None:
     """After a power loss, the first machine back has old disks."""
     first, others = await nemesis.select_nodes("machine", "all")
@@ -110,6 +125,7 @@ async def swap_in_foreign_disks(nemesis: Nemesis, companion: str) -> None:
 FAULTS: dict[str, Fault] = {
     "recover_twice_after_restore": recover_twice_after_restore,
     "recover_on_lagging_machine": recover_on_lagging_machine,
+    "recover_after_group_change": recover_after_group_change,
     "staggered_cold_start": start_machines_in_turn,
     "foreign_disks": partial(swap_in_foreign_disks, companion="server"),
     "foreign_disks_at_cold_start": partial(swap_in_foreign_disks, companion="all"),
