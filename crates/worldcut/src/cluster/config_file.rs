@@ -268,7 +268,7 @@ mod tests {
         let directory = tempfile::tempdir()?;
         let expected = Config::parse(TEXT)?;
         let cluster = Cluster::create(&directory, &expected)?.with_valid_config(refuse_rules);
-        cluster.record_node_config("server-0".parse().unwrap())?;
+        cluster.simulate_node_start("server-0".parse().unwrap())?;
         fs::write(directory.path().join(CONFIG_FILE), format!("{TEXT}[rules]\ntax = 1"))?;
         Cluster::open(&directory)?.with_valid_config(|_| Ok(()));
         assert_eq!(*Cluster::open(&directory)?.with_valid_config(refuse_rules).config, expected);
@@ -288,23 +288,22 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the record of server-1 has revived an obsolete configuration")]
-    fn known_issue_the_record_of_a_stopped_node_revives_no_configuration() {
-        let directory = tempfile::tempdir().unwrap();
-        let obsolete = Config::parse(TEXT).unwrap();
-        let cluster =
-            Cluster::create(&directory, &obsolete).unwrap().with_valid_config(refuse_rules);
-        cluster.record_node_config("server-1".parse().unwrap()).unwrap();
-        cluster.stop_all().unwrap();
-        // The patch runs with a new value and a new key, and never starts server-1.
-        let text = format!("seed = 2\n{TEXT}[rules]\ntax = 1");
-        fs::write(directory.path().join(CONFIG_FILE), text).unwrap();
-        Cluster::open(&directory).unwrap().with_valid_config(|_| Ok(()));
-        let reverted = Cluster::open(&directory).unwrap().with_valid_config(refuse_rules);
-        assert_ne!(
-            *reverted.config, obsolete,
-            "the record of server-1 has revived an obsolete configuration"
-        );
+    fn the_record_of_a_stopped_or_remote_node_revives_no_configuration() -> Result<()> {
+        for record_start in [Cluster::simulate_node_start, Cluster::record_node_config] {
+            let directory = tempfile::tempdir()?;
+            let cluster =
+                Cluster::create(&directory, &Config::parse(TEXT)?)?.with_valid_config(refuse_rules);
+            record_start(&cluster, "server-1".parse().unwrap())?;
+            cluster.stop_all()?;
+            // The patch runs with a new value and a new key, and never starts server-1.
+            let text = format!("seed = 2\n{TEXT}[rules]\ntax = 1");
+            fs::write(directory.path().join(CONFIG_FILE), &text)?;
+            Cluster::open(&directory)?.with_valid_config(|_| Ok(()));
+            let reverted = Cluster::open(&directory)?.with_valid_config(refuse_rules);
+            assert_eq!(reverted.config.get_parameters()["seed"], 2);
+            assert_eq!(*reverted.config, Config::parse(&text)?);
+        }
+        Ok(())
     }
 
     #[test]

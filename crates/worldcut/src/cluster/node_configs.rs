@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use worldcut_core::ids::NodeId;
 use worldcut_core::topology::Topology;
 
-use super::{Cluster, read_file, write_durably};
+use super::directory::ClusterDirectory;
+use super::supervisor::get_supervisor_name;
+use super::{Cluster, is_present, read_file, write_durably};
 use crate::runtime::hash_executable;
 
 #[derive(Serialize, Deserialize)]
@@ -24,17 +26,37 @@ fn get_record_path(directory: &Path, node: NodeId) -> PathBuf {
     directory.join(format!("run/{node}.config"))
 }
 
-/// Returns the texts of the nodes that this executable was the last to start, newest first.
+/// Returns whether `node` runs, or a supervisor is about to restart it.
+fn is_in_service(directory: &ClusterDirectory, topology: &Topology, node: NodeId) -> bool {
+    let supervisors = [topology.get_machine(node), None].map(get_supervisor_name);
+    let mut names = supervisors.into_iter().chain([node.to_string()]);
+    names.any(|name| directory.get_lock(name).is_held().unwrap_or(false))
+}
+
+/// Returns the texts with which this executable's nodes run, or ran until a crash, newest first.
+///
+/// The world may have run with other values since a node was stopped, or since a crash after which
+/// another node has started with another text. The records of such nodes are omitted.
 pub(super) fn list_node_configs(directory: &Path, topology: &Topology) -> Vec<String> {
+    let directory = ClusterDirectory(directory.into());
     let read_record = |node: &NodeId| {
-        let path = get_record_path(directory, *node);
+        let path = get_record_path(&directory, *node);
         let record: NodeConfigRecord = serde_json::from_str(&read_file(&path).ok()?).ok()?;
-        let write_time = path.metadata().ok()?.modified().ok()?;
-        (record.executable_hash == hash_executable().ok()?).then_some((write_time, record.text))
+        Some((path.metadata().ok()?.modified().ok()?, *node, record))
     };
     let mut records = Vec::from_iter(topology.nodes.keys().filter_map(read_record));
-    records.sort_by_key(|(write_time, _)| Reverse(*write_time));
-    records.into_iter().map(|(_, text)| text).collect()
+    records.sort_by_key(|(write_time, ..)| Reverse(*write_time));
+    let newest_text = records.first().map(|(.., record)| record.text.clone());
+    records.retain(|(_, node, record)| {
+        // A node without a lock file is not local, so a stop leaves no marker for it.
+        let is_started = is_present(&directory.get_lock(node).0).unwrap_or(false)
+            && !is_present(&directory.get_stop_marker(node)).unwrap_or(true);
+        is_started
+            && hash_executable().is_ok_and(|hash| hash == record.executable_hash)
+            && (newest_text.as_ref() == Some(&record.text)
+                || is_in_service(&directory, topology, *node))
+    });
+    records.into_iter().map(|(.., record)| record.text).collect()
 }
 
 impl Cluster {
@@ -52,7 +74,19 @@ impl Cluster {
 }
 
 #[cfg(test)]
+impl Cluster {
+    /// Leaves the files of a `node` that has started and crashed.
+    pub(super) fn simulate_node_start(&self, node: NodeId) -> Result<()> {
+        std::fs::write(&self.directory.get_lock(node).0, "")?;
+        self.record_node_config(node)
+    }
+}
+
+#[cfg(test)]
 mod tests {
+    use std::fs::{self, File};
+    use std::time::SystemTime;
+
     use super::*;
     use crate::cluster::Config;
 
@@ -62,13 +96,32 @@ mod tests {
         let config = Config::parse("[cluster]\nmachines = 1\nservers = 2\n")?;
         let cluster = Cluster::create(&directory, &config)?;
         let [current, removed] = ["server-0", "server-9"].map(|name| name.parse().unwrap());
-        cluster.record_node_config(current)?;
-        cluster.record_node_config(removed)?;
+        cluster.simulate_node_start(current)?;
+        cluster.simulate_node_start(removed)?;
         let list_texts = || list_node_configs(directory.path(), &cluster.get_topology());
         assert_eq!(list_texts(), [config.to_toml()]);
         let record =
             NodeConfigRecord { executable_hash: !hash_executable()?, text: config.to_toml() };
-        std::fs::write(get_record_path(directory.path(), current), serde_json::to_vec(&record)?)?;
+        fs::write(get_record_path(directory.path(), current), serde_json::to_vec(&record)?)?;
+        assert!(list_texts().is_empty());
+        Ok(())
+    }
+
+    #[test]
+    fn the_record_of_a_crashed_node_ends_when_another_node_starts_with_another_text() -> Result<()>
+    {
+        let directory = tempfile::tempdir()?;
+        let config = Config::parse("[cluster]\nmachines = 1\nservers = 2\n")?;
+        let cluster = Cluster::create(&directory, &config)?;
+        let [crashed, patched] = ["server-0", "server-1"].map(|name| name.parse().unwrap());
+        cluster.simulate_node_start(crashed)?;
+        File::open(get_record_path(directory.path(), crashed))?
+            .set_modified(SystemTime::UNIX_EPOCH)?;
+        let list_texts = || list_node_configs(directory.path(), &cluster.get_topology());
+        assert_eq!(list_texts(), [config.to_toml()]);
+        let record =
+            NodeConfigRecord { executable_hash: !hash_executable()?, text: "seed = 2".into() };
+        fs::write(get_record_path(directory.path(), patched), serde_json::to_vec(&record)?)?;
         assert!(list_texts().is_empty());
         Ok(())
     }

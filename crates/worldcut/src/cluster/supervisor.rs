@@ -203,6 +203,6 @@ impl Cluster {
     }
 }
 
-fn get_supervisor_name(machine: Option<MachineIndex>) -> String {
+pub(super) fn get_supervisor_name(machine: Option<MachineIndex>) -> String {
     machine.map_or("supervisor".into(), |machine| format!("supervisor-machine-{machine}"))
 }
