@@ -7,8 +7,13 @@
 **Cause.** A node without routers and one that uses them cannot reach each other. The command's drain had no deadline.
 
 **Fix.** Nodes report `transport.mode` and `transport.relay_count`. The command refuses to restart a machine whose file selects other routers than the running nodes use, and its drain fails after
-`--timeout` without a moved shard. Making the two kinds of node work together was not tried, so a node that crashes between the edit and `down` still restarts with the new mode.
+`--timeout` without a moved shard.
 
-**Tests.** `a_rolling_restart_refuses_another_transport_mode`. Expected to fail: `known_issue_a_node_that_crashes_after_an_edit_keeps_the_transport_mode_of_the_others`.
+A node that crashed between the edit and `down` still restarted with the new mode, and was cut off. Nodes now take both settings from `run/routing.json`, which a start
+replaces only if no node of the directory runs. If the settings have been edited and the cluster has other hosts, that start first asks the leader what they use.
+A host that has never run, or that gets no answer in 3 s, uses its file.
 
-**Cost.** Such a change needs `down` and `up`.
+**Tests.** `a_rolling_restart_refuses_another_transport_mode`, `a_node_that_crashes_after_an_edit_keeps_the_transport_mode_of_the_others` and
+`a_host_that_restarts_after_an_edit_keeps_the_transport_mode_of_the_others`.
+
+**Cost.** Such a change needs `down` and `up`, and that `up` takes 3 s longer on a host that finds no leader.

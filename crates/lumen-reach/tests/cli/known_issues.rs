@@ -1,35 +1,6 @@
 //! Open bugs of the commands. Each test asserts the correct behaviour, and is expected to fail.
 
-use std::time::{Duration, Instant};
-
-use worldcut::cluster::Cluster;
-
-use crate::support::{TestCluster, wait_until};
-
-#[test]
-#[should_panic(expected = "the nodes use different transport modes")]
-fn known_issue_a_node_that_crashes_after_an_edit_keeps_the_transport_mode_of_the_others() {
-    let cluster = TestCluster::start("--set cluster.machines=3");
-    cluster.run_command("up --detach --set transport.mode=relay");
-    let (nodes, store) =
-        (Cluster::open(cluster.get_directory()).unwrap(), "store-0".parse().unwrap());
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let admin = runtime.block_on(nodes.connect_admin()).unwrap();
-    let get_node = |node| runtime.block_on(admin.get_status()).unwrap().nodes[&node].clone();
-    let get_incarnation = || get_node(store).store.map(|status| status.incarnation);
-    let mut expected = None;
-    wait_until(|| {
-        expected = get_node(store).routing;
-        expected.is_some()
-    });
-    let old_incarnation = get_incarnation();
-    nodes.kill_nodes(&[store]).unwrap();
-    wait_until(|| get_incarnation() != old_incarnation);
-    // The leader has the old process's mode until the new one has reported its own.
-    let deadline = Instant::now() + Duration::from_secs(60);
-    wait_until(|| get_node(store).routing != expected || Instant::now() > deadline);
-    assert_eq!(get_node(store).routing, expected, "the nodes use different transport modes");
-}
+use crate::support::TestCluster;
 
 /// An interrupted removal of an earlier release left neither a record nor a revocation.
 #[test]

@@ -14,6 +14,7 @@ mod machine_changes;
 mod membership;
 mod monitoring;
 mod repair;
+mod routing;
 mod services;
 mod shutdown;
 mod snapshots;

@@ -23,6 +23,7 @@ mod processes;
 mod recovery;
 mod replacement;
 mod restart;
+mod routing;
 mod shutdown;
 mod splits;
 mod status;

@@ -95,7 +95,7 @@ impl NodeProcess {
             id,
             incarnation: generate_incarnation(),
             topology: cluster.get_topology(),
-            settings: cluster.config.get_settings().clone(),
+            settings: cluster.build_node_settings(),
             defects: Defects::default(),
         };
         tracing::info!(node = %id, pid = std::process::id(), "starting");
