@@ -14,6 +14,6 @@ on the half that can. A leader that has seen the world run does not hand it to a
 Comparing the program hash would forbid a rolling patch of handlers' code.
 
 **Tests.** `manager/tests/builds.rs`. In `a_patch_is_checked_and_loses_nothing` the server with the wrong binary is no longer a member, so the loss of
-another server costs one rollback and not two.
+another server costs one rollback and not two. `a_server_that_cannot_read_its_shard_is_banned` covers a binary with the same types.
 
 **Cost.** A field in the server status. A server with other types contributes no capacity, even for shards that it could read.

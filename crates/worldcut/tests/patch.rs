@@ -129,6 +129,34 @@ fn register_unsigned(game: &mut Game) {
     });
 }
 
+/// Releases with the same types, of which `strict` cannot read the value that each zone gets.
+fn register_levels(game: &mut Game) {
+    const STORED_LEVEL: u8 = 42;
+
+    #[derive(Serialize, Deserialize, Component)]
+    #[worldcut(tag = 2)]
+    struct Level(#[serde(deserialize_with = "read_level")] u8);
+
+    fn read_level<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u8, D::Error> {
+        match u8::deserialize(deserializer)? {
+            STORED_LEVEL if std::env::current_exe().unwrap().ends_with("strict") => {
+                Err(serde::de::Error::custom("the level is out of range"))
+            }
+            level => Ok(level),
+        }
+    }
+
+    game.add_component::<Level>();
+    game.add_operator_action("start", |context, Start| {
+        (0..3).try_for_each(|shard| context.send(get_zone(shard), Start, &[]))?;
+        context.reply(())
+    });
+    game.add_default_handler(|context, Start| {
+        context.set((), Level(STORED_LEVEL));
+        context.reply(())
+    });
+}
+
 /// Releases that differ only in the code of a handler.
 fn register_code<const RELEASE: u32>(game: &mut Game) {
     #[derive(Serialize, Deserialize, Message)]
@@ -196,14 +224,15 @@ fn wait_until(description: &str, mut condition: impl FnMut() -> Result<bool>) ->
     Ok(())
 }
 
-/// A server with the wrong binary starts beside the running world, and harms nothing.
-fn check_wrong_server(old: &Release, broken: &Release) -> Result<()> {
+/// A server with the wrong binary starts beside the running world, causes `expected_warning`, and
+/// harms nothing.
+fn check_wrong_server(old: &Release, broken: &Release, expected_warning: &str) -> Result<()> {
     old.run_json("server drain server-0")?;
     old.run_json("node stop server-0")?;
     broken.run_json("node start server-0")?;
     old.run_json("server undrain server-0")?;
     let get_warnings = || old.run_json("status").map(|status| status["warnings"].to_string());
-    wait_until("status warns", || Ok(get_warnings()?.contains("server-0 cannot take shards")))?;
+    wait_until("status warns", || Ok(get_warnings()?.contains(expected_warning)))?;
     ensure!(old.run_json("snapshot create")?["generation"] == 1);
 
     // As a member, server-0 would get a shard in the rollback, since it has the fewest.
@@ -211,10 +240,31 @@ fn check_wrong_server(old: &Release, broken: &Release) -> Result<()> {
     Cluster::open(&old.directory)?.kill_nodes(&[victim])?;
     wait_until("a generation starts", || Ok(old.run_json("status")?["generation"] != 1))?;
     ensure!(old.run_json("snapshot create")?["generation"] == 2);
+    let status = old.run_json("status")?;
+    let mut nodes = status["nodes"].as_array().context("no nodes")?.iter();
+    let server = nodes.find(|node| node["name"] == "server-0").context("no server-0")?;
+    ensure!(server["shard_count"].as_u64().unwrap_or(0) == 0, "{server}");
     ensure!(get_warnings()?.contains("server-0 cannot take shards"));
     old.run_json("node start server-1")?;
     old.run_json("node stop server-0")?;
     old.run_json("node start server-0").map(drop)
+}
+
+/// A server with the world's types is a member, until it fails to read a shard.
+fn check_unreadable_values(root: &Path) -> Result<()> {
+    let (lenient, strict) = (Release::install(root, "lenient")?, Release::install(root, "strict")?);
+    lenient.run_json("up --detach --no-restart --set cluster.shards_per_server=1")?;
+    let cluster = Cluster::open(&lenient.directory)?;
+    let start = cluster.run_operator_action(json!({"kind": "start"}));
+    tokio::runtime::Runtime::new()?.block_on(start)?;
+    let expected = json!({"Level": {"0": 42}});
+    let has_level = |shard| Ok(lenient.get_state(shard)?["components"] == expected);
+    (0..3).try_for_each(|shard| wait_until("the zone has a level", || has_level(shard)))?;
+    check_wrong_server(&lenient, &strict, "server-0 is banned")?;
+    (0..3).try_for_each(|shard| {
+        ensure!(has_level(shard)?, "zone {shard} has lost its level");
+        Ok(())
+    })
 }
 
 /// The `up` of the one machine with a working binary fails, and does not stop its nodes.
@@ -263,7 +313,7 @@ fn check_patch(root: &Path) -> Result<()> {
     ensure!(old.run_json("snapshot check")?["same_types"] == true);
     ensure!(new.run_json("snapshot check")?["same_types"] == false);
     new.expect_error("machine restart machine-0", "changes stored types")?;
-    check_wrong_server(&old, &broken)?;
+    check_wrong_server(&old, &broken, "server-0 cannot take shards")?;
     let before_patch = old.run_json("snapshot create --name before-patch")?["id"].take();
     let backup = tempfile::tempdir_in(root)?.keep().display().to_string();
     old.run_json(&format!("backup push {backup}"))?;
@@ -365,6 +415,7 @@ fn main() -> ExitCode {
         Some("new") => worldcut::run_cli(register_new),
         Some("signed") => worldcut::run_cli(register_signed),
         Some("unsigned") => worldcut::run_cli(register_unsigned),
+        Some("lenient" | "strict") => worldcut::run_cli(register_levels),
         Some("first") => worldcut::run_cli(register_code::<1>),
         Some("second") => worldcut::run_cli(register_code::<2>),
         Some("broken") => worldcut::run_cli(register_broken),
@@ -376,6 +427,10 @@ fn main() -> ExitCode {
             };
             let trials = vec![
                 build_trial("a_patch_is_checked_and_loses_nothing", check_patch),
+                build_trial(
+                    "a_server_that_cannot_read_its_shard_is_banned",
+                    check_unreadable_values,
+                ),
                 build_trial("a_rolling_patch_replaces_every_node", check_rolling_patch),
                 build_trial(
                     "a_row_of_another_layout_is_not_repaired_or_shown",

@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use serde_json::Value;
 
-use crate::support::{TestCluster, expect_success, wait_until};
+use crate::support::{TestCluster, WORKLOAD, expect_success, wait_until};
 
 #[test]
 fn an_export_balances_and_agrees_with_verify() {
@@ -130,8 +130,9 @@ fn a_tools_client_trusts_the_configured_gateway_certificate_and_no_other() {
         std::fs::write(&key, generated.signing_key.serialize_pem()).unwrap();
     };
     write_certificate();
+    let load = "--set load.players=2 --set load.actions_per_s=10 --set load.action_mix.pay=1";
     let cluster = TestCluster::start(&format!(
-        "--set gateway.tls_certificate={certificate:?} --set gateway.tls_key={key:?}"
+        "{load} --set gateway.tls_certificate={certificate:?} --set gateway.tls_key={key:?}"
     ));
     let nodes = worldcut::cluster::Cluster::open(cluster.get_directory()).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -140,7 +141,11 @@ fn a_tools_client_trusts_the_configured_gateway_certificate_and_no_other() {
             nodes.build_client_options(cluster.run_command("token --actor 0").trim().into());
         runtime.block_on(worldcut_client::Client::connect(options.unwrap())).map(drop)
     };
+    // This is the only command that connects to gateways.
+    let recording = directory.path().join("recording");
+    let bench = format!("bench {WORKLOAD} {load} --attach --output {}", recording.display());
     connect().unwrap();
+    cluster.run_command(&bench);
     write_certificate();
     let error = connect().unwrap_err().to_string();
     assert!(error.contains("invalid peer certificate"), "{error}");
