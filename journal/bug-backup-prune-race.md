@@ -13,6 +13,6 @@ the two. A marker expires after 7 days, and a push that finds its own gone check
 before it deletes a layer. Letting the prune remove broken manifests at its end was rejected, because it can be killed first.
 
 **Test.** `a_prune_keeps_the_layers_of_a_push_that_is_paused_before_it_writes_its_manifest`, which builds the paused state from
-files. The sync has no test.
+files, and `no_layer_is_deleted_until_the_deletion_of_its_manifest_is_synced`.
 
 **Cost.** Three more requests for each copied snapshot, and a new prefix, `pending/`, which earlier builds ignore.

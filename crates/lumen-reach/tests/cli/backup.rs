@@ -1,5 +1,6 @@
 //! `backup`: off-site copies, and new clusters that start from them.
 
+mod clones;
 mod configuration;
 mod faults;
 mod golden;
@@ -75,7 +76,7 @@ fn export_contents(cluster: &TestCluster) -> String {
     cluster.run_command(&format!("snapshot export {}", cluster.run_json("snapshot create")["id"]))
 }
 
-fn get_leader_status(cluster: &TestCluster) -> ClusterStatus {
+pub(crate) fn get_leader_status(cluster: &TestCluster) -> ClusterStatus {
     let cluster = Cluster::open(cluster.get_directory()).unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async { cluster.connect_admin().await?.get_status().await }).unwrap()

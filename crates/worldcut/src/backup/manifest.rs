@@ -1,5 +1,7 @@
 //! The description of one copied snapshot.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use object_store::path::Path;
@@ -37,6 +39,9 @@ pub(crate) struct Manifest {
     /// this was the newest copy.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) quarantined_tags: Vec<u32>,
+    /// The stores' [ids](worldcut_core::protocol::telemetry::Telemetry::disk_id), as of that push too.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) disk_ids: BTreeSet<u64>,
     /// The id and the [fingerprint](compute_fingerprint) of each snapshot at which a layer of the
     /// longest chain ends, in ascending order. Every chain's layers end at a suffix of them.
     #[serde(default)]

@@ -6,11 +6,13 @@
 //! | `snapshots/ID.json` | A [`Manifest`]. It is written last, so it marks a whole copy. |
 //! | `displaced/ID.json` | A replaced cluster's manifest, whose id would hide the new cluster's. |
 //! | `pending/ID.NONCE` | An empty marker of a push that is about to write the manifest `ID`. |
+//! | `pending/ID.json` | A second manifest of a copy that a push has named recently. |
 //! | `origins/GENERATION.json` | The numbers that a restored cluster has claimed. |
 //!
 //! An object is only replaced by an equivalent one, so an interrupted command damages nothing.
 
 mod check;
+mod clones;
 mod config;
 mod directory;
 mod location;

@@ -3,6 +3,9 @@
 //! A push writes a marker, lists the manifests, writes its own if none is new, and deletes the
 //! marker. A prune lists the markers and then the manifests, so it sees at least one of the two,
 //! wherever the push is paused.
+//!
+//! A prune may have chosen a copy for deletion just before a push names it. So that push first leaves
+//! the named manifest among the markers, and the prune writes it back after its deletions.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
@@ -12,7 +15,8 @@ use bytes::Bytes;
 use object_store::path::Path;
 use worldcut_core::ids::Epoch;
 
-use super::{Backup, DISPLACED_PREFIX, PENDING_PREFIX, SNAPSHOTS_PREFIX};
+use super::objects::{catch_damage, catch_unreadable, get_json_path};
+use super::{Backup, DISPLACED_PREFIX, Manifest, PENDING_PREFIX, SNAPSHOTS_PREFIX};
 
 /// An older marker is taken for a killed push's, and is deleted.
 const MAX_MARKER_AGE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
@@ -28,6 +32,33 @@ impl Backup {
     pub(super) async fn has_marker(&self, path: &Path) -> Result<bool> {
         let markers = self.list_objects(&PENDING_PREFIX.into()).await?;
         Ok(markers.iter().any(|marker| marker.location == *path))
+    }
+
+    /// Replaces the manifest of a copy. The caller has a marker, and has since listed that copy.
+    pub(super) async fn replace_manifest(&self, manifest: &Manifest) -> Result<()> {
+        let (id, name) = (manifest.snapshot.id, &manifest.snapshot.name);
+        if name.is_some()
+            && !catch_unreadable(self.read_manifest(id).await)?
+                .is_ok_and(|old| old.snapshot.name == *name)
+        {
+            self.write_object(&get_json_path(PENDING_PREFIX, id), manifest.encode()).await?;
+        }
+        self.write_object(&get_json_path(SNAPSHOTS_PREFIX, id), manifest.encode()).await.map(drop)
+    }
+
+    /// Writes back the copies before `newest_id` that a prune has deleted although a push had named them.
+    pub(super) async fn restore_named_manifests(&self, newest_id: Epoch) -> Result<()> {
+        let mut ids = self.list_numbers(PENDING_PREFIX).await?;
+        for prefix in [SNAPSHOTS_PREFIX, DISPLACED_PREFIX] {
+            let present_ids = self.list_numbers(prefix).await?;
+            ids.retain(|id| *id < newest_id && present_ids.binary_search(id).is_err());
+        }
+        for id in ids {
+            if let Ok(manifest) = catch_damage(self.read_manifest_from(PENDING_PREFIX, id).await)? {
+                self.create_object(&get_json_path(SNAPSHOTS_PREFIX, id), manifest.encode()).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Deletes the expired markers, and returns the ids that have a marker or a manifest.

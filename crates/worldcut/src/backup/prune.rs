@@ -14,7 +14,7 @@ use worldcut_core::ids::Epoch;
 use super::check::describe_damage;
 use super::manifest::parse_layer_epochs;
 use super::staging::delete_staging_files;
-use super::{Backup, LAYERS_PREFIX, Listing, MAX_CONCURRENT_REQUESTS};
+use super::{Backup, LAYERS_PREFIX, Listing, MAX_CONCURRENT_REQUESTS, SNAPSHOTS_PREFIX};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -64,8 +64,21 @@ impl Backup {
         };
         let listed_ids = listing.copies.iter().map(|(snapshot, _)| snapshot.id);
         kept_ids.extend(listed_ids.filter(|id| !report.snapshots.contains(id)));
+        self.delete_copies(report, kept_ids, newest_id).await
+    }
+
+    /// Deletes the snapshots of `report`, unless a push has named them, and then the unused layers.
+    async fn delete_copies(
+        &self,
+        mut report: PruneReport,
+        mut kept_ids: BTreeSet<Epoch>,
+        newest_id: Epoch,
+    ) -> Result<PruneReport> {
         self.delete_manifests(&report.snapshots).await?;
+        self.restore_named_manifests(newest_id).await?;
         kept_ids.extend(self.collect_referenced_ids().await?);
+        let remaining_ids = self.list_numbers(SNAPSHOTS_PREFIX).await?;
+        report.snapshots.retain(|id| remaining_ids.binary_search(id).is_err());
 
         for cluster in self.list_prefixes(&LAYERS_PREFIX.into()).await? {
             let shards = stream::iter(self.list_prefixes(&cluster).await?);
@@ -181,6 +194,47 @@ mod tests {
         });
         assert_eq!(report.await?.snapshots, [2]);
         assert!(backup.check_chains(&named, Duration::ZERO).await?[0].is_ok());
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_copy_that_is_named_after_the_last_listing_is_kept() -> Result<()> {
+        for is_prune_killed in [false, true] {
+            let directory = tempfile::tempdir()?;
+            let backup = Location::Directory(directory.path().into()).open_backup()?;
+            let mut named = write_copy(&backup, 1).await?;
+            write_copy(&backup, 2).await?;
+            write_copy(&backup, 3).await?;
+            let snapshots = list_expired_ids(&backup.list_copies().await?, NonZeroUsize::MIN, 0);
+            named.snapshot.name = Some("release".into());
+            backup.replace_manifest(&named).await?;
+            if is_prune_killed {
+                backup.delete_manifests(&snapshots).await?;
+                backup.prune_snapshots(NonZeroUsize::MIN, 0, Duration::ZERO).await?;
+            } else {
+                let report = PruneReport { snapshots, ..PruneReport::default() };
+                assert_eq!(backup.delete_copies(report, [3].into(), 3).await?.snapshots, [2]);
+            }
+            let copies = backup.list_copies().await?.copies;
+            assert_eq!((copies.len(), &copies[0].0), (2, &named.snapshot));
+            assert!(backup.check_chains(&named, Duration::ZERO).await?[0].is_ok());
+        }
+        Ok(())
+    }
+
+    /// A directory of procfs can be listed, and its `fsync` fails.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn no_layer_is_deleted_until_the_deletion_of_its_manifest_is_synced() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let backup = Location::Directory(directory.path().into()).open_backup()?;
+        let deleted = write_copy(&backup, 1).await?;
+        write_copy(&backup, 2).await?;
+        fs::remove_dir_all(directory.path().join(SNAPSHOTS_PREFIX))?;
+        std::os::unix::fs::symlink("/proc/self/ns", directory.path().join(SNAPSHOTS_PREFIX))?;
+        let result = backup.delete_copies(PruneReport::default(), [2].into(), 2).await;
+        assert!(backup.check_chains(&deleted, Duration::ZERO).await?[0].is_ok());
+        assert!(result.unwrap_err().to_string().contains("cannot sync"));
         Ok(())
     }
 

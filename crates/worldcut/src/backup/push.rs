@@ -17,6 +17,7 @@ use worldcut_core::quarantine::HandlerId;
 use worldcut_core::settings::HEARTBEAT_PERIOD;
 
 use super::check::describe_damage;
+use super::clones::{collect_disk_ids, is_clone};
 use super::manifest::{Chain, FORMAT_VERSION, compute_fingerprint};
 use super::objects::catch_unreadable;
 use super::{Backup, Manifest, SNAPSHOTS_PREFIX, get_json_path};
@@ -45,13 +46,15 @@ struct Push<'a> {
     cluster: &'a Cluster,
     admin: &'a AdminClient,
     cluster_id: String,
-    /// The operator lets a restored cluster replace the one that wrote the newest copy.
+    /// The operator lets a restored or copied cluster replace the one that wrote the newest copy.
     may_take_over: bool,
     /// The highest id of a complete snapshot when the push started. During a restore that is the
     /// replaced world's.
     end_id: Epoch,
     /// See [`ClusterStatus::unchanged_since`]. No later snapshot of an idle world would be retained.
     unchanged_since: Option<Epoch>,
+    /// Those that the stores have reported since the push started.
+    disk_ids: BTreeSet<u64>,
     /// The ids of the manifests that the current pass has listed or written, in ascending order.
     known_ids: Vec<Epoch>,
     report: PushReport,
@@ -83,6 +86,7 @@ impl Backup {
             may_take_over,
             end_id: retained.map(|it| it.id).fold(status.newest_complete_snapshot, Epoch::max),
             unchanged_since: status.unchanged_since,
+            disk_ids: collect_disk_ids(&status),
             known_ids: Vec::new(),
             report: PushReport::default(),
         };
@@ -104,6 +108,7 @@ impl Push<'_> {
         self.known_ids = self.backup.list_numbers(SNAPSHOTS_PREFIX).await?;
         let newest = self.backup.find_last_intact_manifest(&self.known_ids).await?;
         let status = self.admin.get_status().await?;
+        self.disk_ids.extend(collect_disk_ids(&status));
         let unavailable_ids = list_unavailable_snapshots(&status);
         let is_copyable = |it: &SnapshotInfo| it.is_retained && !unavailable_ids.contains(&it.id);
         let placement = status.placement.context("no snapshot is complete yet")?;
@@ -231,6 +236,14 @@ impl Push<'_> {
                 "the backup's snapshot {id} is damaged, and not in this cluster's history; {FORK_HINT}"
             );
         }
+        if !self.may_take_over && is_clone(newest, lineage, &self.disk_ids) {
+            ensure!(!self.disk_ids.is_empty(), "no store has reported to the leader; try again");
+            bail!(
+                "this cluster runs on a copy of the data from which snapshot {id} was pushed; if it \
+                 replaces that cluster, push once with --take-over, after which the other is refused; \
+                 for a clone, use another location"
+            );
+        }
         Ok(None)
     }
 
@@ -246,7 +259,7 @@ impl Push<'_> {
     }
 
     /// Gives each copy the name that its snapshot has received since, and the copy `newest_id` the
-    /// current quarantines. Returns false if a concurrent command has changed the backup.
+    /// current quarantines and disks. Returns false if a concurrent command has changed the backup.
     async fn update_manifests(
         &mut self,
         newest_id: Epoch,
@@ -267,11 +280,15 @@ impl Push<'_> {
             {
                 manifest.snapshot.name.clone_from(&original.name);
             }
+            let has_new_disk = id == newest_id && !self.disk_ids.is_subset(&manifest.disk_ids);
+            if has_new_disk {
+                manifest.disk_ids.clone_from(&self.disk_ids);
+            }
             if id == newest_id {
                 manifest.quarantined_tags = list_quarantined_tags(placement);
             }
             let (name, tags) = (&manifest.snapshot.name, &manifest.quarantined_tags);
-            if (name, tags) != (&old_fields.0, &old_fields.1)
+            if (has_new_disk || (name, tags) != (&old_fields.0, &old_fields.1))
                 && !self.commit_copy(&manifest).await?
             {
                 return Ok(false);
@@ -326,6 +343,7 @@ impl Push<'_> {
             lineage: Some(lineage.clone()),
             restores: Vec::new(),
             quarantined_tags: list_quarantined_tags(&placement),
+            disk_ids: self.disk_ids.clone(),
             layer_ends,
             chains,
         };
@@ -353,7 +371,7 @@ impl Push<'_> {
         }
         let path = get_json_path(SNAPSHOTS_PREFIX, id);
         match self.known_ids.binary_search(&id) {
-            Ok(_) => drop(self.backup.write_object(&path, manifest.encode()).await?),
+            Ok(_) => self.backup.replace_manifest(manifest).await?,
             Err(_) if !self.backup.create_object(&path, manifest.encode()).await? => {
                 return Ok(false);
             }
@@ -370,7 +388,8 @@ impl Push<'_> {
     }
 }
 
-/// Returns the status once a new leader has heard from the servers, and so knows if they are idle.
+/// Returns the status once a new leader has heard from the nodes, and so knows whether the world is
+/// idle, and which disks it has.
 async fn wait_for_takeover(admin: &AdminClient) -> Result<ClusterStatus> {
     let start = Instant::now();
     loop {
@@ -378,7 +397,9 @@ async fn wait_for_takeover(admin: &AdminClient) -> Result<ClusterStatus> {
         let is_inherited = |it: &Arc<Placement>| it.first_epoch <= status.newest_complete_snapshot;
         let is_taking_over = status.state == ClusterState::Recovering
             && status.placement.as_ref().is_some_and(is_inherited);
-        if !is_taking_over || start.elapsed() > TAKEOVER_TIMEOUT {
+        let mut stores = status.nodes.values().filter(|node| node.is_up && node.store.is_some());
+        let is_known = !is_taking_over && stores.all(|store| store.disk_id.is_some());
+        if is_known || start.elapsed() > TAKEOVER_TIMEOUT {
             return Ok(status);
         }
         tokio::time::sleep(HEARTBEAT_PERIOD).await;

@@ -42,7 +42,8 @@ pub(super) enum BackupCommand {
         location: LocationArguments,
         #[command(flatten)]
         scrub: ScrubArguments,
-        /// Continue the backup that this cluster was restored from, and refuse the old cluster
+        /// Continue the backup that this cluster was restored from, or that of the cluster from which
+        /// its files were copied, and refuse the old cluster
         #[arg(long = "take-over")]
         may_take_over: bool,
     },

@@ -86,6 +86,11 @@ impl<N: Node> Driver<N> {
         Ok(Self { node, start, transport, telemetry, credentials, effects, event_sender, events })
     }
 
+    /// See [`Telemetry::disk_id`].
+    pub(crate) fn set_disk_id(&mut self, disk_id: u64) {
+        self.telemetry.set_disk_id(disk_id);
+    }
+
     /// Returns the instant from which the node's times count.
     pub fn get_start(&self) -> std::time::Instant {
         self.start.into_std()

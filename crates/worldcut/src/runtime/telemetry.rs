@@ -30,6 +30,10 @@ impl TelemetryExchange {
         Self { id, reports, totals: BTreeMap::new(), next_report_times: BTreeMap::new() }
     }
 
+    pub(super) fn set_disk_id(&mut self, disk_id: u64) {
+        self.reports.entry(self.id).or_default().disk_id = Some(disk_id);
+    }
+
     pub(super) fn record_credentials(&mut self, credentials: &Credentials) {
         let (state, report) = (credentials.get_state(), self.reports.entry(self.id).or_default());
         report.trust_hash = state.trust_hash;
@@ -82,6 +86,7 @@ impl TelemetryExchange {
             for (id, node) in &mut status.nodes {
                 let Some(report) = self.reports.get(id) else { continue };
                 (node.build, node.routing) = (Some(report.build), report.routing);
+                node.disk_id = report.disk_id;
                 node.public_expiry_unix_time_s = report.public_expiry_unix_time_s;
                 match status.certificates.get_mut(&report.certificate) {
                     Some(nodes) => nodes.push(*id),

@@ -2,27 +2,36 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::process::Command;
 
 use serde_json::Value;
 
 use super::{IDLE_OPTIONS, TestBackup};
-use crate::support::{TestCluster, copy_directory};
+use crate::support::{TestCluster, copy_directory, expect_success};
 
+/// A clone of a volume keeps every inode, so both clusters run in the same directories, in turn.
 #[test]
 #[should_panic(expected = "the clone has taken over the location")]
-fn known_issue_a_clone_that_pushes_first_does_not_displace_the_original() {
-    let (original, clone, backup) =
+fn known_issue_a_clone_of_the_volumes_that_pushes_first_does_not_displace_the_original() {
+    let (cluster, image, backup) =
         (TestCluster::start(IDLE_OPTIONS), TestCluster::new(), TestBackup::new());
-    backup.push_from(&original);
-    original.run_command("down");
-    copy_directory(&original.get_directory(), &clone.get_directory());
-    let try_push = |cluster: TestCluster| {
+    backup.push_from(&cluster);
+    cluster.run_command("down");
+    let directory = cluster.get_directory();
+    copy_directory(&directory, &image.get_directory());
+    let try_push = || {
         cluster.run_command("up --detach");
         cluster.run_command("snapshot create");
-        cluster.build_command(&format!("backup push {backup}")).output().unwrap().status.success()
+        let output = cluster.build_command(&format!("backup push {backup}")).output().unwrap();
+        cluster.run_command("down");
+        output.status.success()
     };
-    try_push(clone);
-    assert!(try_push(original), "the clone has taken over the location");
+    try_push();
+    let mut delete_files = Command::new("find");
+    delete_files.arg(&directory).args(["!", "-type", "d", "-delete"]);
+    expect_success(delete_files.output().unwrap());
+    copy_directory(&image.get_directory().join("."), &directory);
+    assert!(try_push(), "the clone has taken over the location");
 }
 
 #[test]

@@ -1,14 +1,18 @@
 //! Runs a store, which also keeps its machine's `topology.json` current.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use tokio::sync::watch;
 use tokio::task::{spawn_blocking, spawn_local};
+use worldcut_core::codec;
 use worldcut_core::ids::{NodeId, Role};
 use worldcut_core::store::Store;
 use worldcut_core::topology::Topology;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::NodeProcess;
 use crate::admin::AdminClient;
@@ -21,6 +25,13 @@ use crate::runtime::{Driver, block_on};
 
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
+/// Hashes the inode and the creation time of `path`. A reboot can change the number of its device.
+fn compute_disk_id(path: &Path) -> Result<u64> {
+    let metadata = path.metadata().with_context(|| format!("cannot stat {}", path.display()))?;
+    let created = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(xxh3_64(&codec::encode(&(metadata.ino(), created))))
+}
+
 impl NodeProcess {
     /// Runs `store`, which updates the file because every machine has one.
     pub(super) fn run_store(&self, store: Store) -> Result<()> {
@@ -32,8 +43,9 @@ impl NodeProcess {
             }
         };
         block_on(async {
-            let driver =
+            let mut driver =
                 Driver::bind(store, &self.config, &self.cluster.credentials, &self.hooks).await?;
+            driver.set_disk_id(compute_disk_id(&self.cluster.get_data_directory(self.config.id))?);
             spawn_local(self.clone().follow_topology(receiver));
             Ok(spawn_local(driver.run(publish_topology)).await?)
         })
