@@ -29,6 +29,7 @@ The first version of this exemption required neither; an independent model teste
 **Cost.** For 15 `T` after two of five voters fail together, a third failure blocks unless a standby has taken over. Once two vote, the third must be promoted again
 before one of them may fail; that takes three commits after its return. A change of voters takes one more commit.
 
-**Found by the tighter check, and open.** In `--machine-losses` seeds 989 and 1310, four managers voted at the loss. Before it noticed that, the leader proposed to demote another, silent voter.
-The log then has a set of three with the lost one, which a restart cannot rule out. No fix was tried; the leader could confirm its quorum before each demotion, which would narrow the interval but not close it.
-`known_issue_a_cold_start_needs_a_voter_that_was_lost_just_before_the_demotion_of_another` is expected to fail.
+**Found by the tighter check.** In `--machine-losses` seeds 989 and 1310, four managers voted at the loss. Before it noticed that, the leader proposed to demote another, silent voter.
+The log then has a set of three with the lost one, which a restart cannot rule out. The leader now has a quorum confirm its leadership before each demotion, and proposes at once after that, which costs one round trip.
+A voter that is lost within that round trip is the remaining case above: it may have committed the demotion.
+The test is `a_cold_start_needs_no_voter_that_was_lost_just_before_the_demotion_of_another`.

@@ -10,8 +10,8 @@
 
 A forced leader that stops before its recovery can still leave its term to the old managers. So above 2²⁸ terms, the low bits of the term move
 into the connection's counter, which keeps the order and stays below the 2³⁰ epochs that a history skips. Connections that an earlier build has already saved
-with such a term are not repaired (`known_issue_a_saved_connection_with_a_wall_clock_term_locks_no_actor_out`). Ignoring such an id at `hello` would not be enough,
-since the saved sessions and the clients' `resume` tokens are ordered by the same ids.
+with such a term locked their actors out. Ignoring such an id at `hello` would not be enough, since the saved sessions and the clients' `resume` tokens are ordered by the same ids.
+So the next connection evicts that actor's sessions, whose clients get `session_expired` once (`a_saved_connection_with_a_wall_clock_term_locks_no_actor_out`).
 
 **Tests.** `a_choice_that_is_no_longer_repeated_takes_no_effect`, `a_recovery_that_has_timed_out_forces_no_quorum_later`,
 `a_waiting_recovery_passes_no_wall_clock_term_to_the_other_managers`, `the_connections_of_a_history_precede_those_of_the_next_despite_a_wall_clock_term`.

@@ -12,6 +12,8 @@ Lowering the store's generation instead would have needed a watermark that can g
 **Tests.** `a_choice_holds_although_the_store_that_proved_the_fork_was_down`, `a_late_store_that_alone_knows_of_recoveries_needs_no_operator`.
 The disaster `lost-quorum` no longer runs the command for the second case.
 
-**Cost.** The second case costs one rollback. The catalog's log has one more kind of entry. If the leader changes before a choice with
-`--accept-data-loss`, and the store returns after all, the fork is found again
-(`known_issue_a_choice_holds_although_only_an_earlier_leader_saw_the_other_branch`).
+**Cost.** The second case costs one rollback. The catalog's log has one more kind of entry.
+
+**After a change of the leader** the fork was still found again, since only the leader's memory had that store's last status. The catalog now keeps the placement of
+the store that proved the fork until the choice, as one more kind of operation. Opening the end of every history was rejected: it misses a branch whose history
+the catalog lacks. The tests are `a_choice_holds_although_only_an_earlier_leader_saw_the_other_branch` and `…_the_other_branchs_history`.

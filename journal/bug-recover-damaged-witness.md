@@ -13,5 +13,9 @@ is over 2²⁰ above all that is known becomes a branch of its own, so an operat
 
 **Tests.** `a_store_that_could_not_read_a_file_proves_nothing`, `a_store_without_a_placement_and_far_ahead_has_another_history`.
 
-**Cost.** The command refuses in more cases. The guessed branch is taken for a sibling of the newest history. If it really began with a restore and an operator
-chooses it, the lineage lacks that restore (`known_issue_a_restore_is_remembered_although_its_only_witness_has_damaged_pins`).
+**Cost.** The command refuses in more cases. The guessed branch is taken for a sibling of the newest history.
+
+**A forgotten restore.** If that branch began with a restore and an operator chose it, the lineage lacked the restore, and a leftover `up --restore` ran again. No other copy
+of that record exists. Ignoring the option would skip a restore that never ran. So the leader now recognizes a guessed history in the lineage, and refuses `up --restore` of an
+earlier snapshot with the reason; `snapshot restore` works. The tests are `a_restore_does_not_run_again_after_the_loss_of_its_record` and
+`a_lineage_shows_that_its_witnesses_had_damaged_pins`. The cost is that `up` fails until the option is removed.

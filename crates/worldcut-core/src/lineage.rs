@@ -21,6 +21,9 @@ mod tests;
 
 pub(crate) use self::overlaps::MAX_EPOCH_LAG;
 
+/// Every history but the first begins at least this many epochs after the earlier ones.
+pub(crate) const MIN_SKIPPED_EPOCH_COUNT: Epoch = 1 << 30;
+
 /// Declares a random 64-bit id, which is 16 hexadecimal digits in text and JSON.
 macro_rules! define_random_id {
     ($(#[$attribute:meta])* $name:ident) => {
@@ -81,7 +84,7 @@ impl Cause {
     fn get_skip_range(self) -> Range<Epoch> {
         match self {
             Self::Creation => 0..1,
-            Self::ColdStart | Self::Restore => 1 << 30..1 << 36,
+            Self::ColdStart | Self::Restore => MIN_SKIPPED_EPOCH_COUNT..1 << 36,
             Self::Recovery | Self::Fork => 1 << 32..1 << 40,
         }
     }

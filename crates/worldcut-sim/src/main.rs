@@ -29,6 +29,9 @@ struct Arguments {
     /// Loses machines for good until three remain, with cold starts and stale disks in between.
     #[arg(long, global = true)]
     machine_losses: bool,
+    /// Starts the random faults only after each loss of a machine, and lets the managers never block.
+    #[arg(long, global = true)]
+    faults_after_losses: bool,
     /// Gives every seed routers.
     #[arg(long, global = true)]
     routers: bool,
@@ -53,6 +56,7 @@ impl Arguments {
         if self.routers || self.server_count.is_some() {
             plan = plan.with_routers();
         }
+        plan.has_faults_only_after_losses = self.faults_after_losses;
         if self.machine_losses { plan.with_machine_losses() } else { plan }
     }
 }

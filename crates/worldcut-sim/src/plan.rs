@@ -51,6 +51,8 @@ pub struct Plan {
     pub loses_a_machine: bool,
     /// See [`Self::with_machine_losses`]. Only then does the leader add standbys.
     pub has_machine_losses: bool,
+    /// The random faults start after each of those losses, and the managers may then never block.
+    pub has_faults_only_after_losses: bool,
     /// After the first load has finished, zones are split and merged under more load and faults.
     pub has_splits: bool,
     /// These follow one after the other, each once the cluster has recovered from the last.
@@ -92,6 +94,7 @@ impl Plan {
             has_early_faults: false,
             loses_a_machine: false,
             has_machine_losses: false,
+            has_faults_only_after_losses: false,
             has_splits: false,
             disasters: Vec::new(),
             hashes_messages: false,
@@ -133,6 +136,7 @@ impl Plan {
             has_early_faults: random.draw_bool(0.1),
             loses_a_machine: random.draw_bool(0.05),
             has_machine_losses: false,
+            has_faults_only_after_losses: false,
             has_splits: random.draw_bool(0.05),
             disasters: draw_disasters(random),
             hashes_messages: false,

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use self::restores::RestoreProgress;
 use super::Event;
+use super::branches::check_restore_record;
 use super::catalog::{
     Catalog, Change, Hold, KeptSnapshot, Operation, OrderStage, RequestKey, SnapshotOrder,
     edit_placement,
@@ -223,9 +224,12 @@ impl<'a> Evaluator<'a> {
             AdminRequest::DeleteSnapshot { id } => self.delete_snapshot(key, *id),
             AdminRequest::PinSnapshot { id } => self.pin_snapshot(*id),
             &AdminRequest::RestoreSnapshot { id } => self.restore_snapshot(waiting, id),
-            &AdminRequest::RestoreSnapshotOnce { id } => self
-                .follow_earlier_restore(waiting, id)
-                .unwrap_or_else(|| self.restore_snapshot(waiting, id)),
+            &AdminRequest::RestoreSnapshotOnce { id } => {
+                self.follow_earlier_restore(waiting, id).unwrap_or_else(|| {
+                    check_restore_record(&self.context.placement.lineage, id)?;
+                    self.restore_snapshot(waiting, id)
+                })
+            }
             &AdminRequest::AwaitRestore { id } => {
                 self.follow_earlier_restore(waiting, id).unwrap_or_else(|| {
                     Err(format!(
@@ -268,7 +272,9 @@ impl<'a> Evaluator<'a> {
     fn report_operation(&self, operation: &Operation) -> StepResult {
         match operation {
             Operation::Created(info) => Ok(Step::Reply(AdminReply::Snapshot(info.clone()))),
-            Operation::Done | Operation::FatalBuilds(_) => Ok(Step::Reply(AdminReply::Done)),
+            Operation::Done | Operation::FatalBuilds(_) | Operation::ForkedBranch(_) => {
+                Ok(Step::Reply(AdminReply::Done))
+            }
             Operation::Failed(message) => Err(message.clone()),
             Operation::Removal(removed) => self.report_removal(removed),
             Operation::Pending(order) => {

@@ -7,7 +7,7 @@ use super::join_names;
 use crate::defect::{Defect, Defects};
 use crate::ids::{Epoch, Generation, NodeId, Role, ShardId};
 use crate::inventory::{Inventory, Relation};
-use crate::lineage::{Cause, History, HistoryId, MAX_EPOCH_LAG};
+use crate::lineage::{Cause, History, HistoryId, Lineage, MAX_EPOCH_LAG, MIN_SKIPPED_EPOCH_COUNT};
 use crate::placement::{Pins, Placement};
 use crate::protocol::admin::{RecoveryChoice, SnapshotInfo};
 use crate::protocol::control::StoreStatus;
@@ -271,6 +271,25 @@ impl<'a> Branches<'a> {
              `manager recover --history ID`"
         )
     }
+}
+
+/// Fails if `lineage` continues a result of [`guess_placement`] that may hide a restore of snapshot `id`.
+pub(super) fn check_restore_record(lineage: &Lineage, id: Epoch) -> Result<(), String> {
+    let find_guessed_epoch = |history: &History| match history.cause {
+        Cause::ColdStart if history.id == HistoryId(history.first_epoch) => history.first_epoch,
+        // No store had a placement, and the world was far beyond its first history.
+        Cause::Fork if history.base.history == HistoryId::default() => {
+            Some(history.base.epoch).filter(|epoch| *epoch >= MIN_SKIPPED_EPOCH_COUNT).unwrap_or(0)
+        }
+        _ => 0,
+    };
+    if lineage.list_histories().iter().all(|history| find_guessed_epoch(history) <= id) {
+        return Ok(());
+    }
+    Err(format!(
+        "`manager recover` continued from a store that had lost its record of restores, so snapshot \
+         {id} may have been restored already; remove `--restore`, or run `snapshot restore {id}`"
+    ))
 }
 
 /// Returns a stand-in for a store's placement, which is damaged or absent, as in format 1. Any other

@@ -27,6 +27,8 @@ pub(super) type RequestKey = (NodeId, u64);
 
 /// The key of [`Operation::FatalBuilds`]. No node has this id.
 const FATAL_BUILDS_KEY: RequestKey = (NodeId::new(Role::Manager, u32::MAX), 0);
+/// The key of [`Operation::ForkedBranch`].
+const FORKED_BRANCH_KEY: RequestKey = (FATAL_BUILDS_KEY.0, 1);
 
 /// Why stores keep a snapshot that is not the newest, from the weakest reason to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -86,6 +88,8 @@ pub(super) enum Operation {
     /// The program hashes under which the automatically quarantined handlers were fatal. The leader
     /// writes it without a request, and the catalog keeps it until the next one replaces it.
     FatalBuilds(BTreeSet<u64>),
+    /// The placement of the store that proved the fork, while [`Catalog::is_forked`].
+    ForkedBranch(Arc<Placement>),
 }
 
 /// An audit failure, or an inconsistency that a server reported.
@@ -192,6 +196,7 @@ impl Catalog {
             Change::SetPlacement(placement) => {
                 self.placement = Some(Arc::from(placement));
                 (self.is_recovered, self.is_forked) = (false, false);
+                self.operations.retain(|(key, _)| *key != FORKED_BRANCH_KEY);
             }
             Change::RecordRollback(info) => push_bounded(&mut self.rollbacks, info, MAX_ROLLBACKS),
             Change::SetFault(fault) => self.fault = fault,
@@ -312,6 +317,14 @@ impl Catalog {
         }
     }
 
+    /// See [`Operation::ForkedBranch`].
+    pub(super) fn get_forked_branch(&self) -> Option<&Placement> {
+        match self.find_operation(FORKED_BRANCH_KEY)? {
+            Operation::ForkedBranch(placement) => Some(placement),
+            _ => None,
+        }
+    }
+
     fn list_removals(&self) -> impl Iterator<Item = &Topology> {
         self.operations.iter().filter_map(|(_, operation)| match operation {
             Operation::Removal(removed) => Some(&**removed),
@@ -375,6 +388,13 @@ pub(super) fn edit_placement(placement: &Placement, edit: impl FnOnce(&mut Place
 /// Returns the change that replaces [`Catalog::get_fatal_builds`] by `hashes`.
 pub(super) fn set_fatal_builds(hashes: BTreeSet<u64>) -> Change {
     Change::SetOperation(FATAL_BUILDS_KEY, Operation::FatalBuilds(hashes))
+}
+
+/// Returns the changes that record a fork, which a store with `placement` has proved.
+pub(super) fn record_fork(placement: Option<Arc<Placement>>) -> Vec<Change> {
+    let branch = placement.map(Operation::ForkedBranch);
+    let branch = branch.map(|operation| Change::SetOperation(FORKED_BRANCH_KEY, operation));
+    branch.into_iter().chain([Change::RecordFork]).collect()
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, value: T, max_length: usize) {

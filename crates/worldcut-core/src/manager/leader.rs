@@ -118,6 +118,7 @@ impl Leader {
                 snapshot_age,
                 staleness: None,
                 has_found_fork: false,
+                forked_placement: None,
                 needs_recovery: false,
                 recovery_cause: None,
                 inventory_request_time: Duration::ZERO,
@@ -167,6 +168,9 @@ impl Leader {
             (Role::Store, Message::StoreStatus(status)) if is_known => {
                 let version = status.placement_version;
                 self.expire_superseded(from, status.incarnation);
+                if self.must_ignore_store(from, &status, catalog) {
+                    return;
+                }
                 self.check_store(from, &status, catalog);
                 self.observed.health.record_store(from, *status);
                 self.check_generation_record(catalog);

@@ -51,6 +51,8 @@ pub(super) struct Observations {
     pub staleness: Option<(String, Duration)>,
     /// A store has proved a fork, and the catalog has not recorded that yet.
     pub has_found_fork: bool,
+    /// That store's placement, unless it has lost it.
+    pub forked_placement: Option<Arc<Placement>>,
     /// A store has a higher generation of a history that saved nothing, and the catalog has not
     /// recorded yet that the next one must start from the stores.
     pub needs_recovery: bool,

@@ -210,6 +210,7 @@ fn build_placement(
     let mut last_placements = Vec::from_iter(branches.branches.iter().map(|it| &it.placement));
     if cause == Cause::Fork {
         last_placements.extend(list_absent_branches(health, branch));
+        last_placements.extend(catalog.get_forked_branch());
     }
     let placements = last_placements.iter().copied().chain(catalog.placement.as_deref());
     let placements = Vec::from_iter(placements);

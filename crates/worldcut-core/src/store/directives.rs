@@ -61,7 +61,10 @@ impl Store {
             tracing::error!("keeping snapshot {snapshot}, which history {history} does not know");
         }
         let is_newer = self.placement.as_ref().is_none_or(|old| old.version < new.version);
-        if relation == Relation::Covered && is_newer {
+        // The store's generation cannot go back, so it keeps reporting the history that this is of.
+        let is_behind = new.generation < self.generation
+            && self.catalog.get_history() != Some(new.lineage.get_current().id);
+        if relation == Relation::Covered && is_newer && !is_behind {
             self.is_diverged = false;
             effects.topology = Some(new.topology.clone());
             if self.placement.as_ref().is_some_and(|old| old.generation < new.generation) {

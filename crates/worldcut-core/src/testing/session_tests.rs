@@ -251,14 +251,27 @@ fn the_players_of_a_gateway_that_never_answers_go_offline() {
 
 /// An earlier release derived such ids from the wall-clock term of a failed `manager recover`.
 #[test]
-#[should_panic(expected = "the actor is locked out")]
-fn known_issue_a_saved_connection_with_a_wall_clock_term_locks_no_actor_out() {
+fn a_saved_connection_with_a_wall_clock_term_locks_no_actor_out() {
     let mut fixture = Fixture::new();
+    let (_, earlier_resume, _) = fixture.attach("earlier", 0, None).unwrap();
+    fixture.read_bytes(1, 1);
     fixture.connection.term = 7 << 50;
-    fixture.attach("old", 0, None).unwrap();
+    let (_, resume, _) = fixture.attach("old", 0, None).unwrap();
+    fixture.read_bytes(1, 1);
     fixture.world.take_snapshot();
     fixture.begin_history(Cause::ColdStart);
     fixture.connection.term = fixture.world.executor.lineage.get_current().first_epoch;
-    let refusal = fixture.reconnect("new", 0, None).err();
-    assert_ne!(refusal, Some(Refusal::Replaced), "the actor is locked out");
+    // The sessions have no order among the new ones, so they expire. Neither may start anew, which
+    // would tell the client that its action had no effect.
+    for _ in 0..2 {
+        for (name, resume) in [("earlier", earlier_resume), ("old", resume)] {
+            for ack_seq in [0, 1] {
+                let result = fixture.reconnect(name, ack_seq, Some(resume));
+                assert_eq!(result.err(), Some(Refusal::SessionExpired), "{name}, {ack_seq}");
+            }
+        }
+        let (_, resume, _) = fixture.reconnect("new", 0, None).expect("the actor is locked out");
+        fixture.read_bytes(1, 1);
+        assert_eq!(fixture.reconnect("new", 0, Some(resume)).unwrap().0, 2);
+    }
 }

@@ -5,6 +5,7 @@ mod action_rows;
 mod commands;
 mod continuity;
 mod presence;
+mod wall_clock_terms;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -138,7 +139,7 @@ impl Context<'_> {
             let origin = self.start_command(caller, id, earlier_epoch)?;
             return Ok(origin.map(|origin| (Principal::Operator.into(), origin)));
         }
-        let current: Option<ConnectionRow> = self.decode_row(CONNECTION_KEY)?;
+        let current = self.load_connection(caller)?;
         // The connections of two sibling histories have no order.
         let is_replaced = current.is_some_and(|current| {
             current.id > caller.connection
@@ -183,12 +184,13 @@ impl Context<'_> {
         &mut self,
         caller: Caller,
         previous: Option<ConnectionRow>,
-        hello: Hello,
+        mut hello: Hello,
     ) -> Result<EventKind> {
         let generation = self.executor.generation;
         let lineage = &self.executor.lineage;
         let history = Some(lineage.get_current().id);
         let (id_hash, sessions) = (xxh3_64(hello.session.as_bytes()), self.list_sessions()?);
+        hello.resume = hello.resume.map(|it| wall_clock_terms::convert_resume(it, &sessions));
         let evicted = previous.map(|row| row.evicted).unwrap_or_default();
         let records = SessionRecords { sessions: &sessions, id_hash, evicted };
         // A session that has lost results keeps its rows, so only `created` tells it from its successor.

@@ -128,7 +128,9 @@ impl Checker {
 
     pub fn record_request(&mut self, request: &AdminRequest) {
         match request {
-            AdminRequest::RestoreSnapshot { .. } => self.causes.record_restore(),
+            AdminRequest::RestoreSnapshot { .. } | AdminRequest::RestoreSnapshotOnce { .. } => {
+                self.causes.record_restore()
+            }
             AdminRequest::FinishRecovery(_) => self.causes.record_choice(),
             _ => {}
         }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use worldcut_client::Outcome;
 use worldcut_core::api::Stored;
 use worldcut_core::ids::{ObjectId, Role};
+use worldcut_core::inventory::Inventory;
+use worldcut_core::lineage::{History, HistoryId, Lineage};
 use worldcut_core::placement::ReplicaGroup;
 use worldcut_core::protocol::admin::{RollbackInfo, SHARDS_NEED_REWRITE};
 use worldcut_core::rows::{RowKey, tag};
@@ -165,4 +167,44 @@ fn a_rollback_for_a_rewrite_needs_two_recently_wiped_stores_of_one_group() {
         Placement { groups: groups.into(), ..Placement::clone(simulation.get_placement()) };
     stores.iter().for_each(|store| simulation.checker.causes.record_wiped_disk(*store, &placement));
     assert!(!is_explained(&mut simulation, SHARDS_NEED_REWRITE), "the stores share no group");
+}
+
+#[test]
+fn an_unrequested_recovery_needs_a_store_that_is_ahead_in_an_unknown_history() {
+    let report_store = |is_history_known: bool, is_ahead: bool| {
+        let mut simulation = run_payment();
+        let mut placement = Placement::clone(simulation.get_placement());
+        if !is_history_known {
+            placement.lineage = Lineage::new(HistoryId(u64::MAX));
+        }
+        let newest_known = (placement.generation + u32::from(is_ahead), 1);
+        let mut inventory = Box::<Inventory>::default();
+        inventory.catalog_copy.placement = Some(placement.into());
+        let status = StoreStatus { newest_known, inventory: Some(inventory), ..Default::default() };
+        let (store, now) = (NodeId::new(Role::Store, 0), simulation.get_time());
+        simulation.checker.record_store_status(store, &status, now);
+        simulation
+    };
+    let is_explained = |simulation: &mut Simulation, cause: Cause| {
+        let mut next = Placement::clone(simulation.get_placement());
+        next.generation += 1;
+        let (first_generation, first_epoch) = (next.generation, 1 << 40);
+        let history =
+            History { cause, first_generation, first_epoch, ..*next.lineage.get_current() };
+        next.lineage.add_history(history);
+        simulation.checker.causes.record_generation(&next).is_ok()
+    };
+    let mut simulation = report_store(false, true);
+    assert!(is_explained(&mut simulation, Cause::Recovery));
+    assert!(!is_explained(&mut simulation, Cause::Recovery), "one report explains one recovery");
+    assert!(!is_explained(&mut run_payment(), Cause::Recovery));
+    assert!(!is_explained(&mut report_store(true, true), Cause::Recovery));
+    assert!(!is_explained(&mut report_store(false, false), Cause::Recovery));
+    assert!(!is_explained(&mut report_store(false, true), Cause::Fork));
+
+    let mut simulation = report_store(false, true);
+    simulation.start_load();
+    simulation.run_for(3 * simulation.plan.get_failure_timeout()).unwrap();
+    simulation.finish().unwrap();
+    assert!(!is_explained(&mut simulation, Cause::Recovery), "the cluster has run without one");
 }

@@ -29,9 +29,16 @@ const MAX_CLOCK_SKEW_MS: u64 = 10_000;
 impl Cluster {
     /// Returns the sets of voters for which restarted managers wait.
     pub fn list_awaited_voter_sets(&mut self) -> Vec<BTreeSet<NodeId>> {
+        self.list_managers().flat_map(Manager::list_awaited_voter_sets).collect()
+    }
+
+    pub fn has_leader(&mut self) -> bool {
+        self.list_managers().any(Manager::is_leader)
+    }
+
+    fn list_managers(&mut self) -> impl Iterator<Item = &Manager> {
         let processes = self.slots.values_mut().filter_map(|slot| slot.process.as_mut());
-        let managers = processes.filter_map(|it| it.program.get_node().downcast_ref::<Manager>());
-        managers.flat_map(Manager::list_awaited_voter_sets).collect()
+        processes.filter_map(|it| it.program.get_node().downcast_ref::<Manager>())
     }
 
     pub(super) fn start_node(&mut self, node: NodeId) {

@@ -212,7 +212,10 @@ impl Simulation {
         let choice = if self.random.draw_bool(0.7) { first } else { second };
         // A duplicate of an old status hides a store's inventory for a moment.
         self.run_for(self.plan.network.duplicate_delay_limit)?;
-        if self.choose_history(choice)?.is_err() {
+        if let Err(reason) = self.choose_history(choice)? {
+            let is_incomplete =
+                choice == first && reason.starts_with("no running store has shards");
+            ensure!(is_incomplete, Liveness, "{reason}");
             self.choose_history(second)?.map_err(|reason| Check::Liveness.fail(reason))?;
         }
         Ok(())
@@ -270,4 +273,23 @@ fn is_refusal_for_corruption(reason: &str, late_store: NodeId, corrupt_stores: &
     };
     let corrupt_count = count_named(corrupt_stores);
     count_named(&[late_store]) == 1 && corrupt_count > 0 && names.len() == corrupt_count + 1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_refusal_that_names_the_late_store_and_corrupt_ones_is_repeated() {
+        let [late, corrupt] = [0, 1].map(|index| NodeId::new(Role::Store, index));
+        let is_repeated = |names: &str| {
+            let reason = format!("actions may be only on {names}, which are down");
+            is_refusal_for_corruption(&reason, late, &[corrupt])
+        };
+        assert!(is_repeated("store-0, store-1"));
+        for names in ["store-0", "store-1", "store-0, store-2", "store-0, store-1, store-2"] {
+            assert!(!is_repeated(names), "{names}");
+        }
+        assert!(!is_refusal_for_corruption("forked on store-0, store-1", late, &[corrupt]));
+    }
 }

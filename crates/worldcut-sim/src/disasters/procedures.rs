@@ -31,6 +31,10 @@ pub struct DiskImages {
 }
 
 impl DiskImages {
+    pub fn corrupt_file(&mut self, node: NodeId, name: &str, offset: u64) {
+        self.disks[&node].corrupt_byte(name, offset);
+    }
+
     pub fn exchange_disks(&mut self, nodes: [NodeId; 2]) {
         let [first, second] = nodes.map(|node| self.disks[&node].clone());
         self.disks.extend(nodes.into_iter().zip([second, first]));

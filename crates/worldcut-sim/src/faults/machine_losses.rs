@@ -8,8 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use worldcut_core::disk::Disk;
-use worldcut_core::ids::{NodeId, Role};
+use worldcut_core::ids::{Epoch, NodeId, Role};
+use worldcut_core::lineage::Cause;
 use worldcut_core::manager::read_voter_sets;
+use worldcut_core::placement::Placement;
 use worldcut_core::protocol::admin::RecoveryChoice;
 use worldcut_core::settings::VOTER_COUNTS;
 use worldcut_core::topology::{MachineIndex, Topology};
@@ -37,6 +39,17 @@ impl Plan {
     }
 }
 
+/// Returns whether the recovery that began `placement` continues snapshot `newest`, or else retains it
+/// and continues the last restore that an operator started after it.
+fn is_snapshot_kept(Placement { lineage, pinned, .. }: &Placement, newest: Epoch) -> bool {
+    let base = lineage.get_current().base;
+    let restore = lineage.list_histories().iter().rfind(|it| it.cause == Cause::Restore);
+    match restore.filter(|restore| restore.first_epoch > newest) {
+        Some(restore) => lineage.is_ancestor(restore.base, base) && pinned.contains(&newest),
+        None => lineage.is_ancestor(lineage.locate(newest), base),
+    }
+}
+
 impl Simulation {
     pub(crate) fn lose_machines(&mut self) -> Result<Statistics, Violation> {
         let random = &mut Random::new(self.plan.seed, Stream::MachineLosses);
@@ -52,13 +65,18 @@ impl Simulation {
                 self.inject_fault(Fault::BackUpDisks, Duration::ZERO);
             }
             self.start_load();
-            self.start_faults();
+            if !self.plan.has_faults_only_after_losses {
+                self.start_faults();
+            }
             let [lost, damaged] = [(); 2].map(|()| random.choose_one(&voters));
             self.run_for(self.draw_delay(random))?;
             let mut small_sets = self.list_small_voter_sets();
-            small_sets.retain(|voters| voters.contains(&lost));
+            // Only earlier faults may have reduced the voters.
+            let may_block = !self.plan.has_faults_only_after_losses;
+            small_sets.retain(|voters| may_block && voters.contains(&lost));
             let nodes = self.cluster.topology.list_host_nodes(lost).collect();
             self.inject_fault(Fault::Destroy(nodes), Duration::ZERO);
+            self.start_faults();
             self.run_for(self.draw_delay(random))?;
             let damage_disk = random.choose_one(&[Fault::RevertDisk, Fault::WipeDisk]);
             self.inject_fault(damage_disk(damaged), self.draw_delay(random));
@@ -71,9 +89,9 @@ impl Simulation {
             self.run_for(self.draw_delay(random))?;
             match self.finish() {
                 Err(Violation { check: Check::Liveness, .. })
-                    if self.is_any_awaited(&small_sets) =>
+                    if self.is_quorum_blocked(&small_sets) =>
                 {
-                    return self.recover_blocked_managers();
+                    self.recover_blocked_managers()?;
                 }
                 result => _ = result?,
             }
@@ -89,10 +107,11 @@ impl Simulation {
         sets
     }
 
-    /// Returns whether a restarted manager waits for one of `sets`. If a voter of such a small set is
-    /// lost, that is the only safe behaviour: one of the others may be stale.
-    fn is_any_awaited(&mut self, sets: &[BTreeSet<NodeId>]) -> bool {
+    /// Returns whether no manager leads, and a restarted one waits for one of `sets`. If a voter of
+    /// such a small set is lost, that is the only safe behaviour: one of the others may be stale.
+    fn is_quorum_blocked(&mut self, sets: &[BTreeSet<NodeId>]) -> bool {
         self.cluster.list_awaited_voter_sets().iter().any(|voters| sets.contains(voters))
+            && !self.cluster.has_leader()
     }
 
     /// Runs `manager recover`, which must lose no complete snapshot, and checks the final state.
@@ -109,8 +128,7 @@ impl Simulation {
         self.recover_managers(&survivors, (lost_count > 1).then_some(choice))?
             .map_err(|reason| Check::Liveness.fail(reason))?;
         self.wait_for_recovery(count)?;
-        let lineage = &self.get_placement().lineage;
-        let is_kept = lineage.is_ancestor(lineage.locate(newest), lineage.get_current().base);
+        let is_kept = is_snapshot_kept(self.get_placement(), newest);
         ensure!(is_kept, Catalog, "the recovery has lost snapshot {newest}");
         self.finish()
     }

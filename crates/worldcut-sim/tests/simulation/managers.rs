@@ -100,8 +100,16 @@ fn the_world_outlasts_one_machine_loss_after_another() {
 }
 
 #[test]
-#[should_panic(expected = "the recovery has lost snapshot")]
-fn known_issue_a_recovery_after_machine_losses_keeps_the_newest_snapshot() {
+fn the_managers_never_block_if_no_fault_precedes_a_machine_loss() {
+    let total = run_seeds(0..10, |seed| Plan {
+        has_faults_only_after_losses: true,
+        ..Plan::from_seed(seed).with_machine_losses()
+    });
+    assert!(total.rollback_count >= 30, "{total:?}");
+}
+
+#[test]
+fn a_recovery_after_machine_losses_keeps_the_newest_snapshot() {
     run_seeds(989..990, |seed| Plan::from_seed(seed).with_machine_losses());
 }
 

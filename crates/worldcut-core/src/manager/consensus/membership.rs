@@ -28,7 +28,21 @@ pub(super) struct RecentChange {
     pub is_settled: bool,
 }
 
+/// A demotion that waits for a quorum to confirm the leadership. If another voter has just been lost,
+/// the proposal could not be committed, but a restart would need all of the smaller set of voters.
+#[derive(Clone, Copy)]
+pub(super) struct PendingDemotion {
+    voter: NodeId,
+    term: u64,
+    confirmation: u64,
+}
+
 impl RaftNode {
+    /// Returns whether [`Self::update_membership`] should be called before its next regular call.
+    pub(crate) fn is_demotion_confirmed(&self) -> bool {
+        self.pending_demotion.is_some_and(|it| self.is_confirmed(it.confirmation))
+    }
+
     /// Returns the voters and the standbys.
     pub(crate) fn list_members(&self) -> BTreeSet<NodeId> {
         self.node.raft.prs().iter().map(|(id, _)| to_node_id(*id)).collect()
@@ -47,6 +61,8 @@ impl RaftNode {
         observed: &Observations,
         managers: &BTreeSet<NodeId>,
     ) {
+        let term = self.get_term();
+        let pending = self.pending_demotion.take().filter(|pending| pending.term == term);
         if !self.can_propose() || self.node.raft.has_pending_conf() {
             return;
         }
@@ -73,9 +89,17 @@ impl RaftNode {
         if let Some(added) = managers.difference(&members).next() {
             self.propose_membership(ConfChangeType::AddLearnerNode, *added);
         } else if let Some(departing) = planner.choose_demotion() {
-            match departing == leader {
-                true => self.resign(now),
-                false => self.propose_membership(ConfChangeType::AddLearnerNode, departing),
+            match pending.filter(|pending| pending.voter == departing) {
+                _ if departing == leader => self.resign(now),
+                Some(pending) if self.is_confirmed(pending.confirmation) => {
+                    self.propose_membership(ConfChangeType::AddLearnerNode, departing);
+                }
+                Some(pending) => self.pending_demotion = Some(pending),
+                None => {
+                    let confirmation = self.request_confirmation();
+                    self.pending_demotion =
+                        Some(PendingDemotion { voter: departing, term, confirmation });
+                }
             }
         } else if let Some(successor) = planner.choose_promotion() {
             self.propose_membership(ConfChangeType::AddNode, successor);

@@ -15,7 +15,7 @@ use rand_pcg::Pcg64Mcg;
 use super::backoff::ElectionBackoff;
 use super::election::Election;
 use super::image::{self, Append, Image, Protobuf};
-use super::membership::RecentChange;
+use super::membership::{PendingDemotion, RecentChange};
 use super::restart::{PeerRole, PeerState};
 use super::{PeerMessage, apply_entry, forced_quorum, send_to_peer, to_node_id, to_raft_id};
 use crate::codec;
@@ -75,6 +75,7 @@ pub(crate) struct RaftNode {
     next_checkpoint: Option<Snapshot>,
     /// See [`super::membership`].
     pub(super) last_change: Option<RecentChange>,
+    pub(super) pending_demotion: Option<PendingDemotion>,
     last_message_times: BTreeMap<u64, Time>,
     pub(super) election: Election,
     /// The term and number of the last confirmation that was requested, started, and completed.
@@ -127,6 +128,7 @@ impl RaftNode {
             max_log_bytes: node_config.settings.manager.max_log_bytes,
             next_checkpoint: None,
             last_change: None,
+            pending_demotion: None,
             last_message_times: BTreeMap::new(),
             election: Election::new(node_config.incarnation),
             requested: (0, 0),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::Leader;
 use crate::ids::Role;
 use crate::manager::Event;
-use crate::manager::catalog::{Catalog, Change};
+use crate::manager::catalog::{Catalog, Change, record_fork};
 use crate::manager::consensus::RaftNode;
 use crate::manager::probation::is_on_slow_machine;
 use crate::manager::retention::{self};
@@ -39,6 +39,11 @@ impl Leader {
             if let Some(context) = self.observed.get_context(&raft_node.catalog) {
                 self.recovery.preloads.review(context, effects);
             }
+            if !raft_node.can_propose() {
+                return;
+            }
+        } else if raft_node.is_demotion_confirmed() {
+            self.review_managers(now, raft_node);
             if !raft_node.can_propose() {
                 return;
             }
@@ -94,7 +99,7 @@ impl Leader {
 
     fn plan_recovery(&mut self, now: Time, catalog: &Catalog) -> Option<Vec<Change>> {
         if self.observed.has_found_fork {
-            return Some(vec![Change::RecordFork]);
+            return Some(record_fork(self.observed.forked_placement.clone()));
         }
         if self.observed.needs_recovery {
             return Some(vec![Change::StartRecovery]);

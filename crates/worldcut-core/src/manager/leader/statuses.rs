@@ -17,6 +17,10 @@ use crate::protocol::control::{MAX_OPEN_SNAPSHOTS, ServerStatus, StoreStatus};
 const SUPERSEDED_REASON: &str = "most stores follow the leader that a `manager recover` has forced; if \
     that has stopped, run `manager recover` again, or restart the stores, servers and gateways";
 
+/// After this many failure timeouts with under two other stores, a world needs even a store that it
+/// can use only after a recovery. An operator can then finish that with `--accept-data-loss`.
+const STORE_LOSS_TIMEOUTS: u32 = 15;
+
 impl Leader {
     pub(super) fn handle_server_status(
         &mut self,
@@ -52,9 +56,7 @@ impl Leader {
     /// Compares the catalog with a store: by ancestry, and within one history by numbers.
     pub(super) fn check_store(&mut self, store: NodeId, status: &StoreStatus, catalog: &Catalog) {
         let complete = status.newest_known.1;
-        let relation = status.inventory.as_ref().zip(catalog.placement.as_ref()).map(
-            |(inventory, placement)| inventory.catalog_copy.compare(complete, &placement.lineage),
-        );
+        let relation = compare_store(status, catalog);
         if relation == Some(Relation::Covered) && is_ahead_in_unknown_history(status, catalog) {
             self.request_recovery(store, catalog);
         } else if relation != Some(Relation::Diverged) {
@@ -66,7 +68,36 @@ impl Leader {
             tracing::error!("{store} has snapshot {complete}, which this history does not know");
             (self.observed.has_found_fork, self.next_review_time) = (true, Time::ZERO);
             self.observed.inventory_request_time = self.observed.health.clock;
+            self.observed.forked_placement =
+                status.inventory.as_ref().and_then(|it| it.catalog_copy.placement.clone());
         }
+    }
+
+    /// Returns whether `store` needs a recovery that lacks the stores for its proof, and so would block
+    /// a world that can run without it. It then counts as down.
+    pub(super) fn must_ignore_store(
+        &self,
+        store: NodeId,
+        status: &StoreStatus,
+        catalog: &Catalog,
+    ) -> bool {
+        if !is_ahead_in_unknown_history(status, catalog)
+            || compare_store(status, catalog) != Some(Relation::Covered)
+            || !self.observed.is_authoritative(catalog)
+        {
+            return false;
+        }
+        let health = &self.observed.health;
+        let others = self.observed.get_topology().list_nodes(Role::Store).filter(|it| *it != store);
+        let (mut unproven_count, mut recent_count) = (usize::from(status.read_error.is_some()), 0);
+        for other in others {
+            let is_witness =
+                health.is_up(other) && health.stores[&other].status.read_error.is_none();
+            unproven_count += usize::from(!is_witness);
+            recent_count +=
+                usize::from(health.get_silence(other) < health.timeout * STORE_LOSS_TIMEOUTS);
+        }
+        unproven_count > 1 && recent_count > 1 && !self.is_blocked
     }
 
     /// Returns whether an operator's choice, or half of the stores or servers, reach this leader.
@@ -158,6 +189,12 @@ impl Leader {
             self.observed.rounds.iter_mut().for_each(Rounds::set_recorded);
         }
     }
+}
+
+/// Returns `None` if `status` has no inventory, or `catalog` no placement.
+fn compare_store(status: &StoreStatus, catalog: &Catalog) -> Option<Relation> {
+    let (inventory, placement) = (status.inventory.as_ref()?, catalog.placement.as_ref()?);
+    Some(inventory.catalog_copy.compare(status.newest_known.1, &placement.lineage))
 }
 
 /// Returns whether a store's history is not in the catalog's lineage, and its numbers keep it from

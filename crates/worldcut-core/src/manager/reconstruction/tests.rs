@@ -5,6 +5,8 @@ use std::ops::RangeInclusive;
 use super::*;
 use crate::inventory::Inventory;
 use crate::lineage::{History, HistoryId};
+use crate::manager::branches::check_restore_record;
+use crate::manager::histories::LeaderId;
 use crate::topology::{Machine, WorldMap};
 
 fn build_topology() -> Arc<Topology> {
@@ -72,20 +74,28 @@ fn a_store_that_was_added_while_the_running_ones_were_down_counts_as_silent() {
     assert!(result.as_ref().is_err_and(|it| it.contains("store-2, store-3")), "{result:?}");
 }
 
-/// `up --restore` does nothing only if the lineage has the restore.
+/// `up --restore` does nothing only if the lineage has the restore, so it must fail without one.
 #[test]
-#[should_panic(expected = "the chosen lineage lacks the restore")]
-fn known_issue_a_restore_is_remembered_although_its_only_witness_has_damaged_pins() {
+fn a_lineage_shows_that_its_witnesses_had_damaged_pins() {
     let topology = build_topology();
-    // The last store alone has the history that a restore of snapshot 9 began.
-    let statuses = [build_status(9, true), build_status(9, true), build_status(1 << 33, false)];
-    let statuses = topology.list_nodes(Role::Store).zip(&statuses);
-    let empty = Branch::new(build_empty_placement(&topology, &Settings::default()), (0, 0));
-    let branches = Branches::new(empty, &topology, statuses, Defects::default());
-    let choice = RecoveryChoice::from_history(HistoryId(1 << 33));
-    let (branch, _) = select_branch(&branches, Some(choice), false).unwrap();
-    let restore = branch.placement.lineage.find_last_restore();
-    assert!(restore.is_some(), "the chosen lineage lacks the restore");
+    let check_record = |statuses: &[StoreStatus], history: HistoryId| {
+        let choice = RecoveryChoice::from_history(history);
+        let branches = build_branches(&topology, statuses);
+        let (mut branch, cause) = select_branch(&branches, Some(choice), false).unwrap();
+        branch.placement.base = branch.snapshot;
+        branch.placement.first_epoch = branch.snapshot;
+        let leader_id = LeaderId { incarnation: 0, term: 1, defects: Defects::default() };
+        leader_id.begin_history(&mut branch.placement, &Catalog::default(), cause);
+        let lineage = &branch.placement.lineage;
+        assert_eq!(check_restore_record(lineage, lineage.get_current().first_epoch), Ok(()));
+        check_restore_record(lineage, 9)
+    };
+    // A store without a placement has the history that a restore of snapshot 9 began.
+    let (intact, damaged) = (build_status(9, true), build_status(1 << 33, false));
+    let statuses = [intact.clone(), intact.clone(), damaged.clone()];
+    assert!(check_record(&statuses, HistoryId(1 << 33)).is_err());
+    assert!(check_record(&[damaged], HistoryId::default()).is_err());
+    assert_eq!(check_record(&[intact], HistoryId(7)), Ok(()));
 }
 
 /// Returns the status of a store whose history `id` continues snapshot 9 with `epochs`.

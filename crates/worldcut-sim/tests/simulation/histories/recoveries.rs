@@ -82,6 +82,25 @@ fn accepting_data_loss_resumes_from_the_newest_snapshot_that_is_whole() -> Resul
 }
 
 #[test]
+fn a_recovery_continues_an_unfinished_restore_and_retains_the_replaced_snapshot() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let (id, history) = (retain_snapshot(&mut simulation, "release")?, simulation.get_history());
+    pay_durably(&mut simulation, 0)?;
+    simulation.send_admin_request(AdminRequest::RestoreSnapshot { id });
+    simulation.run_until("the restore begins", |it| it.get_history() != history)?;
+    simulation.hold_messages(|from, to, _| (from.role, to.role) == (Role::Server, Role::Store));
+    let replaced = simulation.get_newest_snapshot().epoch;
+    assert!(!has_progress(&mut simulation, milliseconds(500))?);
+    lose_catalog(&mut simulation, &STORES[..2]);
+    simulation.discard_messages();
+    assert_eq!(simulation.recover_managers(&MANAGERS, Some(DATA_LOSS))?, Ok(()));
+    assert_eq!(simulation.get_placement().base, id);
+    assert!(simulation.get_placement().pinned.contains(&replaced));
+    simulation.power_on(&STORES[..2], Duration::ZERO);
+    simulation.finish().map(drop)
+}
+
+#[test]
 fn a_choice_that_is_no_longer_repeated_takes_no_effect() -> Result {
     let (mut simulation, [late, running]) = create_fork()?;
     simulation.power_off(&SERVERS);
@@ -155,18 +174,42 @@ fn hide_recoveries(mut simulation: Simulation) -> Result<Simulation> {
     Ok(simulation)
 }
 
-#[test]
-#[should_panic(expected = "the late store has blocked the world")]
-fn known_issue_a_late_store_starts_no_recovery_that_would_block_a_running_world() {
-    let mut simulation = hide_recoveries(start_machines(6).unwrap()).unwrap();
+/// Returns a running world of six machines, to which store 0 has returned while stores 4 and 5 are off.
+fn return_late_store_without_proof() -> Result<Simulation> {
+    let mut simulation = hide_recoveries(start_machines(6)?)?;
     simulation.power_on(&[NodeId::new(Role::Manager, 3)], Duration::ZERO);
     simulation.power_off(&list_stores([4, 5]));
-    simulation.run_for(milliseconds(20_000)).unwrap();
-    pay_durably(&mut simulation, 0).unwrap();
+    simulation.run_for(milliseconds(20_000))?;
+    pay_durably(&mut simulation, 0)?;
     simulation.power_on(&STORES[..1], Duration::ZERO);
-    simulation.run_for(milliseconds(20_000)).unwrap();
-    let status = simulation.get_status().unwrap();
+    simulation.run_for(milliseconds(20_000))?;
+    let status = simulation.get_status()?;
     assert!(!status.is_recovery_pending, "the late store has blocked the world");
+    Ok(simulation)
+}
+
+#[test]
+fn a_late_store_starts_no_recovery_that_would_block_a_running_world() -> Result {
+    let mut simulation = return_late_store_without_proof()?;
+    pay_durably(&mut simulation, 0)?;
+    let leader = simulation.get_status()?.leader;
+    simulation.inject_fault(Fault::Stop(vec![leader], StopMode::Crash), milliseconds(100));
+    simulation.run_for(milliseconds(5_000))?;
+    pay_durably(&mut simulation, 0)?;
+    simulation.power_on(&list_stores([4, 5]), Duration::ZERO);
+    simulation.run_for(milliseconds(5_000))?;
+    assert!(simulation.get_status()?.nodes[&STORES[0]].is_up);
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn an_operator_can_recover_a_world_that_needs_the_late_store() -> Result {
+    let mut simulation = return_late_store_without_proof()?;
+    simulation.power_off(&list_stores([2, 3]));
+    simulation.run_for(milliseconds(40_000))?;
+    assert!(get_blocked_reason(&mut simulation)?.contains("--accept-data-loss"));
+    assert!(simulation.get_status()?.is_recovery_pending);
+    Ok(())
 }
 
 #[test]
@@ -348,19 +391,70 @@ fn known_issue_a_durable_action_does_not_outlive_both_its_disks_and_its_server()
     assert!(has_resumed, "no copy of the durable payment is left");
 }
 
-#[test]
-#[should_panic(expected = "the chosen fork blocks the world again")]
-fn known_issue_a_choice_holds_although_only_an_earlier_leader_saw_the_other_branch() {
-    let (mut simulation, [_, running]) = create_fork().unwrap();
+/// Chooses the running branch while store 0, which has the other, is off and unknown to the leader.
+/// Returns whether the store's return then proves the fork again.
+fn is_fork_found_again(mut simulation: Simulation, running: HistoryId) -> Result<bool> {
     simulation.power_off(&STORES[..1]);
-    let leader = simulation.get_status().unwrap().leader;
+    let leader = simulation.get_status()?.leader;
     simulation.inject_fault(Fault::Stop(vec![leader], StopMode::Crash), milliseconds(1_000));
-    simulation.run_for(milliseconds(5_000)).unwrap();
+    simulation.run_for(milliseconds(5_000))?;
     let choice = RecoveryChoice { history: Some(running), ..DATA_LOSS };
-    assert_eq!(simulation.finish_recovery(choice).unwrap(), Ok(()));
-    take_snapshot(&mut simulation).unwrap();
+    assert_eq!(simulation.finish_recovery(choice)?, Ok(()));
+    take_snapshot(&mut simulation)?;
     simulation.power_on(&STORES[..1], Duration::ZERO);
-    simulation.run_for(milliseconds(3_000)).unwrap();
-    let state = format!("{:?}", simulation.get_status().unwrap().state);
-    assert!(!state.contains("has forked"), "the chosen fork blocks the world again");
+    simulation.run_for(milliseconds(3_000))?;
+    if format!("{:?}", simulation.get_status()?.state).contains("has forked") {
+        return Ok(true);
+    }
+    simulation.finish().map(|_| false)
+}
+
+#[test]
+fn a_choice_holds_although_only_an_earlier_leader_saw_the_other_branch() -> Result {
+    let (simulation, [_, running]) = create_fork()?;
+    assert!(!is_fork_found_again(simulation, running)?, "the chosen fork blocks the world again");
+    Ok(())
+}
+
+#[test]
+fn a_choice_holds_although_only_an_earlier_leader_saw_the_other_branchs_history() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let images = simulation.copy_disks();
+    simulation.power_on(&simulation.list_nodes(), milliseconds(100));
+    simulation.finish()?;
+    pay_durably(&mut simulation, 0)?;
+    let [_, running] = prove_fork(&mut simulation, &images)?;
+    assert!(!is_fork_found_again(simulation, running)?, "the chosen fork blocks the world again");
+    Ok(())
+}
+
+#[test]
+fn a_restore_does_not_run_again_after_the_loss_of_its_record() -> Result {
+    let mut simulation = start_cluster(build_manual_plan())?;
+    let id = retain_snapshot(&mut simulation, "release")?;
+    simulation.run_for(milliseconds(1_500))?;
+    let old_images = simulation.copy_disks();
+    let restore = AdminRequest::RestoreSnapshotOnce { id };
+    let request = simulation.send_admin_request(restore.clone());
+    simulation.wait_for_reply(request)?;
+    pay_durably(&mut simulation, 0)?;
+    simulation.run_for(milliseconds(1_500))?;
+    let mut images = simulation.copy_disks();
+    images.corrupt_file(STORES[0], "pins", 40);
+    let mut nodes = simulation.list_nodes();
+    simulation.power_off(&nodes);
+    simulation.replace_disks(&nodes, Some(&old_images));
+    simulation.replace_disks(&STORES[..1], Some(&images));
+    nodes.retain(|node| node.role != Role::Manager);
+    simulation.power_on(&nodes, Duration::ZERO);
+    // The stand-in for a history without a record has the id of its last snapshot.
+    let choice = RecoveryChoice::from_history(HistoryId(simulation.get_newest_snapshot().epoch));
+    assert_eq!(simulation.recover_managers(&MANAGERS, Some(choice))?, Ok(()));
+    take_snapshot(&mut simulation)?;
+
+    let request = simulation.send_admin_request(restore);
+    let reply = simulation.wait_for_reply(request)?;
+    let is_refused = matches!(&reply, AdminReply::Failed(it) if it.contains("record of restores"));
+    assert!(is_refused, "the restore ran again: {reply:?}");
+    Ok(())
 }

@@ -198,10 +198,9 @@ fn known_issue_a_cold_start_needs_each_of_three_voters() {
     assert!(cluster.newest.term > term, "the two remaining managers elect no leader");
 }
 
-/// The leader proposes to demote a silent voter before it has noticed the loss of another.
+/// The demotion of a silent voter is due before the leader has noticed the loss of another.
 #[test]
-#[should_panic(expected = "three of four voters elect no leader")]
-fn known_issue_a_cold_start_needs_a_voter_that_was_lost_just_before_the_demotion_of_another() {
+fn a_cold_start_needs_no_voter_that_was_lost_just_before_the_demotion_of_another() {
     let mut cluster = Cluster::launch(4, 2);
     let followers = cluster.list_followers();
     let timeout = Duration::from_millis(cluster.settings.failure.timeout_ms);
