@@ -13,3 +13,7 @@ The first node that restarts then stops the machine. A listener in the superviso
 
 **Cost.** `down` takes 12 s longer if a remote machine is already stopped, or does not answer within 1 s. A machine whose nodes cannot start listening in that time still looks stopped, like one whose
 service manager restarts the supervisor later.
+
+**Open.** From outside, such a machine and a stopped one both refuse every connection, so a longer wait only moves the limit. A fix needs a port for the supervisor, or a record
+of each clean stop in the catalog, without which `down` would fail. Neither was built.
+`known_issue_down_does_not_succeed_for_a_machine_whose_nodes_restart_after_its_wait` is expected to fail.

@@ -129,3 +129,18 @@ fn down_stops_a_machine_on_which_every_node_waits_for_its_restart() {
     assert!(!hosts.is_running(2), "the supervisor has restarted a node");
     supervisor.wait().unwrap();
 }
+
+#[test]
+#[should_panic(expected = "a node runs although `down` has succeeded")]
+fn known_issue_down_does_not_succeed_for_a_machine_whose_nodes_restart_after_its_wait() {
+    let hosts = Hosts::start(3, "--no-restart");
+    hosts.signal_machine(2, Signal::KILL);
+    wait_until(|| !hosts.is_running(2));
+    let down = hosts.operator.build_command("down --machine machine-2").output().unwrap();
+    let mut supervisor = hosts.machines[2].build_command("supervise --machine=2").spawn().unwrap();
+    wait_until(|| supervisor.try_wait().unwrap().is_some() || hosts.is_running(2));
+    let is_running = hosts.is_running(2);
+    supervisor.kill().unwrap();
+    supervisor.wait().unwrap();
+    assert!(!(down.status.success() && is_running), "a node runs although `down` has succeeded");
+}
