@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, OnceLock};
+use std::time::Duration;
 
 use tokio::sync::Notify;
 use worldcut_core::ids::{NodeId, Role};
@@ -9,6 +10,9 @@ use worldcut_core::lineage::WorldId;
 use worldcut_core::node::ForeignPeer;
 use worldcut_core::protocol::Message;
 use worldcut_core::protocol::admin::AdminReply;
+
+/// How long a process without a world waits for a second peer to name the world of the first.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A process starts without a world unless its directory names one, and keeps the first that it
 /// adopts. Two processes with different worlds exchange nothing but hello messages.
@@ -18,6 +22,8 @@ pub(crate) struct WorldIdentity {
     adoption: Notify,
     /// The roles from whose hello messages this process adopts a world.
     source_roles: OnceLock<&'static [Role]>,
+    /// The worlds that nodes of those roles named before this process had one.
+    offered_worlds: Mutex<BTreeMap<NodeId, WorldId>>,
     /// The world in each node's latest hello.
     peer_worlds: Mutex<BTreeMap<NodeId, WorldId>>,
 }
@@ -45,13 +51,16 @@ impl WorldIdentity {
     }
 
     /// Records the hello of `peer`, and fails if it names another world.
-    pub(crate) fn check_hello(
+    pub(crate) async fn check_hello(
         &self,
         peer: NodeId,
         world: Option<WorldId>,
     ) -> Result<(), ForeignPeer> {
-        if self.source_roles.get().is_some_and(|roles| roles.contains(&peer.role)) {
-            self.adopt_world(world);
+        if self.source_roles.get().is_some_and(|roles| roles.contains(&peer.role))
+            && let Some(world) = world
+        {
+            self.wait_for_confirmation(peer, world).await;
+            self.adopt_world(Some(world));
         }
         let mut peer_worlds = self.peer_worlds.lock().unwrap();
         // A tool's id is random, so its entry would never be replaced.
@@ -67,6 +76,24 @@ impl WorldIdentity {
             log_refusal(foreign);
         }
         Err(foreign)
+    }
+
+    /// Waits until this process has a world, or for [`CONFIRMATION_TIMEOUT`], unless another node with
+    /// the role of `peer` has also named `world`. A single peer may have another world's directory.
+    async fn wait_for_confirmation(&self, peer: NodeId, world: WorldId) {
+        let adoption = self.adoption.notified();
+        if self.get_world().is_some() {
+            return;
+        }
+        let is_confirmed = {
+            let mut offered_worlds = self.offered_worlds.lock().unwrap();
+            offered_worlds.insert(peer, world);
+            let mut others = offered_worlds.iter().filter(|(other, _)| **other != peer);
+            others.any(|(other, offered)| (other.role, *offered) == (peer.role, world))
+        };
+        if !is_confirmed {
+            _ = tokio::time::timeout(CONFIRMATION_TIMEOUT, adoption).await;
+        }
     }
 
     /// Adopts the world of the placement in `message`, if it has one, and returns whether to
@@ -119,15 +146,34 @@ fn log_refusal(ForeignPeer { node, world, expected_world }: ForeignPeer) {
 mod tests {
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "the empty manager has adopted the foreign world")]
-    fn known_issue_an_empty_manager_joins_the_world_of_most_managers() {
+    /// Returns the world that an empty manager adopts from concurrent hellos, which start in order.
+    async fn adopt_from_managers(worlds: &[u64]) -> Option<WorldId> {
         let identity = WorldIdentity::default();
         identity.set_source_roles(&[Role::Manager]);
-        for (peer, world) in [("manager-0", 2), ("manager-1", 1), ("manager-2", 1)] {
-            _ = identity.check_hello(peer.parse().unwrap(), Some(WorldId(world)));
+        let hellos = (0..).zip(worlds).map(|(index, world)| {
+            identity.check_hello(NodeId::new(Role::Manager, index), Some(WorldId(*world)))
+        });
+        for (result, world) in futures_util::future::join_all(hellos).await.iter().zip(worlds) {
+            assert_eq!(result.is_ok(), identity.get_world() == Some(WorldId(*world)));
         }
-        let is_correct = identity.get_world() == Some(WorldId(1));
+        identity.get_world()
+    }
+
+    #[tokio::test]
+    async fn an_empty_manager_joins_the_world_of_most_managers() {
+        assert_eq!(adopt_from_managers(&[2, 1, 1]).await, Some(WorldId(1)));
+    }
+
+    #[tokio::test]
+    async fn an_empty_manager_joins_the_world_of_its_only_peer() {
+        assert_eq!(adopt_from_managers(&[1]).await, Some(WorldId(1)));
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the empty manager has adopted the foreign world")]
+    async fn known_issue_an_empty_manager_tells_one_foreign_manager_from_one_of_its_world() {
+        let worlds = [adopt_from_managers(&[2, 1]).await, adopt_from_managers(&[1, 2]).await];
+        let is_correct = !worlds.contains(&Some(WorldId(2)));
         assert!(is_correct, "the empty manager has adopted the foreign world");
     }
 }
