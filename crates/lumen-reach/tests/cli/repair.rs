@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
 
 const NO_TRANSFERS: &str = "--set load.simulation_messages_per_s=0";
 
@@ -105,6 +105,26 @@ fn assets_are_destroyed_and_moved_out_of_escrow() {
     cluster.run_command(&format!("repair move {source} 2 --to {other_id}"));
     assert_eq!(get_escrow(), json!({key: {"gold": 2, "items": []}}));
     assert_eq!((cluster.get_gold_gain(&offerer), cluster.get_gold_gain(&other)), (-3, 2));
+}
+
+#[test]
+fn a_move_out_of_escrow_refuses_a_target_that_was_destroyed_since_the_last_snapshot() {
+    let cluster = TestCluster::start(&format!(
+        "{NO_TRANSFERS} --set cluster.servers=1 --set cluster.shards_per_server=1 \
+         --set snapshot.interval_ms=300000 --set load.spawns_per_s=10 --set load.despawns_per_s=8"
+    ));
+    let mut records = Vec::new();
+    let is_spawn = |record: &&Value| record["kind"] == "chest" && record["gold"] == 100_000;
+    wait_until(|| {
+        records = cluster.export_world();
+        records.iter().any(|record| is_spawn(&record))
+    });
+    let target_id = get_id(records.iter().rfind(is_spawn).unwrap());
+    let source = records.iter().find(|record| record["kind"] == "character").unwrap();
+    let player = cluster.connect_player(source);
+    wait_until(|| player.is_refused(&json!({"kind": "withdraw", "target": target_id, "gold": 1})));
+    let command = format!("repair move {} --escrow 1 --amount 1 --to {target_id}", get_id(source));
+    cluster.expect_error(&command, &format!("error: object {target_id} does not exist"));
 }
 
 #[test]

@@ -161,6 +161,12 @@ impl Player {
         self.run_with_timeout(submit).is_some()
     }
 
+    /// Returns whether the provisional result of `action` is a failure.
+    pub fn is_refused(&self, action: &Value) -> bool {
+        let submit = async { self.client.submit(action).await.unwrap().wait_for_result().await };
+        self.run_with_timeout(submit).unwrap().value.is_err()
+    }
+
     /// Mints an item and some gold, and returns the item's id.
     pub fn mint_item(&self) -> String {
         self.run_action(&json!({"kind": "loot"}))["items"][0].as_str().unwrap().into()

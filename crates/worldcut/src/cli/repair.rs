@@ -104,6 +104,8 @@ async fn build_repair(admin: &AdminClient, command: RepairCommand) -> Result<(Ob
         RepairCommand::Move { assets, to } => {
             // The assets of a failed move return to the main pocket, and not to the escrow.
             if assets.escrow.is_some() {
+                // The newest periodic snapshot may be a whole interval old.
+                admin.create_snapshot(false, false, None).await?;
                 let target = admin.open_snapshot(None).await?.find_object(to).await?;
                 ensure!(target.is_some(), "object {to} does not exist");
             }

@@ -175,7 +175,29 @@ impl Cluster {
             trust.revoked_admin_tokens.extend(verifiers.filter(|it| may_have_token(holder, it)));
         }
         self.publish_revocation(&trust, &command).await?;
-        self.retire_owned_authorities(holder, &command).await
+        self.retire_owned_authorities(holder, &command).await?;
+        if is_machine { Ok(()) } else { self.check_authority_owners(holder) }
+    }
+
+    /// Fails if `holder` may have started a current authority under an earlier release, whose
+    /// `rotate` recorded no owner and renamed the holder.
+    fn check_authority_owners(&self, holder: &str) -> Result<()> {
+        let trust = self.credentials.get_trust();
+        let own = Authority::load(&self.directory.join(CREDENTIALS_DIRECTORY))?;
+        let known = [own.map(|it| it.get_name()), Some(self.credentials.get_first_authority())];
+        let unowned = Vec::from_iter(trust.authorities.keys().filter(|name| {
+            !trust.authority_owners.contains_key(*name)
+                && !trust.retired_authorities.contains(*name)
+                && !known.iter().flatten().any(|it| it == *name)
+        }));
+        ensure!(
+            unowned.is_empty(),
+            "{holder} may still have the key of {}, from a rotation under an earlier release; run \
+             `credentials retire` in a directory that has the key of the hosts' authority, after \
+             `credentials rotate` and a renewal unless that key is trusted",
+            join_names(unowned)
+        );
+        Ok(())
     }
 
     /// Retires the authorities that `holder` started, with whose keys it could issue certificates.

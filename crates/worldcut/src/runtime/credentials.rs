@@ -139,6 +139,10 @@ impl Credentials {
         self.get_state().certificate.clone()
     }
 
+    pub(crate) fn get_first_authority(&self) -> String {
+        self.get_state().files.first_authority.clone()
+    }
+
     pub(crate) fn get_trust(&self) -> Trust {
         self.get_state().files.trust.clone()
     }

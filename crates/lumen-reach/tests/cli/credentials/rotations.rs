@@ -117,3 +117,18 @@ fn a_revocation_retires_an_authority_that_no_manager_knows() {
         "machine-4 accepts an authority of a revoked operator"
     );
 }
+
+#[test]
+fn a_revocation_fails_while_an_authority_of_an_earlier_release_has_no_owner() {
+    let (authority, host) = start_one_host();
+    let alice = issue_directory(&authority, "--operator alice");
+    authority.run_command("down");
+    alice.run_command("credentials rotate");
+    let trust = Trust { authorities: read_trust(&alice).authorities, ..Trust::default() };
+    let text = serde_json::to_string(&trust).unwrap();
+    fs::write(host.get_directory().join("credentials/trust.json"), text).unwrap();
+    host.run_command("up --detach --machine machine-0");
+    authority.expect_error("credentials revoke alice", "a rotation under an earlier release");
+    authority.run_command("credentials retire");
+    authority.run_command("credentials revoke alice");
+}

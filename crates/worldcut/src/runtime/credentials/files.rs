@@ -36,6 +36,8 @@ const OPERATOR_VERIFIER_FILE: &str = "cluster-token.verifier";
 pub(super) struct CredentialFiles {
     pub identity_pem: String,
     pub trust: Trust,
+    /// The name of the authority in [`AUTHORITY_FILE`].
+    pub first_authority: String,
     /// The double hash of the cluster's admin token.
     pub token_verifier: Option<String>,
 }
@@ -56,7 +58,8 @@ impl CredentialFiles {
         let first_pem = read(AUTHORITY_FILE)?;
         let first = CertificateDer::from_pem_slice(first_pem.as_bytes())
             .with_context(|| format!("invalid {}", directory.join(AUTHORITY_FILE).display()))?;
-        trust.authorities.entry(parse_certificate(&first)?.authority).or_insert(first_pem);
+        let first_authority = parse_certificate(&first)?.authority;
+        trust.authorities.entry(first_authority.clone()).or_insert(first_pem);
         // `install-directory` does not validate this file, and a renewal must repair a damaged one.
         if let Ok(previous) = read_trust_copy(&directory.join(PREVIOUS_TRUST_FILE), &trust) {
             trust.merge(&previous);
@@ -68,7 +71,7 @@ impl CredentialFiles {
             .or(read_optional(ADMIN_TOKEN_FILE)?
                 .and_then(|token| compute_verifier(&token, is_first_operator)))
             .or(read_optional(OPERATOR_VERIFIER_FILE)?);
-        Ok(Self { identity_pem, trust, token_verifier })
+        Ok(Self { identity_pem, trust, first_authority, token_verifier })
     }
 
     pub(super) fn write_token_verifier(
