@@ -67,6 +67,13 @@ struct OfferList {
     offers: Vec<OfferReceived>,
 }
 
+/// Sends [`OfferReceived`] again for one of the actor's open offers, since an event can be lost.
+#[derive(Serialize, Deserialize, Message)]
+#[worldcut(tag = 69)]
+struct TradeRemind {
+    offer: UniqueId,
+}
+
 pub fn register(game: &mut Game) {
     game.add_component::<Offer>();
     game.add_component::<OpenOfferCount>();
@@ -90,6 +97,11 @@ pub fn register(game: &mut Game) {
         context.call(from, ListOffers, &[])
     });
     game.add_handler(CHARACTER, list_offers);
+
+    add_character_action(game, "trade_remind", |context, TradeRemind { offer }| {
+        notify_recipient(context, offer, read_offer(context, offer)?.terms)?;
+        context.reply(())
+    });
 }
 
 /// Returns what the character's open offers hold.
@@ -139,10 +151,14 @@ fn open_offer(context: &mut Context, terms: TradeOffer, check: Result<()>) -> Ou
     context.move_assets(Main, escrow, &terms.give.to_assets())?;
     let offer = context.generate_id()?;
     let expiry = context.start_timer(OFFER_LIFETIME_S * TICKS_PER_SECOND, Expire(offer));
-    let TradeOffer { to, give, take } = terms.clone();
-    context.notify_player(to, OfferReceived { from: context.get_id(), offer, give, take })?;
+    notify_recipient(context, offer, terms.clone())?;
     context.set(offer, Offer { terms, escrow, expiry });
     context.reply(OfferReceipt { offer })
+}
+
+fn notify_recipient(context: &mut Context, offer: UniqueId, terms: TradeOffer) -> Result<()> {
+    let TradeOffer { to, give, take } = terms;
+    context.notify_player(to, OfferReceived { from: context.get_id(), offer, give, take })
 }
 
 fn start_acceptance(context: &mut Context, accept: TradeAccept) -> Outcome<TradeAccept> {

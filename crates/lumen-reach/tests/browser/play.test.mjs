@@ -159,6 +159,24 @@ test("a payment, a theft and a trade with a bot go from provisional to saved", a
   }
 });
 
+test("a bot that had no connection when it got an offer accepts it later", async () => {
+  await submitAction(page, { kind: "loot" });
+  // The bots run in `demo`. Another session takes the target's connection, as a move to another gateway does.
+  demo.kill("SIGSTOP");
+  try {
+    const [, actor] = await waitForMatch(page, "#target", /Character (\d+)/);
+    const { token } = await runWorldcut("token", "--actor", actor);
+    const { gateways } = await runWorldcut("status");
+    await page.evaluate(async (options) => (await gameClient.constructor.connect(options)).close(), { gateways, token });
+    await runAction("#trade", 60);
+    await waitForAction(page, "an item for 60 gold", "open");
+  } finally {
+    demo.kill("SIGCONT");
+  }
+  await waitForMatch(page, "#log li", /for 60 gold\s*accepted/);
+  await createSnapshot();
+});
+
 test("a payment beyond the balance is shown as failed", async () => {
   await runAction("#pay", 999_999);
   await waitForAction(page, "Pay 999999 gold", "provisional");

@@ -16,6 +16,7 @@ const NOTICE_DURATION_MS = 6_000;
 /** Without a result of `inspect` for this long, the page says that its values are old. */
 const STALENESS_DELAY_MS = 2_000;
 const RETRY_DELAY_MS = 1_000;
+const REMINDER_PERIOD_MS = 1_000;
 const DIRECTIONS = {
   ArrowLeft: [-1, 0],
   ArrowRight: [1, 0],
@@ -163,6 +164,16 @@ function takeStep() {
   recordStep(handle);
 }
 
+/** A bot learns of an offer only from an event, which is lost while it changes its gateway. */
+async function sendReminders(offerHandle) {
+  const offer = (await offerHandle.result)?.value?.offer;
+  while (offer) {
+    await sleep(REMINDER_PERIOD_MS);
+    const result = hasSession && (await client.submit({ kind: "trade_remind", offer }).result);
+    if (result?.error?.code === "offer_not_found") return;
+  }
+}
+
 /** `build(amount)` returns the action and its summary. */
 function bindAction(id, build) {
   getElement(id).onclick = () => {
@@ -170,8 +181,9 @@ function bindAction(id, build) {
     selectedId = targetId;
     const [action, summary] = build(getElement("amount").valueAsNumber);
     const handle = client.submit(action);
-    if (action.kind === "trade_offer") recordOffer(handle, summary, action.give.items[0]);
-    else recordAction(handle, summary);
+    if (action.kind !== "trade_offer") return recordAction(handle, summary);
+    recordOffer(handle, summary, action.give.items[0]);
+    sendReminders(handle);
   };
 }
 
