@@ -12,5 +12,8 @@
 
 **Cost.** Results wait behind such a keyframe. Differences are still dropped while it is unread, so a slow link gets one keyframe after another.
 
-At 100 Mbit/s all 150 actions became durable, but the player still reconnected 8 times. The keyframe takes about as long as the SDK's silence timeout, which is the likely cause.
-`known_issue_each_frame_of_a_large_view_arrives_within_the_silence_timeout` shows that nothing limits a keyframe's bytes.
+**After the fix.** At 100 Mbit/s all 150 actions became durable, but the player still reconnected 8 times. A client gets no `pong` during a frame.
+The SDKs double their timeout after a silent connection, but reset it at the next `durable` or `pong`, which can come just before the next keyframe. They
+now keep it while a `sync` or a frame of 64 KiB is recent (`test_keyframes_that_outlast_the_timeout_cost_one_reconnect`). A limit on a view's bytes
+was rejected: it would hide objects from players on fast links, and a slower link would still time out. Such a client reconnects once for each
+doubling, and a frame can take up to 64 s.

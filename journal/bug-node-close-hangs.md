@@ -6,10 +6,9 @@
 
 **Cause.** The standard `WebSocket` has only `close`, which waits for the peer without a timeout.
 
-**Fix.** **Open.** The socket is reachable only through internals of Node.js that differ between its versions. A
-dependency on the package `ws` would fix it, and was not tried. `closed` resolves regardless, so a program can call
-`process.exit`.
+**Fix.** On Node.js the SDK uses the package `ws`, and terminates a socket 1 s after its close frame. The standard class's socket
+is reachable only through internals that differ between versions of Node.js. It remains in use in a bundle that lacks `ws`.
 
-**Test.** `test_node_exits_after_closing_a_silent_connection` is expected to fail.
+**Test.** `test_node_exits_after_closing_a_silent_connection`.
 
-**Cost.** None.
+**Cost.** The SDK has one dependency.

@@ -3,7 +3,6 @@
 import asyncio
 import json
 import socket as sockets
-import subprocess
 import threading
 import time
 from contextlib import ExitStack, suppress
@@ -98,11 +97,6 @@ def test_csharp_outlives_an_exception_of_a_callback(cleanup: ExitStack) -> None:
     assert driver.wait_for_status(driver.submit_action(kind="pay")) == "durable"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=subprocess.TimeoutExpired,
-    reason="the WebSocket of Node.js cannot abandon its closing handshake",
-)
 def test_node_exits_after_closing_a_silent_connection(cleanup: ExitStack) -> None:
     is_finished, is_silent = threading.Event(), threading.Event()
 

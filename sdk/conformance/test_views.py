@@ -2,13 +2,16 @@
 
 import json
 import struct
-from contextlib import ExitStack
+import time
+from contextlib import ExitStack, suppress
 from typing import Any
 
 import pytest
+from websockets.exceptions import ConnectionClosed
 from websockets.sync.server import ServerConnection
 
-from harness import DRIVER_COMMANDS, Driver, start_mock_gateway
+from harness import DRIVER_COMMANDS, Driver, start_mock_gateway, wait_until
+from scripted_gateway import send_frame, start_driver
 
 ENTERED, MOVED, EDITED = 1, 2, 4
 REMOVE, REPLACE, INSERT = 0, 1, 2
@@ -117,3 +120,25 @@ def test_edits_of_many_rows_take_linear_time(language: str) -> None:
         cleanup.callback(driver.kill_process)
         [plot] = driver.wait_for_event("update")["update"]["objects"]
         assert plot["components"] == {"Block": {"1": 1}}
+
+
+@pytest.mark.parametrize("language", DRIVER_COMMANDS)
+def test_keyframes_that_outlast_the_timeout_cost_one_reconnect(
+    language: str, cleanup: ExitStack
+) -> None:
+    def send_slow_keyframes(socket: ServerConnection) -> None:
+        for tick in (1, 2):
+            send_frame(socket, "pong")
+            # A client gets nothing while a frame crosses a slow link.
+            time.sleep(2.5)
+            record = encode_record(0, ENTERED, 9, "x" * 100_000)
+            socket.send(encode_keyframe(1, tick, 0) + record)
+
+    def time_out(socket: ServerConnection) -> None:
+        with suppress(ConnectionClosed):
+            for _ in socket:
+                pass
+
+    driver = start_driver(language, cleanup, time_out, send_slow_keyframes, compression=None)
+    wait_until(lambda: driver.count_events("update") == 2 or driver.count_events("sync") > 1)
+    assert driver.count_events("sync") == 1

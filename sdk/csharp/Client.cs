@@ -19,6 +19,8 @@ namespace Worldcut
         private const double FirstReconnectDelayMs = 20;
         private const double MaxReconnectDelayMs = 1_000;
         private const int MaxSilenceFactor = 32;
+        /// <summary>A frame of this size can take the whole silence timeout on a slow link.</summary>
+        private const int LargeFrameBytes = 64 << 10;
         private const int MaxHandshakeFactor = 4;
         /// <summary>How long hints are ignored after a move, and after the start of one that fails.</summary>
         private const long MoveIntervalMs = 1_000;
@@ -39,6 +41,8 @@ namespace Worldcut
         private double reconnectDelayMs = FirstReconnectDelayMs;
         /// <summary>Doubles after each silent connection, so that a large frame can cross a slow link.</summary>
         private int silenceFactor = 1;
+        /// <summary>Until then the factor stays: a keyframe follows a sync, and one large frame another.</summary>
+        private TimeSpan silenceResetTime;
         /// <summary>Doubles after each handshake that times out, until one succeeds.</summary>
         private int handshakeFactor = 1;
         private ClientException? stopReason;
@@ -224,7 +228,9 @@ namespace Worldcut
             while (true)
             {
                 var type = HandleFrame(await ReceiveFrameAsync(token), token);
-                if (type is "durable" or "pong") silenceFactor = 1;
+                var mayPrecedeLargeFrame = type == "sync" || socket.LastByteCount >= LargeFrameBytes;
+                if (mayPrecedeLargeFrame) silenceResetTime = clock.Elapsed + options.SilenceTimeout;
+                if (type is "durable" or "pong" && clock.Elapsed >= silenceResetTime) silenceFactor = 1;
                 if (type is "sync" or "durable" or "pong") return;
             }
         }

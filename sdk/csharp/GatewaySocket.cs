@@ -15,6 +15,9 @@ namespace Worldcut
         private readonly View view = new();
         private readonly ArraySegment<byte> receiveBuffer = new(new byte[8 << 10]);
 
+        /// <summary>The size of the last message, as it was transferred.</summary>
+        public int LastByteCount { get; private set; }
+
         public async Task ConnectAsync(Uri gateway, TimeSpan timeout, CancellationToken token)
         {
             using var timer = CancellationTokenSource.CreateLinkedTokenSource(token);
@@ -40,6 +43,7 @@ namespace Worldcut
                 message.Write(receiveBuffer.Array!, 0, part.Count);
             } while (!part.EndOfMessage);
             var (bytes, isText) = (message.ToArray(), part.MessageType == WebSocketMessageType.Text);
+            LastByteCount = bytes.Length;
             return isText ? Encoding.UTF8.GetString(bytes) : view.ConvertToUpdate(bytes);
         }
 

@@ -24,6 +24,8 @@ use crate::{
 const FIRST_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const MAX_SILENCE_FACTOR: u32 = 32;
+/// A frame of this size can take the whole silence timeout on a slow link.
+const LARGE_FRAME_BYTES: usize = 64 << 10;
 const MAX_HANDSHAKE_FACTOR: u32 = 4;
 /// How long a socket is still read after a write has failed.
 const LAST_FRAME_TIMEOUT: Duration = Duration::from_millis(100);
@@ -77,6 +79,8 @@ pub(crate) struct Worker {
     reconnect_delay: Duration,
     /// Doubles after each silent connection, so that a large frame can cross a slow link.
     silence_factor: u32,
+    /// Until then the factor stays, since a keyframe follows a `sync`, and one large frame another.
+    silence_reset_at: Instant,
     /// Doubles after each handshake that times out, until one succeeds.
     handshake_factor: u32,
     next_move_at: Instant,
@@ -109,6 +113,7 @@ impl Worker {
             status: watch::Sender::new(Status::Connecting { last_failure }),
             reconnect_delay: FIRST_RECONNECT_DELAY,
             silence_factor: 1,
+            silence_reset_at: Instant::now(),
             handshake_factor: 1,
             next_move_at: Instant::now(),
         }
@@ -184,9 +189,7 @@ impl Worker {
                 }
                 frame = receive_frame(&mut socket) => {
                     let frame = frame?;
-                    if matches!(frame, GatewayFrame::Durable(_) | GatewayFrame::Pong) {
-                        self.silence_factor = 1;
-                    }
+                    self.update_silence_factor(&frame);
                     if frame.proves_liveness() {
                         is_ping_unanswered = false;
                         timer.as_mut().reset(Instant::now() + self.get_ping_delay());
@@ -258,9 +261,25 @@ impl Worker {
             return Ok(());
         }
         *socket = target;
+        self.update_silence_factor(&answer);
         self.handle_frame(answer)?;
         self.next_move_at = Instant::now() + MOVE_INTERVAL;
         Ok(())
+    }
+
+    fn update_silence_factor(&mut self, frame: &GatewayFrame) {
+        let byte_count = match frame {
+            GatewayFrame::View(bytes) | GatewayFrame::Update(bytes) => bytes.len(),
+            GatewayFrame::Result(it) => it.result.value.as_ref().map_or(0, |it| it.as_str().len()),
+            _ => 0,
+        };
+        if byte_count >= LARGE_FRAME_BYTES || matches!(frame, GatewayFrame::Sync(_)) {
+            self.silence_reset_at = Instant::now() + self.options.silence_timeout;
+        } else if matches!(frame, GatewayFrame::Durable(_) | GatewayFrame::Pong)
+            && Instant::now() >= self.silence_reset_at
+        {
+            self.silence_factor = 1;
+        }
     }
 
     /// Returns the silence after which a ping is sent, and the time for its answer.

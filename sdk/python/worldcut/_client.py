@@ -19,6 +19,8 @@ from ._view import View
 FIRST_RECONNECT_DELAY_S = 0.02
 MAX_RECONNECT_DELAY_S = 1.0
 MAX_SILENCE_FACTOR = 32
+# A frame of this size can take the whole silence timeout on a slow link.
+LARGE_FRAME_BYTES = 64 << 10
 MAX_HANDSHAKE_FACTOR = 4
 # After these, a reconnect would fail again or displace the actor's newer client.
 FATAL_CODES = frozenset({"unauthorized", "malformed", "replaced"})
@@ -90,6 +92,8 @@ class Client:
         self._reconnect_delay_s = FIRST_RECONNECT_DELAY_S
         # Doubles after each silent connection, so that a large frame can cross a slow link.
         self._silence_factor = 1
+        # Until then the factor stays: a keyframe follows a `sync`, and one large frame another.
+        self._silence_reset_time_s = 0.0
         # Doubles after each handshake that times out, until one succeeds.
         self._handshake_factor = 1
         self._has_output = asyncio.Event()
@@ -259,7 +263,16 @@ class Client:
                 if frame["type"] in LIVENESS_TYPES:
                     return
 
+    def _postpone_silence_reset(self) -> None:
+        self._silence_reset_time_s = time.monotonic() + self._silence_timeout_s
+
+    def _reset_silence_factor(self) -> None:
+        if time.monotonic() >= self._silence_reset_time_s:
+            self._silence_factor = 1
+
     def _decode_frame(self, message: str | bytes) -> Any:
+        if len(message) >= LARGE_FRAME_BYTES:
+            self._postpone_silence_reset()
         if isinstance(message, str):
             return json.loads(message)
         return self._view.convert_to_update(message)
@@ -270,6 +283,7 @@ class Client:
         match frame["type"]:
             case "sync":
                 sync = self._session.handle_sync(frame)
+                self._postpone_silence_reset()
                 self._reconnect_delay_s = FIRST_RECONNECT_DELAY_S
                 self._has_output.set()
                 self._has_started.set()
@@ -279,10 +293,10 @@ class Client:
                 self._session.handle_result(frame)
             case "durable":
                 self._session.handle_durable(frame)
-                self._silence_factor = 1
+                self._reset_silence_factor()
                 self._has_output.set()
             case "pong":
-                self._silence_factor = 1
+                self._reset_silence_factor()
             case "update" if self._on_update:
                 call_soon(self._on_update, frame)
             case "affinity":

@@ -1,6 +1,7 @@
 /** The worldcut client SDK for browsers and Node.js. */
 
 import { type ActionHandle, type ActionResult, Session, type Sync } from "./session.js";
+import { createSocket, discardSocket, loadSocketClass } from "./socket.js";
 import { View } from "./view.js";
 
 export type { ActionHandle, ActionResult, Outcome, Sync } from "./session.js";
@@ -8,6 +9,8 @@ export type { ActionHandle, ActionResult, Outcome, Sync } from "./session.js";
 const FIRST_RECONNECT_DELAY_MS = 20;
 const MAX_RECONNECT_DELAY_MS = 1_000;
 const MAX_SILENCE_FACTOR = 32;
+/** A frame of this size can take the whole silence timeout on a slow link. */
+const LARGE_FRAME_BYTES = 64 << 10;
 /** After many failures, Chromium delays each handshake by up to 5 s. */
 const MAX_HANDSHAKE_FACTOR = 4;
 /** After these, a reconnect would fail again or displace the actor's newer client. */
@@ -76,6 +79,8 @@ export class Client {
   #reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
   /** Doubles after each silent connection, so that a large frame can cross a slow link. */
   #silenceFactor = 1;
+  /** Until then the factor stays: a keyframe follows a `sync`, and one large frame another. */
+  #silenceResetTimeMs = 0;
   /** Doubles after each handshake that times out, until one succeeds. */
   #handshakeFactor = 1;
   /** The next reconnect, ping or silence timeout. */
@@ -84,6 +89,7 @@ export class Client {
   /** Starts a new session, and resolves once a gateway has accepted it. */
   static async connect(options: ClientOptions): Promise<Client> {
     const client = new Client(options);
+    await loadSocketClass();
     const timeoutMs = options.connectTimeoutMs ?? 30_000;
     const message = `no gateway accepted the session within ${timeoutMs} ms`;
     const timer = setTimeout(() => client.#stop("unreachable", message), timeoutMs);
@@ -146,10 +152,18 @@ export class Client {
     socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
       const isText = typeof data === "string";
       const frame = isText ? (JSON.parse(data) as Frame) : this.#view.convertToUpdate(data);
-      if (frame.type === "durable" || frame.type === "pong") this.#silenceFactor = 1;
+      this.#updateSilenceFactor(frame, isText ? data.length : data.byteLength);
       if (LIVENESS_TYPES.includes(frame.type)) this.#restartSilenceTimer(socket);
       this.#handleFrame(frame);
     };
+  }
+
+  #updateSilenceFactor({ type }: Frame, byteCount: number): void {
+    if (type === "sync" || byteCount >= LARGE_FRAME_BYTES) {
+      this.#silenceResetTimeMs = performance.now() + this.#silenceTimeoutMs;
+    } else if (type === "durable" || type === "pong") {
+      if (performance.now() >= this.#silenceResetTimeMs) this.#silenceFactor = 1;
+    }
   }
 
   #restartSilenceTimer(socket: WebSocket): void {
@@ -170,7 +184,7 @@ export class Client {
         this.#sendActions();
         this.#reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
         this.#resolveStarted?.();
-        return this.#options.onSync?.(sync);
+        return runCallback(() => this.#options.onSync?.(sync));
       }
       case "result":
         // The frame omits a `start_epoch` that equals `epoch`.
@@ -180,7 +194,7 @@ export class Client {
         this.#session.handleDurable(frame.snapshot, frame.seqs);
         return this.#sendActions();
       case "update":
-        return this.#options.onUpdate?.(frame);
+        return runCallback(() => this.#options.onUpdate?.(frame));
       case "affinity":
         return this.#followHint(frame.url, frame.location);
       case "error":
@@ -220,9 +234,7 @@ export class Client {
       this.#readFrames(socket);
       this.#restartSilenceTimer(socket);
       this.#sendActions();
-      for (const { data } of isRefused ? deferred : [answer]) {
-        socket.dispatchEvent(new MessageEvent("message", { data }));
-      }
+      for (const message of isRefused ? deferred : [answer]) socket.onmessage?.(message);
     };
   }
 
@@ -258,16 +270,15 @@ export class Client {
   }
 }
 
-function createSocket(url: string): WebSocket {
-  const socket = new WebSocket(url);
-  socket.binaryType = "arraybuffer";
-  return socket;
-}
-
-function discardSocket(socket: WebSocket | undefined): void {
-  if (socket === undefined) return;
-  socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
-  socket.close();
+/** An exception stays uncaught, but does not keep the socket from delivering further frames. */
+function runCallback(callback: () => void): void {
+  try {
+    callback();
+  } catch (error) {
+    queueMicrotask(() => {
+      throw error;
+    });
+  }
 }
 
 function normalizeUrl(url: string): string {

@@ -20,7 +20,7 @@ use crate::workload::{Layout, Workload};
 
 /// The path, media type and contents of the page's files. `page/sdk` is the compiled TypeScript
 /// SDK: `npm run embed` in `sdk/typescript` writes it, so that cargo needs no Node.js.
-const PAGE_FILES: [(&str, &str, &str); 10] = [
+const PAGE_FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/play.css", "text/css", include_str!("page/play.css")),
     ("/play.js", "text/javascript", include_str!("page/play.js")),
@@ -30,6 +30,7 @@ const PAGE_FILES: [(&str, &str, &str); 10] = [
     ("/scene.js", "text/javascript", include_str!("page/scene.js")),
     ("/sdk/client.js", "text/javascript", include_str!("page/sdk/client.js")),
     ("/sdk/session.js", "text/javascript", include_str!("page/sdk/session.js")),
+    ("/sdk/socket.js", "text/javascript", include_str!("page/sdk/socket.js")),
     ("/sdk/view.js", "text/javascript", include_str!("page/sdk/view.js")),
 ];
 

@@ -1,9 +1,12 @@
 /** The worldcut client SDK for browsers and Node.js. */
 import { Session } from "./session.js";
+import { createSocket, discardSocket, loadSocketClass } from "./socket.js";
 import { View } from "./view.js";
 const FIRST_RECONNECT_DELAY_MS = 20;
 const MAX_RECONNECT_DELAY_MS = 1_000;
 const MAX_SILENCE_FACTOR = 32;
+/** A frame of this size can take the whole silence timeout on a slow link. */
+const LARGE_FRAME_BYTES = 64 << 10;
 /** After many failures, Chromium delays each handshake by up to 5 s. */
 const MAX_HANDSHAKE_FACTOR = 4;
 /** After these, a reconnect would fail again or displace the actor's newer client. */
@@ -44,6 +47,8 @@ export class Client {
     #reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
     /** Doubles after each silent connection, so that a large frame can cross a slow link. */
     #silenceFactor = 1;
+    /** Until then the factor stays: a keyframe follows a `sync`, and one large frame another. */
+    #silenceResetTimeMs = 0;
     /** Doubles after each handshake that times out, until one succeeds. */
     #handshakeFactor = 1;
     /** The next reconnect, ping or silence timeout. */
@@ -51,6 +56,7 @@ export class Client {
     /** Starts a new session, and resolves once a gateway has accepted it. */
     static async connect(options) {
         const client = new Client(options);
+        await loadSocketClass();
         const timeoutMs = options.connectTimeoutMs ?? 30_000;
         const message = `no gateway accepted the session within ${timeoutMs} ms`;
         const timer = setTimeout(() => client.#stop("unreachable", message), timeoutMs);
@@ -111,12 +117,20 @@ export class Client {
         socket.onmessage = ({ data }) => {
             const isText = typeof data === "string";
             const frame = isText ? JSON.parse(data) : this.#view.convertToUpdate(data);
-            if (frame.type === "durable" || frame.type === "pong")
-                this.#silenceFactor = 1;
+            this.#updateSilenceFactor(frame, isText ? data.length : data.byteLength);
             if (LIVENESS_TYPES.includes(frame.type))
                 this.#restartSilenceTimer(socket);
             this.#handleFrame(frame);
         };
+    }
+    #updateSilenceFactor({ type }, byteCount) {
+        if (type === "sync" || byteCount >= LARGE_FRAME_BYTES) {
+            this.#silenceResetTimeMs = performance.now() + this.#silenceTimeoutMs;
+        }
+        else if (type === "durable" || type === "pong") {
+            if (performance.now() >= this.#silenceResetTimeMs)
+                this.#silenceFactor = 1;
+        }
     }
     #restartSilenceTimer(socket) {
         const halfTimeoutMs = (this.#silenceTimeoutMs * this.#silenceFactor) / 2;
@@ -135,7 +149,7 @@ export class Client {
                 this.#sendActions();
                 this.#reconnectDelayMs = FIRST_RECONNECT_DELAY_MS;
                 this.#resolveStarted?.();
-                return this.#options.onSync?.(sync);
+                return runCallback(() => this.#options.onSync?.(sync));
             }
             case "result":
                 // The frame omits a `start_epoch` that equals `epoch`.
@@ -145,7 +159,7 @@ export class Client {
                 this.#session.handleDurable(frame.snapshot, frame.seqs);
                 return this.#sendActions();
             case "update":
-                return this.#options.onUpdate?.(frame);
+                return runCallback(() => this.#options.onUpdate?.(frame));
             case "affinity":
                 return this.#followHint(frame.url, frame.location);
             case "error":
@@ -188,9 +202,8 @@ export class Client {
             this.#readFrames(socket);
             this.#restartSilenceTimer(socket);
             this.#sendActions();
-            for (const { data } of isRefused ? deferred : [answer]) {
-                socket.dispatchEvent(new MessageEvent("message", { data }));
-            }
+            for (const message of isRefused ? deferred : [answer])
+                socket.onmessage?.(message);
         };
     }
     #sendActions() {
@@ -221,16 +234,16 @@ export class Client {
         this.#timer = setTimeout(callback, delayMs);
     }
 }
-function createSocket(url) {
-    const socket = new WebSocket(url);
-    socket.binaryType = "arraybuffer";
-    return socket;
-}
-function discardSocket(socket) {
-    if (socket === undefined)
-        return;
-    socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
-    socket.close();
+/** An exception stays uncaught, but does not keep the socket from delivering further frames. */
+function runCallback(callback) {
+    try {
+        callback();
+    }
+    catch (error) {
+        queueMicrotask(() => {
+            throw error;
+        });
+    }
 }
 function normalizeUrl(url) {
     return url.replace(/\/$/, "").toLowerCase();
