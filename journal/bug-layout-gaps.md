@@ -1,4 +1,4 @@
-# The check of a patch missed keys, and values after a validated one (partly open)
+# The check of a patch missed keys, and values after a validated one
 
 **Found by.** The model that wrote [the layouts](type-layouts.md), as a documented limit.
 
@@ -9,13 +9,14 @@ passed in a map whose key validates itself, and in a tuple after such an element
 precedes it.
 
 **Fix.** A shard records the engine's key types, and each stored key must survive a round trip through its type, which also covers
-a game's own. The tracer offers a map its value first. For tuples it gained samples of common strings. A tuple after an element
-that rejects every sample stays open: serde's visitor for a tuple asks for an element only once it holds the one before, and the
-tracer cannot construct that. Refusing such types would stop games that run today. The remaining idea is to take samples from
-stored values.
+a game's own. The tracer offers a map its value first. For tuples it gained samples of common strings. No fixed sample passes a code
+with a checksum, and serde's visitor for a tuple asks for an element only once it holds the one before. Refusing such types would
+stop games that run today. So a type with an incomplete layout takes samples from its own values, as they are written or checked. The
+shard records them in the same epoch, and the next build traces with them. If it rejects one, the check fails.
 
 **Test.** `a_key_type_cannot_change_without_a_version_and_must_hold_every_stored_key` and
 `a_change_is_found_in_the_values_of_a_map_whose_keys_reject_every_sample`.
-`known_issue_a_change_is_found_after_a_tuple_element_that_rejects_every_sample` is expected to fail.
+`compatibility::sampling_tests` has the tuples.
 
-**Cost.** A change of a key's type needs a new version.
+**Cost.** A change of a key's type needs a new version. Each write of a type with an incomplete layout takes a lock, and decodes the value once
+more until the layout is complete. The samples are a new row of the zone object. Nothing was measured.

@@ -20,3 +20,8 @@ a shard's tick still ends that tick early for a shard that moves.
 **After the fix.** An independent model tester of this fix found that the missed ticks shared one budget of 20 ms,
 beyond which their tick handlers were merged. Each now has its own, so such a tick can take up to 50 ms
 (`missed_ticks_run_their_tick_handlers`).
+
+That tester's case still failed 2 of 3 runs on a busy host. A pause or a preemption inside a handler looks like a slow handler, so its
+type was deferred, and the missed ticks left the deferred runs no time in between: one preemption cost a handler 21 of its first 24 ticks. A
+handler that is deferred during missed ticks now runs once for each. The time of missed ticks also counted as a first long tick, so a
+single further one dropped the rest (`one_preemption_costs_no_handler_a_missed_tick`). A handler that is really slow can now lag by up to 200 ticks after a pause.

@@ -10,14 +10,18 @@
 systems skip the object. Holding the migration back instead would have added up to two ticks to each crossing, for
 actions too.
 
-**Still open:** an object that migrates to a shard which is ahead misses the ticks in between. Running a system again
-for one object would repeat its other effects, and holding the faster shard back would make every server wait for the
-slowest.
+An object that migrated to a shard which was ahead missed the ticks in between, and so did one that left before the current tick
+had reached it. A ticking object now also carries the last tick of its handler, and the target runs the later ones as separate tasks.
+
+**Still open:** systems do not see the object in those ticks. A migration can be in transit for any number of ticks, so either the
+target waits for objects that it does not know of, which makes every server wait for the slowest, or a system runs again for a past tick.
+A system is one function for the whole zone, and that would repeat its other effects.
 
 **Test.** `no_tick_sees_a_migrating_object_twice`.
-`known_issue_an_object_that_migrates_to_an_earlier_shard_misses_no_tick` shows the open case.
+`a_tick_handler_sees_each_tick_once_however_its_object_migrates` has the missed ticks.
+`known_issue_systems_see_an_object_that_migrates_to_an_earlier_shard_in_each_tick` shows the open case.
 
-**Cost.** One short-lived row for each migration, in block format 3.
+**Cost.** One short-lived row for each migration, and two if the object is ticking, in block format 3.
 
 **After the fix.** An independent model tester of this fix found that a deferred tick handler could run early in the
 next tick, and then again in it. The tick now skips a handler that has seen it

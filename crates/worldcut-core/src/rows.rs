@@ -184,6 +184,11 @@ pub enum Body<'a> {
         #[serde(borrow)]
         row: Slice<'a>,
     },
+    /// Like [`Body::Tombstone`], with the results that the object's client has not acknowledged.
+    SessionTombstone {
+        #[serde(borrow)]
+        row: Slice<'a>,
+    },
 }
 
 /// Something that the audit counts.

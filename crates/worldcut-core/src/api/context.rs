@@ -85,7 +85,7 @@ impl<'a> Context<'a> {
 
     /// Returns world time, which is saved and is comparable between servers.
     pub fn get_tick(&self) -> Tick {
-        self.shard.summary.tick
+        self.shard.summary.tick - self.executor.tick_lag
     }
 
     /// Returns whether a client is connected to this object.
@@ -143,6 +143,7 @@ impl<'a> Context<'a> {
         let row = Value::encode(&(C::VERSION, &value), &mut self.executor.scratch);
         let stored = Typed::from_row(C::TAG, &row).expect("the row starts with a version");
         assert_round_trip(&value, stored.bytes.0);
+        self.game.sampler.observe_value(stored);
         self.executor.staging.rows.write_row(key, row);
     }
 

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::{Blob, Component, Context, Error, Message, Outcome, Result, Sender, Stored, Zone};
 use super::{Key, MAX_TAG, MAX_VIEW_RADIUS};
 use crate::codec;
-use crate::compatibility::{Build, Layout, Layouts, Signatures};
+use crate::compatibility::{Build, Layouts, Sampler, Signatures, TypeTracer};
 use crate::quarantine::HandlerId;
 use crate::rows::Typed;
 
@@ -41,12 +41,12 @@ pub(crate) struct TypeEntry {
     pub check_value: fn(Typed) -> Result<()>,
     pub convert_to_json: fn(Typed) -> Result<Vec<u8>>,
     /// `None` for a blob.
-    trace_layout: Option<fn() -> Layout>,
+    pub tracer: Option<TypeTracer>,
 }
 
 impl TypeEntry {
     pub(crate) fn is_blob(&self) -> bool {
-        self.trace_layout.is_none()
+        self.tracer.is_none()
     }
 }
 
@@ -83,6 +83,7 @@ pub struct Game {
     build: Option<Build>,
     /// The layouts of `types`, once `build` is set.
     pub(crate) layouts: Layouts,
+    pub(crate) sampler: Sampler,
 }
 
 impl Game {
@@ -108,6 +109,7 @@ impl Game {
             genesis: None,
             build: None,
             layouts: Layouts::new(),
+            sampler: Sampler::default(),
         };
         super::stored::register_primitives(&mut game);
         super::repair::register_repairs(&mut game);
@@ -130,7 +132,7 @@ impl Game {
         self.claim_tag::<T>(
             T::TAG,
             T::VERSION,
-            Some(Layout::trace_type::<T>),
+            Some(TypeTracer::new::<T>()),
             check_value,
             |value| {
                 serde_json::to_vec(&value.decode::<T>()?)
@@ -302,11 +304,12 @@ impl Game {
     #[doc(hidden)]
     pub fn set_build(&mut self, executable_hash: u64) {
         let types = BTreeSet::from_iter(self.types.iter().map(|(tag, entry)| (tag, entry.version)));
-        self.layouts = Layouts::from_iter(
-            self.types
-                .iter()
-                .filter_map(|(tag, entry)| Some(((*tag, entry.version), entry.trace_layout?()))),
-        );
+        for (&tag, entry) in &self.types {
+            let Some(tracer) = entry.tracer else { continue };
+            let layout = (tracer.trace_layout)(&Default::default());
+            self.sampler.add_type(tag, tracer, &layout);
+            self.layouts.insert((tag, entry.version), layout);
+        }
         let handlers = BTreeSet::from_iter(
             (self.handlers.iter())
                 .flat_map(|(tag, it)| it.iter().map(move |(kind, _)| (tag, kind))),
@@ -395,12 +398,12 @@ impl Game {
         &mut self,
         tag: u32,
         version: u16,
-        trace_layout: Option<fn() -> Layout>,
+        tracer: Option<TypeTracer>,
         check_value: fn(Typed) -> Result<()>,
         convert_to_json: fn(Typed) -> Result<Vec<u8>>,
     ) {
         let (id, name) = (TypeId::of::<T>(), type_name::<T>());
-        let entry = TypeEntry { id, name, version, check_value, convert_to_json, trace_layout };
+        let entry = TypeEntry { id, name, version, check_value, convert_to_json, tracer };
         self.reserve_tag::<T>(tag);
         self.types.entry(tag).or_insert(entry);
     }
@@ -440,7 +443,9 @@ impl Game {
         buffer: &'a mut Vec<u8>,
     ) -> Typed<'a> {
         self.check_tag_owner::<T>(T::TAG);
-        Typed::encode(value, buffer)
+        let encoded = Typed::encode(value, buffer);
+        self.sampler.observe_value(encoded);
+        encoded
     }
 
     fn insert_handler<M: Message>(

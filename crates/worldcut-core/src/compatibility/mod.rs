@@ -9,6 +9,9 @@ mod layout;
 mod patch_tests;
 mod record;
 mod round_trip;
+mod sampling;
+#[cfg(test)]
+mod sampling_tests;
 mod signatures;
 #[cfg(test)]
 mod write_tests;
@@ -19,11 +22,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::layout::{Layout, Layouts};
+pub(crate) use self::layout::Layouts;
 pub use self::record::TypeRecord;
 pub(crate) use self::record::record_layouts;
-use self::record::{LAYOUTS_KEY, SIGNATURES_KEY};
+use self::record::{LAYOUTS_KEY, SAMPLES_KEY, SIGNATURES_KEY};
 pub(crate) use self::round_trip::assert_round_trip;
+pub(crate) use self::sampling::{Sampler, TypeTracer};
 pub(crate) use self::signatures::Signatures;
 use crate::api::{CallRow, Game, Result, TimerRow};
 use crate::archive::MessageLog;
@@ -171,6 +175,10 @@ impl Checker<'_> {
                     self.stored.signatures = codec::decode(row)?;
                     continue;
                 }
+                tag::BUILD if key == SAMPLES_KEY => {
+                    self.stored.samples = codec::decode(row)?;
+                    continue;
+                }
                 tag::PARKED => {
                     self.check_message(row)?;
                     continue;
@@ -206,7 +214,8 @@ impl Checker<'_> {
     /// Compares the game's layouts and signatures with those that the shard has recorded.
     fn check_record(&mut self) {
         let Some(zone_object) = self.zone_object else { return };
-        let mut current = TypeRecord::default();
+        let mut current =
+            TypeRecord { samples: self.stored.samples.clone(), ..TypeRecord::default() };
         current.add_game(self.game);
         for &(tag, version) in current.layouts.keys() {
             if let Some(cause) = current.find_conflict(&self.stored, (tag, version)) {
@@ -253,6 +262,7 @@ impl Checker<'_> {
             | Body::Credit
             | Body::Arrival { .. }
             | Body::Tombstone
+            | Body::SessionTombstone { .. }
             | Body::Split { .. } => {}
         }
         Ok(())
@@ -270,7 +280,9 @@ impl Checker<'_> {
         if value.version > entry.version && !entry.is_blob() {
             return Err(format!("this build has only version {}", entry.version));
         }
-        let decoded = catch_unwind(AssertUnwindSafe(|| (entry.check_value)(value)));
+        let decoded = catch_unwind(AssertUnwindSafe(|| {
+            (entry.check_value)(value).map(|()| self.game.sampler.observe_value(value))
+        }));
         decoded.map_err(|_| "decoding it panicked")?.map_err(|error| error.message)?;
         match usage {
             Usage::Timer | Usage::Request if !self.game.has_handler(value.tag, kind) => {

@@ -1,5 +1,8 @@
 //! What a shard records about the types of the builds that have run it.
 
+use std::collections::BTreeMap;
+
+use super::layout::Samples;
 use super::{Layouts, Signatures};
 use crate::api::{Game, Result};
 use crate::archive::ShardImage;
@@ -12,12 +15,16 @@ use crate::world::{Shard, Value};
 pub(super) const LAYOUTS_KEY: RowKey = RowKey::new(tag::BUILD, 1);
 /// The zone object's row with its shard's [`Signatures`].
 pub(super) const SIGNATURES_KEY: RowKey = RowKey::new(tag::BUILD, 2);
+/// The zone object's row with the samples that those layouts needed, if there are any.
+pub(super) const SAMPLES_KEY: RowKey = RowKey::new(tag::BUILD, 3);
 
 /// The layouts and signatures of one shard. Either is empty if an earlier engine last ran it.
 #[derive(Default)]
 pub struct TypeRecord {
     pub(super) layouts: Layouts,
     pub(super) signatures: Signatures,
+    /// By tag and version.
+    pub(super) samples: BTreeMap<(u32, u16), Samples>,
 }
 
 impl TypeRecord {
@@ -29,13 +36,23 @@ impl TypeRecord {
     fn from_rows<'a>(get_row: impl Fn(RowKey) -> Option<&'a [u8]>) -> Result<Self> {
         Ok(Self {
             layouts: get_row(LAYOUTS_KEY).map(codec::decode).transpose()?.unwrap_or_default(),
+            samples: get_row(SAMPLES_KEY).map(codec::decode).transpose()?.unwrap_or_default(),
             signatures: get_row(SIGNATURES_KEY).map(codec::decode).transpose()?.unwrap_or_default(),
         })
     }
 
     /// Adds the types of `game`, and keeps the other versions, of which values may remain.
     pub fn add_game(&mut self, game: &Game) {
-        self.layouts.extend(game.layouts.clone());
+        for (&id @ (tag, _), layout) in &game.layouts {
+            let mut samples = self.samples.remove(&id).unwrap_or_default();
+            samples.append(&mut game.sampler.copy_samples(tag));
+            let layout = match game.types[&tag].tracer {
+                Some(tracer) if !samples.is_empty() => tracer.reduce_samples(&mut samples),
+                _ => layout.clone(),
+            };
+            self.layouts.insert(id, layout);
+            self.samples.extend((!samples.is_empty()).then_some((id, samples)));
+        }
         let mut keys = std::mem::take(&mut self.signatures.keys);
         keys.extend(game.signatures.keys.clone());
         self.signatures = Signatures { keys, ..game.signatures.clone() };
@@ -50,7 +67,9 @@ impl TypeRecord {
     /// `id` is a tag and a version.
     pub(super) fn find_conflict(&self, stored: &Self, id: (u32, u16)) -> Option<String> {
         let layouts = self.layouts.get(&id).zip(stored.layouts.get(&id));
-        let conflict = layouts.and_then(|(new, old)| new.find_conflict(old));
+        // A value that this build cannot trace with the stored samples may have migrated elsewhere.
+        let is_strict = stored.samples.contains_key(&id);
+        let conflict = layouts.and_then(|(new, old)| new.find_conflict(old, is_strict));
         conflict.or_else(|| self.signatures.find_key_conflict(&stored.signatures, id))
     }
 }
@@ -61,9 +80,13 @@ pub(crate) fn record_layouts(shard: &mut Shard, game: &Game) {
     let get_row = |key| shard.table.get_row(zone_object, key).map(|row| &row[..]);
     let mut record =
         TypeRecord::from_rows(get_row).expect("the compatibility check has decoded these rows");
+    shard.sampler_revision = game.sampler.get_revision();
     record.add_game(game);
     let layouts = Value::encode(&record.layouts, &mut Vec::new());
     shard.table.write_row(zone_object, LAYOUTS_KEY, Some(layouts));
     let signatures = Value::encode(&record.signatures, &mut Vec::new());
     shard.table.write_row(zone_object, SIGNATURES_KEY, Some(signatures));
+    let samples =
+        (!record.samples.is_empty()).then(|| Value::encode(&record.samples, &mut Vec::new()));
+    shard.table.write_row(zone_object, SAMPLES_KEY, samples);
 }

@@ -43,10 +43,26 @@ fn measure_converted<T: Stored>(value: &T) -> Option<Structure> {
     Structure::measure(&converted).ok()
 }
 
+/// Sees each field, element, key and map value within a value, before its own children.
+pub(super) trait ChildVisitor {
+    fn visit_child<T: Serialize + ?Sized>(&mut self, child: &T);
+}
+
+impl ChildVisitor for () {
+    #[inline]
+    fn visit_child<T: Serialize + ?Sized>(&mut self, _: &T) {}
+}
+
+pub(super) fn visit_children(value: &impl Serialize, visitor: impl ChildVisitor) {
+    // The children before a failure are still valid.
+    _ = value.serialize(&mut Structure { visitor, field_count: 0, variant_index_sum: 0 });
+}
+
 /// Sums over a value. They depend neither on the order of a hash map's entries, nor on numbers that
 /// a conversion may round.
 #[derive(Default, PartialEq)]
-struct Structure {
+struct Structure<V = ()> {
+    visitor: V,
     field_count: u64,
     /// A skipped variant raises the index with which each later one is written.
     variant_index_sum: u64,
@@ -57,7 +73,9 @@ impl Structure {
         let mut structure = Self::default();
         value.serialize(&mut structure).map(|()| structure)
     }
+}
 
+impl<V> Structure<V> {
     #[inline]
     fn add_container(
         &mut self,
@@ -81,7 +99,7 @@ macro_rules! ignore_primitives {
 
 type Name = &'static str;
 
-impl Serializer for &mut Structure {
+impl<V: ChildVisitor> Serializer for &mut Structure<V> {
     type Ok = ();
     type Error = Error;
     type SerializeSeq = Self;
@@ -181,7 +199,7 @@ impl Serializer for &mut Structure {
 
 macro_rules! implement_container {
     ($($trait:ident { $($method:ident($($name:ty)?)),* $(; $skip_field:ident)? })*) => {$(
-        impl ser::$trait for &mut Structure {
+        impl<V: ChildVisitor> ser::$trait for &mut Structure<V> {
             type Ok = ();
             type Error = Error;
 
@@ -190,6 +208,7 @@ macro_rules! implement_container {
                 $(_: $name,)?
                 value: &T,
             ) -> Result<(), Error> {
+                self.visitor.visit_child(value);
                 value.serialize(&mut **self)
             })*
 

@@ -229,8 +229,14 @@ impl Session {
         let is_new_shard = self.update_shard(&event);
         match event.kind {
             // An action has destroyed the actor. The error is final, so `durable` must precede it.
-            EventKind::Refused(Refusal::UnknownActor)
+            EventKind::Refused(Refusal::UnknownActor | Refusal::Destroyed { .. })
                 if self.window.as_ref().is_some_and(Window::has_unconfirmed_results) =>
+            {
+                self.timer.redirect(context.now, false);
+            }
+            EventKind::Refused(Refusal::Destroyed { next_seq })
+                if (self.window.as_ref().and_then(Window::get_oldest_unanswered))
+                    .is_some_and(|seq| seq < next_seq) =>
             {
                 self.timer.redirect(context.now, false);
             }
@@ -406,7 +412,9 @@ pub(super) fn build_malformed_error(message: impl std::fmt::Display) -> GatewayE
 
 fn build_refusal_error(refusal: Refusal, Identity { actor, .. }: Identity) -> GatewayError {
     let (code, message) = match refusal {
-        Refusal::UnknownActor => (ErrorCode::Unauthorized, format!("actor {actor} does not exist")),
+        Refusal::UnknownActor | Refusal::Destroyed { .. } => {
+            (ErrorCode::Unauthorized, format!("actor {actor} does not exist"))
+        }
         Refusal::Replaced => (ErrorCode::Replaced, format!("actor {actor} has a newer connection")),
         Refusal::SessionExpired => (
             ErrorCode::SessionExpired,

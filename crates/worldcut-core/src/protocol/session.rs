@@ -174,7 +174,7 @@ pub struct Revocation {
     pub first_seq: Option<u64>,
 }
 
-/// An action's result, as its row has it.
+/// An action's result, as its row has it. It is part of the archive format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedResult {
     pub start_epoch: Epoch,
@@ -206,4 +206,6 @@ pub enum Refusal {
     Reconnect,
     /// The session has [`MAX_UNACKNOWLEDGED_ACTIONS`] unacknowledged actions.
     Overloaded,
+    /// The actor has been destroyed, but the results of the actions below `next_seq` remain.
+    Destroyed { next_seq: u64 },
 }

@@ -1,9 +1,10 @@
 //! The timers and tick handlers that a tick does not wait for: slow ones, and any beyond its budget.
 //!
 //! They run as the scheduler finds time. A deferred timer is still a row of its object, so nothing
-//! here is saved. An object has at most one deferred run of its tick handler.
+//! here is saved. An object has at most one deferred run of its tick handler, which
+//! stands for later ticks too, unless its shard has made up for missed ones meanwhile.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
 
@@ -12,12 +13,21 @@ use super::fair_queue::FairQueue;
 use super::step::{STEP_TIME, Step};
 use crate::ids::{ObjectId, ShardId, Tick};
 use crate::protocol::traffic::Flow;
-use crate::world::{Dispatcher, TickTask};
+use crate::world::{Dispatcher, MAX_MISSED_TICKS, TickTask};
+
+/// The ticks for which a deferred tick handler has yet to run.
+#[derive(Clone, Copy)]
+struct PendingTicks {
+    first_tick: Tick,
+    /// Some are missed ticks of its shard. Those leave it no time to run in between, and a mere
+    /// preemption defers it, so it runs once for each tick.
+    has_missed_ticks: bool,
+}
 
 #[derive(Default)]
 pub(super) struct TickQueue {
     pub deferred: FairQueue<Flow, (ShardId, TickTask)>,
-    tasks: HashSet<(ShardId, TickTask), FixedState>,
+    tasks: HashMap<(ShardId, TickTask), PendingTicks, FixedState>,
     /// The flow and the number of each object's deferred tasks. One flow keeps them in order.
     objects: HashMap<ObjectId, (Flow, usize), FixedState>,
     /// The tick that each deferred tick handler saw, if it has run since the server's tick started.
@@ -42,7 +52,12 @@ impl TickQueue {
         let Some(object) = task.get_object().filter(|_| may_defer) else { return false };
         let shard = dispatcher.shard.id;
         let has_run = self.seen_ticks.get(&(shard, task)) == Some(&dispatcher.shard.summary.tick);
-        if has_run || self.tasks.contains(&(shard, task)) {
+        let has_missed_ticks = dispatcher.shard.is_catching_up;
+        if let Some(pending) = self.tasks.get_mut(&(shard, task)) {
+            pending.has_missed_ticks |= has_missed_ticks;
+            return true;
+        }
+        if has_run {
             return true;
         }
         let Some(task_type) = dispatcher.find_task_type(task) else { return false };
@@ -54,32 +69,51 @@ impl TickQueue {
             None if is_over_budget || is_slow(type_flow) => type_flow,
             None => return false,
         };
-        self.objects.entry(object).or_insert((flow, 0)).1 += 1;
-        self.tasks.insert((shard, task));
-        self.deferred.push_item(flow, (shard, task));
+        let pending = PendingTicks { first_tick: dispatcher.shard.summary.tick, has_missed_ticks };
+        self.push_task(flow, object, (shard, task), pending);
         true
     }
 
-    fn pop_task(&mut self, flow: Flow) -> Option<(ShardId, TickTask)> {
+    fn push_task(
+        &mut self,
+        flow: Flow,
+        object: ObjectId,
+        item: (ShardId, TickTask),
+        pending: PendingTicks,
+    ) {
+        self.objects.entry(object).or_insert((flow, 0)).1 += 1;
+        self.tasks.insert(item, pending);
+        self.deferred.push_item(flow, item);
+    }
+
+    fn pop_task(&mut self, flow: Flow) -> Option<(ShardId, TickTask, PendingTicks)> {
         let (shard, task) = self.deferred.pop_item(flow)?;
-        self.tasks.remove(&(shard, task));
+        let pending = self.tasks.remove(&(shard, task))?;
         let object = task.get_object()?;
         let (_, count) = self.objects.get_mut(&object)?;
         *count -= 1;
         if *count == 0 {
             self.objects.remove(&object);
         }
-        Some((shard, task))
+        Some((shard, task, pending))
     }
 }
 
 impl Server {
     pub(super) fn run_deferred_task(&mut self, flow: Flow, step: &mut Step) {
         let cost = match self.run.tick_queue.pop_task(flow) {
-            Some((shard, task)) if self.runs_shard(shard) => {
-                if let TickTask::TickHandler(_) = task {
-                    let tick = self.shards[&shard].shard.summary.tick;
-                    self.run.tick_queue.seen_ticks.insert((shard, task), tick);
+            Some((shard, mut task, pending)) if self.runs_shard(shard) => {
+                if let TickTask::TickHandler(object) = task {
+                    let (tick, queue) =
+                        (self.shards[&shard].shard.summary.tick, &mut self.run.tick_queue);
+                    let lag = tick.saturating_sub(pending.first_tick);
+                    if pending.has_missed_ticks && (1..=MAX_MISSED_TICKS).contains(&lag) {
+                        let rest = PendingTicks { first_tick: pending.first_tick + 1, ..pending };
+                        queue.push_task(flow, object, (shard, task), rest);
+                        task = TickTask::MissedTick(object, pending.first_tick);
+                    } else {
+                        queue.seen_ticks.insert((shard, task), tick);
+                    }
                 }
                 self.run_tick_work(shard, step, |dispatcher| dispatcher.run_tick_task(task))
             }

@@ -10,7 +10,7 @@ use crate::ids::ShardId;
 use crate::node::Time;
 use crate::protocol::traffic::Flow;
 use crate::settings::TICK_PERIOD;
-use crate::world::{Dispatcher, TickProgress, TickTask};
+use crate::world::{Dispatcher, MAX_MISSED_TICKS, TickProgress, TickTask};
 
 /// The number of evenly spaced times within a period at which servers tick.
 const PHASE_COUNT: u32 = 25;
@@ -27,8 +27,6 @@ const HANDLER_BUDGET: Duration = Duration::from_millis(20);
 /// A shard that has missed ticks, in a move or a pause, runs them while the server's tick has taken
 /// less than this. A server whose regular tick takes longer is overloaded, and its shards skip them.
 const CATCH_UP_BUDGET: Duration = Duration::from_millis(30);
-/// A shard skips the missed ticks beyond this many.
-const MAX_MISSED_TICKS: u64 = 200;
 
 /// Tick handlers are timed together for about this long. A reading of the clock takes a fifth of
 /// the time of a simple one.
@@ -52,8 +50,8 @@ pub(super) struct Ticker {
     progress: BTreeMap<ShardId, TickProgress>,
     /// Every shard has had its regular tick, and `pending_shards` make up for missed ones.
     is_catching_up: bool,
-    /// The last tick left no time for missed ones.
-    is_overloaded: bool,
+    /// How many regular ticks in a row have left no time for missed ones.
+    long_tick_count: u32,
     /// The time that the current tick's steps have taken, and the part of it outside systems.
     work_time: Duration,
     handler_time: Duration,
@@ -163,9 +161,10 @@ impl Server {
         if ticker.is_in_tick() {
             return;
         }
-        // One long tick can be a pause of the process.
-        ticker.is_overloaded =
-            !ticker.is_catching_up && !has_time && ticker.previous_work_time >= CATCH_UP_BUDGET;
+        if !ticker.is_catching_up {
+            ticker.long_tick_count =
+                if has_time { 0 } else { ticker.long_tick_count.saturating_add(1) };
+        }
         (ticker.is_catching_up, ticker.handler_time) = (true, Duration::ZERO);
         for (&id, owned) in self.shards.iter_mut().filter(|_| has_time) {
             if owned.shard.summary.tick < self.executor.tick && self.executor.owns_shard(id) {
@@ -194,7 +193,8 @@ impl Server {
         run.inbox.deferred.decay_costs();
         run.tick_queue.start_tick();
         self.run.ticker.journal_bytes = self.sum_journal_bytes() + self.sum_in_flight_bytes();
-        let max_missed = if self.run.ticker.is_overloaded { 0 } else { MAX_MISSED_TICKS };
+        // One long tick can be a pause of the process.
+        let max_missed = if self.run.ticker.long_tick_count > 1 { 0 } else { MAX_MISSED_TICKS };
         let first_tick = self.executor.tick.saturating_sub(max_missed);
         for (_, owned) in self.shards.iter_mut().filter(|(id, _)| self.executor.owns_shard(**id)) {
             owned.shard.summary.tick = owned.shard.summary.tick.max(first_tick);
@@ -330,8 +330,10 @@ mod tests {
     }
 
     /// Returns the ticks that each of 80 tick handlers of `cost_us` sees in 5 s, if the server has
-    /// missed `missed_count` ticks at the start.
-    fn record_ticks(cost_us: u64, missed_count: u64) -> Vec<Vec<u64>> {
+    /// missed `missed_count` ticks at the start. The first handler of each tick in `stalled_ticks`
+    /// takes 40 ms more, as in a preemption.
+    fn record_ticks(cost_us: u64, missed_count: u64, stalled_ticks: &[u64]) -> Vec<Vec<u64>> {
+        let stalled_ticks = Mutex::new(stalled_ticks.to_vec());
         let (mut game, time_us) = (Game::new(Default::default()), Arc::new(AtomicU64::new(0)));
         let ticks = Arc::new(Mutex::new(BTreeMap::<_, Vec<u64>>::new()));
         let (handler_time_us, clock_time_us, seen) =
@@ -346,7 +348,9 @@ mod tests {
             }
         });
         game.add_tick_handler("worker", move |cx| {
-            handler_time_us.fetch_add(cost_us, Relaxed);
+            let stall =
+                stalled_ticks.lock().unwrap().extract_if(.., |it| *it == cx.get_tick()).next();
+            handler_time_us.fetch_add(cost_us + stall.map_or(0, |_| 40_000), Relaxed);
             seen.lock().unwrap().entry(cx.get_id()).or_default().push(cx.get_tick());
             Ok(())
         });
@@ -361,11 +365,21 @@ mod tests {
 
     #[test]
     fn missed_ticks_run_their_tick_handlers() {
-        for ticks in record_ticks(50, 14) {
+        for ticks in record_ticks(50, 14, &[]) {
             assert!(
                 ticks.len() > 110 && ticks.iter().copied().eq(1..=ticks.len() as u64),
                 "{ticks:?}"
             );
+        }
+    }
+
+    #[test]
+    fn one_preemption_costs_no_handler_a_missed_tick() {
+        for stalled_tick in 1..20 {
+            for ticks in record_ticks(50, 40, &[stalled_tick]) {
+                let expected = Vec::from_iter(1..=ticks.len().max(130) as u64);
+                assert_eq!(ticks, expected, "with a preemption in tick {stalled_tick}");
+            }
         }
     }
 

@@ -213,16 +213,49 @@ fn a_destroyed_actor_is_refused_only_once_no_rollback_can_bring_it_back() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the result of the destroying action is gone")]
-fn known_issue_a_client_that_reconnects_learns_that_it_destroyed_its_actor() {
+/// Returns a session whose actor was destroyed in `shard` after two actions, and its `resume`.
+fn destroy_actor(shard: ShardId) -> (Fixture, Option<Resume>) {
     let mut fixture = Fixture::new();
     let (_, resume, _) = fixture.attach("a", 0, None).unwrap();
-    fixture.read_bytes(1, 0);
+    (1..=2).for_each(|seq| _ = fixture.read_bytes(seq, 1));
+    fixture.world.run_handler(fixture.actor, |cx| cx.migrate_to(shard)).unwrap();
     fixture.world.run_handler(fixture.actor, |cx| cx.destroy_object()).unwrap();
+    fixture.world.deliver_all_messages();
     fixture.world.take_snapshot();
-    let sync = fixture.reconnect("a", 0, Some(resume));
-    assert!(sync.is_ok(), "the result of the destroying action is gone");
+    (fixture, Some(resume))
+}
+
+#[test]
+fn a_client_that_reconnects_learns_that_it_destroyed_its_actor() {
+    for shard in [HOME, ShardId(1)] {
+        let (mut fixture, resume) = destroy_actor(shard);
+        fixture.begin_history(Cause::ColdStart);
+        let (next_seq, resume, restored) = fixture.reconnect("a", 0, resume).unwrap();
+        assert_eq!((next_seq, restored), (3, None));
+        let events = fixture.send_request(RequestKind::Query { first_seq: 2, count: 1 });
+        let [EventKind::Result { seq: 2, result }] = &events[..] else { panic!("{events:?}") };
+        assert_eq!(result.json, r#""x""#);
+        let refusal = Refusal::Destroyed { next_seq };
+        assert!(matches!(fixture.read_bytes(3, 0)[..], [EventKind::Refused(it)] if it == refusal));
+        assert_eq!(fixture.attach("a", 0, Some(resume)), Err(refusal));
+    }
+}
+
+#[test]
+fn a_tombstone_answers_only_its_own_session_and_history_until_it_expires() {
+    let (mut fixture, resume) = destroy_actor(HOME);
+    assert_eq!(fixture.reconnect("b", 0, resume), Err(Refusal::UnknownActor));
+    let events = fixture.send_request(RequestKind::Query { first_seq: 1, count: 2 });
+    assert!(matches!(events[..], [EventKind::Refused(Refusal::UnknownActor)]), "{events:?}");
+    assert_eq!(fixture.reconnect("a", 3, resume), Err(Refusal::UnknownActor));
+    fixture.world.shards[0].summary.tick += 71_998;
+    fixture.world.run_tick();
+    assert!(fixture.reconnect("a", 0, resume).is_ok());
+    fixture.world.run_tick();
+    assert_eq!(fixture.reconnect("a", 0, resume), Err(Refusal::UnknownActor));
+    assert!(fixture.world.shards[0].table.get_object(fixture.actor).is_none());
+    fixture.begin_history(Cause::Restore);
+    assert_eq!(fixture.reconnect("a", 0, resume), Err(Refusal::UnknownActor));
 }
 
 #[test]

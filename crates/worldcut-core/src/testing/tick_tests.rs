@@ -56,24 +56,81 @@ fn no_tick_sees_a_migrating_object_twice() {
     assert!(world.shards[late.to_index()].table.indexes.arrivals.is_empty());
 }
 
+fn create_monster(world: &mut TestWorld, shard: ShardId) -> ObjectId {
+    world.create_object(shard, "monster", |context| {
+        context.set_ticking(true);
+        context.set_position(context.get_map().get_zone_origin(shard))
+    })
+}
+
 #[test]
-#[should_panic(expected = "the object has missed a tick")]
-fn known_issue_an_object_that_migrates_to_an_earlier_shard_misses_no_tick() {
+fn a_tick_handler_sees_each_tick_once_however_its_object_migrates() {
+    for seed in 0..50 {
+        let register = |game: &mut Game| {
+            game.add_component::<Visits>();
+            game.add_tick_handler("monster", |context| {
+                record_visit(context, 0)?;
+                match context.generate_random() % 12 {
+                    shard @ 0..3 => context.migrate_to(ShardId(shard as u16)),
+                    _ => Ok(()),
+                }
+            });
+        };
+        let mut world = TestWorld::with_options(register, Json::Null, WorldMap::new(16, 1), seed);
+        let monster = create_monster(&mut world, ShardId(0));
+        run_shard_tick(&mut world, ShardId(0));
+        let mut progress: [TickProgress; 3] = Default::default();
+        for _ in 0..600 {
+            let random = &mut world.executor.process.random;
+            let (shard, choice) = (ShardId(random.random_range(0..3)), random.random_range(0..10));
+            let progress = &mut progress[shard.to_index()];
+            match choice {
+                0 => _ = world.run_handler(monster, |context| context.migrate_to(shard)),
+                1..4 => _ = world.deliver_message(),
+                _ => _ = world.run_system(shard, |zone| zone.dispatcher.run_tick_step(progress)),
+            }
+        }
+        let Visits([visits, ..]) = world.get_component(monster, ()).unwrap();
+        let expected = Vec::from_iter(1..=visits.len().max(10) as u64);
+        assert_eq!(visits, expected, "seed {seed}");
+    }
+}
+
+/// Returns the ticks in which a monster's tick handler and a system see it, if it migrates after tick 1
+/// to a shard that has run tick 2.
+fn migrate_to_earlier_shard() -> [Vec<u64>; 2] {
     let mut world = TestWorld::new(|game| {
         game.add_component::<Visits>();
         game.add_tick_handler("monster", |context| record_visit(context, 0));
+        game.add_system(|zone| {
+            for (id, _) in Vec::from_iter(zone.list_positions()) {
+                zone.run_handler(id, |context| record_visit(context, 1)).unwrap();
+            }
+        });
     });
     let [early, late] = [ShardId(0), ShardId(1)];
-    let monster = world.create_object(late, "monster", |context| {
-        context.set_ticking(true);
-        Ok(())
-    });
+    let monster = create_monster(&mut world, late);
     [late, early, early].into_iter().for_each(|shard| run_shard_tick(&mut world, shard));
-    world.run_handler(monster, |context| context.migrate_to(early)).unwrap();
+    world.run_handler(monster, |cx| cx.set_position(Position { x: 50.0, y: 50.0 })).unwrap();
     world.deliver_all_messages();
+    world.take_snapshot();
     run_shard_tick(&mut world, early);
-    let Visits([visits, ..]) = world.get_component(monster, ()).unwrap();
-    assert_eq!(visits, [1, 2, 3], "the object has missed a tick");
+    world.roll_back();
+    run_shard_tick(&mut world, early);
+    assert!(world.shards[early.to_index()].table.indexes.handled_ticks.is_empty());
+    let Visits([handler_visits, system_visits, _]) = world.get_component(monster, ()).unwrap();
+    [handler_visits, system_visits]
+}
+
+#[test]
+fn an_object_that_migrates_to_an_earlier_shard_misses_no_tick() {
+    assert_eq!(migrate_to_earlier_shard()[0], [1, 2, 3]);
+}
+
+#[test]
+#[should_panic(expected = "a system has missed the object")]
+fn known_issue_systems_see_an_object_that_migrates_to_an_earlier_shard_in_each_tick() {
+    assert_eq!(migrate_to_earlier_shard()[1], [1, 2, 3], "a system has missed the object");
 }
 
 #[test]

@@ -82,6 +82,7 @@ impl Dispatcher<'_> {
             ));
         }
         self.record_departure(id, target);
+        self.shard.record_handled_tick(id);
         let mut rows = pack_results(self.take_object_rows(id));
         self.shard.add_arrival_row(&mut rows);
         let meta: Meta = codec::decode(&rows[0].1).expect("only the engine writes meta rows");
@@ -111,13 +112,17 @@ impl Dispatcher<'_> {
         self.send_body(id.get_home(), id, arrival);
     }
 
-    pub(super) fn remove_destroyed_object(&mut self, id: ObjectId) {
+    pub(super) fn remove_destroyed_object(&mut self, id: ObjectId, slot: usize) {
+        let tombstone = self.encode_tombstone(slot);
         self.take_object_rows(id);
         self.executor.destructions.add_object(id, self.executor.epoch);
         self.executor.border_sets.extend(self.shard.mirrors.report_destruction(self.shard.id, id));
         self.shard.ledger_changes.record_destruction(Holding::Object(id), 0);
         if id.get_home() != self.shard.id {
-            self.send_body(id.get_home(), id, Body::Tombstone);
+            let body = tombstone.as_ref().map(|row| Body::SessionTombstone { row: Slice(row) });
+            self.send_body(id.get_home(), id, body.unwrap_or(Body::Tombstone));
+        } else if let Some(tombstone) = tombstone {
+            self.shard.store_tombstone(id, &tombstone);
         }
     }
 

@@ -8,6 +8,7 @@ use crate::api::{Game, MAX_SENT_BYTES, Origin, Progress, Result, Sender, Zone, c
 use crate::audit::Tally;
 use crate::codec;
 use crate::columns::{Column, Word};
+use crate::compatibility::record_layouts;
 use crate::ids::{Currency, ObjectId, ShardId};
 use crate::rows::{Body, Cargo, Envelope, RowKey, Typed, tag};
 
@@ -81,7 +82,10 @@ impl Dispatcher<'_> {
             Body::Arrival { shard, migration_count } => {
                 self.record_arrival(envelope.to, shard, migration_count);
             }
-            Body::Tombstone => {
+            Body::Tombstone | Body::SessionTombstone { .. } => {
+                if let Body::SessionTombstone { row } = envelope.body {
+                    self.shard.store_tombstone(envelope.to, row.0);
+                }
                 self.executor.destructions.add_object(envelope.to, self.executor.epoch);
                 self.set_location(envelope.to, None);
             }
@@ -236,6 +240,9 @@ impl Dispatcher<'_> {
         let result = context.catch_panic(step);
         if result.is_ok() {
             self.commit_staging(id, slot);
+            if self.shard.sampler_revision != self.game.sampler.get_revision() {
+                record_layouts(self.shard, self.game);
+            }
         } else if self.executor.generation != 0 {
             // An error can quote an id. The ids of world creation are consecutive instead.
             self.shard.summary.counters = self.executor.staging.counters;
@@ -270,7 +277,7 @@ impl Dispatcher<'_> {
             self.commit_messages();
         }
         if is_destroyed {
-            self.remove_destroyed_object(id);
+            self.remove_destroyed_object(id, slot);
         } else if let Some(target) = migration_target {
             self.emigrate_object(id, target);
         }

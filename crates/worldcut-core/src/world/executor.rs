@@ -68,6 +68,8 @@ pub(crate) struct Executor {
     pub tick: Tick,
     /// A tick handler or a system is running.
     pub is_in_tick_function: bool,
+    /// While a tick handler runs for a missed tick, how far that is behind its shard's.
+    pub tick_lag: u64,
     pub lineage: Lineage,
     pub quarantined: BTreeSet<HandlerId>,
     pub pressure: Pressure,
@@ -119,6 +121,7 @@ impl Executor {
             low_budget_epoch: None,
             tick: 0,
             is_in_tick_function: false,
+            tick_lag: 0,
             lineage: Lineage::default(),
             quarantined: BTreeSet::new(),
             pressure: Pressure::Normal,

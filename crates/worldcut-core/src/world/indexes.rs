@@ -7,9 +7,10 @@ use indexmap::IndexMap;
 
 use super::Value;
 use super::arrivals::{ARRIVAL_KEY, decode_arrival};
+use super::missed_ticks::HANDLED_TICK_KEY;
 use super::object::get_row_bytes;
 use super::positions::Positions;
-use super::session::{CONNECTION_KEY, ConnectionRow};
+use super::session::{CONNECTION_KEY, ConnectionRow, TOMBSTONE_KEY};
 use crate::codec;
 use crate::ids::{ObjectId, ShardId, Tick};
 use crate::rows::{RowKey, tag};
@@ -22,11 +23,15 @@ pub(crate) struct Indexes {
     pub event_bytes: usize,
     /// The due tick, object and id of each timer.
     pub timers: BTreeSet<(Tick, ObjectId, u64)>,
+    /// The tick at which each tombstone expires, and its object.
+    pub tombstones: BTreeSet<(Tick, ObjectId)>,
     pub positions: Positions,
     /// The zone of each object that is in another zone than this shard's own.
     pub offloaded_objects: IndexMap<ObjectId, ShardId, FixedState>,
     /// The last tick that each object which has just migrated had before.
     pub arrivals: IndexMap<ObjectId, Tick, FixedState>,
+    /// The last tick of the tick handler of each such object, until it has caught up.
+    pub handled_ticks: IndexMap<ObjectId, Tick, FixedState>,
     /// The zones of the world that are not whole.
     pub splits: BTreeMap<ShardId, Split>,
     /// Connections that have not been closed. Those of an earlier generation are stale.
@@ -43,6 +48,7 @@ impl Indexes {
         before: Option<&Value>,
         after: Option<&Value>,
     ) {
+        let get_due = |row: &Value| codec::decode_next::<Tick>(&mut &row[..]).ok();
         match key.tag {
             tag::META => {
                 self.object_count += usize::from(after.is_some());
@@ -53,7 +59,6 @@ impl Indexes {
                 self.event_bytes -= get_row_bytes(before.map(|row| &**row));
             }
             tag::TIMER => {
-                let get_due = |row: &Value| codec::decode_next::<Tick>(&mut &row[..]).ok();
                 if let Some(due) = before.and_then(get_due) {
                     self.timers.remove(&(due, id, key.key));
                 }
@@ -74,6 +79,16 @@ impl Indexes {
             }
             tag::LOCATION if key == ARRIVAL_KEY => {
                 set_entry(&mut self.arrivals, id, after.map(|row| decode_arrival(row).tick));
+            }
+            tag::LOCATION if key == HANDLED_TICK_KEY => {
+                let tick = after.and_then(|row| codec::decode(row).ok());
+                set_entry(&mut self.handled_ticks, id, tick);
+            }
+            tag::LOCATION if key == TOMBSTONE_KEY => {
+                if let Some(due) = before.and_then(get_due) {
+                    self.tombstones.remove(&(due, id));
+                }
+                self.tombstones.extend(after.and_then(get_due).map(|due| (due, id)));
             }
             tag::SESSIONS if key == CONNECTION_KEY => {
                 let row = after.and_then(|row| codec::decode::<ConnectionRow>(row).ok());

@@ -18,6 +18,7 @@ mod indexes;
 mod journal;
 mod mirroring;
 mod mirrors;
+mod missed_ticks;
 mod nearby;
 mod object;
 mod outbox;
@@ -40,6 +41,7 @@ pub(crate) use executor::Executor;
 pub(crate) use grid::Circle;
 pub(crate) use journal::{ColumnEntry, Journal, JournalEntry};
 pub(crate) use mirroring::{BorderSet, Mirrors};
+pub(crate) use missed_ticks::MAX_MISSED_TICKS;
 pub(crate) use object::Object;
 pub(crate) use outbox::{
     list_messages, peek_credit, peek_destination, peek_shard, push_message, split_message,

@@ -134,6 +134,8 @@ pub(crate) struct Object {
     /// An index in the log of position changes, which counts only if that entry is the object's.
     pub(super) change_index: u32,
     pub(super) is_ticking: bool,
+    /// Stands for the last tick of its tick handler in this shard. 0 if there was none since a load.
+    pub(super) tick_stamp: u16,
 }
 
 // A world has tens of millions of objects, and several rows in each.
@@ -155,6 +157,7 @@ impl Object {
             index_in_bucket: 0,
             change_index: 0,
             is_ticking: false,
+            tick_stamp: 0,
         }
     }
 

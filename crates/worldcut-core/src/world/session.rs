@@ -5,6 +5,7 @@ mod action_rows;
 mod commands;
 mod continuity;
 mod presence;
+mod tombstones;
 mod wall_clock_terms;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ use self::action_rows::ActionRow;
 pub(super) use self::action_rows::pack_results;
 use self::continuity::{Divergence, SessionRecords};
 pub(super) use self::presence::UnansweredChecks;
+pub(super) use self::tombstones::TOMBSTONE_KEY;
 use super::dispatch::Dispatcher;
 use super::{Executor, Invocation};
 use crate::api::{
@@ -103,6 +105,9 @@ impl Dispatcher<'_> {
         }
         let caller = Caller { gateway, connection: request.connection };
         let Some(slot) = self.shard.table.find_object(request.actor) else {
+            if self.serve_from_tombstone(caller, request) {
+                return;
+            }
             let (shard, kind) = match self.suggest_shard(request.actor) {
                 Some(shard) => (shard, EventKind::Moved),
                 None => (self.shard.id, EventKind::Refused(Refusal::UnknownActor)),

@@ -33,6 +33,8 @@ pub(crate) struct Shard {
     pub is_catching_up: bool,
     /// The generation of the last [`Dispatcher::check_connections`].
     pub checked_generation: Generation,
+    /// The revision of the game's [`crate::compatibility::Sampler`] whose samples the shard has recorded.
+    pub sampler_revision: u32,
     /// Objects that another shard should hold, as of the last search. Each is checked again.
     pub misplaced: Vec<ObjectId>,
     /// The last epoch in which an id was requested, and the number of ids before that epoch.
@@ -52,6 +54,7 @@ impl Shard {
             views: Views::default(),
             is_catching_up: false,
             checked_generation: 0,
+            sampler_revision: 0,
             misplaced: Vec::new(),
             epoch_id_count: Cell::default(),
             zone_area: OnceCell::new(),
@@ -83,7 +86,7 @@ impl Shard {
     /// Returns to the `summary` of a snapshot.
     pub(crate) fn set_summary(&mut self, summary: Summary) {
         self.summary = summary;
-        (self.ledger_changes, self.net_changes) = Default::default();
+        (self.ledger_changes, self.net_changes, self.sampler_revision) = Default::default();
     }
 
     /// Returns the amount of `currency` that this shard has ever minted, minus what it has destroyed.

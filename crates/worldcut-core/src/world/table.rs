@@ -101,6 +101,10 @@ impl Table {
         &self.objects
     }
 
+    pub(super) fn set_tick_stamp(&mut self, slot: usize, tick_stamp: u16) {
+        self.objects[slot].tick_stamp = tick_stamp;
+    }
+
     /// Lists the id and the slot of each object whose tick handler runs.
     pub(super) fn list_ticking(&self) -> impl Iterator<Item = (ObjectId, usize)> {
         self.ticking_objects.list_from(0).map(|(slot, id)| (*id, *slot))

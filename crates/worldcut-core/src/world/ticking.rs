@@ -23,6 +23,8 @@ pub(crate) enum TickTask {
     /// The object, and the id of its timer.
     Timer(ObjectId, u64),
     TickHandler(ObjectId),
+    /// The object's tick handler, for a tick before the current one.
+    MissedTick(ObjectId, Tick),
     /// The index of the system.
     System(usize),
 }
@@ -30,7 +32,9 @@ pub(crate) enum TickTask {
 impl TickTask {
     pub(crate) fn get_object(self) -> Option<ObjectId> {
         match self {
-            Self::Timer(object, _) | Self::TickHandler(object) => Some(object),
+            Self::Timer(object, _) | Self::TickHandler(object) | Self::MissedTick(object, _) => {
+                Some(object)
+            }
             Self::System(_) => None,
         }
     }
@@ -73,6 +77,7 @@ impl Dispatcher<'_> {
                     *phase = Phase::Timers;
                     self.shard.summary.tick += 1;
                     self.shard.remove_past_arrivals();
+                    self.shard.remove_expired_tombstones();
                     self.refresh_cell_mirrors();
                     self.migrate_misplaced_objects();
                     self.check_connections();
@@ -88,6 +93,7 @@ impl Dispatcher<'_> {
                 }
                 Phase::Timers => {
                     *phase = Phase::TickHandlers;
+                    tasks.append(&mut self.shard.list_missed_ticks());
                     ticking_objects.extend(self.shard.table.list_ticking());
                     if !self.shard.table.indexes.arrivals.is_empty() {
                         ticking_objects.retain(|(id, _)| !self.shard.has_had_tick(*id));
@@ -132,7 +138,7 @@ impl Dispatcher<'_> {
                 let row = table.get_row(object, RowKey::new(tag::TIMER, id))?;
                 Some(codec::decode::<TimerRow>(row).ok()?.message.tag)
             }
-            TickTask::TickHandler(object) => {
+            TickTask::TickHandler(object) | TickTask::MissedTick(object, _) => {
                 Some(u32::MAX - table.get_slot(table.find_object(object)?).1.kind_index)
             }
             TickTask::System(index) => Some(HandlerId::FIRST_SYSTEM_TAG + index as u32),
@@ -144,13 +150,8 @@ impl Dispatcher<'_> {
         self.executor.is_in_tick_function = true;
         match task {
             TickTask::Timer(object, id) => self.fire_timer(object, id),
-            TickTask::TickHandler(object) => {
-                let table = &self.shard.table;
-                if table.find_object(object).is_some_and(|slot| table.get_slot(slot).1.is_ticking) {
-                    // A tick handler has no caller to report an error to.
-                    _ = self.run_handler(object, |context| game.run_tick_handler(context));
-                }
-            }
+            TickTask::TickHandler(object) => self.run_tick_handler(object, self.shard.summary.tick),
+            TickTask::MissedTick(object, tick) => self.run_tick_handler(object, tick),
             TickTask::System(index) => {
                 let (system, tag) =
                     (&game.systems[index], HandlerId::FIRST_SYSTEM_TAG + index as u32);

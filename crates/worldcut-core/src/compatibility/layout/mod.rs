@@ -19,6 +19,9 @@ const MAX_TRACED_ELEMENT_COUNT: usize = 64;
 /// Layouts by tag and version.
 pub(crate) type Layouts = BTreeMap<(u32, u16), Layout>;
 
+/// Encoded values, with which the tracer passes the elements that reject its own samples.
+pub(crate) type Samples = BTreeSet<Vec<u8>>;
+
 /// A graph of the types that a type contains, with itself at index 0. It omits the names of types,
 /// and wrappers that add no bytes, such as `Box` and newtypes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +37,7 @@ struct Node {
 /// What a `Deserialize` implementation requests from its deserializer.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Format {
-    /// The tracer cannot reach the value. It matches every format.
+    /// The tracer cannot reach the value, because no sample passes an element before it.
     Unknown,
     Primitive(String),
     Option,
@@ -46,16 +49,26 @@ enum Format {
 }
 
 impl Layout {
-    pub(crate) fn trace_type<T: DeserializeOwned>() -> Self {
+    #[cfg(test)]
+    fn trace_type<T: DeserializeOwned>() -> Self {
+        Self::trace_with_samples::<T>(&Samples::new())
+    }
+
+    pub(crate) fn trace_with_samples<T: DeserializeOwned>(samples: &Samples) -> Self {
         let mut layout = Self(Vec::new());
-        layout.add_node(tracer::trace_path::<T>, &[], &mut BTreeMap::new());
+        layout.add_node(&|path| tracer::trace_path::<T>(path, samples), &[], &mut BTreeMap::new());
         layout
+    }
+
+    /// Returns whether the tracer has reached every value.
+    pub(super) fn is_complete(&self) -> bool {
+        self.0.iter().all(|node| node.format != Format::Unknown)
     }
 
     /// Adds the value at `path` and its descendants, unless its type is in `indices`.
     fn add_node(
         &mut self,
-        trace_path: fn(&[usize]) -> tracer::Request,
+        trace_path: &dyn Fn(&[usize]) -> tracer::Request,
         path: &[usize],
         indices: &mut BTreeMap<tracer::Request, usize>,
     ) -> usize {
@@ -77,7 +90,8 @@ impl Layout {
     }
 
     /// Describes a difference through which `self` could misread bytes of the `stored` layout.
-    pub(crate) fn find_conflict(&self, stored: &Self) -> Option<String> {
+    /// With `is_strict`, that includes a value that only `stored` reaches.
+    pub(crate) fn find_conflict(&self, stored: &Self, is_strict: bool) -> Option<String> {
         let mut visited = BTreeSet::new();
         let mut queue = VecDeque::from([(0, 0, "self".to_owned())]);
         while let Some((old_index, new_index, path)) = queue.pop_front() {
@@ -85,7 +99,8 @@ impl Layout {
                 continue;
             }
             let (old, new) = (&stored.0[old_index], &self.0[new_index]);
-            if !old.format.is_compatible(&new.format) {
+            let is_hidden = is_strict && new.format == Format::Unknown && old.format != new.format;
+            if is_hidden || !old.format.is_compatible(&new.format) {
                 return Some(format!("`{path}` was {} and is now {}", old.format, new.format));
             }
             for (position, children) in old.children.iter().zip(&new.children).enumerate() {

@@ -13,7 +13,7 @@ use super::Layout;
 use crate::codec;
 
 fn find_conflict<Old: DeserializeOwned, New: DeserializeOwned>() -> Option<String> {
-    Layout::trace_type::<New>().find_conflict(&Layout::trace_type::<Old>())
+    Layout::trace_type::<New>().find_conflict(&Layout::trace_type::<Old>(), false)
 }
 
 /// Compares two definitions of a type `T`.
@@ -21,7 +21,7 @@ macro_rules! compare_definitions {
     ($old:item $new:item) => {{
         let old = { #[derive(Deserialize)] $old Layout::trace_type::<T>() };
         let new = { #[derive(Deserialize)] $new Layout::trace_type::<T>() };
-        new.find_conflict(&old)
+        new.find_conflict(&old, false)
     }};
 }
 
@@ -107,13 +107,6 @@ impl TryFrom<String> for CouponCode {
 fn a_change_is_found_in_the_values_of_a_map_whose_keys_reject_every_sample() {
     assert_found_at!(BTreeMap<CouponCode, N>, "self.value");
     assert_found_at!(HashMap<CouponCode, Vec<N>>, "self.value.element");
-}
-
-#[test]
-#[should_panic(expected = "the change of the second element is not found")]
-fn known_issue_a_change_is_found_after_a_tuple_element_that_rejects_every_sample() {
-    let conflict = find_conflict::<(CouponCode, u32), (CouponCode, i32)>();
-    assert!(conflict.is_some(), "the change of the second element is not found");
 }
 
 #[test]

@@ -10,12 +10,12 @@ use std::sync::LazyLock;
 use serde::de::value::{BorrowedStrDeserializer, Error, U32Deserializer};
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Deserializer, Error as _, Visitor};
 
-use super::Format;
+use super::{Format, Samples};
 use crate::codec;
 
 /// A tuple's element is reached only past the values before it. Each of those is decoded from one
 /// repeated byte, or else from one of [`SAMPLE_TEXTS`]: 0 suits most types, 1 a `NonZero`, and 16 a
-/// UUID.
+/// UUID. The caller's samples come last.
 const MAX_SAMPLE_BYTE: u8 = 32;
 /// For the types that are parsed from a string.
 const SAMPLE_TEXTS: [&str; 9] = [
@@ -48,8 +48,10 @@ pub(super) struct Request {
 
 /// The state of the attempts at one path. A step of the path is identified by the number after it.
 #[derive(Default)]
-struct Search {
+struct Search<'de> {
     request: Option<Request>,
+    /// They follow [`SAMPLES`].
+    extra_samples: Vec<&'de [u8]>,
     /// The steps whose struct has a handwritten visitor that does not accept fields by name.
     positional_steps: BTreeSet<usize>,
     /// The index in [`SAMPLES`], by step and position. The default is 0.
@@ -64,8 +66,9 @@ enum Choice {
 }
 
 /// `path` has the position of a field, variant or element for each level of `T`.
-pub(super) fn trace_path<T: DeserializeOwned>(path: &[usize]) -> Request {
-    let mut search = Search::default();
+pub(super) fn trace_path<T: DeserializeOwned>(path: &[usize], samples: &Samples) -> Request {
+    let extra_samples = samples.iter().map(Vec::as_slice).collect();
+    let mut search = Search { extra_samples, ..Search::default() };
     loop {
         let tracer = Tracer { path, search: &mut search, is_variant: false };
         // A game's conversion may panic on a sample.
@@ -79,7 +82,7 @@ pub(super) fn trace_path<T: DeserializeOwned>(path: &[usize]) -> Request {
     }
 }
 
-impl Search {
+impl Search<'_> {
     /// Returns false if it has no alternative.
     fn change_last_choice(&mut self) -> bool {
         match self.last_choice.take() {
@@ -87,7 +90,7 @@ impl Search {
             Some(Choice::Sample { step, position }) => {
                 let index = self.sample_indices.entry((step, position)).or_default();
                 *index += 1;
-                *index < SAMPLES.len()
+                *index < SAMPLES.len() + self.extra_samples.len()
             }
             None => false,
         }
@@ -102,15 +105,15 @@ fn copy_names(names: &[&str]) -> Vec<String> {
     names.iter().map(|name| name.to_string()).collect()
 }
 
-struct Tracer<'a> {
+struct Tracer<'a, 'de> {
     path: &'a [usize],
-    search: &'a mut Search,
+    search: &'a mut Search<'de>,
     is_variant: bool,
 }
 
-impl<'a> Tracer<'a> {
+impl<'a, 'de> Tracer<'a, 'de> {
     /// Returns the next step. At the end of the path, it records the request of visitor `V`.
-    fn take_step<V>(self, format: Format) -> Result<Step<'a>, Error> {
+    fn take_step<V>(self, format: Format) -> Result<Step<'a, 'de>, Error> {
         let Self { path, search, is_variant } = self;
         let Some((&target, path)) = path.split_first() else {
             let visitor_name = (!is_variant).then(type_name::<V>);
@@ -131,7 +134,7 @@ macro_rules! trace_primitives {
     )*};
 }
 
-impl<'de> Deserializer<'de> for Tracer<'_> {
+impl<'de> Deserializer<'de> for Tracer<'_, 'de> {
     type Error = Error;
 
     trace_primitives! {
@@ -221,33 +224,37 @@ impl<'de> Deserializer<'de> for Tracer<'_> {
 }
 
 /// Leads a container's visitor to its child at position `target`.
-struct Step<'a> {
+struct Step<'a, 'de> {
     /// The path from that child.
     path: &'a [usize],
-    search: &'a mut Search,
+    search: &'a mut Search<'de>,
     target: usize,
     /// The position of the next child.
     position: usize,
     field_name: Option<&'static str>,
 }
 
-impl Step<'_> {
-    fn enter_target(&mut self) -> Tracer<'_> {
+impl<'de> Step<'_, 'de> {
+    fn enter_target(&mut self) -> Tracer<'_, 'de> {
         Tracer { path: self.path, search: self.search, is_variant: false }
     }
 
-    fn enter_variant(&mut self) -> Tracer<'_> {
+    fn enter_variant(&mut self) -> Tracer<'_, 'de> {
         Tracer { is_variant: true, ..self.enter_target() }
     }
 
-    fn visit_child<'de, S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Error> {
+    fn visit_child<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Error> {
         let (step, position) = (self.path.len(), self.position);
         self.position += 1;
         match position.cmp(&self.target) {
             Ordering::Less => {
                 self.search.last_choice = Some(Choice::Sample { step, position });
                 let index = self.search.sample_indices.get(&(step, position)).copied().unwrap_or(0);
-                let mut decoder = postcard::Deserializer::from_bytes(&SAMPLES[index]);
+                let sample = match SAMPLES.get(index) {
+                    Some(sample) => &sample[..],
+                    None => self.search.extra_samples[index - SAMPLES.len()],
+                };
+                let mut decoder = postcard::Deserializer::from_bytes(sample);
                 seed.deserialize(&mut decoder).or_else(|_| end_attempt())
             }
             Ordering::Equal => seed.deserialize(self.enter_target()),
@@ -256,7 +263,7 @@ impl Step<'_> {
     }
 }
 
-impl<'de> de::SeqAccess<'de> for Step<'_> {
+impl<'de> de::SeqAccess<'de> for Step<'_, 'de> {
     type Error = Error;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(
@@ -267,7 +274,7 @@ impl<'de> de::SeqAccess<'de> for Step<'_> {
     }
 }
 
-impl<'de> de::MapAccess<'de> for Step<'_> {
+impl<'de> de::MapAccess<'de> for Step<'_, 'de> {
     type Error = Error;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(
@@ -298,7 +305,7 @@ impl<'de> de::MapAccess<'de> for Step<'_> {
     }
 }
 
-impl<'de> de::EnumAccess<'de> for Step<'_> {
+impl<'de> de::EnumAccess<'de> for Step<'_, 'de> {
     type Error = Error;
     type Variant = Self;
 
@@ -307,7 +314,7 @@ impl<'de> de::EnumAccess<'de> for Step<'_> {
     }
 }
 
-impl<'de> de::VariantAccess<'de> for Step<'_> {
+impl<'de> de::VariantAccess<'de> for Step<'_, 'de> {
     type Error = Error;
 
     fn unit_variant(self) -> Result<(), Error> {

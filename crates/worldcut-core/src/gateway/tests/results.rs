@@ -17,6 +17,19 @@ fn the_action_that_destroys_an_actor_is_durable_before_the_actor_is_refused() {
 }
 
 #[test]
+fn a_destroyed_actor_is_refused_only_after_the_results_of_its_tombstone() {
+    let mut fixture = Fixture::with_actions(2);
+    let refusal = || EventKind::Refused(Refusal::Destroyed { next_seq: 2 });
+    fixture.deliver_event(1, 5, 0, refusal());
+    assert_eq!(fixture.take_outputs(), NOTHING);
+    fixture.answer_action(1, 1, 4);
+    fixture.deliver_event(1, 5, 0, refusal());
+    fixture.advance_time(2);
+    fixture.deliver_event(1, 5, 0, refusal());
+    assert_eq!(fixture.take_outputs(), ["result 1 in 4", "durable [1] in 4", "Unauthorized"]);
+}
+
+#[test]
 fn repeats_of_a_large_result_wait_until_the_socket_is_flushed() {
     let mut fixture = Fixture::with_actions(1);
     let json = json!("x".repeat(MAX_UNFLUSHED_RESULT_BYTES)).to_string().into();

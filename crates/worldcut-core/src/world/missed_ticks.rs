@@ -1,0 +1,77 @@
+//! Runs an object's tick handler for the ticks that it has missed in a migration.
+//!
+//! The target may be ahead of the source, and goes on while the object is in transit. A ticking
+//! object therefore carries the last tick of its handler, and the target runs the later ones in order.
+
+use super::dispatch::Dispatcher;
+use super::{Shard, TickTask, Value};
+use crate::ids::{ObjectId, Tick};
+use crate::rows::{RowKey, tag};
+
+/// The key of the last tick of an object's handler, until that has run in a current tick of the target.
+pub(super) const HANDLED_TICK_KEY: RowKey = RowKey::new(tag::LOCATION, 2);
+
+/// A shard or an object skips the missed ticks beyond this many.
+pub(crate) const MAX_MISSED_TICKS: u64 = 200;
+
+/// Returns the value of [`super::Object::tick_stamp`] for `tick`. It is never 0.
+fn get_tick_stamp(tick: Tick) -> u16 {
+    (tick % u64::from(u16::MAX)) as u16 + 1
+}
+
+impl Shard {
+    /// Gives an object that is about to leave a [`HANDLED_TICK_KEY`] row, if it is ticking.
+    pub(super) fn record_handled_tick(&mut self, id: ObjectId) {
+        let object = self.table.get_object(id).expect("a handler just ran on the object");
+        if object.is_ticking && !self.table.indexes.handled_ticks.contains_key(&id) {
+            // The current tick may not have reached the object yet.
+            let previous_tick = self.summary.tick.saturating_sub(1);
+            let is_waiting = object.tick_stamp == get_tick_stamp(previous_tick);
+            self.write_handled_tick(id, if is_waiting { previous_tick } else { self.summary.tick });
+        }
+    }
+
+    /// Lists the tasks that bring each arrived object's handler up to the tick before the current one.
+    pub(super) fn list_missed_ticks(&mut self) -> Vec<TickTask> {
+        let (mut tasks, tick) = (Vec::new(), self.summary.tick);
+        for (id, handled_tick) in self.table.indexes.handled_ticks.clone() {
+            if !self.table.get_object(id).is_some_and(|object| object.is_ticking) {
+                self.table.write_row(id, HANDLED_TICK_KEY, None);
+            } else if !self.has_had_tick(id) {
+                let first_tick = (handled_tick + 1).max(tick.saturating_sub(MAX_MISSED_TICKS));
+                tasks.extend((first_tick..tick).map(|tick| TickTask::MissedTick(id, tick)));
+            }
+        }
+        tasks
+    }
+
+    /// Records that the handler of `id` is about to see `tick`. Returns false if it already has.
+    fn advance_handled_tick(&mut self, id: ObjectId, tick: Tick) -> bool {
+        match self.table.indexes.handled_ticks.get(&id) {
+            Some(handled_tick) if *handled_tick >= tick || self.has_had_tick(id) => return false,
+            Some(_) if tick < self.summary.tick => self.write_handled_tick(id, tick),
+            Some(_) => self.table.write_row(id, HANDLED_TICK_KEY, None),
+            None => {}
+        }
+        true
+    }
+
+    fn write_handled_tick(&mut self, id: ObjectId, tick: Tick) {
+        self.table.write_row(id, HANDLED_TICK_KEY, Some(Value::encode(&tick, &mut Vec::new())));
+    }
+}
+
+impl Dispatcher<'_> {
+    /// Runs the tick handler of `id` for `tick`, which is at most the shard's.
+    #[inline]
+    pub(super) fn run_tick_handler(&mut self, id: ObjectId, tick: Tick) {
+        let (game, table) = (self.game, &self.shard.table);
+        let slot = table.find_object(id).filter(|slot| table.get_slot(*slot).1.is_ticking);
+        let Some(slot) = slot.filter(|_| self.shard.advance_handled_tick(id, tick)) else { return };
+        self.shard.table.set_tick_stamp(slot, get_tick_stamp(tick));
+        self.executor.tick_lag = self.shard.summary.tick - tick;
+        // A tick handler has no caller to report an error to.
+        _ = self.run_handler(id, |context| game.run_tick_handler(context));
+        self.executor.tick_lag = 0;
+    }
+}
