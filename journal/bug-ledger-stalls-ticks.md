@@ -10,4 +10,5 @@
 
 **Tests.** `a_large_ledger_is_encoded_off_the_tick_thread`, `a_mint_does_not_copy_the_ledger_that_a_snapshot_shares`.
 
-**Cost.** A mint reads three maps for the supply limit instead of one. Each layer still stores the whole ledger, since omitting it would change the format.
+**Cost.** A mint reads three maps for the supply limit instead of one. Each layer still stores the whole ledger, since omitting it would change the format
+(`known_issue_a_layer_omits_a_ledger_that_has_not_changed`).

@@ -235,6 +235,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the layer repeats the ledger")]
+    fn known_issue_a_layer_omits_a_ledger_that_has_not_changed() {
+        let mut parent = Tail::default();
+        let ledger = Arc::make_mut(&mut parent.summary.ledger);
+        (0..10_000).for_each(|id| ledger.record_mint(Holding::Amount(Currency(id), 1), 0));
+        let (journal, summary, ledger_changes) = Default::default();
+        let cut = ShardCut { shard: ShardId(0), parent: 1, journal, summary, ledger_changes };
+        let part = OpenPart { epoch: 2, shards: vec![cut], in_flight: BatchList::default() };
+        let byte_count = part.encode(&[Arc::new(parent)]).report.byte_count;
+        assert!(byte_count < 1_000, "the layer repeats the ledger in {byte_count} bytes");
+    }
+
+    #[test]
     fn the_changed_range_is_exact_at_every_chunk_boundary() {
         let before = [0; 200];
         for first in 0..before.len() {
