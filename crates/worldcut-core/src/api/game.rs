@@ -6,7 +6,7 @@ use std::panic::catch_unwind;
 
 use foldhash::fast::FixedState;
 use serde_json::Value as Json;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Blob, Component, Context, Error, Message, Outcome, Result, Sender, Stored, Zone};
 use super::{Key, MAX_TAG, MAX_VIEW_RADIUS};
@@ -316,12 +316,15 @@ impl Game {
         );
         let tick_handlers = BTreeSet::from_iter(self.tick_handlers.keys());
         let interface = (types, &self.layouts, &self.signatures, handlers, tick_handlers);
+        // Only the check of every shard, at a start of the whole world, compares sampled layouts.
+        let seed =
+            if self.layouts.values().all(|it| it.is_complete()) { 0 } else { executable_hash };
         self.build = Some(Build {
             program_hash: xxh3_64_with_seed(
                 self.parameters.to_string().as_bytes(),
                 executable_hash,
             ),
-            type_hash: xxh3_64(&codec::encode(&interface)),
+            type_hash: xxh3_64_with_seed(&codec::encode(&interface), seed),
         });
     }
 

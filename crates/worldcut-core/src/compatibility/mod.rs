@@ -44,7 +44,8 @@ pub struct Build {
     /// A hash of the executable and the game's parameters.
     pub program_hash: u64,
     /// A hash of the tags, versions and layouts of the stored types, and of the signatures of the
-    /// handlers. Two builds can exchange messages only if it is equal.
+    /// handlers, and of the executable if a layout needs samples. Two builds can exchange messages
+    /// only if it is equal.
     pub type_hash: u64,
 }
 

@@ -139,3 +139,19 @@ fn a_world_without_samples_loads_and_gets_them_from_its_values() {
     assert_eq!(install_build::<(Code, u32)>(shard), "");
     assert_eq!(install_build::<(Code, i32)>(shard), "`self.1` was u32 and is now i32");
 }
+
+#[test]
+fn two_executables_share_a_world_only_if_their_layouts_need_no_samples() {
+    #[derive(Serialize, Deserialize)]
+    enum Rank {
+        #[serde(alias = "Chief")]
+        Leader,
+    }
+
+    fn can_share_world<T: Field>() -> bool {
+        let [old, new] = [1, 2].map(|hash| build_game::<T>(hash).get_build().unwrap().type_hash);
+        old == new
+    }
+    assert!(can_share_world::<(Rank, u32, Code)>());
+    assert!(!can_share_world::<(Code, u32)>());
+}

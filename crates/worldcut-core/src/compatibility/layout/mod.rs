@@ -61,8 +61,12 @@ impl Layout {
     }
 
     /// Returns whether the tracer has reached every value.
-    pub(super) fn is_complete(&self) -> bool {
-        self.0.iter().all(|node| node.format != Format::Unknown)
+    pub(crate) fn is_complete(&self) -> bool {
+        // An enum lists its aliases as variants, which no value has.
+        let parents = self.0.iter().filter(|node| !matches!(node.format, Format::Enum(_)));
+        parents
+            .flat_map(|node| &node.children)
+            .all(|child| self.0[*child].format != Format::Unknown)
     }
 
     /// Adds the value at `path` and its descendants, unless its type is in `indices`.
