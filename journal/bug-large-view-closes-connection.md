@@ -17,3 +17,6 @@ The SDKs double their timeout after a silent connection, but reset it at the nex
 now keep it while a `sync` or a frame of 64 KiB is recent (`test_keyframes_that_outlast_the_timeout_cost_one_reconnect`). A limit on a view's bytes
 was rejected: it would hide objects from players on fast links, and a slower link would still time out. Such a client reconnects once for each
 doubling, and a frame can take up to 64 s.
+
+An independent model tester then found that the Rust SDK kept its WebSocket library's limit of 16 MiB for a frame, and so reconnected without end
+near a larger view. It now has none, like the others (`test_a_keyframe_has_no_size_limit`).

@@ -142,3 +142,18 @@ def test_keyframes_that_outlast_the_timeout_cost_one_reconnect(
     driver = start_driver(language, cleanup, time_out, send_slow_keyframes, compression=None)
     wait_until(lambda: driver.count_events("update") == 2 or driver.count_events("sync") > 1)
     assert driver.count_events("sync") == 1
+
+
+@pytest.mark.parametrize("language", DRIVER_COMMANDS)
+def test_a_keyframe_has_no_size_limit(language: str, cleanup: ExitStack) -> None:
+    def send_large_keyframe(socket: ServerConnection) -> None:
+        # Its first row is removed again, so that the driver has little to print.
+        edits = encode_values(INSERT, 0, "Sign", 1, "1" * (65 << 20), REMOVE, 0)
+        socket.send(
+            encode_keyframe(1, 1, 0) + encode_record(0, ENTERED | EDITED, 9, "plot", 2, edits)
+        )
+
+    # A busy host may need several connections, each with a longer timeout.
+    driver = start_driver(language, cleanup, *[send_large_keyframe] * 6, compression=None)
+    [plot] = driver.wait_for_event("update")["update"]["objects"]
+    assert plot["kind"] == "plot"

@@ -26,7 +26,9 @@ pub async fn connect_websocket(
     read_buffer_bytes: usize,
     connector: Option<Connector>,
 ) -> io::Result<WebSocket> {
-    let config = WebSocketConfig::default().read_buffer_size(read_buffer_bytes);
+    // A view has no limit on its bytes, and travels as one frame.
+    let config = WebSocketConfig::default().max_frame_size(None).max_message_size(None);
+    let config = config.read_buffer_size(read_buffer_bytes);
     let connector = match connector {
         None if url.starts_with("wss:") => Some(build_default_connector()?),
         connector => connector,

@@ -4,7 +4,9 @@ use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize};
 
-use super::progress::{Progress, READ_ONLY_BIT, follows_effects, inherit_effects};
+use super::progress::{
+    FAILED_AFTER_COMMIT_BIT, Progress, READ_ONLY_BIT, follows_effects, inherit_effects,
+};
 use super::{ATTACHED_POCKET, Asset, Context, Error, MAIN_POCKET, Message, Pocket};
 use super::{Result, Sender, Stored, check_size};
 use crate::codec::Slice;
@@ -283,6 +285,14 @@ impl Context<'_> {
         self.executor.staging.stage_message(&Envelope { shard, to, stamp: None, cargo, body });
     }
 
+    /// Returns the row of the handler's call, if that has no continuation. It then holds no game data.
+    pub(crate) fn find_forwarding_row(&self) -> Option<&[u8]> {
+        let staging = &self.executor.staging;
+        let has_called = staging.step_count == 1 && staging.reply_type.is_none();
+        let row = self.read_row(RowKey::new(tag::CALL, has_called.then_some(staging.call_id)?))?;
+        crate::codec::decode::<CallRow>(row).ok()?.continuation.is_none().then_some(row)
+    }
+
     /// Ends a handler that returned a [`Step`]: sends its reply, unless a call will supply one.
     pub(crate) fn conclude_step(&mut self) -> Result<()> {
         let staging = &mut self.executor.staging;
@@ -309,10 +319,15 @@ impl Context<'_> {
             Origin::CallerWithRefund { .. } => unreachable!("a handler's origin has no refund"),
             Origin::Caller { object, shard, call_id } => {
                 let staging = &self.executor.staging;
-                let is_read_only = outcome.is_ok()
-                    && staging.progress == Progress::FirstStep
-                    && !staging.has_effects();
-                let call_id = if is_read_only { call_id | READ_ONLY_BIT } else { call_id };
+                let call_id = match outcome {
+                    Ok(_) if staging.progress == Progress::FirstStep && !staging.has_effects() => {
+                        call_id | READ_ONLY_BIT
+                    }
+                    Err(_) if staging.progress >= Progress::CallerChanged => {
+                        call_id | FAILED_AFTER_COMMIT_BIT
+                    }
+                    _ => call_id,
+                };
                 let withdrawal = self.withdraw_assets(ATTACHED_POCKET, &[Asset::All])?;
                 if let Ok(value) = outcome {
                     let byte_count = value.bytes.0.len() + withdrawal.get_byte_count();

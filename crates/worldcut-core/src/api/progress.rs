@@ -8,8 +8,10 @@ use super::{Error, Origin};
 const UPSTREAM_CHANGED_BIT: u64 = 1 << 60;
 const CALLER_CHANGED_BIT: u64 = 1 << 61;
 const CALLEE_COMMITTED_BIT: u64 = 1 << 62;
-/// Only a reply has this bit: the callee has changed nothing.
+/// Only a reply with a value has this bit: the callee has changed nothing.
 pub(super) const READ_ONLY_BIT: u64 = 1 << 63;
+/// The same bit in a reply with an error: an earlier step of the callee, or its own callee, had effects.
+pub(super) const FAILED_AFTER_COMMIT_BIT: u64 = READ_ONLY_BIT;
 
 /// The codes of failures that the engine imposes on a handler.
 const ENGINE_CODES: [&str; 6] = [
@@ -45,8 +47,12 @@ impl Progress {
 
     /// Returns the progress after a reply with `reply_id` and `error`, and the id of its call.
     pub(crate) fn from_reply(reply_id: u64, error: Option<&Error>) -> (Self, u64) {
-        let has_committed =
-            error.map_or(reply_id & READ_ONLY_BIT == 0, |error| error.code == Error::INCOMPLETE);
+        let has_committed = match error {
+            None => reply_id & READ_ONLY_BIT == 0,
+            Some(error) => {
+                reply_id & FAILED_AFTER_COMMIT_BIT != 0 || error.code == Error::INCOMPLETE
+            }
+        };
         let progress = if has_committed || reply_id & CALLEE_COMMITTED_BIT != 0 {
             Self::CalleeCommitted
         } else if reply_id & CALLER_CHANGED_BIT != 0 {

@@ -369,3 +369,46 @@ fn the_pressure_that_large_replies_report_does_not_sustain_itself() {
     assert_eq!(buy_through_broker(0, 1, Pressure::High), ("value".into(), false));
     assert_eq!(buy_through_broker(0, 1, Pressure::Full), ("value".into(), true));
 }
+
+#[test]
+fn an_engine_error_is_incomplete_after_a_broker_has_kept_a_fee_and_passed_on_an_error() {
+    for (fee, expected) in [(0, Error::UNSUPPORTED), (1, Error::INCOMPLETE)] {
+        let mut world = TestWorld::new(|game| {
+            game.add_action("delegate", |cx, Delegate { broker, buy }| {
+                let continuation = Conclude(Buy { then: "call".into(), ..buy.clone() });
+                cx.call_then(broker, buy, &[], continuation)
+            });
+            game.add_handler("broker", move |cx, buy: Buy| {
+                if fee > 0 {
+                    cx.mint_currency(GOLD, fee, 0)?;
+                }
+                cx.call(buy.shop, buy, &[])
+            });
+            game.add_handler("shop", sell);
+            game.add_continuation(conclude);
+            game.add_type::<Unhandled>();
+        });
+        let [buyer, broker, shop] = ["buyer", "broker", "shop"]
+            .map(|kind| world.create_object(ShardId(0), kind, |_| Ok(())));
+        let buy = Buy { shop, price: 0, answer: "error".into(), then: String::new() };
+        let id =
+            world.submit_action(buyer, json!({"kind": "delegate", "broker": broker, "buy": buy}));
+        assert_eq!(Market { world, buyer, shop }.describe_result(id), expected);
+    }
+}
+
+#[test]
+fn an_object_above_its_size_limit_still_forwards_a_call() {
+    let mut market = Market::new();
+    let buyer = market.buyer;
+    for _ in 0..18 {
+        let result = market.world.run_handler(market.shop, |context| {
+            let item = context.mint_item("x".repeat(1_000_000), 0)?;
+            context.credit_assets(buyer, Pocket::Main, &[Asset::Item(item)])
+        });
+        result.unwrap();
+    }
+    market.world.deliver_all_messages();
+    assert_eq!(market.buy(0, "", ""), ("value".into(), 0));
+    assert_eq!(market.buy(0, "", "reply"), (Error::LIMIT_EXCEEDED.into(), 0));
+}

@@ -197,6 +197,23 @@ fn pipelined_crossings_journal_few_rows_and_keep_every_result() {
     }
 }
 
+#[test]
+fn unacknowledged_results_ask_for_a_snapshot_although_migrations_pack_them() {
+    let mut world = TestWorld::new(|game| {
+        game.add_action("cross", |cx, Cross { index }| {
+            cx.migrate_to(ShardId(index / 1_000 % 2))?;
+            cx.reply(String::new())
+        });
+    });
+    let player = world.create_object(ShardId(0), "player", |_| Ok(()));
+    for index in 0..5_000 {
+        assert!(index > 3_000 || world.executor.low_budget_epoch.is_none());
+        world.submit_action(player, json!({"kind": "cross", "index": index}));
+        world.deliver_all_messages();
+    }
+    assert_eq!(world.executor.low_budget_epoch, Some(world.executor.epoch));
+}
+
 #[derive(Serialize, Deserialize, Component)]
 #[worldcut(tag = 3, key = u64, crate = crate::api)]
 struct Letter(String);

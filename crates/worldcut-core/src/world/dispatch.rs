@@ -2,6 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use super::object::get_row_bytes;
 use super::{Executor, Shard};
 use crate::api::{ATTACHED_POCKET, CallRow, Context, Error, MAIN_POCKET, MAX_OBJECT_BYTES};
 use crate::api::{Game, MAX_SENT_BYTES, Origin, Progress, Result, Sender, Zone, check_size};
@@ -171,6 +172,7 @@ impl Dispatcher<'_> {
                 _ => progress,
             };
             self.execute_engine_step(invocation, |context| {
+                context.executor.staging.progress = progress;
                 context.attach_refund_after(refund, |_| Ok(()))?;
                 context.answer_origin(Err(&progress.qualify_error(error).truncate()))
             });
@@ -366,8 +368,15 @@ fn check_object_limits(context: &Context) -> Result<()> {
     // Credits cannot be refused, so an object can be above the limit. It may shrink, but not move.
     let may_stay_large = staging.migration_target.is_none();
     let current_bytes = if may_stay_large { context.object.get_byte_count() } else { 0 };
-    match staging.rows.find_excess_size(context.object, MAX_OBJECT_BYTES.max(current_bytes)) {
+    let limit = MAX_OBJECT_BYTES.max(current_bytes);
+    match staging.rows.find_excess_size(context.object, limit) {
         None => Ok(()),
+        // Operators and services act through a zone's object, which unclaimed assets can fill.
+        Some(size)
+            if may_stay_large && size <= limit + get_row_bytes(context.find_forwarding_row()) =>
+        {
+            Ok(())
+        }
         Some(size) => Err(Error::new(
             Error::LIMIT_EXCEEDED,
             format!("object {} would have {size} bytes, above {MAX_OBJECT_BYTES}", context.id),

@@ -339,6 +339,9 @@ impl Context<'_> {
         if is_full {
             self.answer_caller(caller, EventKind::Refused(Refusal::Overloaded));
         } else {
+            // A client pauses at half the limit, and packed results cost too little to show that.
+            let count_limit = 2 * MAX_UNACKNOWLEDGED_ACTIONS as usize;
+            self.executor.check_budget((seq - session.ack_seq) as usize, count_limit);
             session.next_seq += 1;
             session.confirmed = caller.connection;
             self.write_row(action_key, &ActionRow::Running { start_epoch: self.executor.epoch });
@@ -365,7 +368,6 @@ impl Context<'_> {
             Ok(Err(error)) => return Err(error),
             Err(error) => (ResultKind::Error, self.encode_error(error)),
         };
-        // The cost counts each action too, so this precedes the limits on their number.
         self.executor.check_budget(self.object.get_result_cost() + json.len(), MAX_RESULT_COST);
         let epoch = self.executor.epoch;
         let epoch_count = epoch - start_epoch;
