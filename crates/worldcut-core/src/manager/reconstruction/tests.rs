@@ -74,6 +74,24 @@ fn a_store_that_was_added_while_the_running_ones_were_down_counts_as_silent() {
     assert!(result.as_ref().is_err_and(|it| it.contains("store-2, store-3")), "{result:?}");
 }
 
+/// The last placement of the removal of machine 0 has reached no store, and store 3 is down.
+#[test]
+#[should_panic(expected = "may be only on store-0, store-3")]
+fn known_issue_a_recovery_needs_no_store_whose_removal_has_finished() {
+    let machines = (0..4).map(|rack| Machine { host: format!("host-{rack}"), rack });
+    let mut topology = Topology::new(machines.collect(), WorldMap::new(3, 1), |_| 0);
+    let stores = Vec::from_iter(topology.list_nodes(Role::Store).skip(1));
+    let mut status = build_status(9, true);
+    let copy = &mut status.inventory.as_mut().unwrap().catalog_copy;
+    let placement = Arc::make_mut(copy.placement.as_mut().unwrap());
+    placement.topology = Arc::new(topology.clone());
+    placement.groups.iter_mut().for_each(|group| group.stores.clone_from(&stores));
+    topology.machines.remove(&0);
+    topology.nodes.retain(|_, address| address.machine != 0);
+    let statuses = stores[..2].iter().map(|store| (*store, status.clone())).collect();
+    check_recovery(&Arc::new(topology), &Settings::default(), &statuses, None).unwrap();
+}
+
 /// `up --restore` does nothing only if the lineage has the restore, so it must fail without one.
 #[test]
 fn a_lineage_shows_that_its_witnesses_had_damaged_pins() {
