@@ -29,10 +29,16 @@ that was the lease.
 **Cost.** More and smaller files where the disk is under 72 times `store.segment_bytes`. More merging while space is low, and a longer chain
 of deltas to load after a pinned base.
 
-**What remains.** Files that were written before a disk shrank, or by an older build, can be too large to empty
-(`known_issue_a_store_recovers_from_a_full_disk_with_files_from_a_larger_one`). That needs the release of parts of a file, which was not tried.
+## Files from a larger disk
 
-Such a store can also be full again for some seconds after its error has ended, since emptying a large file takes the whole reserve
-(`known_issue_a_recovered_store_does_not_fill_its_disk_to_empty_a_large_file`). The tester's clusters move their first bases from a larger
-disk, and 1 of 16 still did that. Emptying large files only when no other work is left changed neither result (1 of 8), and was undone. A repair that
-fetches whole bases beside the old ones may be the other cause; that was not checked.
+Files that were written before a disk shrank, or by an older build, could be too large to empty. Emptying one also took the whole reserve, so a store
+was full again for some seconds. Emptying them only when no other work is left did not help, and was undone.
+
+A store that is low on space now punches holes where such a file has garbage, which copies nothing. It first records the ranges in `FILE.holes`, so that a start and
+the scrubber skip them. Truncating the file from its end would have needed whole frames, and one frame can hold every base. Using holes in every large file left an
+existing test's store just low on space, because partial pages stay. So only files that the spare space cannot take get them.
+
+**Tests.** `a_store_recovers_from_a_full_disk_with_files_from_a_larger_one`, `a_recovered_store_does_not_fill_its_disk_to_empty_a_large_file`,
+`holes_are_no_damage_to_a_scrub_or_a_start`.
+
+**Cost.** 16 bytes of memory for each dead block until its file is removed. A file system without holes behaves as before, and a log whose frames are under two pages gains nothing.

@@ -16,5 +16,4 @@ anything, and the restore is the remedy.
 
 **Cost.** A world that is not blocked cannot be restored while some group has no store that has caught up.
 
-**Narrowed.** A group with under two running stores needs no confirmation. Requiring one refused restores that earlier only
-blocked until the stores returned, which two tests of backups showed.
+**Later.** That fix also exempted a group with under two running stores. [Another](bug-restore-frees-only-copy.md) closed both gaps.

@@ -56,11 +56,12 @@ pub fn list_unavailable_snapshots(statuses: &BTreeMap<NodeId, &StoreStatus>) -> 
     lost.map(|(_, id)| *id).collect()
 }
 
-/// Returns whether `status` confirms that its store has snapshot `id` of `group`, and a recent one.
+/// Returns whether `status` confirms that its store has `group`'s part of snapshot `id`, which is
+/// pinned or the newest.
 pub(crate) fn has_snapshot(status: &StoreStatus, group: u32, id: Epoch) -> bool {
     match status.unavailable_pins.get(&group) {
         Some(pins) => !pins.snapshots.contains(&id),
-        None => status.whole_groups.contains(&group),
+        None => status.whole_groups.contains(&group) || status.other_pins.contains(&(group, id)),
     }
 }
 

@@ -1,6 +1,6 @@
 //! An in-memory [`Disk`] that fails in every way that the trait allows, for tests and simulation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
@@ -14,6 +14,8 @@ use super::Disk;
 pub struct MemoryDisk(Mutex<State>);
 
 type InodeNumber = u64;
+
+const PAGE_BYTES: u64 = 4 << 10;
 
 #[derive(Clone)]
 struct State {
@@ -40,6 +42,8 @@ struct Inode {
     /// Bytes whose sync failed. They are readable until the next power loss.
     failed_ranges: Vec<Range<usize>>,
     corrupted_offsets: Vec<usize>,
+    /// The indices of the pages that take no space.
+    punched_pages: BTreeSet<u64>,
 }
 
 /// One atomic change to the directory: a creation, a renaming or a removal.
@@ -256,9 +260,21 @@ impl Disk for MemoryDisk {
     }
 
     fn measure_free_bytes(&self) -> Option<u64> {
-        let capacity_bytes = self.lock_state().capacity_bytes?;
-        let used_bytes = self.list_files().ok()?.iter().map(|(_, length)| length).sum();
-        Some(capacity_bytes.saturating_sub(used_bytes))
+        let state = self.lock_state();
+        let capacity_bytes = state.capacity_bytes?;
+        let inodes = state.directory.values().map(|number| &state.inodes[number]);
+        let sizes =
+            inodes.map(|it| it.bytes.len() as u64 - it.punched_pages.len() as u64 * PAGE_BYTES);
+        Some(capacity_bytes.saturating_sub(sizes.sum()))
+    }
+
+    fn punch_hole(&self, name: &str, range: Range<u64>) -> io::Result<()> {
+        let mut state = self.lock_state();
+        state.inject_error()?;
+        let inode = state.find_inode(name)?;
+        inode.bytes[range.start as usize..range.end as usize].fill(0);
+        inode.punched_pages.extend(range.start.div_ceil(PAGE_BYTES)..range.end / PAGE_BYTES);
+        Ok(())
     }
 
     fn get_sector_bytes(&self) -> u64 {

@@ -4,6 +4,7 @@ mod memory;
 mod records;
 
 use std::io;
+use std::ops::Range;
 
 pub use memory::MemoryDisk;
 pub use records::decode_format_version;
@@ -42,6 +43,12 @@ pub trait Disk: Send + Sync + 'static {
     /// Frees the memory that caches the file's synced contents, for later appends to reuse. It is
     /// only advice, and changes the result of no other call.
     fn release_cache(&self, _name: &str) {}
+
+    /// Frees the space of the file's bytes in `range`, which read as zeros afterwards. The file keeps
+    /// its length. A power loss may undo that.
+    fn punch_hole(&self, _name: &str, _range: Range<u64>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 
     fn sync_directory(&self) -> io::Result<()>;
 

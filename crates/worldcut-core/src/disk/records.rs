@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 use super::Disk;
 use crate::codec;
 
-pub(crate) struct RecordFile {
-    pub name: &'static str,
+pub(crate) struct RecordFile<'a> {
+    pub name: &'a str,
     /// Holds the next contents until they are durable.
     pub temporary_name: &'static str,
     pub version: u32,
 }
 
-impl RecordFile {
+impl RecordFile<'_> {
     /// Returns the contents of a file that holds `value`.
     pub(crate) fn encode(&self, value: &impl Serialize) -> Vec<u8> {
         let mut bytes = Vec::new();

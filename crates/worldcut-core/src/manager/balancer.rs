@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::observations::LeaderContext;
-use crate::ids::{NodeId, ShardId};
+use crate::ids::{Incarnation, NodeId, ShardId};
 
 /// Servers measure their load about once a second.
 pub(super) const SAMPLE_PERIOD: Duration = Duration::from_secs(1);
@@ -56,6 +56,8 @@ pub(super) struct Balancer {
     next_sample_time: Duration,
     /// The number of consecutive samples in which each server has been overloaded.
     overload_counts: BTreeMap<NodeId, u32>,
+    /// The processes whose binary could not read a shard that was moving to them. They get no other.
+    pub incompatible_servers: BTreeMap<NodeId, Incarnation>,
 }
 
 impl Balancer {
@@ -74,6 +76,10 @@ impl Balancer {
             return None;
         }
         let mut layout = Layout::new(context);
+        self.incompatible_servers.retain(|id, it| health.get_incarnation(*id) == Some(*it));
+        for (id, server) in &mut layout.servers {
+            server.is_target &= !self.incompatible_servers.contains_key(id);
+        }
         layout.empty_leaving_servers();
         layout.fill_servers();
         if is_sample_due {

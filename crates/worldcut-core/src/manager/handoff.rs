@@ -9,6 +9,7 @@ use super::join_names;
 use super::observations::LeaderContext;
 use crate::ids::{Epoch, Generation, NodeId, ShardId};
 use crate::placement::Handoff;
+use crate::protocol::admin::INCOMPATIBLE_BUILD;
 use crate::protocol::control::ServerStatus;
 
 /// A preload that takes this many failure timeouts is cancelled, so that others can proceed.
@@ -118,6 +119,18 @@ impl Handoffs {
 
     fn finish_preload(&mut self, context: LeaderContext, handoff: &Handoff) -> Option<Change> {
         let LeaderContext { placement, health, rounds, .. } = context;
+        // The ban of an owner would cost a rollback, so it only stops being a target.
+        for target in handoff.targets.values().filter(|it| rounds.is_essential(**it)) {
+            let Some(status) = health.get_member_status(placement, *target) else { continue };
+            if let Some(error) = &status.load_error
+                && error.starts_with(INCOMPATIBLE_BUILD)
+            {
+                tracing::warn!("cancelling a handoff, since {target} cannot take shards: {error}");
+                self.balancer.incompatible_servers.insert(*target, status.incarnation);
+                self.queue.clear();
+                return Some(edit_placement(placement, |next| next.handoff = None));
+            }
+        }
         if health.clock > self.start_time + health.timeout * PRELOAD_TIMEOUTS
             || !handoff.targets.values().all(|target| context.catalog.is_assignable(*target))
             || context.catalog.newest.id > handoff.preload

@@ -78,6 +78,17 @@ pub(super) fn find_holder(context: LeaderContext, shard: ShardId) -> NodeId {
     }
 }
 
+/// Returns the result of [`find_holder`], unless that server is lost or has reported that it cannot
+/// load `shard`.
+pub(super) fn find_live_holder(context: LeaderContext, shard: ShardId) -> Option<NodeId> {
+    let LeaderContext { placement, health, .. } = context;
+    let holder = find_holder(context, shard);
+    let status = health.get_member_status(placement, holder);
+    let has_shard = health.describe_loss(holder, placement.members.get(&holder)?).is_none()
+        && status.is_none_or(|status| !status.missing_shards.contains(&shard));
+    has_shard.then_some(holder)
+}
+
 /// Lists the servers that wait for a cut to write a lost shard, or for the stores to supply one
 /// that its source still has. Enough stores must work to take a new base.
 pub(super) fn list_stalled_servers(context: LeaderContext) -> BTreeSet<NodeId> {

@@ -266,6 +266,8 @@ pub struct StoreStatus {
     pub whole_groups: Vec<u32>,
     /// By group index, if the store lacks nothing else of the group.
     pub unavailable_pins: BTreeMap<u32, UnavailablePins>,
+    /// The pinned snapshots that the store has of its other groups, each with the group's index.
+    pub other_pins: BTreeSet<(u32, Epoch)>,
     pub disk_bytes: u64,
     /// The free space of the store's file system, as of its last write or removal.
     pub free_bytes: Option<u64>,

@@ -74,6 +74,15 @@ pub(super) struct Pong {
     /// For another router: the gateway index, in ascending order, of each router that the sender
     /// cannot reach over one link or two.
     pub unreachable: Vec<u32>,
+    /// For a node: the nodes to which the sender has no route, in ascending order.
+    pub unroutable_nodes: Vec<NodeId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Ping {
+    pub time: Time,
+    /// The sender is a node that has had no answer from its own router for some time.
+    pub is_home_silent: bool,
 }
 
 fn pack_node(node: NodeId) -> [u8; 4] {

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use self::authenticator::Authenticator;
 use self::authenticator::Tag;
 pub use self::cost::Periods;
-use self::frame::{Header, Kind, Pong};
+use self::frame::{Header, Kind, Ping, Pong};
 pub use self::frame::{find_sending_node, has_urgent_frame, split_frames};
 pub use self::grid::{Grid, RouterIndex};
 use self::markers::{Combiner, Output, Stage};
@@ -50,6 +50,9 @@ use crate::topology::Topology;
 
 /// A router that gets a frame with this hop count connects to the receiving node itself.
 const LAST_HOP_COUNT: u8 = 3;
+
+/// A router without a neighbor reports a node as unroutable after this many periods of silence.
+const UNROUTABLE_PERIOD_COUNT: u32 = 3 * MAX_SILENT_PERIOD_COUNT;
 
 /// One end of a link. A router is a thread of a gateway, and has that gateway's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -254,8 +257,22 @@ impl Router {
         }
     }
 
-    fn answer_ping(&mut self, peer: Endpoint, ping_time: Time) {
+    /// Lists the silent nodes that no other router can reach in this one's place. If most nodes are
+    /// silent, the cause is probably an overload, which direct connections would make worse.
+    fn list_unroutable_nodes(&self) -> Vec<NodeId> {
+        if self.detached_nodes.is_empty()
+            || 2 * self.detached_nodes.len() > self.silent_period_counts.len()
+            || self.routes.find_live_neighbor(&self.grid, 0).is_some()
+        {
+            return Vec::new();
+        }
+        let silent = self.silent_period_counts.iter().filter(|it| it.1 > UNROUTABLE_PERIOD_COUNT);
+        silent.map(|(node, _)| *node).collect()
+    }
+
+    fn answer_ping(&mut self, peer: Endpoint, Ping { time: ping_time, is_home_silent }: Ping) {
         let (mut round_trips_us, mut unreachable) = (Vec::new(), Vec::new());
+        let mut unroutable_nodes = Vec::new();
         match peer {
             Endpoint::Router(_) => {
                 round_trips_us = self.routes.list_round_trips_us(&self.grid);
@@ -263,15 +280,17 @@ impl Router {
             }
             Endpoint::Node(node) => {
                 if let Ok(index) = self.silent_period_counts.binary_search_by_key(&node, |it| it.0)
+                    && !is_home_silent
                 {
                     self.silent_period_counts[index].1 = 0;
                     self.detached_nodes.retain(|other| *other != node);
                 }
+                unroutable_nodes = self.list_unroutable_nodes();
             }
         }
         // A pause of the process delays only one step.
         let queue_delay = self.step_delays[0].min(self.step_delays[1]);
-        let pong = Pong { ping_time, queue_delay, round_trips_us, unreachable };
+        let pong = Pong { ping_time, queue_delay, round_trips_us, unreachable, unroutable_nodes };
         self.send_value(peer, Kind::Pong, &pong);
     }
 
@@ -288,8 +307,9 @@ impl Router {
             }
             *count = count.saturating_add(1);
         }
+        let ping = Ping { time: now, is_home_silent: false };
         for router in self.routes.start_period(&self.grid) {
-            self.send_value(Endpoint::Router(self.grid.list_routers()[router]), Kind::Ping, &now);
+            self.send_value(Endpoint::Router(self.grid.list_routers()[router]), Kind::Ping, &ping);
         }
     }
 

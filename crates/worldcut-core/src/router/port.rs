@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::authenticator::{Authenticator, Tag, schedule_exchanges};
 use super::copies::{Copies, count_turns};
-use super::frame::{Header, Kind, Pong, split_frames};
+use super::frame::{Header, Kind, Ping, Pong, split_frames};
 use super::placements::Placements;
 use super::uplink::Uplink;
 use super::{Grid, Periods, cost};
@@ -38,6 +38,8 @@ pub struct Port {
     copies: Copies,
     placements: Placements,
     queue_delay: Duration,
+    /// The current router's [`Pong::unroutable_nodes`].
+    unroutable_nodes: Vec<NodeId>,
     /// Frames for the current router, and the time at which the first was added.
     frames: Vec<u8>,
     first_frame_time: Time,
@@ -68,6 +70,7 @@ impl Port {
             copies: Copies::new(id, core_count, topology.nodes.len(), &settings.failure),
             placements: Placements::default(),
             queue_delay: Duration::ZERO,
+            unroutable_nodes: Vec::new(),
             frames: Vec::new(),
             first_frame_time: Time::ZERO,
             message_buffer: Vec::new(),
@@ -135,6 +138,7 @@ impl Port {
     fn select_kind(&self, to: NodeId, message: &Message) -> Option<Kind> {
         match message.get_lane() {
             _ if to == self.id || to.role == Role::Tool => None,
+            Lane::World if self.unroutable_nodes.binary_search(&to).is_ok() => None,
             Lane::World => Some(Kind::Message),
             _ => (self.is_control_routed && message.is_routed_control()).then_some(Kind::Control),
         }
@@ -222,7 +226,11 @@ impl Port {
                 Kind::Pong => {
                     self.uplink.handle_pong(from);
                     if from == self.uplink.get_router() {
-                        self.queue_delay = codec::decode::<Pong>(payload)?.queue_delay;
+                        let pong: Pong = codec::decode(payload)?;
+                        self.queue_delay = pong.queue_delay;
+                        if self.is_mesh_possible {
+                            self.unroutable_nodes = pong.unroutable_nodes;
+                        }
                     }
                 }
                 Kind::Counts | Kind::Marker | Kind::Ping => {}
@@ -239,6 +247,9 @@ impl Port {
             self.copies.forget_peer(from);
         }
         self.placements.record_message(from, message);
+        if message.get_lane() == Lane::World && from.role != Role::Tool {
+            self.uplink.handle_bypass();
+        }
         if message.is_routed_control() {
             self.copies.record_copy(now, from);
         } else if let (Role::Manager, Message::CopyRequest) = (from.role, message) {
@@ -249,8 +260,12 @@ impl Port {
     /// Reports that the process of the gateway `router` is not running.
     pub fn handle_refusal(&mut self, now: Time, router: NodeId) {
         if self.uplink.handle_refusal(router) {
-            self.append_value(now, Kind::Ping, self.uplink.get_router(), &now);
+            self.append_value(now, Kind::Ping, self.uplink.get_router(), &self.build_ping(now));
         }
+    }
+
+    fn build_ping(&self, time: Time) -> Ping {
+        Ping { time, is_home_silent: self.uplink.is_home_silent() }
     }
 
     /// Passes the packets that are due to `write`, with their routers, and returns the latest time
@@ -271,10 +286,11 @@ impl Port {
                 self.uplink.start_period();
             }
             let (home, router) = (self.uplink.get_home(), self.uplink.get_router());
-            self.append_value(now, Kind::Ping, router, &now);
+            let ping = self.build_ping(now);
+            self.append_value(now, Kind::Ping, router, &ping);
             if router != home {
                 let mut packet = Vec::new();
-                Header::new(Kind::Ping, self.id, home).append_value(&mut packet, &now);
+                Header::new(Kind::Ping, self.id, home).append_value(&mut packet, &ping);
                 write(home, &mut packet);
             }
         }

@@ -23,6 +23,10 @@ pub(super) struct Uplink {
     refusal_count: usize,
     has_home_answered: bool,
     home_answer_count: u32,
+    /// The periods since the node's own router last answered.
+    home_silent_period_count: u32,
+    /// A peer has connected directly during this silence, so its router has no route to this node.
+    is_bypassed: bool,
 }
 
 impl Uplink {
@@ -42,6 +46,8 @@ impl Uplink {
             refusal_count: 0,
             has_home_answered: false,
             home_answer_count: 0,
+            home_silent_period_count: 0,
+            is_bypassed: false,
         }
     }
 
@@ -56,6 +62,16 @@ impl Uplink {
     pub(super) fn has_router(&self) -> bool {
         self.refusal_count < self.routers.len()
             && self.silent_period_count < MAX_OUTAGE_PERIOD_COUNT
+            && !self.is_bypassed
+    }
+
+    pub(super) fn is_home_silent(&self) -> bool {
+        self.home_silent_period_count > MAX_SILENT_PERIOD_COUNT
+    }
+
+    /// Records that a message which routers should carry has come over a direct connection.
+    pub(super) fn handle_bypass(&mut self) {
+        self.is_bypassed |= self.is_searching();
     }
 
     /// Returns whether a failover has not ended the silence.
@@ -72,10 +88,12 @@ impl Uplink {
             self.current_index = index;
         }
         if router == self.get_router() {
-            (self.silent_period_count, self.refusal_count) = (0, 0);
+            (self.silent_period_count, self.refusal_count, self.is_bypassed) = (0, 0, false);
             self.failover_period_count = MAX_SILENT_PERIOD_COUNT;
         }
-        self.has_home_answered |= router == self.get_home();
+        if router == self.get_home() {
+            (self.has_home_answered, self.home_silent_period_count) = (true, 0);
+        }
     }
 
     /// Returns whether there is another router to try at once.
@@ -100,6 +118,7 @@ impl Uplink {
             self.current_index = 0;
         }
         self.silent_period_count = self.silent_period_count.saturating_add(1);
+        self.home_silent_period_count = self.home_silent_period_count.saturating_add(1);
     }
 
     /// Each failover costs a handshake and loses messages, which slows overloaded routers further.

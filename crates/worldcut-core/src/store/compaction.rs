@@ -128,7 +128,7 @@ impl Compactor {
         let free_bytes = free_bytes.saturating_sub(SHARED_RESERVE_BYTES);
         let max_bytes = (free_bytes / 2).min(files.space.get_max_file_bytes());
         self.fold_budget.free_bytes = files.space.get_unreserved_bytes();
-        self.fold_budget.max_reclaimable_bytes = 2 * files.space.get_max_file_bytes();
+        self.fold_budget.max_reclaimable_bytes = files.space.get_max_reclaimable_bytes();
         let plan = (files
             .space
             .is_low()

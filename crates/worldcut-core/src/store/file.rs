@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use super::frame::Entry;
+use super::holes::Garbage;
 use super::space::Space;
 use crate::archive::Block;
 use crate::disk::Disk;
@@ -66,11 +67,14 @@ pub(super) struct File {
     pub is_damaged: AtomicBool,
     /// Set by [`FileTable::mark_sparse_files`]. Compaction moves the live blocks.
     pub is_sparse: AtomicBool,
-    block_bytes: AtomicU64,
+    pub block_bytes: AtomicU64,
     pub live_bytes: AtomicU64,
+    /// The part of `length` that takes no space any more.
+    pub hole_bytes: AtomicU64,
+    pub garbage: Garbage,
     /// Shared by every file of the store.
     written_bytes: Arc<AtomicU64>,
-    space: Arc<Space>,
+    pub space: Arc<Space>,
 }
 
 impl File {
@@ -85,6 +89,12 @@ impl File {
 
     pub(super) fn get_garbage_bytes(&self) -> u64 {
         self.block_bytes.load(Relaxed).saturating_sub(self.live_bytes.load(Relaxed))
+    }
+
+    /// Returns whether emptying the file would take so much of compaction's reserve that writes stop.
+    pub(super) fn is_oversized(&self) -> bool {
+        let max_bytes = self.space.get_max_reclaimable_bytes();
+        self.live_bytes.load(Relaxed) > max_bytes.max(self.space.get_unreserved_bytes())
     }
 
     pub(super) fn has_live_blocks(&self) -> bool {
@@ -112,10 +122,11 @@ impl File {
             result => result,
         };
         let mut result = remove_file(&self.name);
-        if self.is_damaged.load(Relaxed) {
-            // A damaged file must not come back without its marker.
+        if self.is_damaged.load(Relaxed) || self.garbage.has_released_ranges() {
+            // The file must not come back without its marker, or the record of its holes.
             result = result.and_then(|()| self.disk.sync_directory());
             result = result.and_then(|()| remove_file(&self.get_marker_name()));
+            result = result.and_then(|()| remove_file(&self.get_holes_name()));
         }
         self.space.measure_free_bytes(&*self.disk);
         if let Err(error) = &result {
@@ -173,6 +184,7 @@ impl StoredBlock {
 impl Drop for StoredBlock {
     fn drop(&mut self) {
         self.file.live_bytes.fetch_sub(self.entry.length.into(), Relaxed);
+        self.file.garbage.add_range(self.offset..self.offset + u64::from(self.entry.length));
     }
 }
 
@@ -213,6 +225,8 @@ impl FileTable {
             is_sparse: AtomicBool::default(),
             block_bytes: AtomicU64::default(),
             live_bytes: AtomicU64::default(),
+            hole_bytes: AtomicU64::default(),
+            garbage: Garbage::default(),
             written_bytes: self.written_bytes.clone(),
             space: self.space.clone(),
         });
@@ -254,6 +268,17 @@ impl FileTable {
         unused.map(|(_, file)| file).chain(failed.map(|(_, file)| file)).collect()
     }
 
+    /// Lists the oversized, closed and intact files that have new garbage.
+    pub(super) fn list_releasable_files(&self) -> Vec<Arc<File>> {
+        let files = self.list_files().filter(|file| {
+            file.is_oversized()
+                && !file.is_open.load(Relaxed)
+                && !file.is_damaged.load(Relaxed)
+                && file.garbage.has_new_ranges()
+        });
+        files.cloned().collect()
+    }
+
     /// Takes back the `files` whose removal has failed.
     pub(super) fn retry_removals(&mut self, now: Time, files: Vec<Arc<File>>) {
         self.failed_removals.extend(files.into_iter().map(|it| (now + REMOVAL_RETRY_DELAY, it)));
@@ -274,7 +299,9 @@ impl FileTable {
     }
 
     pub(super) fn get_disk_bytes(&self) -> u64 {
-        self.list_files().map(|file| file.length.load(Relaxed)).sum()
+        self.list_files()
+            .map(|it| it.length.load(Relaxed).saturating_sub(it.hole_bytes.load(Relaxed)))
+            .sum()
     }
 
     pub(super) fn get_written_bytes(&self) -> u64 {

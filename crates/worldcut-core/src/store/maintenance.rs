@@ -27,6 +27,7 @@ impl Store {
         if self.files.space.is_low() {
             // Successive plans would fill the disk before the files that they have emptied are gone.
             self.remove_unused_files(now, effects);
+            self.release_garbage(effects);
             if self.removal_count > 0 {
                 return;
             }
@@ -57,6 +58,23 @@ impl Store {
                 StoreEvent(Event::Removed(unused_files))
             });
         }
+    }
+
+    /// Frees the garbage inside oversized files. One such job runs at a time.
+    fn release_garbage(&mut self, effects: &mut Effects<StoreEvent>) {
+        let files = self.files.list_releasable_files();
+        if files.is_empty() || self.removal_count > 0 || self.has_unread_layers(None) {
+            return;
+        }
+        self.removal_count += 1;
+        effects.spawn(JobClass::Background, move || {
+            for file in files {
+                if let Err(error) = file.release_garbage() {
+                    tracing::debug!(file = file.name, %error, "cannot free a part of a file");
+                }
+            }
+            StoreEvent(Event::Removed(Vec::new()))
+        });
     }
 
     pub(super) fn handle_removal(

@@ -16,6 +16,7 @@ mod directives;
 mod disk_errors;
 mod file;
 mod frame;
+mod holes;
 mod index;
 mod log_cache;
 mod maintenance;
@@ -111,7 +112,7 @@ pub struct Store {
     bulk: Appender,
     streams: Streams,
     compactor: Compactor,
-    /// The running jobs that remove files.
+    /// The running jobs that remove files, or the garbage in them.
     removal_count: usize,
     repairer: Repairer,
     scrubber: Scrubber,

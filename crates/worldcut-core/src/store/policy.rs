@@ -168,8 +168,10 @@ impl Plan {
         let get_live_bytes = |file: &File| file.live_bytes.load(Relaxed);
         let ratio =
             if files.space.is_nearly_full() { MAX_RECLAIM_RATIO } else { LOW_SPACE_RECLAIM_RATIO };
+        // An oversized file is emptied only where no holes can free its garbage.
         let mut candidates = Vec::from_iter(files.list_files().filter(|file| {
             !file.is_open.load(Relaxed)
+                && (file.hole_bytes.load(Relaxed) == 0 || !file.is_oversized())
                 && (1..file.get_garbage_bytes() * ratio).contains(&get_live_bytes(file))
         }));
         let layers = index.graphs.values().flat_map(Graph::list_layers);

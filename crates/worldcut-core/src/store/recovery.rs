@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::file::{File, FileTable, StoredBlock, parse_file_name};
 use super::frame::{Record, Watermark};
+use super::holes;
 use super::index::Index;
 use super::read_retry::UnreadFile;
 use super::scan::FileScan;
@@ -51,12 +52,20 @@ impl Recovery {
         }
         // Names sort by number, so a block that was copied is indexed at its newest location.
         for (name, length) in listing.iter().cloned() {
+            // The record of a removed file's holes must not apply to a new one.
+            if let Some((number, _)) = name.strip_suffix(holes::EXTENSION).and_then(parse_file_name)
+            {
+                recovery.files.reserve_numbers(number);
+            }
             if let Some((number, kind)) = parse_file_name(&name) {
                 let file = recovery.files.add_file(number, name, kind);
                 file.length.store(length, Relaxed);
-                let marker = file.get_marker_name();
-                if listing.binary_search_by(|(name, _)| name.cmp(&marker)).is_ok() {
+                let is_listed = |name| listing.binary_search_by(|it| it.0.cmp(&name)).is_ok();
+                if is_listed(file.get_marker_name()) {
                     file.is_damaged.store(true, Relaxed);
+                }
+                if is_listed(file.get_holes_name()) {
+                    file.read_holes();
                 }
                 recovery.add_scan(FileScan::read(&file, 0)?);
             }

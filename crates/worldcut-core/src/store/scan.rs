@@ -55,7 +55,8 @@ impl FileScan {
         let (length, mut last_entries) = (file.length.load(Relaxed), Vec::new());
         while offset < length {
             match Frame::read(file, offset, length) {
-                Ok(frame) => {
+                Ok(mut frame) => {
+                    frame.entries.retain(|(offset, _)| !file.garbage.is_released(*offset));
                     scan.add_synced_blocks(std::mem::replace(&mut last_entries, frame.entries));
                     scan.watermark = scan.watermark.max(Some(frame.watermark));
                     scan.last_offset = std::mem::replace(&mut offset, frame.end);

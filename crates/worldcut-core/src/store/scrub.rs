@@ -87,8 +87,9 @@ fn verify_frame(
     let payload =
         Bytes::from(file.disk.read_at(&file.name, start, (frame.end - start) as usize)?);
     bad_blocks.extend(frame.entries.into_iter().filter(|(offset, entry)| {
-        let offset = (offset - start) as usize;
-        entry.build_block(payload.slice(offset..offset + entry.length as usize)).verify().is_err()
+        let index = (offset - start) as usize;
+        entry.build_block(payload.slice(index..index + entry.length as usize)).verify().is_err()
+            && !file.garbage.is_released(*offset)
     }));
     Ok(frame.end)
 }

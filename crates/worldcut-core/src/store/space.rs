@@ -97,6 +97,11 @@ impl Space {
         (reserve.min(MAX_COMPACTION_RESERVE_BYTES) / FILES_PER_RESERVE).max(MIN_FILE_BYTES)
     }
 
+    /// Returns the live bytes of a file that a full store can always empty.
+    pub(super) fn get_max_reclaimable_bytes(&self) -> u64 {
+        2 * self.get_max_file_bytes()
+    }
+
     fn get_compaction_reserve(&self) -> u64 {
         (self.archive_bytes.load(Relaxed) / COMPACTION_RESERVE_DIVISOR)
             .min(MAX_COMPACTION_RESERVE_BYTES)

@@ -1,6 +1,6 @@
 //! Builds the store's status and its inventory of snapshots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Store;
 use super::requirements::has_same_replicas;
@@ -18,6 +18,7 @@ impl Store {
         let mut groups = self.list_repaired_groups();
         let whole_groups = groups.iter().filter(|(_, pins)| pins.possible_sources.is_empty());
         let whole_groups = whole_groups.map(|(index, _)| *index).collect();
+        let other_pins = self.list_other_pins(&groups);
         groups.retain(|_, pins| !pins.snapshots.is_empty());
         StoreStatus {
             incarnation: self.config.incarnation,
@@ -28,6 +29,7 @@ impl Store {
             disk_bytes: self.files.get_disk_bytes() + self.catalog.byte_count,
             whole_groups,
             unavailable_pins: groups,
+            other_pins,
             free_bytes: self.files.space.get_free_bytes(),
             written_bytes: self.files.get_written_bytes(),
             repaired_bytes: self.repairer.fetched_bytes,
@@ -70,6 +72,22 @@ impl Store {
             epochs: epochs.collect(),
             retained_snapshots: self.recovery_file.get_snapshots(),
         })
+    }
+
+    /// See [`StoreStatus::other_pins`].
+    fn list_other_pins(&self, repaired: &BTreeMap<u32, UnavailablePins>) -> BTreeSet<(u32, Epoch)> {
+        let Some(placement) = &self.placement else { return BTreeSet::new() };
+        let groups = (0..).zip(&placement.groups).filter(|(index, group)| {
+            !repaired.contains_key(index) && group.list_holders().any(|it| it == self.config.id)
+        });
+        let pins = groups.flat_map(|(index, _)| {
+            let shards = placement.topology.map.list_shards().zip(&placement.shards);
+            let shards = shards.filter(|(_, shard)| shard.group == index);
+            let graphs = Vec::from_iter(shards.map(|(shard, _)| self.index.get_graph(shard)));
+            let pins = placement.pinned.iter().map(move |pin| (index, *pin));
+            pins.filter(move |(_, pin)| graphs.iter().all(|graph| graph.is_reachable(*pin)))
+        });
+        pins.collect()
     }
 
     /// Returns the groups of which the store holds all that it can get, with what it cannot.

@@ -49,6 +49,28 @@ fn losing_a_router_causes_no_rollback() -> Result {
     lose_a_router(build_manual_plan())
 }
 
+/// The routers are those of one host and of several, and the link fails in either or both directions.
+#[test]
+fn a_server_that_is_cut_off_from_its_router_stops_no_snapshot() -> Result {
+    let (server, gateway) = (vec![SERVERS[0]], vec![GATEWAYS[0]]);
+    let outages = [
+        Outage::between(server.clone(), gateway.clone()),
+        Outage { is_two_way: false, ..Outage::between(server.clone(), gateway.clone()) },
+        Outage { is_two_way: false, ..Outage::between(gateway, server) },
+    ];
+    for (relay_count, outage) in [1, 3].into_iter().flat_map(|n| outages.clone().map(|it| (n, it)))
+    {
+        let (has_views, credits_per_tick) = (false, 4);
+        let mut plan = Plan { has_views, credits_per_tick, ..build_manual_plan().with_routers() };
+        plan.settings.transport.relay_count = relay_count;
+        let mut simulation = start_cluster(plan)?;
+        println!("relay_count = {relay_count}, {outage:?}");
+        simulation.inject_fault(Fault::Outage(outage), FAULT_DURATION);
+        expect_continuous_play(simulation)?;
+    }
+    Ok(())
+}
+
 pub fn lose_both_forwarders(plan: Plan) -> Result {
     let mut simulation = start_busy_cluster(Plan { machine_count: 13, server_count: 13, ..plan })?;
     let settings = &simulation.get_plan().settings.transport;

@@ -224,6 +224,14 @@ impl Disk for FileDisk {
         }
     }
 
+    #[cfg(target_os = "linux")]
+    fn punch_hole(&self, name: &str, range: std::ops::Range<u64>) -> io::Result<()> {
+        use rustix::fs::{FallocateFlags, fallocate};
+        let file = open_file(&self.directory, name, OFlags::WRONLY)?;
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(fallocate(file, flags, range.start, range.end - range.start)?)
+    }
+
     fn sync_directory(&self) -> io::Result<()> {
         self.delay_sync();
         self.reserve.iter().for_each(Reserve::refill);
@@ -315,6 +323,18 @@ mod tests {
         assert_eq!(disk.read_at("b", 5998, 4).unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
         disk.remove_file("b").unwrap();
         assert_eq!(disk.read_at("b", 0, 1).unwrap_err().kind(), io::ErrorKind::NotFound);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_hole_frees_its_space_and_changes_no_other_byte() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(directory.path(), &FaultHooks::default()).unwrap();
+        disk.append("a", &[&vec![1; 3 << 20]]).and_then(|()| disk.sync_file("a")).unwrap();
+        disk.punch_hole("a", 1 << 20..2 << 20).unwrap();
+        let expected = [1, 0, 1].map(|byte| vec![byte; 1 << 20]).concat();
+        assert!(disk.read_at("a", 0, 3 << 20).unwrap() == expected);
+        assert!(directory.path().join("a").metadata().unwrap().blocks() * 512 < 3 << 20);
     }
 
     #[test]

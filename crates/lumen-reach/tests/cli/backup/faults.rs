@@ -229,14 +229,19 @@ fn a_push_during_a_restore_waits_for_it() {
     backup.verify_all_copies();
 }
 
-/// Restores snapshot `id` with three stores stopped, and starts them once a push has been refused.
+/// Starts an idle cluster in which each store has every shard, so that one can confirm a restore.
+pub(super) fn start_three_machines() -> TestCluster {
+    TestCluster::start(&format!("{IDLE_OPTIONS} --set cluster.machines=3"))
+}
+
+/// Restores snapshot `id` with two of three stores stopped, and starts them once a push has been refused.
 pub(super) fn expect_push_error_during_restore(
     cluster: &TestCluster,
     backup: &TestBackup,
     id: &Value,
 ) {
     let change_stores = |verb: &str| {
-        (1..4).for_each(|index| drop(cluster.run_command(&format!("node {verb} store-{index}"))));
+        (1..3).for_each(|index| drop(cluster.run_command(&format!("node {verb} store-{index}"))));
     };
     // With one store, the restore starts but cannot complete its first snapshot.
     change_stores("stop");
@@ -252,7 +257,7 @@ pub(super) fn expect_push_error_during_restore(
 
 #[test]
 fn a_push_during_a_restore_reports_no_fork() {
-    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    let (cluster, backup) = (start_three_machines(), TestBackup::new());
     let id = cluster.run_json("snapshot create")["id"].take();
     cluster.run_command("snapshot create");
     backup.push_from(&cluster);

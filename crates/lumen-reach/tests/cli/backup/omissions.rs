@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use super::faults::expect_push_error_during_restore;
-use super::{IDLE_OPTIONS, TestBackup, get_leader_status, wait_until_idle};
+use super::faults::{expect_push_error_during_restore, start_three_machines};
+use super::{TestBackup, get_leader_status, wait_until_idle};
 use crate::support::{TestCluster, wait_until};
 
 #[test]
@@ -29,7 +29,7 @@ fn a_lost_snapshot_is_reported_and_later_ones_are_copied() {
 
 #[test]
 fn a_push_fails_during_a_blocked_restore_of_the_newest_copy() {
-    let (cluster, backup) = (TestCluster::start(IDLE_OPTIONS), TestBackup::new());
+    let (cluster, backup) = (start_three_machines(), TestBackup::new());
     wait_until_idle(&cluster);
     let id = cluster.run_json("snapshot create")["id"].take();
     backup.push_from(&cluster);

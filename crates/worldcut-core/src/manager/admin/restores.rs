@@ -1,5 +1,6 @@
 //! Requests to restore a snapshot.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Evaluator, NOT_STARTED, Step, StepResult, WaitingRequest};
@@ -10,9 +11,9 @@ use crate::manager::catalog::{
     Change, Hold, KeptSnapshot, Operation, OrderStage, SUPERSEDED_RESTORE, SnapshotOrder,
 };
 use crate::manager::generations::StartError;
+use crate::manager::lost_chains::find_live_holder;
 use crate::manager::observations::LeaderContext;
-use crate::manager::retention;
-use crate::placement::ShardPlacement;
+use crate::manager::{join_names, retention};
 use crate::protocol::admin::AdminReply;
 
 /// How long a restore waits for a snapshot of the running world, beyond [`SAVE_DURATION_FACTOR`] times
@@ -42,7 +43,11 @@ impl Evaluator<'_> {
         if health.list_unavailable_snapshots().contains(&id) {
             return Err(format!("cannot restore: no running store has all of snapshot {id}"));
         }
-        if let Some(step) = self.save_replaced_world(&mut waiting.restore) {
+        let step = match self.save_replaced_world(&mut waiting.restore) {
+            None => self.await_stored_copies(&waiting.restore, id)?,
+            step => step,
+        };
+        if let Some(step) = step {
             // Snapshot `id` may be the newest, which the next one supersedes.
             self.retention.renew_lease(id, health.clock);
             let pin = || Change::Keep(KeptSnapshot { info: base.clone(), hold: Hold::Reading });
@@ -51,9 +56,6 @@ impl Evaluator<'_> {
             } else {
                 Step::Propose(vec![pin()])
             });
-        }
-        if let Some(result) = self.await_stored_copy(&waiting.restore, id) {
-            return result;
         }
         let mut changes = match self.recovery.plan_restore(self.context, base) {
             Ok(changes) if health.clock < waiting.repeat_time + START_TIMEOUT => changes,
@@ -91,29 +93,58 @@ impl Evaluator<'_> {
         (catalog.newest.id < epoch).then_some(Step::AwaitSnapshot(epoch))
     }
 
-    /// Returns the wait for a store of each group to confirm snapshot `id`, or the refusal at its end.
-    ///
-    /// A store reports a missing snapshot only once it has the newest. Until then the servers may
-    /// have the only copy of the world, which the restore frees. A blocked world has none to lose.
-    fn await_stored_copy(&self, progress: &RestoreProgress, id: Epoch) -> Option<StepResult> {
-        let LeaderContext { placement, health, .. } = self.context;
-        let is_confirmed = |shard: &ShardPlacement| {
-            let stores = placement.groups[shard.group as usize].list_holders();
-            let running = Vec::from_iter(stores.filter(|it| health.is_up(*it)));
-            // With most of a group down, the restore blocks until those stores return.
-            running.len() < 2
-                || running.iter().any(|it| has_snapshot(&health.stores[it].status, shard.group, id))
+    /// Returns the wait for the stores' confirmations that the restore of snapshot `id` needs, or the
+    /// refusal at its end.
+    fn await_stored_copies(
+        &self,
+        progress: &RestoreProgress,
+        id: Epoch,
+    ) -> Result<Option<Step>, String> {
+        match self.check_stored_copies(id) {
+            Ok(()) => Ok(None),
+            Err(_) if Some(self.context.health.clock) < progress.save_deadline => {
+                Ok(Some(NOT_STARTED))
+            }
+            Err(reason) => Err(format!("cannot restore now: {reason}")),
+        }
+    }
+
+    /// Checks that the restore of snapshot `id` neither blocks a world that runs, nor frees the only
+    /// copy of a shard. A stopped store confirms nothing, since its disk may be lost.
+    fn check_stored_copies(&self, id: Epoch) -> Result<(), String> {
+        let context @ LeaderContext { placement, catalog, health, .. } = self.context;
+        let list_unconfirmed = |id: Epoch| {
+            Vec::from_iter(placement.topology.map.list_shards().filter(|shard| {
+                let group = placement.shards[shard.to_index()].group;
+                let stores = placement.get_group(*shard).list_holders();
+                let mut running = stores.filter(|store| health.is_up(*store));
+                !running.any(|store| has_snapshot(&health.stores[&store].status, group, id))
+            }))
         };
-        if self.blocked_reason.is_some() || placement.shards.iter().all(is_confirmed) {
-            return None;
+        let unsaved = list_unconfirmed(catalog.newest.id);
+        let holders =
+            Vec::from_iter(unsaved.iter().filter_map(|it| find_live_holder(context, *it)));
+        let is_blocked = self.blocked_reason.is_some();
+        if is_blocked && holders.is_empty() {
+            return Ok(());
         }
-        if Some(health.clock) < progress.save_deadline {
-            return Some(Ok(NOT_STARTED));
+        if !list_unconfirmed(id).is_empty() {
+            return Err(format!(
+                "the running stores have not confirmed that they have all of snapshot {id}; start \
+                 every store, and repeat the command when they have caught up"
+            ));
         }
-        Some(Err(format!(
-            "cannot restore now: the running stores have not confirmed that they have all of \
-                 snapshot {id}; start every store, and repeat the command when they have caught up"
-        )))
+        // If no running node has some shard, the others cannot be saved, and only a restore helps.
+        if holders.is_empty() || is_blocked && holders.len() < unsaved.len() {
+            return Ok(());
+        }
+        Err(format!(
+            "the running stores have not confirmed that they have shards {} of the world that it \
+             would replace; start every store and repeat the command when they have caught up, or \
+             stop {} to give those shards up",
+            join_names(unsaved),
+            join_names(BTreeSet::from_iter(holders))
+        ))
     }
 
     /// Returns `None` if snapshot `id` has never been restored, or only by restores that were

@@ -158,8 +158,7 @@ fn an_empty_server_that_cannot_read_its_preload_holds_up_no_drain() {
 }
 
 #[test]
-#[should_panic(expected = "the drain waits for the timeout of the preload")]
-fn known_issue_an_owner_that_cannot_read_its_preload_holds_up_no_drain() {
+fn an_owner_that_cannot_read_its_preload_holds_up_no_drain() {
     let mut cluster = Cluster::launch(4, 4);
     set_type_hash(&mut cluster, 0..3, 1);
     cluster.edit_server_status(to_server(3), |status| {

@@ -170,3 +170,18 @@ fn fill_store_and_release_pins(seed: u64) {
     let status = cluster.get_status(0);
     assert!(status.disk_error.is_none() && !status.is_low_on_space(), "{status:?}");
 }
+
+#[test]
+fn a_store_without_the_newest_snapshot_reports_the_pins_that_it_has() {
+    let mut cluster = build_cluster(1, 3);
+    let pin = cluster.pin_snapshot();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_status(0).other_pins, [].into());
+    cluster.kill_store(0);
+    cluster.complete_snapshots(3);
+    cluster.pin_snapshot();
+    (1..3).for_each(|store| cluster.kill_store(store));
+    cluster.start_store(0);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_status(0).other_pins, [(0, pin)].into());
+}

@@ -138,8 +138,7 @@ fn a_store_that_has_recovered_from_a_full_disk_does_not_fill_it_again() {
 }
 
 #[test]
-#[should_panic(expected = "the store is full again")]
-fn known_issue_a_recovered_store_does_not_fill_its_disk_to_empty_a_large_file() {
+fn a_recovered_store_does_not_fill_its_disk_to_empty_a_large_file() {
     for seed in 0..4 {
         let settings = Cluster::new(seed).settings;
         assert_store_stays_writable(
@@ -194,10 +193,8 @@ fn a_store_that_is_low_on_space_writes_no_second_base_beside_a_pinned_one() {
     assert!(disk_bytes < base_bytes * 11 / 10, "{disk_bytes} bytes for bases of {base_bytes}");
 }
 
-/// Only the removal of a whole file frees space, and the reserve cannot take what is live in this one.
-#[test]
-#[should_panic(expected = "the store stays full")]
-fn known_issue_a_store_recovers_from_a_full_disk_with_files_from_a_larger_one() {
+/// Returns a cluster whose store 0 is full, with a log that is far larger than compaction's reserve.
+fn build_cluster_with_large_log() -> Cluster {
     let mut cluster = Cluster::with_shard_count(1, 48);
     cluster.settings = StoreSettings::default();
     cluster.start_store(0);
@@ -205,8 +202,34 @@ fn known_issue_a_store_recovers_from_a_full_disk_with_files_from_a_larger_one() 
     let used_bytes = cluster.get_status(0).disk_bytes;
     cluster.disks[0].set_capacity(SHARED_RESERVE_BYTES + used_bytes + used_bytes / 7);
     fill_store(&mut cluster, usize::MAX);
+    cluster
+}
+
+#[test]
+fn a_store_recovers_from_a_full_disk_with_files_from_a_larger_one() {
+    let mut cluster = build_cluster_with_large_log();
     cluster.run_for(90 * SECOND);
     assert_eq!(cluster.get_status(0).disk_error, None, "the store stays full");
+}
+
+#[test]
+fn holes_are_no_damage_to_a_scrub_or_a_start() {
+    let mut cluster = build_cluster_with_small_disk(1, 2, Cluster::new(1).settings);
+    fill_store(&mut cluster, 4);
+    cluster.change_placement(|placement| placement.pinned.clear());
+    let mut has_had_holes = false;
+    for _ in 0..10 {
+        cluster.run_for(SECOND * 3 / 2);
+        assert_eq!(cluster.get_status(0).corrupt_block_count, 0);
+        cluster.disks[0].lose_power();
+        cluster.start_store(0);
+        assert_eq!(cluster.get_status(0).read_error, None);
+        let names = cluster.list_file_names(0);
+        assert!(!names.iter().any(|name| name.ends_with(".damaged")), "{names:?}");
+        has_had_holes |= names.iter().any(|name| name.ends_with(".holes"));
+    }
+    assert!(has_had_holes);
+    assert_store_recovers(&mut cluster, 1);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use super::{build_create_request, expect_failure, expect_snapshot, list_named};
 use crate::ids::Epoch;
 use crate::manager::tests::{Cluster, SECOND, to_server, to_store};
-use crate::protocol::admin::AdminRequest;
+use crate::protocol::admin::{AdminReply, AdminRequest};
 
 fn create_named(cluster: &mut Cluster, name: &str) -> Epoch {
     expect_snapshot(cluster.run_request(build_create_request(false, name))).id
@@ -117,4 +117,100 @@ fn a_running_world_is_not_replaced_by_a_snapshot_that_no_store_has_confirmed() {
     cluster.status_edits.remove(&to_store(0));
     expect_snapshot(cluster.run_request(request));
     assert_eq!(cluster.get_placement().base, id);
+}
+
+/// Repeats the restore of snapshot `id` until shortly before its timeout, and expects a refusal.
+fn expect_refusal(cluster: &mut Cluster, id: Epoch, text: &str) {
+    let (request, base) = (AdminRequest::RestoreSnapshot { id }, cluster.get_placement().base);
+    for _ in 0..18 {
+        cluster.ask_managers(1, &request);
+        cluster.run_for(SECOND);
+    }
+    assert_eq!(cluster.get_placement().base, base, "the restore has started");
+    expect_failure(cluster.finish_request(1, request), text);
+}
+
+/// Makes every store lack the newest snapshot of `groups`, and have only `pins` of them.
+fn lose_newest_snapshot(cluster: &mut Cluster, groups: &'static [u32], pins: &[Epoch]) {
+    for store in (0..3).map(to_store) {
+        let pins = pins.to_vec();
+        cluster.edit_store_status(store, move |status| {
+            status.whole_groups.retain(|group| !groups.contains(group));
+            let other_pins = groups.iter().flat_map(|group| pins.iter().map(|id| (*group, *id)));
+            status.other_pins = other_pins.collect();
+        });
+    }
+    cluster.run_for(SECOND);
+}
+
+/// Blocks the world, because server 0 can load none of its shards.
+fn lose_loaded_shards(cluster: &mut Cluster) {
+    let placement = cluster.get_placement();
+    let shards = placement.topology.map.list_shards();
+    let shards = Vec::from_iter(shards.filter(|it| placement.get_owner(*it, 0) == to_server(0)));
+    cluster.edit_server_status(to_server(0), move |status| {
+        if status.generation == 1 {
+            (status.is_loaded, status.missing_shards) = (false, shards.clone());
+        }
+    });
+    cluster.run_for(SECOND);
+    cluster.expect_blocked("no store can supply");
+}
+
+#[test]
+fn a_restore_frees_no_shard_whose_only_running_store_lacks_it() {
+    let mut cluster = Cluster::launch(3, 3);
+    let id = create_named(&mut cluster, "old");
+    lose_newest_snapshot(&mut cluster, &[1], &[id]);
+    [1, 2].into_iter().for_each(|index| cluster.kill_node(to_store(index)));
+    expect_refusal(&mut cluster, id, "stop server-2 to give those shards up");
+}
+
+#[test]
+fn a_restore_of_a_blocked_world_frees_no_shard_of_a_snapshot_that_can_still_be_saved() {
+    let mut cluster = Cluster::launch(3, 3);
+    let id = create_named(&mut cluster, "old");
+    lose_newest_snapshot(&mut cluster, &[1], &[id]);
+    cluster.edit_server_status(to_server(0), |status| {
+        (status.is_loaded, status.load_error) = (false, Some("cannot import shard 0".into()));
+    });
+    cluster.run_for(SECOND);
+    cluster.expect_blocked("cannot import");
+    expect_refusal(&mut cluster, id, "stop server-2 to give those shards up");
+}
+
+#[test]
+fn the_remaining_shards_of_a_blocked_world_are_freed_only_for_a_confirmed_snapshot() {
+    let mut cluster = Cluster::launch(3, 3);
+    let id = create_named(&mut cluster, "old");
+    lose_newest_snapshot(&mut cluster, &[0, 1], &[]);
+    lose_loaded_shards(&mut cluster);
+    expect_refusal(&mut cluster, id, "have not confirmed that they have all of snapshot");
+    lose_newest_snapshot(&mut cluster, &[0, 1], &[id]);
+    expect_snapshot(cluster.finish_request(1, AdminRequest::RestoreSnapshot { id }));
+}
+
+#[test]
+fn a_snapshot_that_is_not_retained_stays_while_its_restore_waits_for_the_stores() {
+    let mut cluster = Cluster::launch(3, 3);
+    // One slow snapshot makes the timeout of the restore exceed a lease.
+    cluster.edit_server_status(to_server(0), |status| status.parts.clear());
+    cluster.run_for(20 * SECOND);
+    cluster.status_edits.clear();
+    cluster.expect_progress(SECOND);
+    let AdminReply::Pinned { snapshot, .. } =
+        cluster.run_request(AdminRequest::PinSnapshot { id: None })
+    else {
+        panic!("expected a pinned snapshot");
+    };
+    let request = AdminRequest::RestoreSnapshot { id: snapshot.id };
+    (0..3).for_each(|it| cluster.edit_store_status(to_store(it), |it| it.whole_groups.clear()));
+    cluster.run_for(SECOND / 2);
+    for _ in 0..80 {
+        cluster.ask_managers(1, &request);
+        cluster.run_for(SECOND);
+    }
+    cluster.status_edits.clear();
+    expect_snapshot(cluster.finish_request(1, request));
+    assert_eq!(cluster.get_placement().base, snapshot.id);
 }
