@@ -25,7 +25,7 @@ pub struct Placement {
     /// Its current history is the one of this generation.
     pub lineage: Lineage,
     pub topology: Arc<Topology>,
-    /// The live servers. A server that is not listed with its own incarnation discards its state.
+    /// The live servers. A server that is not listed with its own incarnation runs no shard.
     pub members: BTreeMap<NodeId, Member>,
     /// Indexed by shard.
     pub shards: Vec<ShardPlacement>,

@@ -2,7 +2,8 @@
 //!
 //! Their owners write new bases, each from a cut. No cut is possible once all open snapshots are
 //! used, or while the target of a handoff waits for the stores. A generation in which every server
-//! keeps its state ends both.
+//! keeps its state ends both. It also returns a shard that its owner cannot load to a server with a
+//! spare copy (`server/spare_copies.rs`).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -58,9 +59,14 @@ pub(super) fn list_sole_holders(context: LeaderContext) -> BTreeSet<NodeId> {
     BTreeSet::from_iter(shards.map(|shard| find_holder(context, shard)))
 }
 
-/// Returns the server that has `shard` in memory at the newest complete snapshot, if any has. At a
-/// handoff's last epoch that is the source, until the target has loaded it.
+/// Returns the server that has `shard` in memory at the newest complete snapshot, if any has.
 pub(super) fn find_holder(context: LeaderContext, shard: ShardId) -> NodeId {
+    find_live_holder(context, shard).unwrap_or_else(|| find_assigned_holder(context, shard))
+}
+
+/// Returns the owner of `shard`. At a handoff's last epoch that is the source, until the target has
+/// loaded it.
+fn find_assigned_holder(context: LeaderContext, shard: ShardId) -> NodeId {
     let LeaderContext { placement, health, catalog, .. } = context;
     let base = catalog.newest.id;
     let [source, target] = [base, base + 1].map(|epoch| placement.get_owner(shard, epoch));
@@ -78,15 +84,36 @@ pub(super) fn find_holder(context: LeaderContext, shard: ShardId) -> NodeId {
     }
 }
 
-/// Returns the result of [`find_holder`], unless that server is lost or has reported that it cannot
-/// load `shard`.
+/// Returns the result of [`find_assigned_holder`]. If that server is lost or has reported that it cannot
+/// load `shard`, returns one with a spare copy, which need not be a member yet.
 pub(super) fn find_live_holder(context: LeaderContext, shard: ShardId) -> Option<NodeId> {
     let LeaderContext { placement, health, .. } = context;
-    let holder = find_holder(context, shard);
+    let holder = find_assigned_holder(context, shard);
     let status = health.get_member_status(placement, holder);
     let has_shard = health.describe_loss(holder, placement.members.get(&holder)?).is_none()
         && status.is_none_or(|status| !status.missing_shards.contains(&shard));
-    has_shard.then_some(holder)
+    if has_shard || context.catalog.newest.id != placement.base {
+        return has_shard.then_some(holder);
+    }
+    let servers = health.servers.iter().filter(|(server, record)| {
+        record.status.spare_shards.contains(&shard) && has_current_spares(context, **server)
+    });
+    servers.map(|(server, _)| *server).max_by_key(|server| placement.members.contains_key(server))
+}
+
+/// Returns whether `server` is up, and its spare copies are of the newest complete snapshot.
+fn has_current_spares(context: LeaderContext, server: NodeId) -> bool {
+    let LeaderContext { placement, health, catalog, .. } = context;
+    catalog.newest.id == placement.base
+        && health.is_up(server)
+        && health.servers[&server].status.generation == placement.generation
+}
+
+/// Returns whether `server` has a spare copy of a shard that its owner lacks.
+pub(super) fn has_needed_spare(context: LeaderContext, server: NodeId) -> bool {
+    let record = context.health.servers.get(&server);
+    let mut shards = record.into_iter().flat_map(|record| &record.status.spare_shards);
+    shards.any(|shard| find_live_holder(context, *shard) == Some(server))
 }
 
 /// Lists the servers that wait for a cut to write a lost shard, or for the stores to supply one

@@ -14,7 +14,7 @@ use super::generations::{
 };
 use super::health::Health;
 use super::links::Link;
-use super::lost_chains::LostChains;
+use super::lost_chains::{LostChains, has_needed_spare};
 use super::observations::{LeaderContext, Observations};
 use super::quarantine::Quarantine;
 use super::{ManagerOptions, builds, reconstruction};
@@ -173,9 +173,11 @@ impl Recovery {
         let LeaderContext { placement, health, .. } = context;
         let type_hash = self.evictions.choose_type_hash(context);
         let (mut survivors, mut lost) = (BTreeMap::new(), BTreeMap::new());
+        let is_departing =
+            |server| context.catalog.is_departing(server) && !has_needed_spare(context, server);
         for (server, member) in &placement.members {
             let is_failing = is_rolling_back && health.is_failing(*server);
-            let is_removable = context.catalog.is_departing(*server) && !context.is_in_use(*server);
+            let is_removable = is_departing(*server) && !context.is_in_use(*server);
             let cause = (health.describe_loss(*server, member))
                 .or_else(|| self.evictions.get_cause(*server, health).map(str::to_string))
                 .or_else(|| builds::describe_mismatch(*server, type_hash, health))
@@ -189,13 +191,13 @@ impl Recovery {
         let joining = health.servers.iter().filter(|(server, record)| {
             let (server, status) = (**server, &record.status);
             let member = placement.members.get(&server);
-            // A former member must have seen a placement without itself, and so dropped its state.
+            // A former member must have seen a placement without itself, and so stopped its shards.
             let is_empty = member.is_none_or(|member| member.incarnation != status.incarnation)
                 && [0, placement.version].contains(&status.placement_version);
             is_empty
                 && health.is_up(server)
                 && !health.is_nearly_lost(server)
-                && !context.catalog.is_departing(server)
+                && !is_departing(server)
                 && builds::describe_mismatch(server, type_hash, health).is_none()
                 && self.evictions.is_admissible(server, is_rolling_back, health)
         });

@@ -95,6 +95,8 @@ pub struct ServerStatus {
     pub is_preloaded: bool,
     /// Shards that the server must load and that no store can supply.
     pub missing_shards: Vec<ShardId>,
+    /// Other servers' shards that this one has in memory at the generation's base.
+    pub spare_shards: Vec<ShardId>,
     /// Why the server cannot load a shard, if the stores are not the cause.
     pub load_error: Option<String>,
     /// See [`crate::compatibility::Build`].

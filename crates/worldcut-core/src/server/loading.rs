@@ -33,6 +33,8 @@ pub(super) struct Loader {
     pub origin: Epoch,
     /// `None` while a job has it.
     image: Option<Box<Image>>,
+    /// A job is returning the image to `origin`, which cannot fail.
+    is_undoing: bool,
     download: Option<Download>,
     failure_count: usize,
     retry_at: Time,
@@ -123,6 +125,7 @@ impl Loader {
             id: 0,
             origin,
             image,
+            is_undoing: false,
             download: None,
             failure_count: 0,
             retry_at: Time::ZERO,
@@ -133,6 +136,12 @@ impl Loader {
     /// Returns whether the loader holds the whole of `origin` or a later snapshot, and is fetching no other.
     pub(super) fn is_ready(&self) -> bool {
         self.download.is_none() && self.get_epoch() >= Some(self.origin)
+    }
+
+    /// Returns whether the loader needs no store to supply snapshot `epoch`.
+    pub(super) fn has_snapshot(&self, epoch: Epoch) -> bool {
+        self.origin == epoch
+            && (self.is_undoing || self.download.is_none() && self.get_epoch() == Some(epoch))
     }
 
     pub(super) fn is_missing(&self) -> bool {
@@ -240,7 +249,8 @@ impl Server {
         effects: &mut Effects,
     ) {
         let (shard, defects) = (owned.shard.id, self.config.defects);
-        let mut loader = Loader { id: self.generate_id(), ..Loader::new(shard, base) };
+        let mut loader =
+            Loader { id: self.generate_id(), is_undoing: true, ..Loader::new(shard, base) };
         loader.spawn_job(JobClass::Urgent, effects, move |image| {
             let tail = Tail::clone(&owned.roll_back(base, defects));
             *image = Image { shard: owned.shard, tail, epoch: Some(base) };
@@ -256,7 +266,7 @@ impl Server {
             return free_image(result.ok(), effects);
         };
         match result {
-            Ok(image) => loader.image = Some(image),
+            Ok(image) => (loader.image, loader.is_undoing) = (Some(image), false),
             Err(error) => {
                 let (failure_count, mut retry_at) = (loader.failure_count + 1, now + RETRY_DELAY);
                 let blockage = match error {

@@ -20,6 +20,7 @@ mod recovery;
 mod requests;
 mod rewrite;
 mod scheduler;
+mod spare_copies;
 mod status;
 mod step;
 mod tick_queue;
@@ -51,7 +52,7 @@ use self::upload::Uploader;
 use crate::api::Game;
 use crate::defect::Defect;
 use crate::follower::Follower;
-use crate::ids::{NodeId, ShardId};
+use crate::ids::{Epoch, NodeId, ShardId};
 use crate::node::{JobClass, Node, NodeConfig, Time};
 use crate::origin::OriginReader;
 use crate::placement::Placement;
@@ -127,6 +128,8 @@ struct Run {
     ticker: Ticker,
     /// The leader's last advice, and when it expires.
     preload: Option<(Preload, Time)>,
+    /// The generation's base, until a later snapshot is complete. See [`spare_copies`].
+    spare_epoch: Option<Epoch>,
     /// See [`crate::protocol::control::ServerStatus::has_new_build`].
     has_new_build: bool,
     fault: Option<String>,
@@ -217,6 +220,7 @@ impl Server {
         }
         self.directive = Some((leader, directive));
         self.reporter.last_directive = now;
+        self.release_spare_copies(directive.complete, effects);
         self.follow_directive(effects);
     }
 

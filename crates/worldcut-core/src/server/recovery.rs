@@ -27,13 +27,17 @@ impl Server {
         self.executor.process.tracker.set_topology(placement.topology.clone());
         let previous = self.placement.replace(placement.clone());
         let membership = self.find_membership(&placement);
+        // A sibling history may use the number of the base for another snapshot.
+        let locate_base = |it: &Placement| it.lineage.locate(placement.base);
+        let is_base_known = previous.as_deref().map(locate_base) == Some(locate_base(&placement));
+        let spare_epoch = Some(placement.base).filter(|base| *base != 0 && is_base_known);
         let is_same_run = previous.is_some_and(|previous| {
             (previous.get_id().0, previous.generation)
                 == (placement.get_id().0, placement.generation)
                 && self.find_membership(&previous) == membership
         });
         if !is_same_run {
-            self.start_run(&placement, membership.is_some(), effects);
+            self.start_run(&placement, membership.is_some(), spare_epoch, effects);
         }
         self.executor.quarantined.clone_from(&placement.quarantined);
         if self.run.is_member {
@@ -51,11 +55,17 @@ impl Server {
         member.filter(|member| member.incarnation == self.config.incarnation)
     }
 
-    /// Abandons everything after the placement's base. Shards that stay here undo their changes
-    /// in memory. A server that is not a member keeps nothing.
-    fn start_run(&mut self, placement: &Placement, is_member: bool, effects: &mut Effects) {
+    /// Abandons everything after the placement's base. Shards undo their changes in memory, and
+    /// those that leave stay as spare copies of `spare_epoch`.
+    fn start_run(
+        &mut self,
+        placement: &Placement,
+        is_member: bool,
+        spare_epoch: Option<Epoch>,
+        effects: &mut Effects,
+    ) {
         let id = self.generate_id();
-        let run = Run { id, is_member, uploader: Uploader::new(id), ..Run::default() };
+        let run = Run { id, is_member, spare_epoch, uploader: Uploader::new(id), ..Run::default() };
         let abandoned = std::mem::replace(&mut self.run, run);
         let byte_count = abandoned.inbox.get_cost()
             + abandoned.channels.get_unacknowledged_bytes()
@@ -64,12 +74,16 @@ impl Server {
         self.executor.start_generation(placement);
         self.update_owners();
 
-        self.retain_loaders(effects, |_, loader| is_member && loader.origin == placement.base);
+        self.retain_loaders(effects, |_, loader| {
+            is_member && loader.origin == placement.base
+                || spare_epoch.is_some_and(|epoch| loader.has_snapshot(epoch))
+        });
         let (base, is_inline) = (placement.base, self.sum_journal_bytes() <= MAX_INLINE_UNDO_BYTES);
         for (shard, mut owned) in std::mem::take(&mut self.shards) {
-            if !is_member || !self.executor.owns_shard(shard) || owned.get_tail(base).is_none() {
+            let is_staying = is_member && self.executor.owns_shard(shard);
+            if !is_staying && spare_epoch.is_none() || owned.get_tail(base).is_none() {
                 free_shard(owned, effects);
-            } else if is_inline {
+            } else if is_staying && is_inline {
                 owned.roll_back(base, self.config.defects);
                 self.activate_shard(owned, base);
             } else {
@@ -114,7 +128,7 @@ impl Server {
     }
 
     /// Frees the shards that have left, and starts loading those that are or may be this server's.
-    fn reconcile_shards(&mut self, placement: &Placement, effects: &mut Effects) {
+    pub(super) fn reconcile_shards(&mut self, placement: &Placement, effects: &mut Effects) {
         let (own_id, preload) = (self.config.id, self.run.preload.clone());
         // The snapshot from which this server would load `shard`, if it is to have it at all.
         let get_origin = |shard: ShardId| match &placement.handoff {
@@ -134,7 +148,11 @@ impl Server {
         for (shard, loader) in self.loaders.iter_mut().filter(|(_, loader)| loader.is_ready()) {
             loader.origin = loader.origin.max(get_origin(*shard).unwrap_or(0));
         }
-        self.retain_loaders(effects, |shard, loader| get_origin(shard) == Some(loader.origin));
+        let spare_epoch = self.run.spare_epoch;
+        self.retain_loaders(effects, |shard, loader| match get_origin(shard) {
+            Some(origin) => origin == loader.origin,
+            None => spare_epoch.is_some_and(|epoch| loader.has_snapshot(epoch)),
+        });
         for shard in self.executor.map.list_shards() {
             if let Some(origin) = get_origin(shard).filter(|_| !self.shards.contains_key(&shard)) {
                 self.loaders.entry(shard).or_insert_with(|| Loader::new(shard, origin));

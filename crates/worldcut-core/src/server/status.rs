@@ -168,6 +168,7 @@ impl Server {
             is_preloaded: self.run.is_member
                 && self.loaders.values().all(|loader| loader.is_ready()),
             missing_shards,
+            spare_shards: self.list_spare_shards(),
             load_error: self.loaders.values().find_map(|loader| loader.blockage.clone()),
             program_hash: build.map(|build| build.program_hash),
             type_hash: build.map(|build| build.type_hash),

@@ -99,3 +99,37 @@ fn a_broken_link_does_not_remove_the_only_copy_of_a_shard() -> Result {
     wipe_stores(&mut simulation)?;
     check_rewrite(simulation, 20, 0)
 }
+
+#[test]
+fn a_server_that_was_removed_for_its_silence_rewrites_the_only_copy_of_its_shard() -> Result {
+    for fault in [Fault::Pause(vec![SERVERS[1]]), isolate_nodes(&SERVERS[1..])] {
+        let mut simulation = start_loaded_cluster(Plan::without_faults(6))?;
+        simulation.inject_fault(fault, Duration::from_secs(6));
+        wipe_stores(&mut simulation)?;
+        check_rewrite(simulation, 20, 2)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_removed_server_rewrites_a_shard_whose_disks_are_lost_after_its_return() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(6))?;
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Fetch(_)));
+    simulation.inject_fault(Fault::Pause(vec![SERVERS[1]]), Duration::from_secs(4));
+    simulation.run_for(Duration::from_secs(6))?;
+    wipe_stores(&mut simulation)?;
+    simulation.discard_messages();
+    check_rewrite(simulation, 15, 2)
+}
+
+#[test]
+fn a_silent_source_rewrites_the_shard_that_the_target_of_a_handoff_cannot_load() -> Result {
+    let mut simulation = start_loaded_cluster(Plan::without_faults(6))?;
+    let last_epoch = start_handoff(&mut simulation)?;
+    simulation.hold_messages(|_, _, message| matches!(message, Message::Fetch(_)));
+    simulation.run_until("it completes", |it| it.get_newest_snapshot().epoch == last_epoch)?;
+    simulation.inject_fault(Fault::Pause(vec![SERVERS[1]]), Duration::from_secs(6));
+    wipe_stores(&mut simulation)?;
+    simulation.discard_messages();
+    check_rewrite(simulation, 20, 2)
+}
