@@ -212,6 +212,8 @@ fn build_placement(
         last_placements.extend(list_absent_branches(health, branch));
         last_placements.extend(catalog.get_forked_branch());
     }
+    // An abandoned branch ran the same build, so its quarantines hold for the chosen one too.
+    next.quarantined.extend(last_placements.iter().flat_map(|it| &it.quarantined));
     let placements = last_placements.iter().copied().chain(catalog.placement.as_deref());
     let placements = Vec::from_iter(placements);
     let known = placements.iter().map(|it| (it.generation, it.first_epoch, it.version));

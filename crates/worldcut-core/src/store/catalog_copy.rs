@@ -156,6 +156,7 @@ impl CatalogFile {
             || self.copy.placement.as_ref().is_some_and(|old| {
                 (&old.pinned, &old.groups, &old.topology, old.world)
                     != (&placement.pinned, &placement.groups, &placement.topology, placement.world)
+                    || old.quarantined != placement.quarantined
             });
         self.has_changed_history |= !is_same_history;
         (self.copy, self.loss) = (copy, None);

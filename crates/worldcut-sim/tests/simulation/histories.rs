@@ -1,5 +1,6 @@
 //! Recoveries, forks, restores and backups.
 
+mod operator_state;
 mod recoveries;
 
 use std::time::Duration;
