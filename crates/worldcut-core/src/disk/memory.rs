@@ -23,6 +23,9 @@ struct State {
     error_probability: f64,
     /// Reads of the files whose names end with the string fail, if they overlap the range.
     unreadable: Option<(String, Range<u64>)>,
+    /// The indices of the reads that return wrong bytes, where 0 is the next one, and the value of
+    /// each such byte.
+    misreads: (Range<u64>, u8),
     max_append_bytes: usize,
     sector_bytes: usize,
     is_removal_failing: bool,
@@ -124,6 +127,7 @@ impl MemoryDisk {
             random: Pcg64Mcg::seed_from_u64(seed),
             error_probability: 0.0,
             unreadable: None,
+            misreads: (0..0, 0),
             max_append_bytes: usize::MAX,
             sector_bytes: 1,
             is_removal_failing: false,
@@ -150,6 +154,16 @@ impl MemoryDisk {
     /// the previous call. An empty range ends the errors.
     pub fn set_unreadable(&self, suffix: &str, offsets: Range<u64>) {
         self.lock_state().unreadable = (!offsets.is_empty()).then(|| (suffix.into(), offsets));
+    }
+
+    /// Makes the reads at `indices`, where 0 is the next one, return `value` for every byte.
+    pub fn set_misreads(&self, indices: Range<u64>, value: u8) {
+        self.lock_state().misreads = (indices, value);
+    }
+
+    /// Returns whether a read that [`Self::set_misreads`] has selected is still to come.
+    pub fn has_pending_misreads(&self) -> bool {
+        !self.lock_state().misreads.0.is_empty()
     }
 
     /// Makes each append of more than `byte_count` bytes fail, as a nearly used quota does.
@@ -308,6 +322,11 @@ impl Disk for MemoryDisk {
             && offsets.start < offset + length as u64
         {
             return Err(io::Error::other("injected read error"));
+        }
+        let (indices, value) = state.misreads.clone();
+        state.misreads.0 = indices.start.saturating_sub(1)..indices.end.saturating_sub(1);
+        if indices.contains(&0) {
+            return Ok(vec![value; length]);
         }
         let rest = state.find_inode(name)?.bytes.get(offset as usize..);
         let bytes = rest.and_then(|rest| rest.get(..length));

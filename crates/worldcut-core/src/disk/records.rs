@@ -30,7 +30,11 @@ impl RecordFile<'_> {
         let Some((_, length)) = disk.list_files()?.into_iter().find(|file| file.0 == name) else {
             return Ok(None);
         };
-        let bytes = disk.read_at(name, 0, length as usize)?;
+        let mut bytes = disk.read_at(name, 0, length as usize)?;
+        // One read can return wrong bytes of an intact file.
+        if !are_records_intact(&bytes) {
+            bytes = disk.read_at(name, 0, length as usize)?;
+        }
         let rest = &mut bytes.as_slice();
         match decode_record::<u32>(rest)? {
             Some(version) if version > newest => {
@@ -83,6 +87,13 @@ fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let (checksum, rest) = rest.split_first_chunk()?;
     let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
     (compute_checksum(payload) == u32::from_le_bytes(*checksum)).then_some((payload, rest))
+}
+
+fn are_records_intact(mut bytes: &[u8]) -> bool {
+    while let Some((_, rest)) = split_record(bytes) {
+        bytes = rest;
+    }
+    bytes.is_empty()
 }
 
 /// Decodes a record and advances `bytes` past it. Returns `None` if it is torn or damaged.

@@ -95,10 +95,10 @@ impl CatalogFile {
         Ok(file)
     }
 
-    /// Returns the work of a job that reads the file again, if its last read failed.
+    /// Returns the work of a job that reads the file again, if its last read failed or found damage.
     pub(super) fn prepare_read(&self) -> Option<impl FnOnce() -> CatalogRead + use<>> {
         let disk = self.disk.clone();
-        self.is_unread().then_some(move || read_copy(&*disk))
+        self.loss.is_some().then_some(move || read_copy(&*disk))
     }
 
     pub(super) fn handle_read(&mut self, read: CatalogRead) {

@@ -164,8 +164,13 @@ impl StoredBlock {
         self.offset < self.file.synced_length.load(Relaxed)
     }
 
-    /// Reads the block and verifies its checksum.
+    /// Reads the block and verifies its checksum. It counts as corrupt only after two reads.
     pub(super) fn read(self: &Arc<Self>) -> Result<Block, ReadError> {
+        self.read_once()
+            .or_else(|error| if error.is_corrupt { self.read_once() } else { Err(error) })
+    }
+
+    fn read_once(self: &Arc<Self>) -> Result<Block, ReadError> {
         let build_error = |cause, is_corrupt| ReadError { block: self.clone(), cause, is_corrupt };
         let bytes =
             self.file.disk.read_at(&self.file.name, self.offset, self.entry.length as usize);

@@ -1,6 +1,8 @@
 //! Reads again the files whose reads failed at the start. Until that succeeds, the store does not
 //! know what it has: it reports a `read_error`, keeps the files, and tells no fetch that it
 //! lacks a snapshot.
+//!
+//! Files with invalid bytes are read again too, since a disk can return wrong bytes for a while.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -30,22 +32,39 @@ pub(super) struct UnreadFile {
     file: Arc<File>,
     /// The offset of the frame from which to read.
     offset: u64,
-    error: String,
+    /// `None` if every read succeeded, but some returned invalid bytes.
+    error: Option<String>,
+    /// See [`FileScan::has_corrupt_frame`].
+    has_corrupt_frame: bool,
     /// The offsets of the blocks from there on that have been read.
     indexed_offsets: BTreeSet<u64>,
 }
 
 impl UnreadFile {
-    /// Returns what `scan` left unread. A file that does not exist has nothing.
+    /// Returns what `scan` left unread, or found to be invalid.
     pub(super) fn from_scan(scan: &FileScan) -> Option<Self> {
-        let failure =
-            scan.failure.as_ref().filter(|it| it.error.kind() != io::ErrorKind::NotFound)?;
-        let error = format!("cannot read {}: {}", scan.file.name, failure.error);
-        tracing::warn!("{error}");
+        let (file, failure) = (scan.file.clone(), scan.failure.as_ref());
+        let offset = failure.map(|it| it.offset).into_iter().chain(scan.invalid_offset).min()?;
+        let error = failure.map(|failure| format!("cannot read {}: {}", file.name, failure.error));
+        error.iter().for_each(|error| tracing::warn!("{error}"));
         let offsets = scan.synced_blocks.iter().map(|(offset, _)| *offset);
         let offsets = offsets.chain(scan.last_blocks.iter().map(|(offset, _)| *offset));
-        let indexed_offsets = offsets.filter(|offset| *offset > failure.offset).collect();
-        Some(Self { file: scan.file.clone(), offset: failure.offset, error, indexed_offsets })
+        let indexed_offsets = offsets.filter(|it| *it > offset).collect();
+        Some(Self {
+            file,
+            offset,
+            error,
+            has_corrupt_frame: scan.has_corrupt_frame,
+            indexed_offsets,
+        })
+    }
+
+    /// Returns whether this later result only confirms the invalid bytes of `old`.
+    fn is_repeat_of(&self, old: &Self) -> bool {
+        old.error.is_none()
+            && self.offset == old.offset
+            && self.has_corrupt_frame <= old.has_corrupt_frame
+            && self.indexed_offsets.is_subset(&old.indexed_offsets)
     }
 }
 
@@ -78,7 +97,7 @@ impl ReadRetry {
     }
 
     pub(super) fn get_error(&self) -> Option<&String> {
-        self.files.first().map(|file| &file.error)
+        self.files.iter().find_map(|file| file.error.as_ref())
     }
 
     fn get_uptime(&self, now: Time) -> Duration {
@@ -87,15 +106,16 @@ impl ReadRetry {
 
     /// Gives the files up, once the store is whole without them and has tried for long enough.
     pub(super) fn release_files(&mut self, now: Time) {
-        if self.get_uptime(now) >= MIN_UNREAD_FILE_AGE && self.next_attempt_time.is_some() {
-            self.files.clear();
+        if self.next_attempt_time.is_some() {
+            let is_recent = self.get_uptime(now) < MIN_UNREAD_FILE_AGE;
+            self.files.retain(|file| is_recent && file.error.is_some());
         }
     }
 }
 
 impl Store {
     fn has_unread_files(&self) -> bool {
-        !self.read_retry.files.is_empty() || self.catalog.is_unread()
+        self.read_retry.get_error().is_some() || self.catalog.is_unread()
     }
 
     /// Returns whether the store should first read its files, which may show that `placement` lacks
@@ -110,7 +130,9 @@ impl Store {
         self.read_retry.start_time.get_or_insert(now);
         // The leader sends the names again, and a running recovery its directive.
         self.recovery_file.is_unread &= self.read_retry.get_uptime(now) < ADOPTION_DELAY;
-        if !self.has_unread_files() && !self.recovery_file.is_unread
+        if self.read_retry.files.is_empty()
+            && self.catalog.prepare_read().is_none()
+            && !self.recovery_file.is_unread
             || self.read_retry.next_attempt_time.take_if(|time| now >= *time).is_none()
         {
             return;
@@ -140,9 +162,16 @@ impl Store {
             match scan {
                 Ok(scan) => self.add_late_scan(now, old, scan),
                 Err(error) => {
-                    self.read_retry.files.push(UnreadFile { error: error.to_string(), ..old });
+                    self.read_retry
+                        .files
+                        .push(UnreadFile { error: Some(error.to_string()), ..old });
                 }
             }
+        }
+        // A repair may have cleared the name, and must not be undone.
+        if let name @ Some(_) = &mut self.scrubber.scanned_damage.corrupt_file_name {
+            let corrupt_file = self.read_retry.files.iter().find(|file| file.has_corrupt_frame);
+            *name = corrupt_file.map(|it| it.file.name.clone());
         }
         if let Some(read) = attempt.catalog {
             self.catalog.handle_read(read);
@@ -155,6 +184,9 @@ impl Store {
 
     fn add_late_scan(&mut self, now: Time, old: UnreadFile, mut scan: FileScan) {
         if let Some(mut new) = UnreadFile::from_scan(&scan) {
+            if new.is_repeat_of(&old) {
+                return self.read_retry.files.push(old);
+            }
             new.indexed_offsets.extend(old.indexed_offsets.range(new.offset..));
             self.read_retry.files.push(new);
         }

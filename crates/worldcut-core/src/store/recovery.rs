@@ -99,10 +99,10 @@ pub(super) struct ScannedDamage {
 impl ScannedDamage {
     pub(super) fn add_scan(&mut self, scan: &FileScan) {
         let file = &scan.file;
-        if scan.has_invalid_bytes {
+        if scan.invalid_offset.is_some() {
             tracing::warn!(file = file.name, "ignoring a torn or corrupt part of a file");
         }
-        if scan.has_invalid_bytes || file.is_damaged.load(Relaxed) {
+        if scan.invalid_offset.is_some() || file.is_damaged.load(Relaxed) {
             self.files.push(file.clone());
         }
         if scan.has_corrupt_frame {

@@ -27,20 +27,27 @@ pub(super) struct FileScan {
     /// The intact blocks of that frame.
     pub last_blocks: Vec<(u64, Record)>,
     pub failure: Option<ReadFailure>,
-    /// Some bytes fail their checksum, as those of a torn write do.
-    pub has_invalid_bytes: bool,
-    /// They include a frame that may have been synced, so unknown blocks are lost.
+    /// The offset of the frame from which some bytes fail their checksum, as those of a torn write do.
+    pub invalid_offset: Option<u64>,
+    /// Those bytes include a frame that may have been synced, so unknown blocks are lost.
     pub has_corrupt_frame: bool,
     /// The layers of the blocks among them that may have been synced.
     pub corrupt_layers: Vec<LayerId>,
 }
 
 impl FileScan {
-    /// Reads `file` from the frame at `offset` to its end.
+    /// Reads `file` from the frame at `offset` to its end, and a second time if it has invalid bytes.
     ///
     /// # Errors
     /// If a frame has a format version that this build cannot read.
-    pub(super) fn read(file: &Arc<File>, mut offset: u64) -> io::Result<Self> {
+    pub(super) fn read(file: &Arc<File>, offset: u64) -> io::Result<Self> {
+        match Self::read_once(file, offset)? {
+            Self { invalid_offset: Some(_), .. } => Self::read_once(file, offset),
+            scan => Ok(scan),
+        }
+    }
+
+    fn read_once(file: &Arc<File>, mut offset: u64) -> io::Result<Self> {
         let mut scan = Self {
             file: file.clone(),
             watermark: None,
@@ -48,7 +55,7 @@ impl FileScan {
             synced_blocks: Vec::new(),
             last_blocks: Vec::new(),
             failure: None,
-            has_invalid_bytes: false,
+            invalid_offset: None,
             has_corrupt_frame: false,
             corrupt_layers: Vec::new(),
         };
@@ -68,7 +75,7 @@ impl FileScan {
                 }
                 Err(FrameError::Io(error)) => scan.record_failure(error),
                 Err(FrameError::Corrupt) => {
-                    scan.has_invalid_bytes = true;
+                    scan.invalid_offset.get_or_insert(scan.last_offset);
                     match is_frame_corrupt(file, offset, length) {
                         Ok(is_corrupt) => scan.has_corrupt_frame = is_corrupt,
                         Err(error) => scan.record_failure(error),
@@ -99,7 +106,7 @@ impl FileScan {
         let bytes = self.file.disk.read_at(&self.file.name, offset, entry.length as usize);
         let block = entry.build_block(bytes.map_err(|it| self.record_failure(it)).ok()?.into());
         if block.verify().is_err() {
-            self.has_invalid_bytes = true;
+            self.invalid_offset.get_or_insert(self.last_offset);
             let range = offset..offset + u64::from(entry.length);
             let is_torn = !is_synced
                 && has_torn_sector(&self.file, self.last_offset, range)
@@ -111,7 +118,14 @@ impl FileScan {
         Some(Record { entry, bytes: block.bytes })
     }
 
+    /// A file that has been removed since it was listed has nothing to read.
     fn record_failure(&mut self, error: io::Error) {
+        let File { disk, name, .. } = &*self.file;
+        if error.kind() == io::ErrorKind::NotFound
+            && disk.list_files().is_ok_and(|files| files.iter().all(|(other, _)| other != name))
+        {
+            return;
+        }
         self.failure.get_or_insert(ReadFailure { offset: self.last_offset, error });
     }
 }

@@ -88,8 +88,11 @@ fn verify_frame(
         Bytes::from(file.disk.read_at(&file.name, start, (frame.end - start) as usize)?);
     bad_blocks.extend(frame.entries.into_iter().filter(|(offset, entry)| {
         let index = (offset - start) as usize;
-        entry.build_block(payload.slice(index..index + entry.length as usize)).verify().is_err()
+        let (length, is_intact) =
+            (entry.length as usize, |bytes| entry.build_block(bytes).verify().is_ok());
+        !is_intact(payload.slice(index..index + length))
             && !file.garbage.is_released(*offset)
+            && !file.disk.read_at(&file.name, *offset, length).is_ok_and(|it| is_intact(it.into()))
     }));
     Ok(frame.end)
 }

@@ -55,6 +55,50 @@ fn a_store_reports_keeps_and_later_serves_whichever_part_of_a_log_it_could_not_r
 }
 
 #[test]
+fn no_single_read_of_wrong_bytes_changes_what_a_store_reports_at_its_start() {
+    let mut cluster = build_cluster_with_last_copy();
+    let intact_disk = MemoryDisk::clone(&cluster.disks[0]);
+    let mut start_with_misreads = |indices, value| {
+        cluster.disks[0] = Arc::new(intact_disk.clone());
+        cluster.disks[0].set_misreads(indices, value);
+        cluster.start_store(0);
+        let status = cluster.get_status(0);
+        let report = (status.newest_known, status.inventory, status.read_error);
+        (!cluster.disks[0].has_pending_misreads()).then_some(report)
+    };
+    let expected = start_with_misreads(0..0, 0).unwrap();
+    assert!(expected.1.as_ref().is_some_and(|inventory| !inventory.epochs.is_empty()));
+    for (index, value) in (0..).flat_map(|index| [(index, 0), (index, 0x55)]) {
+        let Some(actual) = start_with_misreads(index..index + 1, value) else { break };
+        assert!(actual == expected, "index = {index}, value = {value}: {:?}", actual.2);
+    }
+}
+
+#[test]
+fn a_store_serves_the_files_that_returned_wrong_bytes_for_seconds_after_its_start() {
+    for (first_index, value) in [(0, 0), (0, 0x55), (5, 0), (12, 0x55)] {
+        let mut cluster = build_cluster_with_last_copy();
+        cluster.disks[0].set_misreads(first_index..u64::MAX, value);
+        cluster.start_store(0);
+        cluster.run_for(5 * SECOND);
+        cluster.disks[0].set_misreads(0..0, 0);
+        assert_store_resumes(&mut cluster);
+    }
+}
+
+#[test]
+fn one_read_of_wrong_bytes_fails_no_fetch() {
+    let mut cluster = build_cluster_with_last_copy();
+    cluster.settings.scrub_period_ms = 600_000;
+    cluster.start_store(0);
+    cluster.run_for(20 * SECOND);
+    cluster.disks[0].set_misreads(0..1, 0x55);
+    assert!(cluster.can_restore(&[0], cluster.complete));
+    assert!(!cluster.disks[0].has_pending_misreads());
+    assert_eq!(cluster.get_status(0).corrupt_block_count, 0);
+}
+
+#[test]
 fn a_retiring_store_keeps_its_unread_files_without_a_time_limit() {
     let mut cluster = build_cluster_with_last_copy();
     cluster.change_placement(|placement| {
