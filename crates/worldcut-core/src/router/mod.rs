@@ -92,6 +92,8 @@ pub struct Router {
     /// for which that is too many.
     silent_period_counts: Vec<(NodeId, u32)>,
     detached_nodes: Vec<NodeId>,
+    /// For each node of another router, the periods without its ping and without a live neighbor.
+    foreign_silent_period_counts: Vec<(NodeId, u32)>,
     next_heartbeat: Time,
     /// When the next poll is due if the router is busy, and how late the last two were.
     step_time: Option<Time>,
@@ -112,7 +114,12 @@ impl Router {
         let grid = Grid::new(topology, settings)?;
         let own_index = grid.find_home(id)?;
         let periods = Periods::new(id, core_count, (topology, &grid), settings);
-        let nodes = topology.nodes.keys().filter(|node| grid.find_home(**node) == Some(own_index));
+        let counts = topology.nodes.keys().map(|node| (*node, 0));
+        let (silent_period_counts, mut foreign_silent_period_counts): (Vec<_>, _) =
+            counts.partition(|(node, _)| grid.find_home(*node) == Some(own_index));
+        if !cost::is_bypass_affordable(grid.list_routers().len()) {
+            foreign_silent_period_counts.clear();
+        }
         Some(Self {
             id,
             own_index,
@@ -120,7 +127,8 @@ impl Router {
             queues: Queues::new(periods, topology.list_host_nodes(id).collect()),
             defects: Defects::default(),
             combiner: None,
-            silent_period_counts: nodes.map(|node| (*node, 0)).collect(),
+            silent_period_counts,
+            foreign_silent_period_counts,
             detached_nodes: Vec::new(),
             next_heartbeat: Time::ZERO,
             step_time: None,
@@ -257,17 +265,26 @@ impl Router {
         }
     }
 
-    /// Lists the silent nodes that no other router can reach in this one's place. If most nodes are
-    /// silent, the cause is probably an overload, which direct connections would make worse.
+    /// Lists the silent nodes that no other router can reach in this one's place. If most of its own
+    /// are silent, the cause is probably an overload, which direct connections would make worse.
+    ///
+    /// The nodes of a router that has stopped ping this one instead. If they do not, their router is
+    /// behind a broken link, and so may they be.
     fn list_unroutable_nodes(&self) -> Vec<NodeId> {
-        if self.detached_nodes.is_empty()
-            || 2 * self.detached_nodes.len() > self.silent_period_counts.len()
-            || self.routes.find_live_neighbor(&self.grid, 0).is_some()
+        if 2 * self.detached_nodes.len() > self.silent_period_counts.len()
+            || self.has_live_neighbor()
         {
             return Vec::new();
         }
-        let silent = self.silent_period_counts.iter().filter(|it| it.1 > UNROUTABLE_PERIOD_COUNT);
-        silent.map(|(node, _)| *node).collect()
+        let counts = self.silent_period_counts.iter().chain(&self.foreign_silent_period_counts);
+        let silent = counts.filter(|(_, count)| *count > UNROUTABLE_PERIOD_COUNT);
+        let mut nodes = Vec::from_iter(silent.map(|(node, _)| *node));
+        nodes.sort_unstable();
+        nodes
+    }
+
+    fn has_live_neighbor(&self) -> bool {
+        self.routes.find_live_neighbor(&self.grid, 0).is_some()
     }
 
     fn answer_ping(&mut self, peer: Endpoint, Ping { time: ping_time, is_home_silent }: Ping) {
@@ -284,6 +301,10 @@ impl Router {
                 {
                     self.silent_period_counts[index].1 = 0;
                     self.detached_nodes.retain(|other| *other != node);
+                }
+                let foreign_counts = &mut self.foreign_silent_period_counts;
+                if let Ok(index) = foreign_counts.binary_search_by_key(&node, |it| it.0) {
+                    foreign_counts[index].1 = 0;
                 }
                 unroutable_nodes = self.list_unroutable_nodes();
             }
@@ -306,6 +327,10 @@ impl Router {
                 self.detached_nodes.push(*node);
             }
             *count = count.saturating_add(1);
+        }
+        let is_isolated = !self.has_live_neighbor();
+        for (_, count) in &mut self.foreign_silent_period_counts {
+            *count = if is_isolated { count.saturating_add(1) } else { 0 };
         }
         let ping = Ping { time: now, is_home_silent: false };
         for router in self.routes.start_period(&self.grid) {

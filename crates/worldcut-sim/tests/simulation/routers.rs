@@ -71,6 +71,41 @@ fn a_server_that_is_cut_off_from_its_router_stops_no_snapshot() -> Result {
     Ok(())
 }
 
+/// Machines 2 and 3 share the routers of machines 0 and 1.
+fn start_cluster_with_two_routers() -> Result<Simulation> {
+    let (machine_count, server_count, player_count) = (4, 4, 4);
+    let plan = Plan { machine_count, server_count, player_count, ..build_manual_plan() };
+    let mut plan = Plan { has_views: false, credits_per_tick: 4, ..plan.with_routers() };
+    plan.settings.transport.relay_count = 2;
+    start_cluster(plan)
+}
+
+fn list_machine_nodes(index: usize) -> Vec<NodeId> {
+    [MANAGERS, SERVERS, STORES, GATEWAYS].map(|nodes| nodes[index]).into()
+}
+
+#[test]
+fn a_router_that_is_cut_off_from_the_other_routers_machine_stops_no_snapshot() -> Result {
+    let mut simulation = start_cluster_with_two_routers()?;
+    let outage = Outage::between(vec![GATEWAYS[0]], list_machine_nodes(1));
+    simulation.inject_fault(Fault::Outage(outage), FAULT_DURATION);
+    expect_continuous_play(simulation)
+}
+
+#[test]
+fn a_broken_link_between_the_machines_of_both_routers_removes_no_other_server() -> Result {
+    let mut simulation = start_cluster_with_two_routers()?;
+    let outage = Outage::between(list_machine_nodes(0), list_machine_nodes(1));
+    simulation.inject_fault(Fault::Outage(outage), 6 * FAULT_DURATION);
+    for _ in 0..4 {
+        simulation.run_for(FAULT_DURATION)?;
+        simulation.request_snapshot();
+        assert!(has_progress(&mut simulation, FAULT_DURATION / 4)?, "no snapshot completes");
+    }
+    assert_eq!(simulation.finish()?.rollback_count, 1);
+    Ok(())
+}
+
 pub fn lose_both_forwarders(plan: Plan) -> Result {
     let mut simulation = start_busy_cluster(Plan { machine_count: 13, server_count: 13, ..plan })?;
     let settings = &simulation.get_plan().settings.transport;
