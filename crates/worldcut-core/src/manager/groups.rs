@@ -285,10 +285,34 @@ impl<'a> Planner<'a> {
             group.stores.iter().filter(|store| !self.context.catalog.is_departing(**store));
         let staying: Vec<_> = staying.copied().collect();
         if staying.len() < self.group_size
-            && let Some(store) = self.choose_store(&staying, &group.retiring)
+            && let Some(store) = (self.choose_store(&staying, &group.retiring))
+                .or_else(|| self.choose_stopped_store(group))
         {
             self.add_store(group, store);
         }
+    }
+
+    /// Chooses a store that does not work either, in place of a dead one that is being removed. That
+    /// removal would otherwise wait for the replacement of another machine.
+    fn choose_stopped_store(&self, group: &ReplicaGroup) -> Option<NodeId> {
+        let LeaderContext { catalog, placement, .. } = self.context;
+        let is_needed = group.stores.len() <= self.group_size
+            && group.stores.iter().any(|store| self.is_abandoned(*store));
+        let get_machine = |store: &NodeId| placement.topology.get_machine(*store);
+        placement.topology.list_nodes(Role::Store).find(|store| {
+            is_needed
+                && !catalog.is_departing(*store)
+                && group.stores.iter().all(|other| get_machine(other) != get_machine(store))
+        })
+    }
+
+    fn is_dead(&self, store: NodeId) -> bool {
+        self.context.health.get_silence(store) > self.context.health.timeout * REPLACEMENT_TIMEOUTS
+    }
+
+    /// Returns whether `store` is dead, and an operator has removed it.
+    fn is_abandoned(&self, store: NodeId) -> bool {
+        self.context.catalog.is_departing(store) && self.is_dead(store)
     }
 
     /// A quorum hides one slow store. Of two, one gets a successor.
@@ -317,22 +341,26 @@ impl<'a> Planner<'a> {
             health.is_whole(*store, index)
                 && health.stores[store].status.placement_version == placement.version
         };
+        let is_current = |store: &NodeId| is_whole(store) && supersedes_retiring(store);
         if group.stores.len() > self.group_size {
             let surplus = self.choose_surplus(&group.stores);
             if group.stores.iter().filter(|store| **store != surplus).all(is_whole) {
                 self.retire_store(group, surplus);
             }
-        } else if group.stores.iter().all(|store| is_whole(store) && supersedes_retiring(store)) {
+        } else if group.stores.iter().all(is_current) {
             // A store that may have the last copy of a snapshot stays, until it is dead and removed.
             // One that lacks it may be running on a substitute for a disk that will return.
             let pins = group.stores.iter().filter_map(|it| health.get_unavailable_pins(*it, index));
             group.retiring.retain(|store| {
-                let is_dead = health.get_silence(*store) > health.timeout * REPLACEMENT_TIMEOUTS;
                 pins.clone().any(|pins| {
                     !catalog.is_departing(*store)
-                        || pins.possible_sources.contains(store) && !is_dead
+                        || pins.possible_sources.contains(store) && !self.is_dead(*store)
                 })
             });
+        } else if group.stores.iter().all(|store| is_current(store) || self.is_dead(*store))
+            && group.stores.iter().filter(|store| is_current(store)).count() >= group.get_quorum()
+        {
+            group.retiring.retain(|store| !self.is_abandoned(*store));
         }
     }
 
