@@ -65,6 +65,12 @@ struct Candidate {
     stale_sequence: u64,
 }
 
+impl Candidate {
+    fn new(id: NodeId) -> Self {
+        Self { id, unanswered_count: 0, has_failed: false, lacks_path: false, stale_sequence: 0 }
+    }
+}
+
 /// One store's path, divided into chunks.
 struct Stream {
     store: NodeId,
@@ -123,20 +129,13 @@ impl Fetch {
         to: SnapshotRef,
         stores: Vec<NodeId>,
     ) -> Self {
-        let build_candidate = |id| Candidate {
-            id,
-            unanswered_count: 0,
-            has_failed: false,
-            lacks_path: false,
-            stale_sequence: 0,
-        };
         Self {
             fetch_id,
             shard,
             origins,
             to: to.epoch,
             history: to.history,
-            stores: stores.into_iter().map(build_candidate).collect(),
+            stores: stores.into_iter().map(Candidate::new).collect(),
             next_store_index: 0,
             sequence: 0,
             next_probe: Time::ZERO,
@@ -146,6 +145,15 @@ impl Fetch {
             streams_to_close: BTreeSet::new(),
             needs_restart: false,
             is_done: false,
+        }
+    }
+
+    /// Adds those of `stores` that are new, with the lowest preference.
+    pub(crate) fn add_stores(&mut self, stores: impl Iterator<Item = NodeId>) {
+        for id in stores {
+            if self.stores.iter().all(|store| store.id != id) {
+                self.stores.push(Candidate::new(id));
+            }
         }
     }
 

@@ -326,11 +326,12 @@ impl Server {
                 self.start_loading(&mut loader, shard, goal, placement, effects);
             }
             fetch_count += usize::from(loader.download.is_some());
-            // Only during a handoff's preload do snapshots complete, and so need short queues.
-            if let Some(download) =
-                loader.download.as_mut().filter(|_| last.is_some() || handoff.is_none())
-            {
-                download.fetch.share_max_window(download_count);
+            if let Some(Download { fetch, .. }) = &mut loader.download {
+                fetch.add_stores(placement.get_group(shard).list_holders());
+                // Only during a handoff's preload do snapshots complete, and so need short queues.
+                if last.is_some() || handoff.is_none() {
+                    fetch.share_max_window(download_count);
+                }
             }
             let class = if is_owned { JobClass::Urgent } else { JobClass::Background };
             deadline =

@@ -133,3 +133,20 @@ fn a_silent_source_rewrites_the_shard_that_the_target_of_a_handoff_cannot_load()
     simulation.discard_messages();
     check_rewrite(simulation, 20, 2)
 }
+
+#[test]
+fn a_load_uses_a_store_that_has_joined_the_group_since_its_start() -> Result {
+    let mut simulation =
+        start_loaded_cluster(Plan { machine_count: 4, ..Plan::without_faults(6) })?;
+    let old = simulation.get_placement().clone();
+    simulation.hold_messages(move |from, to, message| {
+        let Message::Fetch(request) = message else { return false };
+        let stores = &old.get_group(request.shard).stores;
+        from.role == Role::Server && stores.contains(&STORES[2]) && stores.contains(&to)
+    });
+    simulation.inject_fault(Fault::Stop(vec![STORES[2]], StopMode::Crash), Duration::from_secs(60));
+    simulation.inject_fault(Fault::Stop(SERVERS.into(), StopMode::Crash), milliseconds(300));
+    simulation.run_for(Duration::from_secs(1))?;
+    assert!(has_progress(&mut simulation, Duration::from_secs(30))?, "nothing is loaded");
+    Ok(())
+}
