@@ -89,7 +89,11 @@ impl Evaluator<'_> {
         if !rounds.is_cut_known {
             return Some(NOT_STARTED);
         }
-        let epoch = *progress.save_epoch.get_or_insert(rounds.cut + 1);
+        let mut epoch = *progress.save_epoch.get_or_insert(rounds.cut + 1);
+        // An operator's snapshot keeps its name, and its deletion must leave the replaced world.
+        if catalog.kept.get(&catalog.newest.id).is_some_and(|kept| kept.hold == Hold::Manual) {
+            epoch = epoch.max(catalog.newest.id + 1);
+        }
         (catalog.newest.id < epoch).then_some(Step::AwaitSnapshot(epoch))
     }
 

@@ -33,6 +33,31 @@ fn a_restore_first_saves_the_play_since_the_last_periodic_snapshot() {
 }
 
 #[test]
+fn a_snapshot_that_is_created_during_a_restore_is_not_the_one_of_the_replaced_world() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.settings.snapshot.interval_ms = 300_000;
+    cluster.start_all();
+    cluster.run_for(2 * SECOND);
+    let id = create_named(&mut cluster, "old");
+    // Neither request gets its cut before the other has arrived.
+    cluster.edit_server_status(to_server(0), |status| {
+        (status.has_large_backlog, status.parts) = (true, Vec::new());
+    });
+    let unretained =
+        AdminRequest::CreateSnapshot { is_full: false, is_retained: false, name: None };
+    let (create, restore) =
+        (build_create_request(false, "new"), AdminRequest::RestoreSnapshot { id });
+    for (request_id, request) in [(3, unretained), (2, create), (1, restore)] {
+        cluster.ask_managers(request_id, &request);
+        cluster.run_for(SECOND / 2);
+    }
+    cluster.status_edits.clear();
+    expect_snapshot(cluster.finish_request(1, AdminRequest::RestoreSnapshot { id }));
+    let names = Vec::from_iter(list_named(&mut cluster).into_iter().map(|(_, name)| name));
+    assert_eq!(names, ["old", "new", &format!("before-restore-of-{id}")]);
+}
+
+#[test]
 fn a_world_that_cannot_save_is_restored_after_a_timeout_unless_the_command_was_interrupted() {
     for is_interrupted in [false, true] {
         let mut cluster = Cluster::launch(3, 3);
