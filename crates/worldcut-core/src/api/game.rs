@@ -67,6 +67,7 @@ pub struct Game {
     pub(crate) visible_tags: BTreeSet<u32>,
     /// The tags of the components that only their object's player sees.
     pub(crate) owner_only_tags: BTreeSet<u32>,
+    pub(crate) view_names: super::view_names::ViewNames,
     pub(crate) view_policy: Option<super::ViewPolicy>,
     actions: Map<&'static str, ActionHandler>,
     /// By message tag, then by kind; `None` matches every kind.
@@ -98,6 +99,7 @@ impl Game {
             signatures: Signatures::default(),
             visible_tags: BTreeSet::new(),
             owner_only_tags: BTreeSet::new(),
+            view_names: Default::default(),
             view_policy: None,
             actions: Map::default(),
             handlers: Map::default(),
@@ -151,6 +153,9 @@ impl Game {
         const { assert!(!(C::VISIBLE && C::OWNER_ONLY), "a visible component is not owner_only") };
         self.visible_tags.extend(C::VISIBLE.then_some(C::TAG));
         self.owner_only_tags.extend(C::OWNER_ONLY.then_some(C::TAG));
+        if C::VISIBLE || C::OWNER_ONLY {
+            self.view_names.add_component(C::TAG, type_name::<C>());
+        }
     }
 
     /// Registers a blob type, so that objects can store it.

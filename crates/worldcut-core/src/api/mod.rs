@@ -16,6 +16,7 @@ mod refunds;
 mod repair;
 mod space;
 mod stored;
+mod view_names;
 mod visibility;
 mod zone;
 

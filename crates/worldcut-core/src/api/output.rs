@@ -155,7 +155,7 @@ pub(crate) fn check_json(json: &[u8]) -> Result<()> {
 }
 
 /// Removes the module path of a type, and those of its arguments.
-fn format_event_name(path: &'static str) -> String {
+pub(super) fn format_event_name(path: &'static str) -> String {
     path.split_inclusive(['<', '(', '[', ' ']).map(super::shorten_type_name).collect()
 }
 

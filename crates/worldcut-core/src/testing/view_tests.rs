@@ -205,3 +205,57 @@ fn edits_of_many_rows_take_linear_time() {
     assert_eq!(edit_rows(0..ROW_COUNT / 2, false), Some(ROW_COUNT));
     assert_eq!(edit_rows(0..ROW_COUNT - 1, true), Some(1));
 }
+
+#[derive(Serialize, Deserialize)]
+struct Current<T>(T);
+
+#[derive(Serialize, Deserialize)]
+struct Maximum<T>(T);
+
+macro_rules! implement_visible_component {
+    ($type:ty, $tag:literal) => {
+        impl crate::api::Stored for $type {
+            const TAG: u32 = $tag;
+        }
+
+        impl Component for $type {
+            type Key = ();
+            const VISIBLE: bool = true;
+        }
+    };
+}
+
+implement_visible_component!(Current<Mana>, 5);
+implement_visible_component!(Maximum<Mana>, 6);
+implement_visible_component!(pet::Mana, 7);
+
+mod pet {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    pub(super) struct Mana(pub u32);
+}
+
+#[test]
+fn no_two_components_share_a_name_in_a_view() {
+    let mut world = TestWorld::new(|game| {
+        register(game);
+        game.add_component::<Current<Mana>>();
+        game.add_component::<Maximum<Mana>>();
+        game.add_component::<pet::Mana>();
+        game.enable_views(RADIUS);
+    });
+    let player = create_player(&mut world, "player", Position { x: 50.0, y: 50.0 });
+    set_component(&mut world, player, 0, Buff(1));
+    set_component(&mut world, player, (), Current(Mana(2)));
+    set_component(&mut world, player, (), Maximum(Mana(3)));
+    set_component(&mut world, player, (), Mana(4));
+    set_component(&mut world, player, (), pet::Mana(5));
+    world.run_ticks(10);
+    let expected = json!({
+        "Buff": {"0": 1},
+        "Current<Mana>": {"0": 2},
+        "Maximum<Mana>": {"0": 3},
+        "worldcut_core::testing::view_tests::Mana": {"0": 4},
+        "worldcut_core::testing::view_tests::pet::Mana": {"0": 5},
+    });
+    assert_eq!(take_last_view(&mut world, player)[0]["components"], expected);
+}

@@ -108,7 +108,7 @@ impl Dispatcher<'_> {
         let mut frame = Vec::new();
         for (&actor, (stream, _)) in streams {
             frame.clear();
-            stream.encode_frame(self.executor, records, &mut frame);
+            stream.encode_frame(self.game, self.executor, records, &mut frame);
             let (sequence, frame) = (stream.sequence, Bytes::copy_from_slice(&frame));
             let connection = &self.shard.table.indexes.connections[&actor];
             let kind = EventKind::View { actor, sequence, frame };

@@ -8,7 +8,7 @@ use foldhash::fast::FixedState;
 use slab::Slab;
 use worldcut_client::view::{FLAG_EDITED, FLAG_ENTERED, FLAG_MOVED, RowEdit};
 
-use crate::api::{Game, shorten_type_name};
+use crate::api::Game;
 use crate::codec::encode_into;
 use crate::ids::ObjectId;
 use crate::rows::Typed;
@@ -60,27 +60,27 @@ struct Record {
 struct Row {
     tag: u32,
     key: u64,
-    name: &'static str,
     version: u16,
     bytes: Value,
     json: String,
 }
 
 impl Row {
-    /// Returns `None` for a component that this build cannot read.
+    /// Returns `None` for a component that this build cannot read, or does not show.
     fn encode(game: &Game, key: u64, value: Typed) -> Option<Self> {
-        let name = shorten_type_name(game.types.get(&value.tag)?.name);
+        game.view_names.get_name(value.tag)?;
         let json = String::from_utf8(game.convert_to_json(value).ok()?).ok()?;
         let (tag, version, bytes) = (value.tag, value.version, Value::from(value.bytes.0));
-        Some(Self { tag, key, name, version, bytes, json })
+        Some(Self { tag, key, version, bytes, json })
     }
 
     fn has_value(&self, value: Typed) -> bool {
         self.version == value.version && self.bytes[..] == *value.bytes.0
     }
 
-    fn build_insertion(&self, index: usize) -> RowEdit<'_> {
-        RowEdit::Insert { index, name: self.name, key: self.key, json: &self.json }
+    fn build_insertion<'a>(&'a self, game: &'a Game, index: usize) -> RowEdit<'a> {
+        let name = game.view_names.get_name(self.tag).expect("`Row::encode` has found it");
+        RowEdit::Insert { index, name, key: self.key, json: &self.json }
     }
 }
 
@@ -174,7 +174,7 @@ impl Records {
     }
 
     /// Returns the flags and the body of the record that adds an object to a view.
-    pub(super) fn encode_entry(&mut self, handle: Handle) -> (u32, &[u8]) {
+    pub(super) fn encode_entry(&mut self, game: &Game, handle: Handle) -> (u32, &[u8]) {
         let (object, buffer) = (&mut self.objects[handle as usize], &mut self.buffer);
         let record = object.entry.get_or_insert_with(|| {
             let (start, mut flags) = (buffer.len(), FLAG_ENTERED | FLAG_MOVED);
@@ -183,7 +183,7 @@ impl Records {
             if !object.rows.is_empty() {
                 encode_into(&object.rows.len(), buffer);
                 for (index, row) in object.rows.iter().enumerate() {
-                    encode_into(&row.build_insertion(index), buffer);
+                    encode_into(&row.build_insertion(game, index), buffer);
                 }
                 flags |= FLAG_EDITED;
             }
@@ -250,7 +250,7 @@ fn update_rows<'a>(
                 index += 1;
             }
             Some(row) => {
-                push_edit(row.build_insertion(index));
+                push_edit(row.build_insertion(game, index));
                 rows.push_back(row);
                 index += 1;
             }

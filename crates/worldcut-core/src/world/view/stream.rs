@@ -3,6 +3,7 @@
 use worldcut_client::view::{FLAG_BITS, Header, Scope};
 
 use super::records::{Handle, Records};
+use crate::api::Game;
 use crate::codec::encode_into;
 use crate::ids::Generation;
 use crate::protocol::session::ConnectionId;
@@ -31,6 +32,7 @@ impl Stream {
     /// Appends the next frame to `frame`.
     pub(super) fn encode_frame(
         &mut self,
+        game: &Game,
         executor: &Executor,
         records: &mut Records,
         frame: &mut Vec<u8>,
@@ -51,7 +53,7 @@ impl Stream {
             }
             records.mark_watched(handle);
             if known.next_if_eq(&handle).is_none() {
-                push_record(handle, records.encode_entry(handle));
+                push_record(handle, records.encode_entry(game, handle));
             } else if let Some(record) = records.get_difference(handle) {
                 push_record(handle, record);
             }
