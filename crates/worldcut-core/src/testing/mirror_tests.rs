@@ -275,3 +275,47 @@ fn a_split_hides_no_neighbor_in_a_game_without_views() {
     world.run_ticks(4);
     check_searches(&mut world, &monsters[..9], 0);
 }
+
+#[test]
+fn an_object_that_leaves_just_after_a_crossing_disappears_within_a_round() {
+    for route in [&[105.0, 180.0][..], &[105.0, 250.0], &[105.0, 250.0, 180.0]] {
+        let mut world = create_world(16, 0);
+        let [observer, walker] =
+            [90.0, 99.0].map(|x| create_monster(&mut world, Position { x, y: 50.0 }));
+        run_reliable_rounds(&mut world, 3);
+        route.iter().for_each(|x| move_monster(&mut world, walker, *x));
+        run_reliable_rounds(&mut world, 1);
+        assert_eq!(list_seen(&mut world, observer), [], "{route:?}");
+    }
+}
+
+#[test]
+fn no_zone_shows_a_teleporting_object_at_a_position_that_is_two_rounds_old() {
+    for seed in 0..200 {
+        let (mut world, mut random) = (create_world(16, seed), Pcg64Mcg::seed_from_u64(seed));
+        let mut position = Position { x: 99.0, y: 99.0 };
+        let walker = create_monster(&mut world, position);
+        run_reliable_rounds(&mut world, 3);
+        // The positions that it has had between each two rounds. It is destroyed before round 20.
+        let mut history = vec![vec![position]];
+        for round in 0..25 {
+            history.push(Vec::from_iter((round <= 20).then_some(position)));
+            for _ in 0..if round <= 20 { random.random_range(0..4) } else { 0 } {
+                let [x, y] = [(); 2].map(|()| random.random_range(50.0..250.0));
+                position = Position { x, y };
+                world.run_handler(walker, |context| context.set_position(position)).unwrap();
+                history[round + 1].push(position);
+            }
+            if round == 20 {
+                world.run_handler(walker, |context| context.destroy_object()).unwrap();
+            }
+            run_reliable_rounds(&mut world, 1);
+            let recent = history[round..].concat();
+            for shard in &world.shards {
+                let shown = shard.get_visible_position(walker);
+                let is_recent = shown.is_none_or(|shown| recent.contains(&shown));
+                assert!(is_recent, "seed {seed}, round {round}, shard {}: {shown:?}", shard.id);
+            }
+        }
+    }
+}

@@ -6,7 +6,8 @@
 //! Nothing here is saved.
 //!
 //! An object that emigrates stays in the sets of the shard that it left until the next shard's copy
-//! appears, so that observers see neither a gap nor a duplicate.
+//! appears, so that observers see neither a gap nor a duplicate. If that copy will not come, because
+//! the object is destroyed or out of sight, the next shard says so.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -58,8 +59,8 @@ enum Content {
         keeps_copies: bool,
         delta: Delta,
     },
-    /// An emigrant of the receiver no longer exists, so no newer copy of it will come.
-    Destroyed(ObjectId),
+    /// No newer copy will come of the receiver's emigrant that arrived with `migration_count`.
+    EndDeparture { id: ObjectId, migration_count: u64 },
     /// Asks for the full set. `missed` is the version of an update that did not apply.
     Request { missed: Option<Version> },
 }
@@ -94,10 +95,9 @@ pub(crate) struct Mirrors {
     subscribers: BTreeMap<ShardId, Subscriber>,
     /// Recent emigrants. `store` has them too, with this shard as their source.
     departures: BTreeMap<ObjectId, Departure>,
-    /// The source and tick of each recent immigrant, which that shard may still show.
-    immigrants: BTreeMap<ObjectId, (ShardId, Tick)>,
-    /// The objects of [`Content::Destroyed`], which the next round reports to their own sources.
-    destroyed: Vec<ObjectId>,
+    /// The tick and migration count of each recent arrival, by its object and its source, which may
+    /// still show that object.
+    immigrants: BTreeMap<(ObjectId, ShardId), (Tick, u64)>,
     /// The tick in which `departures` were last checked for expiry.
     departure_check_tick: Tick,
     /// The emigrants that the last round reported.
@@ -220,11 +220,13 @@ impl Mirrors {
                 let expiry_round = (!is_empty).then_some(self.round_count + EXPIRY_ROUNDS);
                 self.sources.insert(from, Source { version, expiry_round });
             }
-            Content::Destroyed(id) => {
-                if self.departures.remove(&id).is_some() {
+            Content::EndDeparture { id, migration_count } => {
+                if let Some(departure) = self.departures.get(&id)
+                    && departure.mirror.get_meta().migration_count < migration_count
+                {
+                    self.departures.remove(&id);
                     self.store.remove_copy(to, id);
                 }
-                self.destroyed.extend(self.immigrants.contains_key(&id).then_some(id));
             }
             Content::Request { missed } => {
                 // A full set after `missed` may still be on its way.
@@ -237,10 +239,14 @@ impl Mirrors {
         }
     }
 
-    /// Returns the packet for the source of the destroyed object `id`, if it is a recent immigrant.
-    pub(super) fn report_destruction(&mut self, from: ShardId, id: ObjectId) -> Option<BorderSet> {
-        let (to, _) = self.immigrants.remove(&id)?;
-        Some(BorderSet { to, from, content: Content::Destroyed(id) })
+    /// Returns a packet for each shard from which the destroyed object `id` has recently arrived.
+    pub(super) fn report_destruction(
+        &mut self,
+        from: ShardId,
+        id: ObjectId,
+    ) -> impl Iterator<Item = BorderSet> {
+        let keys = (id, ShardId(0))..=(id, ShardId(u16::MAX));
+        self.immigrants.extract_if(keys, |_, _| true).map(move |it| build_departure_end(from, it))
     }
 
     fn apply_delta(&mut self, source: ShardId, Delta { operations, mirrors }: Delta) {
@@ -308,6 +314,14 @@ impl Mirrors {
     }
 }
 
+/// Returns the packet for an entry of the [`Mirrors::immigrants`] of shard `from`.
+fn build_departure_end(
+    from: ShardId,
+    ((id, to), (_, migration_count)): ((ObjectId, ShardId), (Tick, u64)),
+) -> BorderSet {
+    BorderSet { to, from, content: Content::EndDeparture { id, migration_count } }
+}
+
 fn describe_addition((id, position): (ObjectId, Position)) -> PositionChange {
     PositionChange { id, before: None, after: Some(position), has_new_rows: false }
 }
@@ -341,11 +355,25 @@ impl Shard {
         neighbors
     }
 
+    /// Appends a packet to `sets` for each recent immigrant that its source can no longer see.
+    fn report_unseen_immigrants(&mut self, sets: &mut Vec<BorderSet>) {
+        let Mirrors { store, immigrants, subscribers, .. } = &mut self.mirrors;
+        let unseen = immigrants.extract_if(.., |&(id, source), &mut (_, migration_count)| {
+            let position = self.table.get_position(id).or_else(|| {
+                let (position, copy) = store.get_mirror(id)?;
+                (copy.get_meta().migration_count >= migration_count).then_some(position)
+            });
+            let mut regions = subscribers.get(&source).into_iter().flat_map(|it| &it.regions);
+            !position.is_some_and(|position| regions.any(|region| region.contains(position)))
+        });
+        sets.extend(unseen.map(|immigrant| build_departure_end(self.id, immigrant)));
+    }
+
     /// Forgets the emigrants that have expired or returned, or that a neighbor now reports.
     fn drop_outdated_departures(&mut self, tick: Tick) {
         let Mirrors { store, departures, immigrants, departure_check_tick, .. } = &mut self.mirrors;
         *departure_check_tick = tick;
-        immigrants.retain(|_, (_, arrival_tick)| tick < *arrival_tick + DEPARTURE_TICKS);
+        immigrants.retain(|_, (arrival_tick, _)| tick < *arrival_tick + DEPARTURE_TICKS);
         departures.retain(|id, departure| {
             let newest = store.get_mirror(*id);
             let is_outdated = tick >= departure.tick + DEPARTURE_TICKS
@@ -385,12 +413,10 @@ impl Dispatcher<'_> {
 
     fn run_mirror_round(&mut self, neighbors: BTreeMap<ShardId, Vec<Region>>) {
         let (game, from, sets) = (self.game, self.shard.id, &mut self.executor.border_sets);
-        for id in std::mem::take(&mut self.shard.mirrors.destroyed) {
-            sets.extend(self.shard.mirrors.report_destruction(from, id));
-        }
         self.shard.drop_outdated_departures(self.executor.tick);
+        self.shard.mirrors.update_neighbors(neighbors);
+        self.shard.report_unseen_immigrants(sets);
         let (table, mirrors) = (&mut self.shard.table, &mut self.shard.mirrors);
-        mirrors.update_neighbors(neighbors);
         for (to, missed) in std::mem::take(&mut mirrors.missed) {
             sets.push(BorderSet { to, from, content: Content::Request { missed } });
         }
@@ -441,7 +467,11 @@ impl Dispatcher<'_> {
 
     pub(super) fn record_immigrant(&mut self, id: ObjectId, source: ShardId) {
         self.limit_migration_records();
-        self.shard.mirrors.immigrants.insert(id, (source, self.executor.tick));
+        let object = self.shard.table.get_object(id).filter(|it| it.get_position().is_some());
+        if let Some(meta) = object.and_then(|object| object.get_meta()) {
+            let arrival = (self.executor.tick, meta.migration_count);
+            self.shard.mirrors.immigrants.insert((id, source), arrival);
+        }
     }
 
     /// Keeps showing an object that is about to emigrate to `target`.
