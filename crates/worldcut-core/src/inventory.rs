@@ -1,10 +1,13 @@
 //! What a store knows of the catalog. It outlives the managers' logs, and exposes a stale one.
 
+mod epoch_set;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::epoch_set::EpochSet;
 use crate::ids::{Epoch, NodeId, ShardId};
 use crate::lineage::{Cause, Lineage};
 use crate::placement::{Pins, Placement};
@@ -15,8 +18,13 @@ use crate::protocol::control::StoreStatus;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
     pub catalog_copy: CatalogCopy,
-    /// The newest epochs and the pinned ones to which the store has a whole path, for each shard.
-    pub epochs: BTreeMap<ShardId, Vec<Epoch>>,
+    /// The epochs to which the store has a whole path, for each shard.
+    pub epochs: BTreeMap<ShardId, EpochSet>,
+    /// For each shard, the recent epochs to which the store has only the end of a path, and the
+    /// epochs to which that end applies.
+    pub fragments: BTreeMap<ShardId, BTreeMap<Epoch, EpochSet>>,
+    /// The snapshots that the store knows to be complete, with their ancestors. It may lack them.
+    pub complete_epochs: EpochSet,
     /// The snapshots that only an operator removes, as a leader last described them.
     pub retained_snapshots: Arc<Vec<SnapshotInfo>>,
 }

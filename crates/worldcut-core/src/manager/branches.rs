@@ -7,7 +7,9 @@ use super::join_names;
 use crate::defect::{Defect, Defects};
 use crate::ids::{Epoch, Generation, NodeId, Role, ShardId};
 use crate::inventory::{Inventory, Relation};
-use crate::lineage::{Cause, History, HistoryId, Lineage, MAX_EPOCH_LAG, MIN_SKIPPED_EPOCH_COUNT};
+use crate::lineage::{
+    Cause, History, HistoryId, Lineage, MAX_EPOCH_LAG, MIN_SKIPPED_EPOCH_COUNT, SnapshotRef,
+};
 use crate::placement::{Pins, Placement};
 use crate::protocol::admin::{RecoveryChoice, SnapshotInfo};
 use crate::protocol::control::StoreStatus;
@@ -73,8 +75,12 @@ pub(super) struct Branches<'a> {
     topology: &'a Topology,
     /// The stores in `inventories` that have read all their files, and so prove what they do not have.
     witnesses: BTreeSet<NodeId>,
-    /// For each store in `inventories`, the snapshots of any history that it knows to be complete.
-    complete_epochs: BTreeMap<NodeId, BTreeSet<Epoch>>,
+    /// For each store in `inventories`, the highest snapshot that it knows to be complete.
+    highest_epochs: BTreeMap<NodeId, Epoch>,
+    /// The stores in `inventories` that have layers of each shard.
+    holders: BTreeMap<ShardId, Vec<NodeId>>,
+    /// The snapshots that the catalog knows to be complete.
+    pub catalog_snapshots: Vec<SnapshotRef>,
     /// The branches that no other accounts for. There is at least one.
     pub branches: Vec<Branch>,
     defects: Defects,
@@ -89,7 +95,7 @@ impl<'a> Branches<'a> {
         defects: Defects,
     ) -> Self {
         let (mut inventories, mut witnesses) = (BTreeMap::new(), BTreeSet::new());
-        let mut complete_epochs = BTreeMap::new();
+        let (mut highest_epochs, mut holders) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         let mut histories = BTreeMap::from([(catalog.get_id(), catalog)]);
         let mut statuses = Vec::from_iter(
             statuses
@@ -107,8 +113,9 @@ impl<'a> Branches<'a> {
                 None if complete == 0 => continue,
                 None => guess_placement(&histories, complete),
             };
-            let epochs = copy.pins.snapshots.iter().copied().chain([complete, placement.base]);
-            complete_epochs.insert(store, epochs.collect());
+            let last_pin = copy.pins.snapshots.last().copied().unwrap_or(0);
+            highest_epochs.insert(store, complete.max(placement.base).max(last_pin));
+            inventory.epochs.keys().for_each(|it| holders.entry(*it).or_default().push(store));
             let mut branch = Branch::new(placement, status.newest_known);
             (branch.pins, branch.stores) = (copy.pins.clone(), vec![store]);
             match histories.get_mut(&branch.get_id()) {
@@ -125,7 +132,9 @@ impl<'a> Branches<'a> {
             inventories,
             topology,
             witnesses,
-            complete_epochs,
+            highest_epochs,
+            holders,
+            catalog_snapshots: Vec::new(),
             branches: Vec::new(),
             defects,
         };
@@ -152,8 +161,7 @@ impl<'a> Branches<'a> {
     /// each of its layers, and an epoch whose layers all exist is a consistent cut.
     fn find_newest_stored(&self, branch: &Branch) -> Epoch {
         let first = (branch.snapshot + 1).max(branch.placement.first_epoch);
-        let epochs = self.inventories.values().filter_map(|it| it.epochs.get(&ShardId(0)));
-        let candidates = BTreeSet::from_iter(epochs.flatten().copied());
+        let candidates = self.list_candidates();
         let mut candidates = candidates.range(first..first + MAX_EPOCH_LAG).copied();
         // Without the last generation's placement, an epoch may be one that a rollback abandoned.
         let is_last_generation = branch.placement.generation == branch.generation
@@ -162,25 +170,71 @@ impl<'a> Branches<'a> {
         candidates.rfind(is_whole).filter(|_| is_last_generation).unwrap_or(branch.snapshot)
     }
 
+    /// Lists the epochs that may be whole, by the layers of the first shard.
+    fn list_candidates(&self) -> BTreeSet<Epoch> {
+        let whole = self.inventories.values().filter_map(|it| it.epochs.get(&ShardId(0)));
+        let fragments = self.inventories.values().filter_map(|it| it.fragments.get(&ShardId(0)));
+        whole.flat_map(|it| it.iter()).chain(fragments.flat_map(|it| it.keys().copied())).collect()
+    }
+
+    /// Returns whether a node knows that no rollback has abandoned `epoch` of `branch`.
+    fn is_known_complete(&self, branch: &Branch, epoch: Epoch) -> bool {
+        let placement = &branch.placement;
+        let is_known_to = |(store, inventory): (&NodeId, &&Inventory)| {
+            inventory.complete_epochs.contains(epoch) && !self.is_foreign(*store, branch, epoch)
+        };
+        placement.generation == branch.generation && epoch >= placement.first_epoch
+            || self.inventories.iter().any(is_known_to)
+            || self.catalog_snapshots.contains(&placement.lineage.locate(epoch))
+    }
+
+    /// Returns the newest whole snapshot from which `branch` descends, or else one that it retains.
+    fn find_older_whole(&self, branch: &Branch) -> Option<Epoch> {
+        let lineage = &branch.placement.lineage;
+        let head = lineage.locate(branch.snapshot);
+        let is_ancestor = |epoch: &Epoch| lineage.is_ancestor(lineage.locate(*epoch), head);
+        let mut candidates = Vec::from_iter(self.list_candidates());
+        candidates.retain(|epoch| is_ancestor(epoch) || branch.pins.snapshots.contains(epoch));
+        // A snapshot that a restore has replaced is the last resort.
+        candidates.sort_by_key(is_ancestor);
+        // Hundreds of consecutive epochs may lack the same shard, so that one is checked first.
+        let mut missing = ShardId(0);
+        candidates.into_iter().rfind(|epoch| {
+            self.has_shard(branch, missing, *epoch)
+                && self.list_missing_shards(branch, *epoch).next().map(|it| missing = it).is_none()
+                && self.is_known_complete(branch, *epoch)
+        })
+    }
+
     /// Returns whether `epoch` on `store` is a snapshot of another history than in `branch`.
     fn is_foreign(&self, store: NodeId, branch: &Branch, epoch: Epoch) -> bool {
         let Some(own) = &self.inventories[&store].catalog_copy.placement else { return false };
         let lineage = &branch.placement.lineage;
-        let highest_epoch =
-            self.complete_epochs[&store].iter().fold(own.first_epoch, |a, b| a.max(*b));
+        let highest_epoch = self.highest_epochs[&store].max(own.first_epoch);
         own.lineage.locate(epoch) != lineage.locate(epoch)
             && (own.lineage.list_reassigned_epochs(highest_epoch, lineage).iter())
                 .any(|epochs| epochs.contains(&epoch))
     }
 
-    /// Lists the shards for which no store has a path to `epoch`.
-    fn list_missing_shards(&self, branch: &Branch, epoch: Epoch) -> impl Iterator<Item = ShardId> {
-        let stores = self.inventories.iter().filter(|it| !self.is_foreign(*it.0, branch, epoch));
-        let inventories = Vec::from_iter(stores.map(|(_, inventory)| *inventory));
-        branch.placement.topology.map.list_shards().filter(move |shard| {
-            let mut held = inventories.iter().filter_map(|it| it.epochs.get(shard));
-            !held.any(|epochs| epochs.contains(&epoch))
+    /// Returns whether a store has a path to `epoch` of `shard`, or the start of one whose end a
+    /// repair will fetch from another store.
+    fn has_shard(&self, branch: &Branch, shard: ShardId, epoch: Epoch) -> bool {
+        let holders = self.holders.get(&shard).into_iter().flatten();
+        let holders = holders.filter(|store| !self.is_foreign(**store, branch, epoch));
+        let ends = holders
+            .clone()
+            .filter_map(|it| self.inventories[it].fragments.get(&shard)?.get(&epoch));
+        holders.clone().any(|store| {
+            let is_repairing = || branch.placement.get_group(shard).stores.contains(store);
+            self.inventories[store].epochs[&shard].find_newest(epoch).is_some_and(|newest| {
+                newest == epoch || is_repairing() && ends.clone().any(|it| it.contains(newest))
+            })
         })
+    }
+
+    fn list_missing_shards(&self, branch: &Branch, epoch: Epoch) -> impl Iterator<Item = ShardId> {
+        let shards = branch.placement.topology.map.list_shards();
+        shards.filter(move |shard| !self.has_shard(branch, *shard, epoch))
     }
 
     pub(super) fn is_whole(&self, branch: &Branch, epoch: Epoch) -> bool {
@@ -226,22 +280,9 @@ impl<'a> Branches<'a> {
     /// Returns the branch that an operator chose, with a snapshot of which the stores have all.
     pub(super) fn find_chosen(&self, choice: RecoveryChoice) -> Result<Branch, String> {
         let branch = self.find_branch(choice.history)?;
-        // The newest epoch that is whole would not do, since a rollback may have abandoned it.
-        let older = self.complete_epochs.iter().flat_map(|(store, epochs)| {
-            epochs.iter().copied().filter(|it| *it > 0 && !self.is_foreign(*store, branch, *it))
-        });
-        let mut older = Vec::from_iter(BTreeSet::from_iter(older));
-        let lineage = &branch.placement.lineage;
-        let head = lineage.locate(branch.snapshot);
-        older.retain(|epoch| {
-            choice.accepts_data_loss
-                && (branch.pins.snapshots.contains(epoch)
-                    || lineage.is_ancestor(lineage.locate(*epoch), head))
-        });
-        // A snapshot that a restore has replaced is the last resort.
-        older.sort_by_key(|epoch| lineage.is_ancestor(lineage.locate(*epoch), head));
-        let mut candidates = older.into_iter().chain([branch.snapshot]);
-        if let Some(snapshot) = candidates.rfind(|epoch| self.is_whole(branch, *epoch)) {
+        let newest = Some(branch.snapshot).filter(|epoch| self.is_whole(branch, *epoch));
+        let find_older = || choice.accepts_data_loss.then(|| self.find_older_whole(branch))?;
+        if let Some(snapshot) = newest.or_else(find_older) {
             return Ok(Branch { snapshot, ..branch.clone() });
         }
         let shards = join_names(self.list_missing_shards(branch, branch.snapshot));

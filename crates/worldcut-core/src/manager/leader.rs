@@ -244,6 +244,9 @@ impl Leader {
         }
         self.requested_epoch = orders::get_requested_epoch(catalog);
         let Some(placement) = &catalog.placement else { return };
+        if catalog.is_recovered && placement.topology != *self.observed.get_topology() {
+            self.observed.inventory_request_time = self.observed.health.clock;
+        }
         match &mut self.observed.rounds {
             Some(rounds) if rounds.placement.version == placement.version => {}
             Some(rounds) if rounds.placement.generation == placement.generation => {

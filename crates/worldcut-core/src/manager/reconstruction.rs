@@ -1,8 +1,11 @@
 //! Starts the generation that follows `manager recover`, or an operator's choice between forks.
 
+mod discovery;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use self::discovery::plan_topology_extension;
 use super::branches::{Branch, Branches};
 use super::catalog::{Catalog, Change, Hold, KeptSnapshot};
 use super::failover::{Targets, assign_lost_shards};
@@ -55,21 +58,31 @@ fn collect_branches<'a>(observed: &'a Observations, catalog: &Catalog) -> Branch
     let placement =
         placement.unwrap_or_else(|| build_empty_placement(&config.topology, &config.settings));
     let stores = health.stores.iter().filter(|(store, _)| health.is_up(**store));
-    Branches::new(
+    let mut branches = Branches::new(
         Branch::new(placement, (catalog.get_generation(), catalog.newest.id)),
         &config.topology,
         stores.map(|(store, record)| (*store, &record.status)),
         config.defects,
-    )
+    );
+    if let Some(placement) = &catalog.placement {
+        let recent = catalog.recent_snapshots.iter().map(|info| info.id);
+        let epochs = recent.chain(catalog.rollbacks.iter().map(|rollback| rollback.base));
+        branches.catalog_snapshots = epochs.map(|epoch| placement.lineage.locate(epoch)).collect();
+    }
+    branches
 }
 
-/// Says whether `choice` would let the leader's recovery finish.
+/// Says whether `choice` may let the leader's recovery finish, once it has queried every store.
 pub(super) fn check_choice(
     observed: &Observations,
     catalog: &Catalog,
     choice: RecoveryChoice,
 ) -> Result<(), String> {
-    select_branch(&collect_branches(observed, catalog), Some(choice), catalog.is_forked).map(drop)
+    let branches = collect_branches(observed, catalog);
+    if plan_topology_extension(&observed.config, catalog, &branches).is_some() {
+        return Ok(());
+    }
+    select_branch(&branches, Some(choice), catalog.is_forked).map(drop)
 }
 
 fn select_branch(
@@ -120,8 +133,8 @@ pub(super) fn plan_generation(
         return Err(waiting);
     }
     let branches = collect_branches(observed, catalog);
-    if let Some(change) = plan_topology_extension(catalog, &branches) {
-        return Ok(vec![change]);
+    if let Some(changes) = plan_topology_extension(&observed.config, catalog, &branches) {
+        return Ok(changes);
     }
     let (branch, cause) =
         select_branch(&branches, choice, catalog.is_forked).map_err(StartError::Blocked)?;
@@ -174,16 +187,6 @@ fn plan_departures(observed: &Observations, catalog: &Catalog, next: &Placement)
     undrained.chain([Change::SetTargetTopology(target)]).collect()
 }
 
-/// An old catalog lacks the nodes that were added since, and so cannot query them.
-fn plan_topology_extension(catalog: &Catalog, branches: &Branches) -> Option<Change> {
-    let known = &catalog.placement.as_ref()?.topology;
-    let [branch] = &branches.branches[..] else { return None };
-    let mut topology = Topology::clone(&branch.placement.topology);
-    topology.machines.extend(known.machines.clone());
-    topology.nodes.extend(known.nodes.clone());
-    (topology.nodes.len() > known.nodes.len()).then(|| Change::ExtendTopology(Arc::new(topology)))
-}
-
 /// Returns the placement that continues `branch`, without its members.
 fn build_placement(
     observed: &Observations,
@@ -214,7 +217,9 @@ fn build_placement(
     }
     // An abandoned branch ran the same build, so its quarantines hold for the chosen one too.
     next.quarantined.extend(last_placements.iter().flat_map(|it| &it.quarantined));
-    let placements = last_placements.iter().copied().chain(catalog.placement.as_deref());
+    // A placement of generation 0 only lists the nodes to query.
+    let committed = catalog.placement.as_deref().filter(|placement| placement.generation > 0);
+    let placements = last_placements.iter().copied().chain(committed);
     let placements = Vec::from_iter(placements);
     let known = placements.iter().map(|it| (it.generation, it.first_epoch, it.version));
     for (generation, epoch, version) in servers.chain(stores).chain(gateways).chain(known) {

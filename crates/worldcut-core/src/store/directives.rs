@@ -40,6 +40,8 @@ impl Store {
         }
         self.is_status_due |= previous.is_none_or(|previous| previous.term < directive.term);
         self.leader = Some((from, directive));
+        // A recovery may choose any epoch of the inventory, so none is merged or dropped meanwhile.
+        self.requirements.take_if(|_| directive.generation == 0);
         if let Some(history) = self.catalog.get_history() {
             self.recovery_file.follow_directive(history, &directive);
         }
@@ -130,6 +132,7 @@ impl Store {
         };
         requirements.placement = placement.clone();
         requirements.record_complete(now, directive.complete);
+        self.completions.record_complete(placement.first_epoch, requirements.complete);
         if is_new {
             self.index.graphs.values_mut().for_each(|graph| requirements.check_pins(graph));
         }

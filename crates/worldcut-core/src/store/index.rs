@@ -71,7 +71,7 @@ impl Layer {
     }
 
     /// Returns the ranges of epochs to which the layer applies.
-    fn list_origins(&self) -> impl Iterator<Item = RangeInclusive<Epoch>> {
+    pub(super) fn list_origins(&self) -> impl Iterator<Item = RangeInclusive<Epoch>> {
         let covers = self.get_covers().iter().cloned();
         std::iter::once(self.key.id.from..=self.key.id.from).chain(covers)
     }

@@ -18,6 +18,7 @@ mod file;
 mod frame;
 mod holes;
 mod index;
+mod inventory;
 mod log_cache;
 mod maintenance;
 mod merge;
@@ -57,6 +58,7 @@ use self::disk_errors::WriteFailure;
 use self::file::{File, FileKind, FileTable, StoredBlock};
 use self::frame::{Record, Watermark};
 use self::index::Index;
+use self::inventory::Completions;
 use self::log_cache::LogCache;
 use self::read_retry::{Attempt, ReadRetry};
 pub use self::reader::ArchiveReader;
@@ -142,6 +144,7 @@ pub struct Store {
     /// The newest generation that a leader has announced.
     generation: Generation,
     watermark: Watermark,
+    completions: Completions,
     /// The newest watermark on disk, and the file that is kept because it holds it.
     synced_watermark: (Watermark, Option<Arc<File>>),
     /// The last log frame took longer than the failure timeout, so the next one probably does too.
@@ -197,6 +200,7 @@ impl Store {
             requirements: None,
             generation: recovery.watermark.generation,
             watermark: recovery.watermark,
+            completions: Completions::default(),
             synced_watermark: (recovery.watermark, recovery.watermark_file),
             was_log_overdue: false,
             write_failure: None,

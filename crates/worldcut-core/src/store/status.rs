@@ -1,4 +1,4 @@
-//! Builds the store's status and its inventory of snapshots.
+//! Builds the store's status.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,11 +6,7 @@ use super::Store;
 use super::requirements::has_same_replicas;
 use crate::archive::LayerId;
 use crate::ids::Epoch;
-use crate::inventory::Inventory;
-use crate::protocol::control::{MAX_OPEN_SNAPSHOTS, StoreStatus, UnavailablePins};
-
-/// An inventory lists the open snapshots of a few generations.
-const INVENTORY_EPOCH_COUNT: usize = 4 * MAX_OPEN_SNAPSHOTS as usize;
+use crate::protocol::control::{StoreStatus, UnavailablePins};
 
 impl Store {
     /// Returns what the store reports to the leader.
@@ -56,22 +52,6 @@ impl Store {
         let layer =
             suspects.chain(damage.corrupt_layers.iter().copied()).find(|it| !is_superseded(it))?;
         Some(format!("shard {} of snapshot {} is corrupt or unreadable", layer.shard, layer.to))
-    }
-
-    pub(super) fn build_inventory(&self) -> Box<Inventory> {
-        let copy = &self.catalog.copy;
-        // Without its placement, the store cannot tell which of its epochs are pinned.
-        let newest_count = copy.placement.as_ref().map_or(usize::MAX, |_| INVENTORY_EPOCH_COUNT);
-        let complete = copy.pins.snapshots.iter().copied().chain([self.watermark.complete]);
-        let epochs = self.index.graphs.iter().map(|(shard, graph)| {
-            let newest = graph.list_reachable(Epoch::MAX).take(newest_count);
-            (*shard, newest.chain(complete.clone().filter(|it| graph.is_reachable(*it))).collect())
-        });
-        Box::new(Inventory {
-            catalog_copy: copy.clone(),
-            epochs: epochs.collect(),
-            retained_snapshots: self.recovery_file.get_snapshots(),
-        })
     }
 
     /// See [`StoreStatus::other_pins`].

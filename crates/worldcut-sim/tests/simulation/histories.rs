@@ -1,5 +1,6 @@
 //! Recoveries, forks, restores and backups.
 
+mod data_loss;
 mod operator_state;
 mod recoveries;
 

@@ -94,7 +94,18 @@ impl Cluster {
                     statuses.insert(store, *status);
                 }
             }
-            let result = check_recovery(&topology, settings, &statuses, choice);
+            let mut result = check_recovery(&topology, settings, &statuses, choice);
+            for store in missing.iter().filter(|it| !statuses.contains_key(it)) {
+                if choice.is_some_and(|choice| choice.accepts_data_loss)
+                    && self.get_pid(*store)?.is_some()
+                    && !self.has_foreign_data(*store)?
+                {
+                    result = Err(format!(
+                        "{store} is running but has not reported its snapshots; repeat the command \
+                         once it has read its files, or give them up with `node stop {store}`"
+                    ));
+                }
+            }
             if result.is_ok() || missing.is_empty() || start.elapsed() > STORE_TIMEOUT {
                 result.map_err(|reason| anyhow!("nothing was changed: {reason}"))?;
                 return Ok(has_waited);

@@ -21,7 +21,8 @@ fn build_status(epoch: Epoch, has_placement: bool) -> StoreStatus {
     placement.lineage = Lineage::new(HistoryId(7));
     let mut inventory = Box::<Inventory>::default();
     inventory.catalog_copy.placement = has_placement.then(|| placement.into());
-    inventory.epochs = topology.map.list_shards().map(|shard| (shard, vec![epoch])).collect();
+    inventory.epochs =
+        topology.map.list_shards().map(|shard| (shard, [epoch].into_iter().collect())).collect();
     let read_error = (!has_placement).then(|| "pins is damaged".into());
     let (newest_known, inventory) = ((1, epoch), Some(inventory));
     StoreStatus { newest_known, inventory, read_error, ..Default::default() }
@@ -169,5 +170,25 @@ fn the_chosen_branch_keeps_the_epochs_that_an_abandoned_one_has_also_used() {
         let changes =
             adopt_snapshots(&Catalog::default(), &branches, &chosen, &lineage, Cause::Fork);
         assert_eq!(changes.len(), usize::from(is_retained), "{epochs:?}");
+    }
+}
+
+#[test]
+fn a_snapshot_is_whole_if_one_store_has_the_layer_that_another_has_lost() {
+    // The first store has lost layer 4, and the second `lost_layer`.
+    for (lost_layer, expected) in [(7, 9), (4, 3)] {
+        let statuses = [4, lost_layer].map(|lost_layer| {
+            let mut status = build_status(9, true);
+            let inventory = status.inventory.as_mut().unwrap();
+            inventory.complete_epochs = (1..=9).collect();
+            for (shard, epochs) in &mut inventory.epochs {
+                *epochs = (1..lost_layer).collect();
+                inventory.fragments.insert(*shard, [(9, (lost_layer..9).collect())].into());
+            }
+            status
+        });
+        let choice = RecoveryChoice { history: None, accepts_data_loss: true };
+        let branch = build_branches(&build_topology(), &statuses).find_chosen(choice).unwrap();
+        assert_eq!(branch.snapshot, expected);
     }
 }

@@ -375,8 +375,9 @@ impl Cluster {
                     && let Some(inventory) = &mut status.inventory
                 {
                     let shards = self.topology.map.list_shards();
-                    inventory.epochs =
-                        shards.map(|shard| (shard, [self.newest.complete].into())).collect();
+                    inventory.epochs = shards
+                        .map(|shard| (shard, [self.newest.complete].into_iter().collect()))
+                        .collect();
                 }
                 self.status_edits.get(id).inspect(|edit| edit(&mut status));
                 sends.push((*id, leader, status));

@@ -17,6 +17,7 @@ use crate::disk::Disk;
 use crate::ids::{NodeId, Role};
 use crate::protocol::Message;
 use crate::protocol::admin::{AdminReply, AdminRequest};
+use crate::topology::Topology;
 
 #[test]
 fn losing_the_leader_causes_no_rollback() {
@@ -306,6 +307,21 @@ fn empty_catalogs_never_create_a_second_world() {
     let complete = cluster.newest.complete;
     force_quorum(&mut cluster, &[0, 1, 2].map(to_manager));
     assert_eq!(cluster.get_placement().base, complete);
+}
+
+#[test]
+fn a_recovery_queries_the_stores_that_only_other_stores_know() {
+    let mut cluster = Cluster::new(1, 6, 3).with_voter_count(3).create_world();
+    cluster.topology.clone().list_nodes(Role::Manager).for_each(|id| cluster.kill_node(id));
+    cluster.disks.clear();
+    let mut old = Topology::clone(&cluster.topology);
+    old.machines.retain(|index, _| *index < 4);
+    old.nodes.retain(|_, address| address.machine < 4);
+    let current = std::mem::replace(&mut cluster.topology, old.into());
+    cluster.start_forced_manager(&[to_manager(0)]);
+    cluster.topology = current;
+    cluster.expect_progress(3 * SECOND);
+    assert_eq!(cluster.get_placement().lineage.list_histories().len(), 2);
 }
 
 #[test]

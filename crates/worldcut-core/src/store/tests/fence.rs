@@ -55,3 +55,13 @@ fn the_fence_outlasts_a_start_at_which_its_file_cannot_be_read() {
     cluster.run_for(4 * SECOND);
     assert!(cluster.get_status(0).disk_error.is_some_and(|error| error.contains("fenced")));
 }
+
+#[test]
+fn a_store_keeps_every_epoch_that_it_has_reported_to_a_recovery() {
+    let mut cluster = build_cluster(3, 100);
+    start_recovery(&mut cluster);
+    cluster.run_for(SECOND / 10);
+    let reported = cluster.get_status(0).inventory.unwrap().epochs;
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.get_status(0).inventory.unwrap().epochs, reported);
+}

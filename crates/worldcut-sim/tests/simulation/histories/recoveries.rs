@@ -11,7 +11,8 @@ use worldcut_sim::{Fault, Plan, Simulation, StopMode};
 use super::{lose_catalog, pay_durably, prove_fork};
 use crate::support::*;
 
-const DATA_LOSS: RecoveryChoice = RecoveryChoice { history: None, accepts_data_loss: true };
+pub(super) const DATA_LOSS: RecoveryChoice =
+    RecoveryChoice { history: None, accepts_data_loss: true };
 
 fn list_stores<const COUNT: usize>(indices: [u32; COUNT]) -> [NodeId; COUNT] {
     indices.map(|index| NodeId::new(Role::Store, index))

@@ -1,0 +1,126 @@
+//! `manager recover --accept-data-loss` passes over no snapshot that the running stores have.
+
+use std::sync::Arc;
+
+use worldcut_core::ids::{Epoch, NodeId, Role};
+use worldcut_core::protocol::Message;
+use worldcut_core::protocol::admin::AdminRequest;
+use worldcut_core::topology::{Machine, NodeAddress, Topology};
+use worldcut_sim::{Fault, Plan, Simulation};
+
+use super::recoveries::DATA_LOSS;
+use super::{lose_catalog, pay_durably};
+use crate::support::*;
+
+/// Returns the snapshot from which the world resumes.
+fn recover_with_data_loss(mut simulation: Simulation) -> Result<Epoch> {
+    // The command's first poll finds every running store.
+    simulation.run_for(milliseconds(100))?;
+    assert_eq!(simulation.recover_managers(&MANAGERS, Some(DATA_LOSS))?, Ok(()));
+    let base = simulation.get_placement().base;
+    take_snapshot(&mut simulation)?;
+    Ok(base)
+}
+
+/// Returns four machines with a retained snapshot and some later ones. No store has every shard, and
+/// none is replaced within 10 s.
+fn start_four_machines() -> Result<Simulation> {
+    let mut plan = Plan { machine_count: 4, server_count: 4, ..build_manual_plan() };
+    plan.settings.manager.voter_count = Some(3);
+    plan.settings.failure.timeout_ms = 2_000;
+    let mut simulation = start_cluster(plan)?;
+    let request = request_retained_snapshot(&mut simulation, false);
+    wait_for_snapshot(&mut simulation, request)?;
+    (0..3).try_for_each(|_| pay_durably(&mut simulation, 0))?;
+    simulation.run_for(milliseconds(200))?;
+    Ok(simulation)
+}
+
+#[test]
+fn the_last_snapshot_of_a_store_that_was_down_counts_however_many_followed() -> Result {
+    for has_rollback in [false, true] {
+        let mut simulation = start_four_machines()?;
+        let expected = simulation.get_newest_snapshot().epoch;
+        simulation.power_off(&STORES[2..]);
+        if has_rollback {
+            force_rollback(&mut simulation, SERVERS[1])?;
+        }
+        (0..100).try_for_each(|_| take_snapshot(&mut simulation).map(drop))?;
+        lose_catalog(&mut simulation, &STORES[..2]);
+        assert_eq!(recover_with_data_loss(simulation)?, expected, "{has_rollback}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_last_snapshot_of_stores_that_could_not_write_counts() -> Result {
+    for rollback_count in [0, 2] {
+        let mut simulation = start_four_machines()?;
+        let expected = simulation.get_newest_snapshot().epoch;
+        for store in [STORES[2], NodeId::new(Role::Store, 3)] {
+            simulation.inject_fault(Fault::FailDisk(store, 1.0), milliseconds(20_000));
+        }
+        take_snapshot(&mut simulation)?;
+        for server in &SERVERS[..rollback_count] {
+            force_rollback(&mut simulation, *server)?;
+            take_snapshot(&mut simulation)?;
+        }
+        simulation.run_for(milliseconds(200))?;
+        simulation.power_off(&[&MANAGERS, &SERVERS, &STORES[..2]].concat());
+        simulation.replace_disks(&MANAGERS, None);
+        simulation.run_for(milliseconds(20_000))?;
+        assert_eq!(recover_with_data_loss(simulation)?, expected, "{rollback_count}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_epoch_that_a_rollback_abandoned_does_not_count() -> Result {
+    let mut simulation = start_four_machines()?;
+    let expected = simulation.get_newest_snapshot().epoch;
+    // Every layer of the next epoch is stored, but no node learns that.
+    simulation.hold_messages(|from, _, message| {
+        from.role == Role::Store && !matches!(message, Message::StoreStatus(_))
+    });
+    cut_servers(&mut simulation, &SERVERS)?;
+    simulation.run_for(milliseconds(200))?;
+    simulation.power_off(&STORES[2..]);
+    force_rollback(&mut simulation, SERVERS[1])?;
+    simulation.discard_messages();
+    (0..3).try_for_each(|_| take_snapshot(&mut simulation).map(drop))?;
+    lose_catalog(&mut simulation, &STORES[..2]);
+    assert_eq!(recover_with_data_loss(simulation)?, expected);
+    Ok(())
+}
+
+#[test]
+fn stores_that_the_catalog_lacks_are_asked_before_the_choice() -> Result {
+    for lost_stores in [&STORES[..2], &STORES] {
+        let mut simulation = start_cluster(build_manual_plan())?;
+        let images = simulation.copy_disks();
+        let expected = Arc::clone(&simulation.get_placement().topology);
+        let mut topology = Topology::clone(&expected);
+        for machine in 3..5 {
+            let address = NodeAddress { machine, ..topology.nodes[&STORES[0]].clone() };
+            topology.nodes.insert(NodeId::new(Role::Store, machine), address);
+            let host = format!("host-{machine}");
+            topology.machines.insert(machine, Machine { host, rack: machine });
+        }
+        let topology = Arc::new(topology);
+        let request =
+            simulation.send_admin_request(AdminRequest::SetTopology { expected, topology });
+        simulation.wait_for_reply(request)?;
+        simulation.run_for(milliseconds(300))?;
+        // The new stores replace the old ones in every group.
+        for store in STORES.iter().rev() {
+            simulation.power_off(&[*store]);
+            simulation.run_for(milliseconds(5_000))?;
+        }
+        pay_durably(&mut simulation, 0)?;
+        let expected = simulation.get_newest_snapshot().epoch;
+        lose_catalog(&mut simulation, lost_stores);
+        simulation.replace_disks(&MANAGERS, Some(&images));
+        assert_eq!(recover_with_data_loss(simulation)?, expected, "{lost_stores:?}");
+    }
+    Ok(())
+}
