@@ -16,6 +16,7 @@ mod port;
 mod queues;
 mod round_cost;
 mod routes;
+mod stalls;
 #[cfg(test)]
 mod tests;
 mod uplink;
@@ -37,6 +38,7 @@ pub use self::port::Port;
 use self::queues::{Priority, Queues};
 pub use self::round_cost::compute_cut_interval;
 use self::routes::Routes;
+use self::stalls::Stalls;
 use crate::codec::{self, DecodeError};
 use crate::defect::{Defect, Defects};
 use crate::ids::NodeId;
@@ -94,6 +96,9 @@ pub struct Router {
     detached_nodes: Vec<NodeId>,
     /// For each node of another router, the periods without its ping and without a live neighbor.
     foreign_silent_period_counts: Vec<(NodeId, u32)>,
+    /// Nodes of another machine have this router as their home.
+    is_shared: bool,
+    stalls: Stalls,
     next_heartbeat: Time,
     /// When the next poll is due if the router is busy, and how late the last two were.
     step_time: Option<Time>,
@@ -120,8 +125,11 @@ impl Router {
         if !cost::is_bypass_affordable(grid.list_routers().len()) {
             foreign_silent_period_counts.clear();
         }
+        let mut machines = silent_period_counts.iter().map(|(node, _)| topology.get_machine(*node));
         Some(Self {
             id,
+            is_shared: machines.any(|machine| machine != topology.get_machine(id)),
+            stalls: Stalls::default(),
             own_index,
             routes: Routes::new(&grid, own_index),
             queues: Queues::new(periods, topology.list_host_nodes(id).collect()),
@@ -288,6 +296,10 @@ impl Router {
     }
 
     fn answer_ping(&mut self, peer: Endpoint, Ping { time: ping_time, is_home_silent }: Ping) {
+        // If a neighbor stalls too, the cause is probably an overload, which failovers would make worse.
+        if self.is_shared && self.stalls.are_repeated() && self.routes.are_neighbors_healthy() {
+            return;
+        }
         let (mut round_trips_us, mut unreachable) = (Vec::new(), Vec::new());
         let mut unroutable_nodes = Vec::new();
         match peer {
@@ -311,7 +323,15 @@ impl Router {
         }
         // A pause of the process delays only one step.
         let queue_delay = self.step_delays[0].min(self.step_delays[1]);
-        let pong = Pong { ping_time, queue_delay, round_trips_us, unreachable, unroutable_nodes };
+        let has_recent_stall = self.stalls.has_recent_stall();
+        let pong = Pong {
+            ping_time,
+            queue_delay,
+            has_recent_stall,
+            round_trips_us,
+            unreachable,
+            unroutable_nodes,
+        };
         self.send_value(peer, Kind::Pong, &pong);
     }
 
@@ -322,6 +342,7 @@ impl Router {
 
     fn run_heartbeat(&mut self, now: Time) {
         self.next_heartbeat = now + HEARTBEAT_PERIOD;
+        self.stalls.record_heartbeat(now);
         for (node, count) in &mut self.silent_period_counts {
             if *count == MAX_SILENT_PERIOD_COUNT {
                 self.detached_nodes.push(*node);

@@ -26,6 +26,8 @@ struct Link {
     is_vacant: bool,
     /// The periods since the last pong. Only neighbors are pinged.
     silent_period_count: u32,
+    /// The peer's [`Pong::has_recent_stall`].
+    has_recent_stall: bool,
     /// The highest recent round trip.
     round_trip: Duration,
     /// The peer's round trips to its own neighbors, by gateway index, once it has answered.
@@ -111,6 +113,14 @@ impl Routes {
         link.round_trip = now.saturating_sub(pong.ping_time).max(link.round_trip * 3 / 4);
         link.onward_round_trips_us = Some(pong.round_trips_us.into_iter().collect());
         link.onward_unreachable = pong.unreachable;
+        link.has_recent_stall = pong.has_recent_stall;
+    }
+
+    /// Returns whether there is a neighbor, and every one answers and has had no recent stall.
+    pub(super) fn are_neighbors_healthy(&self) -> bool {
+        let mut links = self.links.iter().filter(|link| link.is_neighbor).peekable();
+        links.peek().is_some()
+            && links.all(|link| link.get_round_trip().is_some() && !link.has_recent_stall)
     }
 
     pub(super) fn handle_refusal(&mut self, grid: &Grid, router: RouterIndex) {

@@ -146,22 +146,33 @@ fn start_grid() -> Result<Simulation> {
     Ok(simulation)
 }
 
-#[test]
-#[should_panic(expected = "payments wait for the shared router")]
-fn known_issue_machines_leave_a_shared_router_that_stalls() {
+/// The last of `relay_count` routers of four machines stalls.
+fn check_stalling_router(relay_count: u32) {
     let measure_longest_latency = || -> Result<Duration> {
         let mut plan = Plan { credits_per_tick: 2, ..build_plan(4, 4) }.with_routers();
-        plan.settings.transport.relay_count = 2;
+        plan.settings.transport.relay_count = relay_count;
         let mut simulation = start_cluster(plan)?;
         for player in 0..4 {
             simulation.connect_player(player, GATEWAYS[2])?;
         }
-        stall_server(&mut simulation, GATEWAYS[1], (milliseconds(400), seconds(2)), 10)?;
-        simulation.inject_fault(Fault::Pause(vec![GATEWAYS[1]]), milliseconds(400));
+        let gateway = GATEWAYS[relay_count as usize - 1];
+        stall_server(&mut simulation, gateway, (milliseconds(400), seconds(2)), 10)?;
+        simulation.inject_fault(Fault::Pause(vec![gateway]), milliseconds(400));
         Ok(measure_latencies(&mut simulation, milliseconds(500))?[0])
     };
     let latency = measure_longest_latency().unwrap();
     assert!(latency < milliseconds(250), "payments wait for the shared router: {latency:?}");
+}
+
+#[test]
+fn machines_leave_a_shared_router_that_stalls() {
+    check_stalling_router(2);
+}
+
+#[test]
+#[should_panic(expected = "payments wait for the shared router")]
+fn known_issue_machines_bypass_the_only_router_while_it_stalls() {
+    check_stalling_router(1);
 }
 
 #[test]
