@@ -306,6 +306,8 @@ impl Session {
     fn update_shard(&mut self, event: &SessionEvent) -> bool {
         self.destination_attempt_count = match event.kind {
             EventKind::Moved if self.destination_attempt_count > 0 => return false,
+            // The check at an arrival can precede the source's answers to earlier requests.
+            EventKind::CheckConnection { .. } if event.shard == self.shard => return false,
             EventKind::Departed => DESTINATION_ATTEMPT_COUNT,
             _ => 0,
         };

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::*;
 use crate::api::{ClientConnected, ClientDisconnected, Message, Outcome};
+use crate::protocol::session::{ConnectionId, EventKind, RequestKind, SessionRequest};
 
 /// `+` for each connect, and `-` for each disconnect.
 #[derive(Default, Serialize, Deserialize, Component)]
@@ -94,4 +95,114 @@ fn a_migration_to_a_shard_with_lower_timer_ids_keeps_the_order() {
     world.connect_client(player, Principal::Player);
     world.run_ticks(2);
     assert_eq!(get_history(&mut world, player), "+-+");
+}
+
+fn is_online(world: &mut TestWorld, player: ObjectId) -> bool {
+    world.run_handler(player, |context| Ok(context.is_online())).unwrap()
+}
+
+/// Runs `step` on `shard`, and returns the shards whose checks the gateway would get.
+fn capture_checks(
+    world: &mut TestWorld,
+    shard: ShardId,
+    step: impl FnOnce(&mut Dispatcher),
+) -> Vec<ShardId> {
+    world.run_system(shard, |zone| {
+        step(&mut zone.dispatcher);
+        let events = zone.dispatcher.executor.events.drain(..).map(|(_, event)| event);
+        let checks = events.filter(|it| matches!(it.kind, EventKind::CheckConnection { .. }));
+        checks.map(|event| event.shard).collect()
+    })
+}
+
+fn start_migration(world: &mut TestWorld, player: ObjectId, target: ShardId) {
+    let source = world.find_shard(player).unwrap();
+    capture_checks(world, source, |it| it.run_handler(player, |cx| cx.migrate_to(target)).unwrap());
+}
+
+/// Delivers all messages, and returns what [`capture_checks`] does.
+fn finish_migration(world: &mut TestWorld) -> Vec<ShardId> {
+    let mut checks = Vec::new();
+    while let Some(bytes) = world.in_flight.pop() {
+        checks.extend(capture_checks(world, peek_shard(&bytes), |it| _ = it.apply_message(&bytes)));
+    }
+    checks
+}
+
+fn send_detach(world: &mut TestWorld, actor: ObjectId, shard: ShardId) {
+    let connection = ConnectionId { term: 1, counter: actor.0 };
+    let request = SessionRequest { shard, actor, connection, kind: RequestKind::Detach };
+    let gateway = NodeId::new(Role::Gateway, 0);
+    capture_checks(world, shard, |it| it.serve_session_request(gateway, &request));
+}
+
+#[test]
+fn a_disconnect_during_a_migration_is_reported_at_once() {
+    // The gateway may take any of the source, the target and an earlier shard for the actor's.
+    for addressed_shard in [0, 1, 2].map(ShardId) {
+        let (mut world, [player, _]) = create_world();
+        world.run_ticks(1);
+        start_migration(&mut world, player, ShardId(1));
+        send_detach(&mut world, player, addressed_shard);
+        for shard in finish_migration(&mut world) {
+            send_detach(&mut world, player, shard);
+        }
+        world.run_ticks(1);
+        assert_eq!(get_history(&mut world, player), "+-", "shard {addressed_shard}");
+    }
+}
+
+#[test]
+fn a_player_that_leaves_each_shard_before_its_detach_arrives_goes_offline() {
+    let (mut world, [player, _]) = create_world();
+    let mut checks = Vec::new();
+    for target in [1, 2, 1].map(ShardId) {
+        start_migration(&mut world, player, target);
+        checks.into_iter().for_each(|shard| send_detach(&mut world, player, shard));
+        checks = finish_migration(&mut world);
+    }
+    assert!(!is_online(&mut world, player));
+}
+
+/// Returns a shard whose periodic check is not in the next tick, and another one for each tick.
+fn choose_unchecked_shard(world: &TestWorld) -> ShardId {
+    let tick = world.executor.tick;
+    let mut shards = [1 + tick % 2, 3 + tick % 2].into_iter();
+    ShardId(shards.find(|shard| !(tick + 1 + shard).is_multiple_of(100)).unwrap() as u16)
+}
+
+#[test]
+fn a_player_that_keeps_migrating_goes_offline_after_a_rollback_unless_it_returns() {
+    let (mut world, players) = create_world();
+    world.take_snapshot();
+    world.disconnect_client(players[0]);
+    world.roll_back();
+    for expected in [["+", "+"], ["+-", "+"]] {
+        for _ in 0..100 {
+            let target = choose_unchecked_shard(&world);
+            players.iter().for_each(|player| start_migration(&mut world, *player, target));
+            world.deliver_all_messages();
+            world.run_ticks(1);
+        }
+        assert_eq!(players.map(|player| get_history(&mut world, player)), expected);
+    }
+}
+
+#[test]
+fn a_player_that_keeps_changing_servers_goes_offline_only_if_its_gateway_is_silent() {
+    for is_gateway_running in [false, true] {
+        let (mut world, [player, _]) = create_world();
+        for second in 1..=20 {
+            world.executor.tick += 20;
+            start_migration(&mut world, player, ShardId(1 + second % 2));
+            // Each target is a server that has never checked this gateway.
+            world.executor.unanswered_checks = Default::default();
+            match is_gateway_running {
+                true => world.deliver_all_messages(),
+                false => drop(finish_migration(&mut world)),
+            }
+            assert!(second > 10 || is_online(&mut world, player));
+        }
+        assert_eq!(is_online(&mut world, player), is_gateway_running);
+    }
 }

@@ -130,7 +130,7 @@ impl TestWorld {
     /// Passes what handlers have sent to the clients.
     pub(super) fn route_events(&mut self) {
         for (gateway, event) in std::mem::take(&mut self.executor.events) {
-            self.executor.unanswered_checks.record_answer(gateway);
+            self.executor.unanswered_checks.record_answer(gateway, self.executor.tick);
             if let Some(client) = self.clients.get_mut(&ObjectId(event.connection.counter)) {
                 client.handle_event(event.kind);
             }

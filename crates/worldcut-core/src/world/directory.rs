@@ -15,7 +15,6 @@ use crate::api::Error;
 use crate::codec::{self, Slice};
 use crate::defect::Defect;
 use crate::ids::{ObjectId, ShardId};
-use crate::protocol::session::EventKind;
 use crate::rows::{Body, Cargo, Envelope, Holding, Meta, RowKey, tag};
 
 const LOCATION_KEY: RowKey = RowKey::new(tag::LOCATION, 0);
@@ -74,13 +73,7 @@ impl Hints {
 impl Dispatcher<'_> {
     /// Removes an object and sends it to `target`, in one step.
     pub(super) fn emigrate_object(&mut self, id: ObjectId, target: ShardId) {
-        if let Some(connection) = self.shard.table.indexes.connections.get(&id) {
-            self.executor.events.extend(connection.build_event(
-                self.executor,
-                target,
-                EventKind::Departed,
-            ));
-        }
+        self.redirect_connection(id, target);
         self.record_departure(id, target);
         self.shard.record_handled_tick(id);
         let mut rows = pack_results(self.take_object_rows(id));
@@ -104,6 +97,7 @@ impl Dispatcher<'_> {
         if let Some(row) = self.shard.table.get_row(id, ARRIVAL_KEY) {
             self.record_immigrant(id, decode_arrival(row).source);
         }
+        self.check_connection(id);
         if id.get_home() == self.shard.id {
             return self.set_location(id, None);
         }

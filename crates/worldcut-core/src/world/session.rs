@@ -4,6 +4,7 @@
 mod action_rows;
 mod commands;
 mod continuity;
+mod gateway_checks;
 mod presence;
 mod tombstones;
 mod wall_clock_terms;
@@ -14,7 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::action_rows::ActionRow;
 pub(super) use self::action_rows::pack_results;
 use self::continuity::{Divergence, SessionRecords};
-pub(super) use self::presence::UnansweredChecks;
+pub(super) use self::gateway_checks::UnansweredChecks;
+pub(super) use self::presence::MissedDetaches;
 pub(super) use self::tombstones::TOMBSTONE_KEY;
 use super::dispatch::Dispatcher;
 use super::{Executor, Invocation};
@@ -105,6 +107,9 @@ impl Dispatcher<'_> {
         }
         let caller = Caller { gateway, connection: request.connection };
         let Some(slot) = self.shard.table.find_object(request.actor) else {
+            if let RequestKind::Detach = request.kind {
+                return self.record_missed_detach(request.connection);
+            }
             if self.serve_from_tombstone(caller, request) {
                 return;
             }
@@ -270,6 +275,7 @@ impl Context<'_> {
         }
         self.write_row(RowKey::new(tag::SESSIONS, number), &session);
         self.write_row(CONNECTION_KEY, &ConnectionRow { session_number: number, ..connection });
+        self.remove_row(gateway_checks::CHECK_COUNT_KEY);
         if let Some(previous) = previous.filter(|row| row.is_open && row.id != caller.connection) {
             self.notify_connection(&previous, EventKind::Refused(Refusal::Replaced));
         }

@@ -33,6 +33,9 @@ pub(crate) struct Shard {
     pub is_catching_up: bool,
     /// The generation of the last [`Dispatcher::check_connections`].
     pub checked_generation: Generation,
+    /// That of the one before. Connections of earlier generations have had time to attach again.
+    pub min_connection_generation: Generation,
+    pub missed_detaches: super::session::MissedDetaches,
     /// The revision of the game's [`crate::compatibility::Sampler`] whose samples the shard has recorded.
     pub sampler_revision: u32,
     /// Objects that another shard should hold, as of the last search. Each is checked again.
@@ -54,6 +57,8 @@ impl Shard {
             views: Views::default(),
             is_catching_up: false,
             checked_generation: 0,
+            min_connection_generation: 0,
+            missed_detaches: Default::default(),
             sampler_revision: 0,
             misplaced: Vec::new(),
             epoch_id_count: Cell::default(),

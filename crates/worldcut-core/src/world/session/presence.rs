@@ -2,72 +2,60 @@
 
 use std::collections::BTreeMap;
 
+use super::gateway_checks::{CHECK_COUNT_KEY, CHECK_PERIOD_TICKS};
 use super::{CONNECTION_KEY, ConnectionRow};
 use crate::api::{ClientConnected, ClientDisconnected, Context, Message, Origin, Sender};
 use crate::api::{Stored, TimerRow};
 use crate::codec;
-use crate::ids::{NodeId, Tick};
-use crate::protocol::session::{EventKind, Refusal};
+use crate::ids::{ObjectId, ShardId, Tick};
+use crate::protocol::session::{ConnectionId, EventKind, Refusal};
 use crate::rows::tag;
 use crate::world::Dispatcher;
 use crate::world::Invocation;
 
-const CHECK_PERIOD_TICKS: Tick = 100;
-/// A gateway that leaves the checks of this many periods unanswered has no connections any more.
-const MAX_UNANSWERED_COUNT: u32 = 3;
-
-/// For each gateway that has not answered, the number of checks and the tick of the last.
+/// The connections whose `Detach` has not found their actor, and the tick in which it came.
 #[derive(Default)]
-pub(crate) struct UnansweredChecks(BTreeMap<NodeId, (u32, Tick)>);
-
-impl UnansweredChecks {
-    pub(crate) fn record_answer(&mut self, gateway: NodeId) {
-        self.0.remove(&gateway);
-    }
-
-    /// Counts at most one check in each period, and returns whether `gateway` is gone.
-    fn record_check(&mut self, gateway: NodeId, tick: Tick) -> bool {
-        let (count, last_tick) = self.0.entry(gateway).or_insert((0, tick));
-        if tick > *last_tick + 2 * CHECK_PERIOD_TICKS {
-            // The gateway has had no connection here meanwhile, and may have returned.
-            (*count, *last_tick) = (0, tick);
-        } else if tick >= *last_tick + CHECK_PERIOD_TICKS {
-            (*count, *last_tick) = (*count + 1, tick);
-        }
-        *count >= MAX_UNANSWERED_COUNT
-    }
-}
+pub(crate) struct MissedDetaches(BTreeMap<ConnectionId, Tick>);
 
 impl Dispatcher<'_> {
-    /// Periodically asks each connection's gateway whether it still has it, and closes those that
-    /// have not attached again since a rollback before the previous check, or whose gateway is gone.
+    /// Periodically checks every connection.
     pub(crate) fn check_connections(&mut self) {
-        let is_due = (self.shard.summary.tick + u64::from(self.shard.id.0))
-            .is_multiple_of(CHECK_PERIOD_TICKS);
-        if !is_due {
+        let shard = &mut *self.shard;
+        let tick = shard.summary.tick;
+        if !(tick + u64::from(shard.id.0)).is_multiple_of(CHECK_PERIOD_TICKS) {
             return;
         }
-        let generation = self.executor.generation;
-        let checked_generation = std::mem::replace(&mut self.shard.checked_generation, generation);
-        let mut abandoned = Vec::new();
-        for (&actor, &connection) in &self.shard.table.indexes.connections {
-            let is_gateway_gone = connection.generation == generation
-                && (self.executor.unanswered_checks)
-                    .record_check(connection.gateway, self.executor.tick);
-            let kind = match is_gateway_gone {
+        shard.missed_detaches.0.retain(|_, detach_tick| tick < *detach_tick + CHECK_PERIOD_TICKS);
+        shard.min_connection_generation =
+            std::mem::replace(&mut shard.checked_generation, self.executor.generation);
+        for actor in Vec::from_iter(shard.table.indexes.connections.keys().copied()) {
+            self.check_connection(actor);
+        }
+    }
+
+    /// Asks the gateway of `actor` whether it still has the connection. Closes one that has been
+    /// detached, has not attached again for a period since a rollback, or whose gateway is gone.
+    ///
+    /// It also runs at each arrival, since a migrating actor can miss its `Detach` and every period.
+    pub(in crate::world) fn check_connection(&mut self, actor: ObjectId) {
+        let Some(mut connection) = self.shard.table.indexes.connections.get(&actor).copied() else {
+            return;
+        };
+        let is_detached = self.shard.missed_detaches.0.remove(&connection.id).is_some();
+        let mut has_ended =
+            is_detached || connection.generation < self.shard.min_connection_generation;
+        if !has_ended && connection.generation == self.executor.generation {
+            has_ended = self.record_check(actor, connection.gateway);
+            let kind = match has_ended {
                 true => EventKind::Refused(Refusal::Reconnect),
                 false => EventKind::CheckConnection { actor },
             };
             let event = connection.build_event(self.executor, self.shard.id, kind);
             self.executor.events.extend(event);
-            if is_gateway_gone {
-                // If the gateway returns, the connection must attach again, as after a rollback.
-                abandoned.push((actor, ConnectionRow { generation: generation - 1, ..connection }));
-            } else if connection.generation < checked_generation {
-                abandoned.push((actor, connection));
-            }
+            // If the gateway returns, the connection must attach again, as after a rollback.
+            connection.generation -= u32::from(has_ended);
         }
-        for (actor, connection) in abandoned {
+        if has_ended {
             let slot = self.shard.table.find_object(actor).expect("it has a connection row");
             let invocation = Invocation::new(slot, Sender::Timer, Origin::Discard);
             self.execute_engine_step(invocation, |context| {
@@ -76,12 +64,29 @@ impl Dispatcher<'_> {
             });
         }
     }
+
+    /// Closes `connection` if its actor arrives within a period.
+    pub(super) fn record_missed_detach(&mut self, connection: ConnectionId) {
+        self.shard.missed_detaches.0.insert(connection, self.shard.summary.tick);
+    }
+
+    /// Prepares the connection of an `actor` that is about to emigrate to `target`.
+    pub(in crate::world) fn redirect_connection(&mut self, actor: ObjectId, target: ShardId) {
+        if let Some(connection) = self.shard.table.indexes.connections.get(&actor)
+            && let Some((gateway, event)) =
+                connection.build_event(self.executor, target, EventKind::Departed)
+        {
+            self.executor.events.push((gateway, event));
+            self.export_check_count(actor, gateway);
+        }
+    }
 }
 
 impl Context<'_> {
     pub(super) fn close_connection(&mut self, connection: ConnectionRow) {
         if connection.is_open {
             self.write_row(CONNECTION_KEY, &ConnectionRow { is_open: false, ..connection });
+            self.remove_row(CHECK_COUNT_KEY);
             self.report_presence(ClientDisconnected);
         }
     }
