@@ -144,3 +144,23 @@ fn known_issue_down_does_not_succeed_for_a_machine_whose_nodes_restart_after_its
     supervisor.wait().unwrap();
     assert!(!(down.status.success() && is_running), "a node runs although `down` has succeeded");
 }
+
+#[test]
+fn down_stops_a_remote_machine_that_cannot_create_a_file() {
+    let hosts = Hosts::start(3, "");
+    let run_directory = hosts.machines[2].get_directory().join("run");
+    // A write through such a link fails, and its target counts as absent.
+    for role in ["manager", "server", "store", "gateway"] {
+        let marker = run_directory.join(format!("{role}-2.stopped"));
+        std::os::unix::fs::symlink("absent/marker", marker).unwrap();
+    }
+    let supervisor = std::fs::read_to_string(run_directory.join("supervisor-machine-2.lock"));
+    let executable = format!("/proc/{}/exe", supervisor.unwrap().trim());
+    let is_supervised = || std::fs::read_link(&executable).is_ok();
+    assert!(is_supervised());
+    hosts.operator.run_command("down --machine machine-2");
+    wait_until(|| !is_supervised() && !hosts.is_running(2));
+    for role in ["manager", "server", "store", "gateway"] {
+        std::fs::remove_file(run_directory.join(format!("{role}-2.stopped"))).unwrap();
+    }
+}

@@ -110,13 +110,18 @@ impl NodeProcess {
     /// restart, and may not know one that was added since it read the topology.
     fn stop_machine(&self) -> Result<()> {
         let Self { cluster, config: NodeConfig { id, topology, .. }, .. } = self;
-        cluster.directory.mark_stopped(*id)?;
+        let marked = cluster.directory.mark_stopped(*id);
         cluster.reload_topology().unwrap_or_else(|error| tracing::warn!("{error:#}"));
         let topology = Topology::clone(topology).union(&cluster.get_topology());
-        let is_neighbor =
-            |node: &NodeId| node != id && topology.get_machine(*node) == topology.get_machine(*id);
+        let machine = topology.get_machine(*id);
+        let is_neighbor = |node: &NodeId| node != id && topology.get_machine(*node) == machine;
         let neighbors = Vec::from_iter(topology.nodes.keys().copied().filter(is_neighbor));
-        neighbors.iter().try_for_each(|node| cluster.directory.mark_stopped(*node))?;
+        let mark_stopped = |node: &NodeId| cluster.directory.mark_stopped(*node);
+        if let Err(error) = marked.and(neighbors.iter().try_for_each(mark_stopped)) {
+            // On a full disk, only the supervisors' exit keeps them from restarting the nodes.
+            tracing::error!("ending the supervisor: {error:#}");
+            cluster.release_supervisors([machine, None])?;
+        }
         // `down` stops the managers first, and then still needs the gateways.
         if id.role == Role::Manager { Ok(()) } else { cluster.kill_nodes(&neighbors) }
     }

@@ -190,7 +190,7 @@ impl Cluster {
         self.release_supervisors(topology.machines.keys().copied().map(Some).chain([None]))
     }
 
-    fn release_supervisors(
+    pub(super) fn release_supervisors(
         &self,
         scopes: impl IntoIterator<Item = Option<MachineIndex>>,
     ) -> Result<()> {
