@@ -281,6 +281,7 @@ mod tests {
             is_catalog_stale: false,
             is_recovery_pending: false,
             snapshot_interval_ms: 0,
+            expected_voter_count: 3,
             is_idle: false,
             unchanged_since: None,
             backup_age_ms: None,

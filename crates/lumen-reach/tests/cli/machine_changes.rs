@@ -73,6 +73,13 @@ fn a_rolling_restart_refuses_another_transport_mode() {
 }
 
 #[test]
+fn a_rolling_restart_installs_a_higher_voter_count() {
+    let cluster = TestCluster::start("--set manager.voter_count=3");
+    cluster.run_command("up --detach --set manager.voter_count=4");
+    cluster.run_command("machine restart machine-0");
+}
+
+#[test]
 fn a_drain_that_makes_no_progress_fails() {
     let cluster = TestCluster::start("--set failure.timeout_ms=60000");
     let nodes = Cluster::open(cluster.get_directory()).unwrap();

@@ -75,6 +75,7 @@ pub(super) fn build_status(
         is_recovery_pending: catalog.is_recovered,
         leader: observed.config.id,
         voters,
+        expected_voter_count: observed.get_voter_count(),
         placement: catalog.placement.clone(),
         newest_complete_snapshot: newest.id,
         milliseconds_since_snapshot: observed.snapshot_age.get_age_ms(now, newest.id),

@@ -159,6 +159,8 @@ pub struct ClusterStatus {
     pub is_recovery_pending: bool,
     pub leader: NodeId,
     pub voters: Vec<NodeId>,
+    /// The number of voters that the leader's settings ask for.
+    pub expected_voter_count: usize,
     /// `None` until the first generation starts.
     pub placement: Option<Arc<Placement>>,
     pub newest_complete_snapshot: Epoch,

@@ -169,9 +169,7 @@ impl Cluster {
             let reported = status.nodes.get(store).and_then(|node| node.store.as_ref());
             reported.is_none_or(|reported| !reported.whole_groups.contains(index))
         });
-        let machine_count = self.get_topology().count_manager_machines();
-        let voter_count = self.config.get_settings().manager.get_voter_count(machine_count);
-        let voter_count = voter_count.min(self.list_role(Role::Manager).len());
+        let voter_count = status.expected_voter_count.min(self.list_role(Role::Manager).len());
         Ok(if status.state != ClusterState::Running {
             Some(format!("the cluster is {:?}", status.state))
         } else if !down.is_empty() {
