@@ -217,6 +217,15 @@ impl Lineage {
         self.0.sort_by_key(|history| history.first_epoch);
     }
 
+    /// Forgets the other histories that would [locate](Self::locate) `snapshot` as theirs.
+    pub fn remove_overlapping(&mut self, snapshot: SnapshotRef) {
+        let Some(&History { id, first_epoch, .. }) = self.find_history(snapshot.history) else {
+            return;
+        };
+        self.0
+            .retain(|it| it.id == id || !(first_epoch..=snapshot.epoch).contains(&it.first_epoch));
+    }
+
     /// Makes the history of snapshot `epoch` the current one, and forgets the later ones.
     pub fn truncate_after(&mut self, epoch: Epoch) {
         self.0.retain(|history| history.first_epoch <= epoch.max(1));
@@ -300,11 +309,20 @@ impl Lineage {
     /// Returns what survives for a client whose history began after the last push to a backup, if
     /// the world was restored from one after `generation`.
     fn find_backup_epoch(&self, generation: Generation) -> Option<Epoch> {
+        let current = SnapshotRef { history: self.get_current().id, epoch: Epoch::MAX };
+        let is_ancestor =
+            |it: &&History| self.list_ancestry(current).any(|last| last.history == it.id);
         // No leader begins the history of a restored backup.
-        let origin = self.0.iter().find(|it| {
-            it.cause == Cause::Restore && it.first_term == 0 && it.first_generation > generation
-        })?;
-        Some(origin.base.epoch.min(self.find_surviving_epoch(origin, self.find_last_restore()?)))
+        let origins = self.0.iter().filter(|it| it.cause == Cause::Restore && it.first_term == 0);
+        let origin =
+            origins.clone().filter(is_ancestor).find(|it| it.first_generation > generation)?;
+        let restore = self.find_last_restore()?;
+        // The client may be one of a cluster that was restored from the backup and then abandoned.
+        let earlier = origins.filter(|it| it.first_generation <= generation);
+        match earlier.max_by_key(|it| it.first_generation).filter(|it| !is_ancestor(it)) {
+            Some(abandoned) => Some(self.find_surviving_epoch(abandoned, restore)),
+            None => Some(origin.base.epoch.min(self.find_surviving_epoch(origin, restore))),
+        }
     }
 
     /// Returns an epoch that separates the snapshots of `history` and its ancestors that survive

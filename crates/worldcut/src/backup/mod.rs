@@ -15,6 +15,7 @@ mod check;
 mod clones;
 mod config;
 mod directory;
+mod lineages;
 mod location;
 mod manifest;
 mod objects;

@@ -91,9 +91,9 @@ impl Backup {
         Ok(total.build_verification(manifest.snapshot.id, shard_count))
     }
 
-    /// Reserves generations and epochs for a cluster that starts from `snapshot`. They are above
+    /// Reserves generations and epochs for a cluster that starts from `restored`. They are above
     /// those of every copied snapshot, and of every cluster that was restored from this backup.
-    pub(crate) async fn claim_origin(&self, snapshot: Epoch) -> Result<Origin> {
+    pub(crate) async fn claim_origin(&self, restored: &Manifest) -> Result<Origin> {
         let ids = self.list_numbers(SNAPSHOTS_PREFIX).await?;
         let newest = self.find_last_intact_manifest(&ids).await?;
         let newest = newest.context("the backup has no intact manifest")?;
@@ -113,10 +113,10 @@ impl Backup {
             "the backup's restores have used up the {MAX_GENERATION} generations that an id can name"
         );
         let first_epoch = epoch + rand::random_range(SKIPPED_EPOCHS);
-        let restore = Restore { snapshot, generation, first_epoch };
+        let restore = Restore { snapshot: restored.snapshot.id, generation, first_epoch };
         let origin = Origin {
             restore,
-            earlier_lineage: newest.lineage,
+            earlier_lineage: self.collect_histories(&newest, restored).await?,
             earlier_restores: newest.restores,
             quarantined_tags: newest.quarantined_tags,
         };

@@ -196,7 +196,7 @@ async fn restore_cluster(cli: &Cli, options: &Options, arguments: RestoreArgumen
     hosts.resize(shape.machines as usize, LOOPBACK_HOST.into());
 
     let (id, time) = (manifest.snapshot.id, format_time(manifest.snapshot.unix_time_ms));
-    let origin = backup.claim_origin(id).await?;
+    let origin = backup.claim_origin(&manifest).await?;
     let value = json!(origin.restore);
     let source = (location, manifest, origin);
     Cluster::create_from_backup(&options.directory, &config, &hosts, server_count, source)?;
